@@ -1,0 +1,163 @@
+//! What the log carries: netted transactions, cut into batches that chain by position.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, Epoch, Mark, Position, Row, TableId, Xid};
+
+/// What one transaction did to one primary key, with whole rows. If both are there they have the same key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Change {
+    pub table: TableId,
+    pub old: Option<Row>,
+    pub new: Option<Row>,
+}
+
+impl Change {
+    pub fn rows(&self) -> impl Iterator<Item = &Row> {
+        self.old.iter().chain(&self.new)
+    }
+
+    /// Roughly the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        size_of::<Change>() + self.rows().map(|row| row.encoded().len()).sum::<usize>()
+    }
+}
+
+/// A transaction, or the part of one that falls in a batch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Transaction {
+    pub position: Position,
+    pub xid: Xid,
+    /// When the source committed it, in microseconds since 1970. It never affects an answer.
+    pub committed_at: i64,
+    /// The whole new catalog, if the transaction changed it. It comes with the first part, and applies
+    /// before the changes. A table whose generation is this position has no changes here.
+    pub catalog: Option<Arc<Catalog>>,
+    /// At most one for each primary key, in an order that depends on the source's log alone.
+    pub changes: Vec<Change>,
+}
+
+/// Everything in the log in `(from, to]`. With `from == to` it only says that the source is still there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    pub epoch: Epoch,
+    pub from: Mark,
+    pub to: Mark,
+    /// The first continues a transaction unless `from` is whole; the last is unfinished unless `to` is.
+    pub transactions: Vec<Transaction>,
+}
+
+/// All that a reader needs to start following the log just after a position.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub epoch: Epoch,
+    pub position: Position,
+    pub catalog: Arc<Catalog>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum DecodeError {
+    #[error("batch format {0} is not one that this build reads ({FORMAT}): upgrade this node")]
+    Version(u8),
+    #[error("the batch is damaged")]
+    Damaged,
+}
+
+const FORMAT: u8 = 1;
+const CHECKSUM_BYTES: usize = 8;
+/// LZ4 cannot expand its input by more than this, so a larger claimed size is a lie.
+const MAX_EXPANSION: usize = 255;
+
+impl Batch {
+    /// The part after `mark`, which must lie in `from..=to`. Two ingesters may cut batches differently.
+    pub fn after(&self, mark: Mark) -> Batch {
+        let mut transactions = Vec::new();
+        for transaction in self.transactions.iter().filter(|t| Mark::whole(t.position) > mark) {
+            let mut transaction = transaction.clone();
+            if transaction.position == mark.position {
+                let earlier = if self.from.position == mark.position { self.from.changes } else { 0 };
+                let seen = (mark.changes - earlier) as usize;
+                transaction.changes.drain(..seen.min(transaction.changes.len()));
+                transaction.catalog = None;
+            }
+            transactions.push(transaction);
+        }
+        Batch { epoch: self.epoch, from: mark, to: self.to, transactions }
+    }
+
+    /// Roughly the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        let of =
+            |t: &Transaction| size_of::<Transaction>() + t.changes.iter().map(Change::bytes).sum::<usize>();
+        size_of::<Batch>() + self.transactions.iter().map(of).sum::<usize>()
+    }
+
+    /// The form for wires and disks: a format number, a checksum, and the compressed batch.
+    pub fn encode(&self) -> Bytes {
+        let body = lz4_flex::compress_prepend_size(&postcard::to_stdvec(self).expect("plain data encodes"));
+        [&[FORMAT], &blake3::hash(&body).as_bytes()[..CHECKSUM_BYTES], &body[..]].concat().into()
+    }
+
+    pub fn decode(encoded: &[u8]) -> Result<Batch, DecodeError> {
+        let (&format, rest) = encoded.split_first().ok_or(DecodeError::Damaged)?;
+        if format != FORMAT {
+            return Err(DecodeError::Version(format));
+        }
+        let decode = || {
+            let (checksum, body) = rest.split_at_checked(CHECKSUM_BYTES)?;
+            let (size, block) = lz4_flex::block::uncompressed_size(body).ok()?;
+            let intact = blake3::hash(body).as_bytes().starts_with(checksum);
+            if !intact || size > block.len() * MAX_EXPANSION {
+                return None;
+            }
+            postcard::from_bytes::<Batch>(&lz4_flex::decompress(block, size).ok()?).ok()
+        };
+        decode().filter(|batch| batch.from <= batch.to).ok_or(DecodeError::Damaged)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn transaction(position: u64, ids: &[&str]) -> Transaction {
+        let insert =
+            |id: &&str| Change { table: TableId(1), old: None, new: Some(Row::new([Some(id.as_bytes())])) };
+        let changes = ids.iter().map(insert).collect();
+        Transaction { position: Position(position), xid: 1, committed_at: 0, catalog: None, changes }
+    }
+
+    fn batch() -> Batch {
+        Batch {
+            epoch: Epoch::default(),
+            from: Mark { position: Position(10), changes: 5 },
+            to: Mark::whole(Position(25)),
+            transactions: vec![transaction(10, &["a", "b"]), transaction(20, &["c", "d"])],
+        }
+    }
+
+    #[test]
+    fn overlap_is_dropped_even_inside_a_transaction() {
+        let after =
+            |position, changes| batch().after(Mark { position: Position(position), changes }).transactions;
+        assert_eq!(after(10, 6), [transaction(10, &["b"]), transaction(20, &["c", "d"])]);
+        assert_eq!(after(10, u32::MAX), [transaction(20, &["c", "d"])]);
+        assert_eq!(after(20, 1), [transaction(20, &["d"])]);
+        assert_eq!(after(25, u32::MAX), []);
+    }
+
+    #[test]
+    fn any_damage_is_noticed() {
+        let encoded = batch().encode();
+        assert_eq!(Batch::decode(&encoded).unwrap(), batch());
+        for at in 0..encoded.len() {
+            let mut damaged = encoded.to_vec();
+            damaged[at] ^= 4;
+            assert!(Batch::decode(&damaged).is_err());
+            assert!(Batch::decode(&encoded[..at]).is_err());
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Keys: some columns of a row, written so that values equal in Postgres are equal as bytes.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::row::write_cell;
+use crate::{ArrangementId, Cell, Cells, Row, Slot};
+
+/// How a type's text is made canonical. The result is still valid input for the type, so a key can be
+/// handed back to Postgres as it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum KeyForm {
+    /// Equal values print alike: integers, text, uuid, bool, dates, timestamps, enums.
+    Verbatim,
+    /// `1.50` is `1.5` and `2.0` is `2`, which also makes a numeric comparable with an integer.
+    Numeric,
+    /// `-0` is `0`.
+    Float,
+    /// `char(n)` ignores trailing spaces.
+    Padded,
+}
+
+impl KeyForm {
+    pub fn canonical(self, text: &[u8]) -> &[u8] {
+        match self {
+            KeyForm::Numeric if text.contains(&b'.') => trim_end(trim_end(text, b'0'), b'.'),
+            KeyForm::Float if text == b"-0" => b"0",
+            KeyForm::Padded => trim_end(text, b' '),
+            _ => text,
+        }
+    }
+}
+
+fn trim_end(text: &[u8], byte: u8) -> &[u8] {
+    &text[..text.iter().rposition(|other| *other != byte).map_or(0, |last| last + 1)]
+}
+
+/// Cells encoded as in a [`Row`]. Keys order by their bytes: the same on every node, though not SQL's order.
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key(SmallVec<[u8; 16]>);
+
+impl Key {
+    /// The cells must already be canonical.
+    pub fn new<'a>(cells: impl IntoIterator<Item = Cell<'a>>) -> Key {
+        let mut key = Key::default();
+        for cell in cells {
+            write_cell(cell, |bytes| key.0.extend_from_slice(bytes));
+        }
+        key
+    }
+
+    /// The inverse of [`Key::encoded`].
+    pub fn from_encoded(encoded: &[u8]) -> Key {
+        Key(SmallVec::from_slice(encoded))
+    }
+
+    pub fn encoded(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn cells(&self) -> Cells<'_> {
+        Cells(&self.0)
+    }
+
+    /// Such a key equals nothing in SQL, so it names no group.
+    pub fn has_null(&self) -> bool {
+        self.cells().any(|cell| cell.is_none())
+    }
+}
+
+impl Clone for Key {
+    // The derived clone would copy byte by byte.
+    fn clone(&self) -> Key {
+        Key::from_encoded(&self.0)
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.cells().fmt(f)
+    }
+}
+
+/// The columns that make a key. With none, every row has the same key and the table is one group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct KeySpec(pub Vec<(Slot, KeyForm)>);
+
+impl KeySpec {
+    pub fn key(&self, row: &Row) -> Key {
+        Key::new(self.0.iter().map(|(slot, form)| row.cell(*slot).map(|text| form.canonical(text))))
+    }
+}
+
+/// One key's rows in an arrangement: the unit of reading, caching and sharding.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Group {
+    pub arrangement: ArrangementId,
+    pub key: Key,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equal_values_have_equal_keys() {
+        for (form, text, canonical) in [
+            (KeyForm::Numeric, "100", "100"),
+            (KeyForm::Numeric, "100.00", "100"),
+            (KeyForm::Numeric, "0.000", "0"),
+            (KeyForm::Numeric, "-1.50", "-1.5"),
+            (KeyForm::Float, "-0", "0"),
+            (KeyForm::Padded, " a  ", " a"),
+            (KeyForm::Verbatim, "a ", "a "),
+        ] {
+            assert_eq!(form.canonical(text.as_bytes()), canonical.as_bytes());
+        }
+    }
+}

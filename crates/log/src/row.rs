@@ -1,0 +1,114 @@
+//! Rows stay in Postgres's text form from the slot to the socket, because that is what clients are sent.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// A column's place in a row: its `attnum` less one. Slots are never reused, so a row that was written
+/// before a column was added or dropped is still read correctly afterwards.
+pub type Slot = u16;
+
+/// One value as UTF-8 text, or `None` for NULL.
+pub type Cell<'a> = Option<&'a [u8]>;
+
+/// A sequence of cells, each a varint of its length plus one (zero for NULL) and then its text.
+#[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Row(Bytes);
+
+impl Row {
+    pub fn new<'a>(cells: impl IntoIterator<Item = Cell<'a>>) -> Row {
+        let mut encoded = Vec::with_capacity(256);
+        for cell in cells {
+            write_cell(cell, |bytes| encoded.extend_from_slice(bytes));
+        }
+        Row(Bytes::copy_from_slice(&encoded))
+    }
+
+    /// The inverse of [`Row::encoded`].
+    pub fn from_encoded(encoded: Bytes) -> Row {
+        Row(encoded)
+    }
+
+    pub fn encoded(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn cells(&self) -> Cells<'_> {
+        Cells(&self.0)
+    }
+
+    /// A slot past the end is NULL: the row is older than the column.
+    pub fn cell(&self, slot: Slot) -> Cell<'_> {
+        self.cells().nth(slot.into()).flatten()
+    }
+
+    /// This row with every cell outside `slots` (ascending) set to NULL.
+    pub fn keep(&self, slots: &[Slot]) -> Row {
+        let mut cells = self.cells();
+        let end = slots.last().map_or(0, |last| last + 1);
+        Row::new((0..end).map(|slot| cells.next().flatten().filter(|_| slots.contains(&slot))))
+    }
+}
+
+impl fmt::Debug for Row {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.cells().fmt(f)
+    }
+}
+
+pub(crate) fn write_cell(cell: Cell<'_>, mut write: impl FnMut(&[u8])) {
+    let mut header = cell.map_or(0, |text| text.len() + 1);
+    while header >= 0x80 {
+        write(&[header as u8 | 0x80]);
+        header >>= 7;
+    }
+    write(&[header as u8]);
+    write(cell.unwrap_or_default());
+}
+
+/// The cells of a row or a key. Damaged input ends the iteration instead of panicking.
+#[derive(Clone)]
+pub struct Cells<'a>(pub(crate) &'a [u8]);
+
+impl<'a> Iterator for Cells<'a> {
+    type Item = Cell<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Cell<'a>> {
+        let mut header = 0usize;
+        for shift in (0..35).step_by(7) {
+            let byte = *self.0.split_off_first()?;
+            header |= usize::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return match header.checked_sub(1) {
+                    None => Some(None),
+                    Some(length) => self.0.split_off(..length).map(Some),
+                };
+            }
+        }
+        None
+    }
+}
+
+impl fmt::Debug for Cells<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let texts = self.clone().map(|cell| cell.map_or("NULL".into(), String::from_utf8_lossy));
+        f.debug_list().entries(texts).finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cells_survive_encoding_and_missing_ones_are_null() {
+        let long = vec![b'x'; 70_000];
+        let cells = [Some(&b"7"[..]), None, Some(b""), Some(&long)];
+        let row = Row::new(cells);
+        assert!(row.cells().eq(cells));
+        assert_eq!(row.cell(9), None);
+        assert!(row.keep(&[2]).cells().eq([None, None, Some(&b""[..])]));
+    }
+}

@@ -1,0 +1,63 @@
+//! What the other roles may ask of the leading ingester.
+
+use async_trait::async_trait;
+use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
+use sv_log::{Arrangement, Epoch, Key, Position, Row, TableId, TableName};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum IngestError {
+    /// Asking again will not help. The message says what to change, and is fit to show to a client.
+    #[error("{0}")]
+    Refused(String),
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("this ingester does not lead")]
+    NotLeader,
+}
+
+/// Who is waiting for a read. Moves have connections reserved for them, since they hold up live clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Priority {
+    Move,
+    FirstSync,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FillRequest {
+    pub epoch: Epoch,
+    /// With no key columns this is a scan, whatever its priority, and scans are capped.
+    pub arrangement: Arrangement,
+    pub keys: Vec<Key>,
+    pub priority: Priority,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FillPart {
+    /// About a megabyte of rows of the requested groups, in no order.
+    Rows(Vec<Row>),
+    /// The last part. A snapshot is not a position: the rows reflect every transaction up to
+    /// `visible_through`, none after `watermark`, and any of those between. They become the groups at
+    /// `watermark` or later once the history after `visible_through` is laid over them.
+    End { visible_through: Position, watermark: Position },
+}
+
+/// Its rows are worthless unless it reaches [`FillPart::End`].
+pub type Fill = BoxStream<'static, Result<FillPart, IngestError>>;
+
+/// The calls that change the catalog are idempotent, and return a position at which it has changed.
+#[async_trait]
+pub trait Ingest: Send + Sync + 'static {
+    async fn join(&self, table: TableName) -> Result<Position, IngestError>;
+
+    /// Begins those that have not begun, and notes that all are still in use.
+    async fn arrange(&self, arrangements: Vec<Arrangement>) -> Result<Position, IngestError>;
+
+    /// Makes one shape's clients refetch, or with `None` those of every shape on the table.
+    async fn delete_shape(&self, table: TableId, query: Option<u64>) -> Result<Position, IngestError>;
+
+    /// The end of the source's log, which may be ahead of what has been streamed.
+    async fn head(&self) -> Result<Position, IngestError>;
+
+    async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError>;
+}

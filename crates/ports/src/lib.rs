@@ -1,0 +1,18 @@
+//! The interfaces between roles. Ingest, store and serve know each other only through these, so the same
+//! code runs in one process, across a cluster, and in the simulation.
+//!
+//! ```text
+//! Source ──► ingest ──LogWriter──► Log ──► store, serve
+//!              ▲                            ▲       │
+//!              └────── Ingest ──────────────┴─Store─┘
+//! ```
+
+mod ingest;
+mod log;
+mod source;
+mod store;
+
+pub use ingest::{Fill, FillPart, FillRequest, Ingest, IngestError, Priority};
+pub use log::{Anchor, Log, LogError, LogEvent, LogWriter, Saved};
+pub use source::{Fact, Opened, Rewritten, Source, SourceEvent, SourceSession};
+pub use store::{Cursor, Item, Page, Read, Store, StoreError, Want};

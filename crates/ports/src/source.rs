@@ -1,0 +1,92 @@
+//! The database, as ingest sees it. Postgres implements this, and so do the simulation and the log producer.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
+use sv_log::{Arrangement, ArrangementId, Catalog, Change, Key, Position, Slot, Table, TableId, TableName};
+
+use crate::{Anchor, Fill, IngestError, Priority};
+
+/// Something that all nodes must agree on. It travels through the source's own log, so that every
+/// ingester finds it at the same position.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Fact {
+    /// From here on the table's changes are all streamed. Ingest fills in the generations.
+    Joined(Table),
+    /// The definition after a migration. It is ignored for a table that has not joined.
+    Altered(Table, Rewritten),
+    Truncated(TableId),
+    /// The table was dropped, or can no longer be followed. It may join again.
+    Left(TableId),
+    Arranged(Vec<Arrangement>),
+    Abandoned(Vec<ArrangementId>),
+    ShapeDeleted(TableId, Option<u64>),
+}
+
+/// What a migration changed without streaming it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Rewritten {
+    /// Often none.
+    Columns(Vec<Slot>),
+    Everything,
+}
+
+#[derive(Clone, Debug)]
+pub enum SourceEvent {
+    /// Every transaction that the source streams is reported, even one that holds only a watermark.
+    Begin(Anchor),
+    /// As it happened, with whole rows: not netted, and an update may change the primary key.
+    Change(Change),
+    Fact(Fact),
+    Commit,
+    /// Nothing more will come at or before this position. Sent between transactions, and at least twice
+    /// a second while the source is idle but known to be alive.
+    Progress(Position),
+}
+
+pub struct Opened {
+    /// Differs whenever the source knows that it is another history, as with another system id.
+    pub identity: String,
+    /// The stream holds every transaction after this position, which is at or behind what was last
+    /// acknowledged. It is for ingest to drop what it has already published, and to notice a gap.
+    pub start: Position,
+    /// Several events at a time. An error, or its end, ends the session.
+    pub events: BoxStream<'static, Result<Vec<SourceEvent>, IngestError>>,
+    pub session: Arc<dyn SourceSession>,
+}
+
+#[async_trait]
+pub trait Source: Send + Sync + 'static {
+    /// Takes the slot, which is the leader lock: [`IngestError::NotLeader`] if another ingester has it.
+    /// With `evict`, that ingester's stream is ended first. Dropping the result gives the slot up.
+    async fn open(&self, evict: bool) -> Result<Opened, IngestError>;
+}
+
+#[async_trait]
+pub trait SourceSession: Send + Sync + 'static {
+    /// Tells the source which tables are followed: once before `events` is first polled, and again on
+    /// every change. The source checks that they are still as described, and emits facts where not.
+    fn follow(&self, catalog: Arc<Catalog>);
+
+    /// Lets the source forget its log up to and including `position`.
+    fn acknowledge(&self, position: Position);
+
+    /// Publishes the table and commits a [`Fact::Joined`].
+    async fn join(&self, table: TableName) -> Result<(), IngestError>;
+
+    /// Commits the fact to the source's log. With `None` it commits an empty transaction, as an anchor.
+    async fn emit(&self, fact: Option<Fact>) -> Result<(), IngestError>;
+
+    async fn head(&self) -> Result<Position, IngestError>;
+
+    /// Reads groups through the bounded pool.
+    async fn read(
+        &self,
+        table: Arc<Table>,
+        arrangement: Arrangement,
+        keys: Vec<Key>,
+        priority: Priority,
+    ) -> Result<Fill, IngestError>;
+}

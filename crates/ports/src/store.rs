@@ -1,0 +1,79 @@
+//! The store's one question: these groups at a position, or their changes between two.
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+use sv_log::{Epoch, Group, Key, Position, Row, Xid};
+
+use crate::Priority;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Want {
+    /// The rows at a position. Groups that are not held are filled first.
+    Rows { at: Position },
+    /// The same, less the rows that the transaction at exactly that position wrote: those that it can
+    /// only have moved.
+    Untouched { at: Position },
+    /// Every change in `(after, through]` whose old or new row is in the group. It needs no fill.
+    Changes { after: Position, through: Position },
+}
+
+/// An item's place in the one order that all answers have.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Cursor {
+    pub position: Position,
+    pub group: Group,
+    pub primary_key: Key,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub epoch: Epoch,
+    /// Ascending and distinct, and no key has a NULL. There may be tens of thousands.
+    pub groups: Vec<Group>,
+    pub want: Want,
+    /// Only items after this one. Its group need not be among `groups`.
+    pub after: Option<Cursor>,
+    /// The page ends once its rows pass this size.
+    pub limit_bytes: usize,
+    pub priority: Priority,
+}
+
+/// A change, or a row as its `new` with the position that was asked for and an `xid` of zero. A change
+/// that takes a row from one group to another is an item of both, with both rows each time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Item {
+    pub position: Position,
+    /// An index into [`Read::groups`].
+    pub group: u32,
+    pub xid: Xid,
+    pub old: Option<Row>,
+    pub new: Option<Row>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Page {
+    /// In [`Cursor`] order.
+    pub items: Vec<Item>,
+    /// Set if the answer may go on. The page then holds everything up to and including this cursor, which
+    /// is later than the one in the request.
+    pub more: Option<Cursor>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum StoreError {
+    /// The history is gone for good, so the reader must refetch. It is never said on a guess.
+    #[error("the history does not reach back that far")]
+    TooOld,
+    /// Asking again will not help, as with a group beyond the size limit.
+    #[error("{0}")]
+    Refused(String),
+    /// Try again. This includes another epoch, and a position that did not arrive in time.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+#[async_trait]
+pub trait Store: Send + Sync + 'static {
+    /// A position that is too new is waited for. Nothing is ever rounded.
+    async fn read(&self, read: Read) -> Result<Page, StoreError>;
+}

@@ -1,0 +1,1 @@
+//! Throwaway Postgres, NATS and engine processes for tests and benchmarks.
