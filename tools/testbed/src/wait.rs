@@ -1,0 +1,21 @@
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+/// Retries `attempt` until it succeeds. After `limit` it returns the last error, under the name `what`.
+pub async fn eventually<T, F: Future<Output = Result<T>>>(
+    what: &str,
+    limit: Duration,
+    mut attempt: impl FnMut() -> F,
+) -> Result<T> {
+    let started = Instant::now();
+    loop {
+        match attempt().await {
+            Ok(value) => return Ok(value),
+            Err(error) if started.elapsed() > limit => {
+                return Err(error.context(format!("waited {limit:?} for {what}")));
+            }
+            Err(_) => tokio::time::sleep(Duration::from_millis(25)).await,
+        }
+    }
+}
