@@ -1,0 +1,132 @@
+//! The store in a cluster: groups hash to shards, and each store node keeps a copy of some shards.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sv_log::{Epoch, Group, Position};
+
+use crate::{Page, Read, Store, StoreError};
+
+pub const SHARDS: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Shard(pub u8);
+
+impl Shard {
+    pub fn of(group: &Group) -> Shard {
+        Shard::of_hash(group_hash(group))
+    }
+
+    pub fn of_hash(group_hash: u64) -> Shard {
+        Shard(group_hash.to_be_bytes()[0])
+    }
+
+    pub fn all() -> impl Iterator<Item = Shard> {
+        (0..=u8::MAX).map(Shard)
+    }
+
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// Disks and every node's routing depend on this, so it can never change.
+pub fn group_hash(group: &Group) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(group.key.encoded(), group.arrangement.0)
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ShardSet([u64; SHARDS / 64]);
+
+impl ShardSet {
+    pub const ALL: ShardSet = ShardSet([u64::MAX; SHARDS / 64]);
+
+    pub fn contains(&self, shard: Shard) -> bool {
+        self.0[shard.index() / 64] >> (shard.index() % 64) & 1 == 1
+    }
+
+    pub fn insert(&mut self, shard: Shard) {
+        self.0[shard.index() / 64] |= 1 << (shard.index() % 64);
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = Shard> {
+        Shard::all().filter(move |shard| self.contains(*shard))
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        *self == ShardSet::default()
+    }
+}
+
+impl FromIterator<Shard> for ShardSet {
+    fn from_iter<I: IntoIterator<Item = Shard>>(shards: I) -> ShardSet {
+        let mut set = ShardSet::default();
+        shards.into_iter().for_each(|shard| set.insert(shard));
+        set
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u64);
+
+/// The other store nodes, as one of them sees them. What they say to each other is opaque and versioned.
+#[async_trait]
+pub trait Peers: Send + Sync + 'static {
+    /// The other nodes that own the shard or still keep it, best first, or `None` until the cluster's
+    /// members are known. A copy is not complete until each of them has answered or left this list.
+    fn holders(&self, shard: Shard) -> Option<Vec<NodeId>>;
+
+    /// Calls [`StoreCopy::answer`] there, and fails soon if the node is dead or paused. Requests and
+    /// replies are a few megabytes at most, plus one row. An `urgent` call holds up clients.
+    async fn ask(&self, node: NodeId, urgent: bool, request: Bytes) -> Result<Bytes, String>;
+}
+
+/// The peers of a store that is alone.
+pub struct NoPeers;
+
+#[async_trait]
+impl Peers for NoPeers {
+    fn holders(&self, _: Shard) -> Option<Vec<NodeId>> {
+        Some(Vec::new())
+    }
+
+    async fn ask(&self, _: NodeId, _: bool, _: Bytes) -> Result<Bytes, String> {
+        Err("this store has no peers".into())
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CopyStatus {
+    /// How far it has applied the log, or `None` until it has a place in it.
+    pub frontier: Option<(Epoch, Position)>,
+    /// The shards that it keeps current.
+    pub kept: ShardSet,
+    /// Those of them that have nothing left to copy from a peer.
+    pub complete: ShardSet,
+    /// Every complete shard's history reaches back to here.
+    pub since: Position,
+    pub held_groups: u64,
+    pub held_bytes: u64,
+    pub history_bytes: u64,
+}
+
+/// One store node, as the cluster drives it. Its [`Store::read`] is `Unavailable` for a shard that it does
+/// not keep, and for history that it is still copying. Its `TooOld` speaks for this copy alone. The
+/// cursor that ends a page always names one of the read's groups.
+#[async_trait]
+pub trait StoreCopy: Store {
+    /// Discards every other shard. Until the first call, a node keeps what its disk has.
+    fn keep(&self, shards: ShardSet);
+
+    fn status(&self) -> CopyStatus;
+
+    /// A read that never goes to the source: `Unavailable` if it needs a group that is not held.
+    async fn read_held(&self, read: Read) -> Result<Page, StoreError>;
+
+    /// The serving side of [`Peers::ask`].
+    async fn answer(&self, request: Bytes) -> Bytes;
+}
