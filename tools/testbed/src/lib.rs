@@ -3,13 +3,21 @@
 //! Each listens on loopback, on a port of its own, and is stopped when dropped or when the process that
 //! started it dies. Programs that the machine lacks are fetched once into a cache: see [`install`].
 
+mod engine;
+mod http;
 pub mod install;
+mod nats;
 mod port;
 mod postgres;
 mod process;
+mod proxy;
 mod wait;
 
+pub use engine::{Engine, EngineOptions, engine_binary};
+pub use http::http_get;
+pub use nats::{Nats, NatsOptions};
 pub use port::free_port;
 pub use postgres::{Postgres, PostgresOptions, connect};
 pub use process::{Process, Scratch};
+pub use proxy::{Link, Proxy};
 pub use wait::eventually;

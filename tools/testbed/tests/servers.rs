@@ -1,5 +1,5 @@
 use anyhow::Result;
-use sv_testbed::{Postgres, PostgresOptions};
+use sv_testbed::{Nats, NatsOptions, Postgres, PostgresOptions};
 
 async fn count(postgres: &Postgres) -> Result<i64> {
     Ok(postgres.connect().await?.query_one("SELECT count(*) FROM kept", &[]).await?.get(0))
@@ -20,4 +20,12 @@ async fn postgres_keeps_commits_through_a_crash_and_a_lagging_replica_loses_them
     postgres.fail_over_to(replica).await?;
     assert_eq!(count(&postgres).await?, 1);
     postgres.execute("INSERT INTO kept VALUES (3)").await
+}
+
+#[tokio::test]
+async fn three_nats_servers_regain_a_quorum_through_proxies() -> Result<()> {
+    let mut nats = Nats::start_with(3, NatsOptions { proxy_routes: true, ..Default::default() }).await?;
+    nats.wipe(1)?;
+    nats.restart(1).await?;
+    nats.wait_until_ready().await
 }

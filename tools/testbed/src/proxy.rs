@@ -1,0 +1,135 @@
+//! A TCP proxy that does to a link what a bad network does, without needing root.
+
+use std::hash::{BuildHasher, RandomState};
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, watch};
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::Instant;
+
+use crate::free_port;
+
+/// The shortest time after which Linux sends a lost segment again.
+const RETRANSMISSION: Duration = Duration::from_millis(200);
+
+/// The default is a healthy link.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Link {
+    /// Nothing reaches the server, not even a close. It all arrives once the link heals.
+    pub block_to_server: bool,
+    pub block_to_client: bool,
+    /// Added in each direction.
+    pub delay: Duration,
+    /// The share of writes that wait for a retransmission, which is how programs meet loss through TCP.
+    pub loss_percent: u8,
+}
+
+impl Link {
+    pub const CUT: Self =
+        Self { block_to_server: true, block_to_client: true, delay: Duration::ZERO, loss_percent: 0 };
+}
+
+/// Forwards a loopback port of its own to another, on the runtime that started it.
+pub struct Proxy {
+    port: u16,
+    link: watch::Sender<Link>,
+    resets: watch::Sender<()>,
+    task: JoinHandle<()>,
+}
+
+impl Proxy {
+    pub fn start(server_port: u16) -> Result<Self> {
+        let port = free_port()?;
+        let listener = std::net::TcpListener::bind(("127.0.0.1", port))?;
+        listener.set_nonblocking(true)?;
+        let (link, resets) = (watch::Sender::default(), watch::Sender::default());
+        let accepting =
+            accept(TcpListener::from_std(listener)?, server_port, link.subscribe(), resets.subscribe());
+        Ok(Self { port, link, resets, task: tokio::spawn(accepting) })
+    }
+
+    pub fn port(&self) -> u16 {
+        self.port
+    }
+
+    pub fn set(&self, link: Link) {
+        self.link.send_replace(link);
+    }
+
+    /// Closes every connection, losing what was on its way.
+    pub fn reset(&self) {
+        self.resets.send_replace(());
+    }
+}
+
+impl Drop for Proxy {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+async fn accept(
+    listener: TcpListener,
+    port: u16,
+    link: watch::Receiver<Link>,
+    mut resets: watch::Receiver<()>,
+) {
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            Ok((client, _)) = listener.accept() => drop(connections.spawn(forward(client, port, link.clone()))),
+            Ok(()) = resets.changed() => connections.abort_all(),
+            Some(_) = connections.join_next() => {}
+            else => {}
+        }
+    }
+}
+
+async fn forward(mut client: TcpStream, port: u16, mut link: watch::Receiver<Link>) -> Result<()> {
+    link.wait_for(|link| !link.block_to_server && !link.block_to_client).await?;
+    let mut server = TcpStream::connect(("127.0.0.1", port)).await?;
+    client.set_nodelay(true)?;
+    server.set_nodelay(true)?;
+    let ((from_client, to_client), (from_server, to_server)) = (client.split(), server.split());
+    tokio::try_join!(
+        pump(from_client, to_server, link.clone(), |link| link.block_to_server),
+        pump(from_server, to_client, link, |link| link.block_to_client),
+    )?;
+    Ok(())
+}
+
+async fn pump(
+    mut from: ReadHalf<'_>,
+    mut to: WriteHalf<'_>,
+    mut link: watch::Receiver<Link>,
+    blocked: fn(&Link) -> bool,
+) -> Result<()> {
+    let (sender, mut in_flight) = mpsc::channel(256);
+    let conditions = link.clone();
+    let read = async move {
+        let (mut buffer, random) = (vec![0; 32 << 10], RandomState::new());
+        while let Ok(length @ 1..) = from.read(&mut buffer).await {
+            let (link, now) = (*conditions.borrow(), Instant::now());
+            let lost = random.hash_one(now) % 100 < link.loss_percent.into();
+            let due = now + link.delay + if lost { RETRANSMISSION } else { Duration::ZERO };
+            sender.send((due, buffer[..length].to_vec())).await?;
+        }
+        anyhow::Ok(())
+    };
+    let write = async move {
+        while let Some((due, bytes)) = in_flight.recv().await {
+            if due > Instant::now() {
+                tokio::time::sleep_until(due).await;
+            }
+            link.wait_for(|link| !blocked(link)).await?;
+            to.write_all(&bytes).await?;
+        }
+        link.wait_for(|link| !blocked(link)).await?;
+        Ok(to.shutdown().await?)
+    };
+    tokio::try_join!(read, write).map(drop)
+}
