@@ -1,0 +1,203 @@
+//! Routes requests.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use http_body_util::{BodyExt, Limited};
+use hyper::body::Incoming;
+use hyper::header::{self, HeaderValue};
+use hyper::{Method, StatusCode};
+use serde_json::json;
+use sv_ports::Ingest;
+use sv_query::{Query, Shape};
+use sv_serve::Serve;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::body::Body;
+use crate::handle::Handle;
+use crate::problem::Problem;
+use crate::reply::{self, Response, Wishes};
+use crate::request::{Mode, NO_SUBSETS, Parameters, Place};
+use crate::server::Phase;
+use crate::shapes::Shapes;
+use crate::{Access, Config};
+
+pub type Request = hyper::Request<Incoming>;
+
+const METHODS: HeaderValue = HeaderValue::from_static("GET, POST, HEAD, DELETE, OPTIONS");
+/// The wildcard is understood only by requests without credentials, and so is the origin's.
+const ANY: HeaderValue = HeaderValue::from_static("*");
+const MAX_POST_BYTES: usize = 64 << 10;
+
+/// The process behind the listener, whatever roles it runs.
+pub trait Node: Send + Sync + 'static {
+    /// `None` on a node without the serve role, which answers only for its health and metrics.
+    fn serving(&self) -> Option<(Serve, Arc<dyn Ingest>)>;
+
+    /// `Err` with the reason, and the fix if there is one, unless every role is doing its work.
+    fn health(&self) -> Result<(), String>;
+
+    /// In Prometheus's text format.
+    fn metrics(&self) -> String;
+}
+
+pub struct Api {
+    pub config: Config,
+    pub phase: watch::Sender<Phase>,
+    /// Set ahead of a drain, so that load balancers look elsewhere while requests are still answered.
+    pub leaving: AtomicBool,
+    access: Access,
+    node: Arc<dyn Node>,
+    serving: Option<(Shapes, Arc<dyn Ingest>)>,
+}
+
+/// All that is kept of a request for a shape while it waits.
+struct Asked {
+    shape: Shape,
+    place: Place,
+    wishes: Wishes,
+}
+
+enum Routed {
+    Answered(Response),
+    Asked(Asked),
+}
+
+impl Api {
+    pub fn new(config: Config, access: Access, node: Arc<dyn Node>) -> Api {
+        let phase = watch::Sender::new(Phase::Serving);
+        let serving =
+            node.serving().map(|(serve, ingest)| (Shapes::new(serve, &config, phase.clone()), ingest));
+        Api { config, phase, leaving: AtomicBool::new(false), access, node, serving }
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.serving.as_ref().is_some_and(|(shapes, _)| shapes.serve.health().is_err())
+    }
+
+    /// A `crowded` connection is one too many, and is given nothing that would keep it open.
+    pub async fn respond(&self, request: Request, crowded: bool) -> Response {
+        let response = match Box::pin(self.route(request, crowded)).await {
+            Ok(Routed::Answered(response)) => Ok(response),
+            Ok(Routed::Asked(asked)) => self.answer(&asked).await,
+            Err(problem) => Err(problem),
+        };
+        let mut response = response.unwrap_or_else(Problem::into_response);
+        response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, ANY);
+        response.headers_mut().insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, ANY);
+        response
+    }
+
+    async fn route(&self, request: Request, crowded: bool) -> Result<Routed, Problem> {
+        let (head, body) = request.into_parts();
+        let response = match (&head.method, head.uri.path()) {
+            (&Method::OPTIONS, _) => preflight(&head.headers),
+            (&Method::GET | &Method::HEAD, "/v1/health") => self.health(),
+            (&Method::GET | &Method::HEAD, "/metrics") => self.metrics(),
+            (_, "/v1/shape") if crowded => {
+                return Err(Problem::Unavailable("this node has as many connections as it can take".into()));
+            }
+            (method, "/v1/shape") => {
+                let mut parameters = Parameters::parse(head.uri.query().unwrap_or_default())?;
+                self.access.check_secret(&parameters)?;
+                match *method {
+                    Method::GET | Method::HEAD => {}
+                    Method::POST => self.refuse_subset(body).await?,
+                    Method::DELETE => return Box::pin(self.delete(parameters)).await.map(Routed::Answered),
+                    _ => return Ok(Routed::Answered(not_allowed("use GET"))),
+                }
+                let (shape, mut place) = (parameters.shape()?, parameters.place()?);
+                if method == Method::HEAD {
+                    place.mode = Mode::CatchUp;
+                }
+                return Ok(Routed::Asked(Asked { shape, place, wishes: Wishes::of(method, &head.headers) }));
+            }
+            _ => {
+                return Err(Problem::other(
+                    StatusCode::NOT_FOUND,
+                    "try GET /v1/shape, /v1/health or /metrics",
+                ));
+            }
+        };
+        Ok(Routed::Answered(response))
+    }
+
+    fn serving(&self) -> Result<&(Shapes, Arc<dyn Ingest>), Problem> {
+        self.serving
+            .as_ref()
+            .ok_or_else(|| Problem::Unavailable("this node does not have the serve role".into()))
+    }
+
+    async fn answer(&self, Asked { shape, place, wishes }: &Asked) -> Result<Response, Problem> {
+        let reply = self.serving()?.0.answer(shape, place, None).await?;
+        Ok(reply.into_response(place, wishes, &self.config))
+    }
+
+    /// The body of a POST can only describe a subset. Without one it is as good as a GET.
+    async fn refuse_subset(&self, body: Incoming) -> Result<(), Problem> {
+        let body = timeout(self.config.request_timeout, Limited::new(body, MAX_POST_BYTES).collect()).await;
+        match body.ok().and_then(Result::ok).map(|body| body.to_bytes()) {
+            Some(body) if body.is_empty() => Ok(()),
+            _ => Err(Problem::invalid("subset", NO_SUBSETS)),
+        }
+    }
+
+    async fn delete(&self, mut parameters: Parameters<'_>) -> Result<Response, Problem> {
+        if !self.config.allow_delete {
+            return Ok(not_allowed("deleting shapes is off: start the engine with --allow-shape-deletion"));
+        }
+        let (Shapes { serve, .. }, ingest) = self.serving()?;
+        serve.health()?;
+        let not_found = || Problem::other(StatusCode::NOT_FOUND, "there is no such shape");
+        let epoch = serve.status().epoch.ok_or_else(not_found)?;
+        let (table, query) = if let Some(handle) = &parameters.handle {
+            let handle = Handle::parse(handle).filter(|handle| handle.identity.epoch == epoch);
+            handle.map(|handle| (handle.table, Some(handle.identity.query))).ok_or_else(not_found)?
+        } else {
+            let shape = parameters.shape()?;
+            let query = Query::parse(&shape)?;
+            let table = serve.subscribe(&shape).await?.plan().table.id;
+            let whole_table = shape == Shape { table: shape.table.clone(), ..Shape::default() };
+            (table, (!whole_table).then(|| query.hash()))
+        };
+        let position = ingest.delete_shape(table, query).await?;
+        // It is done whether or not this node has caught up, but the caller's next request may come here.
+        _ = serve.reach(epoch, position).await;
+        Ok(reply::uncached(StatusCode::ACCEPTED, Body::default()))
+    }
+
+    fn health(&self) -> Response {
+        let (status, reason) = match self.node.health() {
+            _ if self.leaving.load(Ordering::Relaxed) => ("draining", "this node is shutting down".into()),
+            Err(reason) => ("waiting", reason),
+            Ok(()) => return reply::json(StatusCode::OK, &json!({ "status": "active" })),
+        };
+        reply::json(StatusCode::SERVICE_UNAVAILABLE, &json!({ "status": status, "reason": reason }))
+    }
+
+    fn metrics(&self) -> Response {
+        let mut response = reply::uncached(StatusCode::OK, self.node.metrics().into());
+        response
+            .headers_mut()
+            .insert(header::CONTENT_TYPE, HeaderValue::from_static("text/plain; version=0.0.4"));
+        response
+    }
+}
+
+fn preflight(request: &header::HeaderMap) -> Response {
+    let mut response = reply::uncached(StatusCode::NO_CONTENT, Body::default());
+    let headers = response.headers_mut();
+    headers.insert(header::ACCESS_CONTROL_ALLOW_METHODS, METHODS);
+    headers.insert(header::ACCESS_CONTROL_MAX_AGE, HeaderValue::from_static("86400"));
+    if let Some(wanted) = request.get(header::ACCESS_CONTROL_REQUEST_HEADERS) {
+        headers.insert(header::ACCESS_CONTROL_ALLOW_HEADERS, wanted.clone());
+    }
+    response
+}
+
+fn not_allowed(message: &str) -> Response {
+    let mut response = Problem::other(StatusCode::METHOD_NOT_ALLOWED, message).into_response();
+    response.headers_mut().insert(header::ALLOW, METHODS);
+    response
+}

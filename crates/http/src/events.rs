@@ -1,0 +1,83 @@
+//! Server-sent events. Clients hold messages until an `up-to-date`, and resume from its position.
+
+use std::pin::pin;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use async_stream::try_stream;
+use sv_serve::{Chunk, Feed};
+use tokio::sync::watch;
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep_until};
+
+use crate::body::Pieces;
+use crate::framer::Framer;
+use crate::server::Phase;
+
+/// Up to a quarter less, so that clients that arrived together are not all woken together for ever.
+pub fn jittered(interval: Duration) -> Duration {
+    static SPREAD: AtomicU32 = AtomicU32::new(0);
+    // Steps of the golden ratio cover the range evenly.
+    let fraction = f64::from(SPREAD.fetch_add(0x9e37_79b9, Ordering::Relaxed)) / f64::from(u32::MAX);
+    interval.mul_f64(1.0 - fraction / 4.0)
+}
+
+/// Between transactions the stream ends cleanly, whatever the cause: the client comes back, and its next
+/// request is told why by a status. Inside a transaction it can only be aborted.
+pub fn events(
+    mut feed: Feed,
+    first: Chunk,
+    mut framer: Framer,
+    heartbeat: Duration,
+    expiry: Option<Instant>,
+    mut phase: watch::Receiver<Phase>,
+) -> Pieces {
+    let heartbeat = jittered(heartbeat);
+    let due = move |sent: Instant| expiry.map_or(sent + heartbeat, |expiry| expiry.min(sent + heartbeat));
+    Box::pin(try_stream! {
+        let mut sent = Instant::now();
+        // Set once for each heartbeat, not for each message: when it fires early it is put back.
+        let mut timer = pin!(sleep_until(due(sent)));
+        let (mut next, mut announce) = (Some(first), true);
+        while let Some(chunk) = next.take() {
+            for event in chunk.events.iter() {
+                framer.change(event);
+                if framer.is_full() {
+                    yield framer.take();
+                    yield_now().await;
+                }
+            }
+            let through = chunk.through.filter(|_| announce || framer.is_open());
+            drop(chunk);
+            if let Some(through) = through {
+                framer.up_to_date(through);
+                yield framer.take();
+                (sent, announce) = (Instant::now(), false);
+            }
+            let inside = framer.is_open();
+            let stop = |phase: &Phase| *phase == Phase::CutOff || (*phase == Phase::Draining && !inside);
+            let outcome = loop {
+                tokio::select! {
+                    biased;
+                    _ = phase.wait_for(stop) => break None,
+                    () = &mut timer, if !inside => {}
+                    chunk = feed.next() => break Some(chunk),
+                }
+                let now = Instant::now();
+                if expiry.is_some_and(|expiry| expiry <= now) {
+                    break None;
+                }
+                announce |= due(sent) <= now;
+                timer.as_mut().reset(due(if announce { now } else { sent }));
+                if announce {
+                    break Some(Box::pin(feed.now()).await);
+                }
+            };
+            next = if inside {
+                Some(outcome.unwrap_or_else(|| Err(Phase::cut_off()))?)
+            } else {
+                outcome.and_then(Result::ok)
+            };
+        }
+    })
+}

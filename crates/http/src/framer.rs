@@ -1,0 +1,118 @@
+//! Strings messages together into a body, a piece at a time.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use sv_log::{Position, Row};
+use sv_query::Plan;
+use sv_serve::Event;
+
+use crate::message;
+
+/// What a client that has stopped reading keeps in memory, and what is encoded without letting others run.
+pub const PIECE_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Format {
+    /// One JSON array.
+    Array,
+    /// One server-sent event for each message.
+    Events,
+}
+
+pub struct Framer {
+    plan: Arc<Plan>,
+    format: Format,
+    piece: Vec<u8>,
+    started: bool,
+    /// The position of the latest change, and its index in its transaction. Its message stays open until
+    /// it is known whether it is the transaction's `last`.
+    open: Option<(Position, u64)>,
+}
+
+impl Framer {
+    pub fn new(plan: &Arc<Plan>, format: Format) -> Framer {
+        Framer { plan: plan.clone(), format, piece: Vec::new(), started: false, open: None }
+    }
+
+    pub fn row(&mut self, row: &Row) {
+        self.begin_message();
+        message::write_row(&mut self.piece, &self.plan, row);
+        self.end_message(b"}}");
+    }
+
+    pub fn change(&mut self, event: &Event) {
+        let position = event.candidate.position;
+        let index = match self.open {
+            Some((open, index)) if open == position => {
+                self.end_message(b"}}");
+                index + 1
+            }
+            _ => {
+                self.end_transaction();
+                0
+            }
+        };
+        self.begin_message();
+        self.piece.extend_from_slice(message::change(&self.plan, event));
+        self.piece.extend_from_slice(br#","op_position":"#);
+        message::write_number(&mut self.piece, index);
+        self.open = Some((position, index));
+    }
+
+    /// Says that the client's rows are now exactly the query's at `position`.
+    pub fn up_to_date(&mut self, position: Position) {
+        self.end_transaction();
+        self.begin_message();
+        self.piece.extend_from_slice(br#"{"headers":{"control":"up-to-date","global_last_seen_lsn":""#);
+        message::write_number(&mut self.piece, position.0);
+        self.end_message(b"\"}}");
+    }
+
+    /// Whether there are changes that no [`Framer::up_to_date`] has followed yet.
+    pub fn is_open(&self) -> bool {
+        self.open.is_some()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.piece.len() >= PIECE_BYTES
+    }
+
+    /// Leaves no buffer behind, since most connections are idle most of the time.
+    pub fn take(&mut self) -> Bytes {
+        std::mem::take(&mut self.piece).into()
+    }
+
+    /// The last piece of an array.
+    pub fn finish(mut self, up_to_date: Option<Position>) -> Bytes {
+        match up_to_date {
+            Some(position) => self.up_to_date(position),
+            None => self.end_transaction(),
+        }
+        self.piece.extend_from_slice(if self.started { b"]" } else { b"[]" });
+        self.take()
+    }
+
+    fn end_transaction(&mut self) {
+        if self.open.take().is_some() {
+            self.end_message(br#","last":true}}"#);
+        }
+    }
+
+    fn begin_message(&mut self) {
+        // Enough that the usual piece, one change and an `up-to-date`, takes one allocation.
+        self.piece.reserve(1024);
+        match self.format {
+            Format::Events => self.piece.extend_from_slice(b"data: "),
+            Format::Array => self.piece.push(if self.started { b',' } else { b'[' }),
+        }
+        self.started = true;
+    }
+
+    fn end_message(&mut self, end: &[u8]) {
+        self.piece.extend_from_slice(end);
+        if self.format == Format::Events {
+            self.piece.extend_from_slice(b"\n\n");
+        }
+    }
+}

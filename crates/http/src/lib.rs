@@ -1,0 +1,69 @@
+//! Electric's HTTP shape protocol, over the serve role. `docs/protocol.md` describes it from outside.
+//!
+//! ```text
+//! server ─► connection ─► api ─► access, request ─► shapes ─► sv_serve
+//!                                                     │
+//!                             reply ◄── framer ◄── message
+//! ```
+//!
+//! Nothing is remembered between requests: a [`handle`] and an [`offset`] say all that any node needs.
+
+mod access;
+mod api;
+mod body;
+mod connection;
+mod events;
+mod framer;
+mod handle;
+mod message;
+mod offset;
+mod problem;
+mod reply;
+mod request;
+mod schema;
+mod server;
+mod shapes;
+mod socket;
+
+use std::time::Duration;
+
+pub use access::Access;
+pub use api::Node;
+pub use server::Server;
+pub use socket::{Tls, TlsError};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How long a long poll is held, and roughly how often an idle stream is sent the frontier.
+    pub heartbeat: Duration,
+    /// How long a client may go without reading before it is disconnected.
+    pub lease: Duration,
+    /// How long a connection may take to send a request, its first or its next.
+    pub request_timeout: Duration,
+    /// Beyond this many, requests for shapes get a 503.
+    pub max_connections: usize,
+    /// The pages of first syncs that are being read or sent, all together. At the bound, others wait.
+    pub first_sync_bytes: usize,
+    /// The most that one such page is expected to hold.
+    pub page_bytes: usize,
+    /// How long caches may keep a page that does not claim to be up to date.
+    pub cache_max_age: Duration,
+    pub compress: bool,
+    pub allow_delete: bool,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            heartbeat: Duration::from_secs(20),
+            lease: Duration::from_secs(20),
+            request_timeout: Duration::from_secs(30),
+            max_connections: 10_000,
+            first_sync_bytes: 256 << 20,
+            page_bytes: 1 << 20,
+            cache_max_age: Duration::from_secs(60),
+            compress: true,
+            allow_delete: false,
+        }
+    }
+}

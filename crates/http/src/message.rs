@@ -1,0 +1,148 @@
+//! One row as JSON. A message is written up to the middle of its headers, since the rest depends on its
+//! place in one client's stream, and all that comes before can be shared.
+
+use smallvec::SmallVec;
+use sv_log::{Cell, Row, Slot};
+use sv_query::{Plan, Replica};
+use sv_serve::{Event, Operation};
+
+struct Cells<'a>(SmallVec<[Cell<'a>; 32]>);
+
+impl<'a> Cells<'a> {
+    fn of(row: Option<&'a Row>) -> Cells<'a> {
+        Cells(row.map(|row| row.cells().collect()).unwrap_or_default())
+    }
+
+    fn get(&self, slot: Slot) -> Cell<'a> {
+        self.0.get(usize::from(slot)).copied().flatten()
+    }
+}
+
+/// A row of a first sync.
+pub fn write_row(out: &mut Vec<u8>, plan: &Plan, row: &Row) {
+    let row = Cells::of(Some(row));
+    write_key_and_value(out, plan, &row, |_| true);
+    write_headers(out, plan, "insert");
+}
+
+/// Encoded by whichever client gets to it first.
+pub fn change<'a>(plan: &Plan, event: &'a Event) -> &'a [u8] {
+    event.candidate.encoded[event.operation as usize].get_or_init(|| encode_change(plan, event).into())
+}
+
+fn encode_change(plan: &Plan, Event { operation, candidate }: &Event) -> Vec<u8> {
+    let (before, after) = (Cells::of(candidate.before.as_ref()), Cells::of(candidate.after.as_ref()));
+    let full = plan.replica == Replica::Full;
+    let always = |slot| full || plan.table.primary_key.contains(&slot);
+    let changed = |slot| before.get(slot) != after.get(slot);
+    let mut encoded = Vec::with_capacity(512);
+    let out = &mut encoded;
+    match operation {
+        Operation::Insert => {
+            write_key_and_value(out, plan, &after, |_| true);
+            write_headers(out, plan, "insert");
+        }
+        Operation::Update => {
+            write_key_and_value(out, plan, &after, |slot| always(slot) || changed(slot));
+            if full {
+                out.extend_from_slice(br#","old_value":"#);
+                write_object(out, plan, &before, changed);
+            }
+            write_headers(out, plan, "update");
+        }
+        Operation::Delete => {
+            write_key_and_value(out, plan, &before, always);
+            write_headers(out, plan, "delete");
+        }
+    }
+    out.extend_from_slice(br#","lsn":""#);
+    write_number(out, candidate.position.0);
+    out.extend_from_slice(br#"","txids":["#);
+    write_number(out, candidate.xid.into());
+    out.push(b']');
+    encoded
+}
+
+/// The key is `"schema"."table"/"first"/"second"`, with the separators doubled where they occur inside.
+fn write_key_and_value(out: &mut Vec<u8>, plan: &Plan, row: &Cells, wanted: impl Fn(Slot) -> bool) {
+    out.extend_from_slice(br#"{"key":""#);
+    write_key_part(out, plan.table.name.schema.as_bytes(), |byte| matches!(byte, b'.' | b'/'));
+    out.push(b'.');
+    write_key_part(out, plan.table.name.name.as_bytes(), |byte| matches!(byte, b'.' | b'/'));
+    for slot in &plan.table.primary_key {
+        out.push(b'/');
+        match row.get(*slot) {
+            Some(text) => write_key_part(out, text, |byte| byte == b'/'),
+            None => out.push(b'_'),
+        }
+    }
+    out.extend_from_slice(br#"","value":"#);
+    write_object(out, plan, row, wanted);
+}
+
+fn write_key_part(out: &mut Vec<u8>, text: &[u8], separator: impl Fn(u8) -> bool) {
+    out.extend_from_slice(br#"\""#);
+    for part in text.split_inclusive(|byte| separator(*byte)) {
+        write_escaped(out, part);
+        out.extend(part.last().filter(|byte| separator(**byte)));
+    }
+    out.extend_from_slice(br#"\""#);
+}
+
+fn write_object(out: &mut Vec<u8>, plan: &Plan, row: &Cells, wanted: impl Fn(Slot) -> bool) {
+    out.push(b'{');
+    let start = out.len();
+    for column in sent_columns(plan).filter(|column| wanted(column.slot)) {
+        if out.len() > start {
+            out.push(b',');
+        }
+        write_string(out, column.name.as_bytes());
+        out.push(b':');
+        match row.get(column.slot) {
+            Some(text) => write_string(out, text),
+            None => out.extend_from_slice(b"null"),
+        }
+    }
+    out.push(b'}');
+}
+
+pub fn sent_columns(plan: &Plan) -> impl Iterator<Item = &sv_log::Column> {
+    let mut slots = plan.columns.iter().peekable();
+    plan.table.columns.iter().filter(move |column| slots.next_if_eq(&&column.slot).is_some())
+}
+
+fn write_headers(out: &mut Vec<u8>, plan: &Plan, operation: &str) {
+    out.extend_from_slice(br#","headers":{"operation":""#);
+    out.extend_from_slice(operation.as_bytes());
+    out.extend_from_slice(br#"","relation":["#);
+    write_string(out, plan.table.name.schema.as_bytes());
+    out.push(b',');
+    write_string(out, plan.table.name.name.as_bytes());
+    out.push(b']');
+}
+
+pub fn write_number(out: &mut Vec<u8>, number: u64) {
+    out.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
+}
+
+fn write_string(out: &mut Vec<u8>, text: &[u8]) {
+    out.push(b'"');
+    write_escaped(out, text);
+    out.push(b'"');
+}
+
+fn write_escaped(out: &mut Vec<u8>, text: &[u8]) {
+    let special = |byte: u8| (byte < b' ') | (byte == b'"') | (byte == b'\\');
+    // With no early exit the compiler vectorises this, and nearly all text is plain.
+    if !text.iter().fold(false, |any, byte| any | special(*byte)) {
+        return out.extend_from_slice(text);
+    }
+    for &byte in text {
+        match byte {
+            b'"' | b'\\' => out.extend_from_slice(&[b'\\', byte]),
+            b'\n' => out.extend_from_slice(b"\\n"),
+            ..b' ' => out.extend_from_slice(format!("\\u{byte:04x}").as_bytes()),
+            _ => out.push(byte),
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Offsets say how far a client has come. They are the client's to tamper with, and so are never trusted.
+
+use std::fmt;
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use sv_log::Position;
+use sv_ports::Cursor;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Offset {
+    /// `-1`: nothing yet.
+    Start,
+    /// `now`: nothing yet, and only changes are wanted.
+    Now,
+    /// `<lsn>_p<page>`: part of the first sync at a position.
+    Within(Position, Box<Page>),
+    /// `<lsn>_0`: everything through a position. SSE clients write this form themselves.
+    Through(Position),
+    /// What Electric itself would have given, which a client may have saved before it came here.
+    Foreign,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Page {
+    /// The hash of the query, since a cursor from another would silently skip rows.
+    pub query: u64,
+    pub after: Cursor,
+}
+
+const CHECKSUM_BYTES: usize = 4;
+
+/// It catches accidents, such as an offset cut short. A forger could only confuse its own client.
+fn checksum(at: Position, page: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let hash = blake3::Hasher::new().update(&at.0.to_le_bytes()).update(page).finalize();
+    *hash.as_bytes().first_chunk().expect("32 bytes")
+}
+
+fn number(text: &str) -> Option<u64> {
+    text.parse().ok().filter(|_| !text.starts_with('+'))
+}
+
+impl Offset {
+    pub fn parse(text: &str) -> Option<Offset> {
+        let Some((position, rest)) = text.split_once('_') else {
+            return match text {
+                "-1" => Some(Offset::Start),
+                "now" => Some(Offset::Now),
+                _ => None,
+            };
+        };
+        let position = Position(number(position)?);
+        let Some(page) = rest.strip_prefix('p') else {
+            return match rest {
+                "0" => Some(Offset::Through(position)),
+                "inf" => Some(Offset::Foreign),
+                _ => number(rest).map(|_| Offset::Foreign),
+            };
+        };
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(page).ok()?;
+        let (page, _) = bytes.split_last_chunk().filter(|(page, sum)| **sum == checksum(position, page))?;
+        Some(Offset::Within(position, postcard::from_bytes(page).ok()?))
+    }
+
+    pub fn position(&self) -> Option<Position> {
+        match self {
+            Offset::Within(position, _) | Offset::Through(position) => Some(*position),
+            Offset::Start | Offset::Now | Offset::Foreign => None,
+        }
+    }
+}
+
+impl fmt::Display for Offset {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Offset::Start => f.write_str("-1"),
+            Offset::Now => f.write_str("now"),
+            Offset::Foreign => f.write_str("0_inf"),
+            Offset::Through(position) => write!(f, "{position}_0"),
+            Offset::Within(at, page) => {
+                let mut bytes = postcard::to_stdvec(page).expect("plain data encodes");
+                bytes.extend(checksum(*at, &bytes));
+                write!(f, "{at}_p{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
+            }
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Why a request gets no rows, by what the client should do next.
+
+use hyper::StatusCode;
+use hyper::header::{CONTENT_TYPE, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE};
+use serde_json::json;
+use sv_ports::IngestError;
+use sv_query::QueryError;
+use sv_serve::Refusal;
+
+use crate::body::Body;
+use crate::handle::Handle;
+use crate::reply::{self, Response};
+
+#[derive(Debug, PartialEq)]
+pub enum Problem {
+    /// The parameter at fault, and what to change.
+    Invalid(&'static str, String),
+    /// The reason, and the handle to start again with.
+    Refetch(&'static str, Option<Handle>),
+    Unavailable(String),
+    Other(StatusCode, String),
+}
+
+impl Problem {
+    pub fn invalid(parameter: &'static str, message: impl Into<String>) -> Problem {
+        Problem::Invalid(parameter, message.into())
+    }
+
+    pub fn other(status: StatusCode, message: impl Into<String>) -> Problem {
+        Problem::Other(status, message.into())
+    }
+
+    pub fn into_response(self) -> Response {
+        let (status, body) = match self {
+            Problem::Refetch(reason, handle) => return must_refetch(reason, handle),
+            Problem::Invalid(parameter, message) => (
+                StatusCode::BAD_REQUEST,
+                json!({ "message": "Invalid request", "errors": { parameter: [message] } }),
+            ),
+            Problem::Unavailable(message) => (StatusCode::SERVICE_UNAVAILABLE, json!({ "message": message })),
+            Problem::Other(status, message) => (status, json!({ "message": message })),
+        };
+        metrics::counter!("sharedview_refusals_total", "status" => status.as_str().to_owned()).increment(1);
+        let mut response = reply::json(status, &body);
+        let (name, value) = match status {
+            StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS => (RETRY_AFTER, "1"),
+            StatusCode::UNAUTHORIZED => (WWW_AUTHENTICATE, "Bearer"),
+            _ => return response,
+        };
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+        response
+    }
+}
+
+/// Older clients publish the body itself, and only if it is typed as JSON.
+fn must_refetch(reason: &'static str, handle: Option<Handle>) -> Response {
+    metrics::counter!("sharedview_refetches_total", "reason" => reason).increment(1);
+    let body = Body::from(r#"[{"headers":{"control":"must-refetch"}}]"#.to_owned());
+    let mut response = reply::uncached(StatusCode::CONFLICT, body);
+    let headers = response.headers_mut();
+    headers.insert(CONTENT_TYPE, reply::JSON);
+    headers.insert(reply::REFETCH_REASON, reply::value(reason));
+    headers.extend(handle.map(|handle| (reply::HANDLE, reply::value(handle))));
+    response
+}
+
+impl From<QueryError> for Problem {
+    fn from(error: QueryError) -> Problem {
+        Problem::Invalid(error.parameter, error.message)
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Problem {
+        match refusal {
+            Refusal::Invalid(error) => error.into(),
+            Refusal::Refetch(reason) => Problem::Refetch(reason, None),
+            Refusal::Unavailable(message) => Problem::Unavailable(message),
+        }
+    }
+}
+
+impl From<IngestError> for Problem {
+    fn from(error: IngestError) -> Problem {
+        match error {
+            IngestError::Refused(message) => Problem::Invalid("table", message),
+            _ => Problem::Unavailable(error.to_string()),
+        }
+    }
+}

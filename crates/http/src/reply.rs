@@ -1,0 +1,149 @@
+//! The headers of a successful response, which decide what clients and caches do next.
+//!
+//! A cache cannot make an answer wrong: a URL names a handle and a position, and a response leads from
+//! there to another exact state. It can only make one late, so what says `up-to-date` is kept briefly.
+
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use hyper::header::{self, HeaderMap, HeaderName, HeaderValue};
+use hyper::{Method, StatusCode};
+use sv_query::Plan;
+
+use crate::Config;
+use crate::body::Body;
+use crate::handle::Handle;
+use crate::offset::Offset;
+use crate::request::{Mode, Place};
+use crate::schema::schema;
+
+pub type Response = hyper::Response<Body>;
+
+pub const HANDLE: HeaderName = HeaderName::from_static("electric-handle");
+pub const REFETCH_REASON: HeaderName = HeaderName::from_static("sharedview-refetch-reason");
+const OFFSET: HeaderName = HeaderName::from_static("electric-offset");
+const SCHEMA: HeaderName = HeaderName::from_static("electric-schema");
+const CURSOR: HeaderName = HeaderName::from_static("electric-cursor");
+const UP_TO_DATE: HeaderName = HeaderName::from_static("electric-up-to-date");
+const BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
+
+pub const JSON: HeaderValue = HeaderValue::from_static("application/json");
+const NO_STORE: HeaderValue = HeaderValue::from_static("no-store");
+
+const CURSOR_SECONDS: u64 = 20;
+
+pub fn value(text: impl Display) -> HeaderValue {
+    HeaderValue::try_from(text.to_string()).expect("our own headers are printable")
+}
+
+pub fn uncached(status: StatusCode, body: Body) -> Response {
+    let mut response = Response::new(body);
+    *response.status_mut() = status;
+    response.headers_mut().insert(header::CACHE_CONTROL, NO_STORE);
+    response
+}
+
+pub fn json(status: StatusCode, body: &serde_json::Value) -> Response {
+    let mut response = uncached(status, body.to_string().into());
+    response.headers_mut().insert(header::CONTENT_TYPE, JSON);
+    response
+}
+
+/// What a request says about the form of its response. It borrows nothing from the request, which would
+/// pin the connection's read buffer for the length of a long poll.
+pub struct Wishes {
+    gzip: bool,
+    if_none_match: Option<String>,
+    /// Whether the URL alone decides the response.
+    pub public: bool,
+}
+
+impl Wishes {
+    pub fn of(method: &Method, headers: &HeaderMap) -> Wishes {
+        let text = |name| headers.get(name).and_then(|value| value.to_str().ok());
+        let accepts_gzip = |coding: &str| match coding.split_once(';') {
+            None => coding.trim() == "gzip",
+            Some((name, weight)) => {
+                name.trim() == "gzip" && weight.trim().trim_end_matches(['0', '.']) != "q="
+            }
+        };
+        Wishes {
+            gzip: text(header::ACCEPT_ENCODING).is_some_and(|codings| codings.split(',').any(accepts_gzip)),
+            if_none_match: text(header::IF_NONE_MATCH).map(str::to_owned),
+            public: method != Method::POST,
+        }
+    }
+}
+
+/// Rows or changes that take a client from its place to `offset`.
+pub struct Reply {
+    pub plan: Arc<Plan>,
+    pub handle: Handle,
+    pub offset: Offset,
+    pub up_to_date: bool,
+    pub body: Body,
+}
+
+impl Reply {
+    pub fn into_response(mut self, place: &Place, wishes: &Wishes, config: &Config) -> Response {
+        let mut headers = HeaderMap::with_capacity(12);
+        let mut status = StatusCode::OK;
+        headers.insert(HANDLE, value(self.handle));
+        headers.insert(OFFSET, value(&self.offset));
+        headers.insert(header::CACHE_CONTROL, self.cache_control(place, wishes, config));
+        headers.insert(header::CONTENT_TYPE, JSON);
+        if self.up_to_date {
+            headers.insert(UP_TO_DATE, HeaderValue::from_static("true"));
+        }
+        if place.mode == Mode::Events {
+            headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("text/event-stream"));
+            headers.insert(BUFFERING, HeaderValue::from_static("no"));
+        }
+        if place.mode == Mode::CatchUp {
+            let tag = self.tag(place);
+            headers.insert(SCHEMA, value(schema(&self.plan)));
+            headers.insert(header::ETAG, value(format_args!("W/{tag}")));
+            headers.insert(header::VARY, HeaderValue::from_static("accept-encoding"));
+            if wishes.if_none_match.as_ref().is_some_and(|tags| tags.contains(&tag)) {
+                (status, self.body) = (StatusCode::NOT_MODIFIED, Body::default());
+            } else if config.compress && wishes.gzip && self.body.gzip() {
+                // Live responses are left alone: each client would compress the same rows again.
+                headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static("gzip"));
+            }
+        } else {
+            headers.insert(CURSOR, self.cursor(place).into());
+        }
+        let mut response = Response::new(self.body);
+        (*response.status_mut(), *response.headers_mut()) = (status, headers);
+        response
+    }
+
+    fn cache_control(&self, place: &Place, wishes: &Wishes, config: &Config) -> HeaderValue {
+        HeaderValue::from_static(match (place.mode, &place.offset) {
+            _ if !wishes.public => "private, no-store",
+            (Mode::Events, _) | (_, Offset::Now) => return NO_STORE,
+            (Mode::LongPoll, _) => "public, max-age=5, stale-while-revalidate=5",
+            _ if !self.up_to_date => {
+                return value(format_args!("public, max-age={}", config.cache_max_age.as_secs()));
+            }
+            // Enough to collapse a crowd, but a browser that reloads does not go back in time.
+            (_, Offset::Start) => "public, max-age=0, s-maxage=1",
+            // Clients that join several shapes ask in this way for the true head.
+            _ => "public, no-cache",
+        })
+    }
+
+    /// The same stretch of the same stream always holds the same messages.
+    fn tag(&self, place: &Place) -> String {
+        let stretch = format!("{} {} {} {}", self.handle, place.offset, self.offset, self.up_to_date);
+        format!("\"{}\"", &blake3::hash(stretch.as_bytes()).to_hex()[..32])
+    }
+
+    /// The client's next URL must differ from this one, or a cache would answer it with this response
+    /// again. Otherwise the cursor is the time, so that clients at one offset ask for one URL.
+    fn cursor(&self, place: &Place) -> u64 {
+        let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs() / CURSOR_SECONDS);
+        if self.offset == place.offset { now.max(place.cursor.wrapping_add(1)) } else { now }
+    }
+}

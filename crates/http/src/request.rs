@@ -1,0 +1,179 @@
+//! The query string. Apps add parameters of their own, so unknown ones are ignored.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use sv_query::{Replica, Shape};
+
+use crate::handle::Handle;
+use crate::offset::Offset;
+use crate::problem::Problem;
+
+pub const NO_SUBSETS: &str =
+    "subset snapshots are not supported: put the filter in `where` and sync that shape in full";
+
+type Text<'a> = Option<Cow<'a, str>>;
+
+/// The parameters as they were sent.
+#[derive(Debug, Default)]
+pub struct Parameters<'a> {
+    pub table: Text<'a>,
+    pub filter: Text<'a>,
+    pub params: BTreeMap<u32, String>,
+    pub columns: Text<'a>,
+    pub queryable_columns: Text<'a>,
+    pub handle: Text<'a>,
+    pub secret: Text<'a>,
+    replica: Text<'a>,
+    log: Text<'a>,
+    offset: Text<'a>,
+    expired_handle: Text<'a>,
+    cursor: Text<'a>,
+    live: Text<'a>,
+    live_sse: Text<'a>,
+    experimental_live_sse: Text<'a>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// Answer at once.
+    CatchUp,
+    LongPoll,
+    Events,
+}
+
+/// Where a client is, and how it wants to go on.
+#[derive(Debug, PartialEq)]
+pub struct Place {
+    pub offset: Offset,
+    /// `None` also if it is not one of ours.
+    pub handle: Option<Handle>,
+    pub expired_handle: Option<Handle>,
+    pub mode: Mode,
+    pub cursor: u64,
+}
+
+/// A proxy that appends its own `where` must not lose to the client's, nor the other way round.
+fn repeated(parameter: &'static str) -> Problem {
+    Problem::invalid(parameter, "it is given twice: send it once")
+}
+
+impl<'a> Parameters<'a> {
+    pub fn parse(query: &'a str) -> Result<Parameters<'a>, Problem> {
+        let mut this = Parameters::default();
+        for (name, value) in form_urlencoded::parse(query.as_bytes()) {
+            let (name, slot) = match &*name {
+                "table" => ("table", &mut this.table),
+                "where" => ("where", &mut this.filter),
+                "columns" => ("columns", &mut this.columns),
+                "queryable_columns" => ("queryable_columns", &mut this.queryable_columns),
+                "replica" => ("replica", &mut this.replica),
+                "log" => ("log", &mut this.log),
+                "offset" => ("offset", &mut this.offset),
+                "handle" => ("handle", &mut this.handle),
+                "expired_handle" => ("expired_handle", &mut this.expired_handle),
+                "cursor" => ("cursor", &mut this.cursor),
+                "live" => ("live", &mut this.live),
+                "live_sse" => ("live_sse", &mut this.live_sse),
+                "experimental_live_sse" => ("experimental_live_sse", &mut this.experimental_live_sse),
+                "secret" | "api_secret" => ("secret", &mut this.secret),
+                name if name.starts_with("subset__") => return Err(Problem::invalid("subset", NO_SUBSETS)),
+                name => {
+                    if let Some(number) = name.strip_prefix("params[") {
+                        this.add_param(number, value.into_owned())?;
+                    }
+                    continue;
+                }
+            };
+            if slot.replace(value).is_some() {
+                return Err(repeated(name));
+            }
+        }
+        Ok(this)
+    }
+
+    fn add_param(&mut self, number: &str, value: String) -> Result<(), Problem> {
+        let number = number.strip_suffix(']').and_then(|number| number.parse().ok());
+        let number =
+            number.ok_or_else(|| Problem::invalid("params", "write params[1], params[2] and so on"))?;
+        self.params.insert(number, value).map_or(Ok(()), |_| Err(repeated("params")))
+    }
+
+    pub fn replica(&self) -> Result<Replica, Problem> {
+        match self.replica.as_deref() {
+            None | Some("default") => Ok(Replica::Default),
+            Some("full") => Ok(Replica::Full),
+            Some(_) => Err(Problem::invalid("replica", "it must be `default` or `full`")),
+        }
+    }
+
+    /// Takes the shape out.
+    pub fn shape(&mut self) -> Result<Shape, Problem> {
+        let given = |text: &mut Text| text.take().filter(|text| !text.is_empty()).map(Cow::into_owned);
+        let table =
+            given(&mut self.table).ok_or_else(|| Problem::invalid("table", "name the table to sync"))?;
+        // A proxy sends the allow-list to hide columns, so ignoring it would leak them.
+        let columns = match (given(&mut self.columns), given(&mut self.queryable_columns)) {
+            (Some(columns), Some(allowed)) if !names(&columns).all(|a| names(&allowed).any(|b| a == b)) => {
+                return Err(Problem::invalid("columns", "they must all be among `queryable_columns`"));
+            }
+            (columns, allowed) => columns.or(allowed),
+        };
+        let params = std::mem::take(&mut self.params);
+        Ok(Shape { table, filter: given(&mut self.filter), params, columns, replica: self.replica()? })
+    }
+
+    pub fn place(&self) -> Result<Place, Problem> {
+        let offset = self.offset.as_deref().and_then(Offset::parse).ok_or_else(|| {
+            Problem::invalid("offset", "send -1, `now`, or the last `electric-offset` as it was received")
+        })?;
+        let offset = match (offset, self.log.as_deref()) {
+            (Offset::Start, Some("changes_only")) => Offset::Now,
+            (offset, None | Some("full" | "changes_only")) => offset,
+            _ => return Err(Problem::invalid("log", "it must be `full` or `changes_only`")),
+        };
+        let fresh = matches!(offset, Offset::Start | Offset::Now);
+        if !fresh && self.handle.as_deref().is_none_or(str::is_empty) {
+            return Err(Problem::invalid("handle", "send the `electric-handle` that came with the offset"));
+        }
+        let mode = self.mode()?;
+        if mode != Mode::CatchUp && (fresh || matches!(offset, Offset::Within(..))) {
+            return Err(Problem::invalid("live", "sync until `up-to-date` before going live"));
+        }
+        Ok(Place {
+            offset,
+            handle: self.handle.as_deref().and_then(Handle::parse),
+            expired_handle: self.expired_handle.as_deref().and_then(Handle::parse),
+            mode,
+            cursor: self.cursor.as_deref().and_then(|cursor| cursor.parse().ok()).unwrap_or(0),
+        })
+    }
+
+    fn mode(&self) -> Result<Mode, Problem> {
+        let flag = |name, text: &Text| match text.as_deref() {
+            None | Some("false") => Ok(false),
+            Some("true" | "") => Ok(true),
+            Some(_) => Err(Problem::invalid(name, "it must be `true` or `false`")),
+        };
+        let events = flag("live_sse", &self.live_sse)? || flag("live_sse", &self.experimental_live_sse)?;
+        match (flag("live", &self.live)?, events) {
+            (false, false) => Ok(Mode::CatchUp),
+            (true, false) => Ok(Mode::LongPoll),
+            (true, true) => Ok(Mode::Events),
+            (false, true) => Err(Problem::invalid("live_sse", "it needs `live=true`")),
+        }
+    }
+}
+
+/// The names in a comma list, unquoted or folded as in SQL.
+fn names(list: &str) -> impl Iterator<Item = String> {
+    let mut quoted = false;
+    let split = list.split(move |character| {
+        quoted ^= character == '"';
+        character == ',' && !quoted
+    });
+    split.map(str::trim).map(|name| match name.strip_prefix('"').and_then(|name| name.strip_suffix('"')) {
+        Some(name) => name.replace("\"\"", "\""),
+        None => name.to_ascii_lowercase(),
+    })
+}

@@ -1,0 +1,73 @@
+//! The `electric-schema` header, which tells a client how to parse each column.
+
+use serde_json::{Map, Value, json};
+use sv_log::{Type, TypeKind};
+use sv_query::Plan;
+
+use crate::message::sent_columns;
+
+pub fn schema(plan: &Plan) -> String {
+    let mut columns = Map::new();
+    for column in sent_columns(plan) {
+        let mut facts = json!({ "type": column.ty.name });
+        if column.ty.dimensions > 0 {
+            facts["dims"] = column.ty.dimensions.into();
+        }
+        if column.not_null {
+            facts["not_null"] = true.into();
+        }
+        if let Some(index) = plan.table.primary_key.iter().position(|slot| *slot == column.slot) {
+            facts["pk_index"] = index.into();
+        }
+        if column.ty.kind == TypeKind::Builtin && column.ty.modifier >= 0 {
+            describe_modifier(&column.ty, &mut facts);
+        }
+        columns.insert(column.name.clone(), facts);
+    }
+    ascii(&Value::Object(columns).to_string())
+}
+
+fn describe_modifier(ty: &Type, facts: &mut Value) {
+    // The modifiers of types of varying length count the four bytes of the length itself.
+    let (modifier, size) = (ty.modifier, ty.modifier - 4);
+    match &*ty.name {
+        "varchar" => facts["max_length"] = size.into(),
+        "bpchar" => facts["length"] = size.into(),
+        "bit" | "varbit" => facts["length"] = modifier.into(),
+        "time" | "timetz" | "timestamp" | "timestamptz" => facts["precision"] = modifier.into(),
+        "numeric" => {
+            facts["precision"] = (size >> 16).into();
+            facts["scale"] = (((size & 0x7ff) ^ 0x400) - 0x400).into();
+        }
+        "interval" => {
+            if modifier & 0xffff != 0xffff {
+                facts["precision"] = (modifier & 0xffff).into();
+            }
+            if let Some(fields) = interval_fields(modifier >> 16) {
+                facts["fields"] = fields.into();
+            }
+        }
+        _ => {}
+    }
+}
+
+fn interval_fields(mask: i32) -> Option<String> {
+    const BITS: [(i32, &str); 6] =
+        [(2, "YEAR"), (1, "MONTH"), (3, "DAY"), (10, "HOUR"), (11, "MINUTE"), (12, "SECOND")];
+    let mut fields =
+        BITS.iter().filter(|(bit, _)| mask != 0x7fff && mask >> bit & 1 == 1).map(|field| field.1);
+    let first = fields.next()?;
+    Some(fields.next_back().map_or(first.to_owned(), |last| format!("{first} TO {last}")))
+}
+
+/// Clients read headers as Latin-1, so anything else in a column's name is escaped.
+fn ascii(json: &str) -> String {
+    let mut escaped = String::with_capacity(json.len());
+    for unit in json.encode_utf16() {
+        match u8::try_from(unit) {
+            Ok(byte @ ..0x7f) => escaped.push(byte.into()),
+            _ => escaped.push_str(&format!("\\u{unit:04x}")),
+        }
+    }
+    escaped
+}

@@ -1,0 +1,273 @@
+//! Answers a request for a shape: judges the handle, then sends a page of rows or the changes since.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_stream::{stream, try_stream};
+use futures::StreamExt;
+use sv_log::Position;
+use sv_ports::Cursor;
+use sv_query::Shape;
+use sv_serve::{Chunk, Feed, Refusal, Serve, Subscription};
+use tokio::sync::{Semaphore, watch};
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::Config;
+use crate::body::Body;
+use crate::events::{events, jittered};
+use crate::framer::{Format, Framer};
+use crate::handle::Handle;
+use crate::offset::{Offset, Page};
+use crate::problem::Problem;
+use crate::reply::Reply;
+use crate::request::{Mode, Place};
+use crate::server::Phase;
+
+/// How long a first sync waits for memory before it is told to try again.
+const QUEUE_TIME: Duration = Duration::from_secs(5);
+
+pub struct Shapes {
+    pub serve: Serve,
+    heartbeat: Duration,
+    page_bytes: u32,
+    /// A permit is a byte.
+    first_sync_memory: Arc<Semaphore>,
+    phase: watch::Sender<Phase>,
+}
+
+impl Shapes {
+    pub fn new(serve: Serve, config: &Config, phase: watch::Sender<Phase>) -> Shapes {
+        let page_bytes = config.page_bytes.min(config.first_sync_bytes).try_into().unwrap_or(u32::MAX);
+        let first_sync_memory = Arc::new(Semaphore::new(config.first_sync_bytes));
+        Shapes { serve, heartbeat: config.heartbeat, page_bytes, first_sync_memory, phase }
+    }
+
+    /// A live response ends by `expiry`.
+    pub async fn answer(
+        &self,
+        shape: &Shape,
+        place: &Place,
+        expiry: Option<Instant>,
+    ) -> Result<Reply, Problem> {
+        // Boxed, as are the other rare paths, since a long poll keeps this future while it is idle.
+        let answer = match Box::pin(self.admit(shape, place)).await {
+            Ok((subscription, handle)) => self.continue_from(&subscription, handle, place, expiry).await,
+            Err(problem) => Err(problem),
+        };
+        match answer {
+            Err(Problem::Refetch(reason, _)) => Err(Box::pin(self.refetch(shape, place, reason)).await),
+            answer => answer,
+        }
+    }
+
+    /// Finds the subscription, and the handle under which the client may go on.
+    async fn admit(&self, shape: &Shape, place: &Place) -> Result<(Subscription, Handle), Problem> {
+        self.serve.health()?;
+        if matches!(place.offset, Offset::Start | Offset::Now) {
+            return self.admit_afresh(shape, place).await;
+        }
+        let handle = place.handle.ok_or(Refusal::Refetch("unknown_handle"))?;
+        let position = place.offset.position().ok_or_else(|| foreign_offset("engine"))?;
+        self.serve.reach(handle.identity.epoch, position.max(handle.identity.since)).await?;
+        let subscription = self.serve.subscribe(shape).await?;
+        let identity = subscription.identity();
+        let reason = match &place.offset {
+            _ if identity.query != handle.identity.query => "other_query",
+            _ if identity != handle.identity => "shape_changed",
+            _ if position < identity.since => "too_old",
+            Offset::Within(_, page) if page.query != identity.query => return Err(foreign_offset("query")),
+            _ => return Ok((subscription, handle)),
+        };
+        Err(Refusal::Refetch(reason).into())
+    }
+
+    /// A client with no rows can take any handle, and keeps the one that a 409 gave it if that still holds.
+    async fn admit_afresh(&self, shape: &Shape, place: &Place) -> Result<(Subscription, Handle), Problem> {
+        if let Some(Handle { identity, .. }) = place.handle
+            && let Err(behind @ Refusal::Unavailable(_)) =
+                self.serve.reach(identity.epoch, identity.since).await
+        {
+            return Err(behind.into());
+        }
+        let subscription = self.serve.subscribe(shape).await?;
+        let current = Handle::of(&subscription);
+        let given = place.handle.filter(|given| given.identity == current.identity);
+        let given = given.filter(|given| Some(*given) != place.expired_handle);
+        Ok((subscription, given.unwrap_or(current.after([place.expired_handle]))))
+    }
+
+    /// The shape is looked up again, since it may have changed while the request waited.
+    async fn refetch(&self, shape: &Shape, place: &Place, reason: &'static str) -> Problem {
+        match self.serve.subscribe(shape).await {
+            Ok(subscription) => {
+                let handle = Handle::of(&subscription).after([place.handle, place.expired_handle]);
+                Problem::Refetch(reason, Some(handle))
+            }
+            Err(Refusal::Refetch(_)) => Problem::Unavailable("the shape is changing".into()),
+            Err(refusal) => refusal.into(),
+        }
+    }
+
+    async fn continue_from(
+        &self,
+        subscription: &Subscription,
+        handle: Handle,
+        place: &Place,
+        expiry: Option<Instant>,
+    ) -> Result<Reply, Problem> {
+        let (offset, up_to_date, body) = match &place.offset {
+            Offset::Through(after) => self.changes(subscription, *after, place.mode, expiry).await?,
+            Offset::Start => Box::pin(self.page(subscription, subscription.head(), None)).await?,
+            Offset::Within(at, page) => {
+                Box::pin(self.page(subscription, *at, Some(page.after.clone()))).await?
+            }
+            Offset::Foreign => return Err(foreign_offset("engine")),
+            Offset::Now => {
+                let head = subscription.head();
+                let body = Framer::new(subscription.plan(), Format::Array).finish(Some(head));
+                (Offset::Through(head), true, Body::Whole(body))
+            }
+        };
+        Ok(Reply { plan: subscription.plan().clone(), handle, offset, up_to_date, body })
+    }
+
+    /// A first sync of one page is at the head, and says so. A longer one may have taken any time, so its
+    /// client catches up first.
+    async fn page(&self, subscription: &Subscription, at: Position, after: Option<Cursor>) -> Progress {
+        let memory = timeout(QUEUE_TIME, self.first_sync_memory.clone().acquire_many_owned(self.page_bytes));
+        let Ok(Ok(mut memory)) = memory.await else {
+            return Err(Refusal::Unavailable("too many first syncs are under way".into()));
+        };
+        let first = after.is_none();
+        let mut page = subscription.first_sync(at, after).await?;
+        while page.rows.is_empty() && page.more.is_some() {
+            page = subscription.first_sync(at, page.more).await?;
+        }
+        let bytes: usize = page.rows.iter().map(|row| row.encoded().len()).sum();
+        drop(memory.split(memory.num_permits().saturating_sub(bytes)));
+        metrics::counter!("sharedview_first_sync_rows_total").increment(page.rows.len() as u64);
+
+        let up_to_date = first && page.more.is_none();
+        let offset = match page.more {
+            Some(after) => Offset::Within(at, Box::new(Page { query: subscription.identity().query, after })),
+            None => Offset::Through(at),
+        };
+        let mut framer = Framer::new(subscription.plan(), Format::Array);
+        let pieces = stream! {
+            for row in page.rows {
+                framer.row(&row);
+                if framer.is_full() {
+                    yield Ok(framer.take());
+                    yield_now().await;
+                }
+            }
+            yield Ok(framer.finish(up_to_date.then_some(at)));
+        };
+        Ok((offset, up_to_date, Body::from_pieces(pieces.boxed()).await?.holding(memory)))
+    }
+
+    async fn changes(
+        &self,
+        subscription: &Subscription,
+        after: Position,
+        mode: Mode,
+        expiry: Option<Instant>,
+    ) -> Progress {
+        let mut feed = subscription.follow(after);
+        let mut phase = self.phase.subscribe();
+        if mode == Mode::Events {
+            // Read before the headers go, so that a refusal can still be a status.
+            let first = feed.next().await?;
+            let framer = Framer::new(subscription.plan(), Format::Events);
+            let body = Body::Endless(events(feed, first, framer, self.heartbeat, expiry, phase));
+            // Clients adopt this offset at once, so any later one would skip rows if the stream broke.
+            return Ok((Offset::Through(after), false, body));
+        }
+        let deadline = Instant::now() + jittered(self.heartbeat);
+        let deadline = expiry.map_or(deadline, |expiry| expiry.min(deadline));
+        let (chunk, end) = first_news(&mut feed, after, mode, deadline, &mut phase).await?;
+        // A live client shows its rows after every response or at every `up-to-date`, depending on its
+        // kind. Saying it each time has them all show the same exact states.
+        let up_to_date = chunk.current || mode == Mode::LongPoll;
+        let framer = Framer::new(subscription.plan(), Format::Array);
+        let body = Box::pin(changes_through(end, up_to_date, chunk, feed, framer, phase)).await?;
+        Ok((Offset::Through(end), up_to_date, body))
+    }
+}
+
+/// The next offset, whether it is up to date, and the messages that lead there.
+type Progress = Result<(Offset, bool, Body), Refusal>;
+
+fn foreign_offset(owner: &str) -> Problem {
+    Problem::invalid("offset", format!("it belongs to another {owner}: start again from -1"))
+}
+
+/// Waits for a chunk that is worth a response, and gives the position at which that response will end.
+/// Clients take a run of empty answers at one offset for a broken cache, so none is given early.
+async fn first_news(
+    feed: &mut Feed,
+    after: Position,
+    mode: Mode,
+    deadline: Instant,
+    phase: &mut watch::Receiver<Phase>,
+) -> Result<(Chunk, Position), Refusal> {
+    let mut timer = std::pin::pin!(sleep_until(deadline));
+    let mut patient = true;
+    loop {
+        let chunk = tokio::select! {
+            biased;
+            _ = phase.wait_for(|phase| *phase != Phase::Serving), if patient => None,
+            () = &mut timer, if patient => None,
+            chunk = feed.next(), if patient => Some(chunk?),
+            else => None,
+        };
+        patient = chunk.is_some();
+        let chunk = match chunk {
+            Some(chunk) => chunk,
+            None => Box::pin(feed.now()).await?,
+        };
+        let end = match (chunk.events.last(), chunk.through) {
+            (Some(last), through) => through.unwrap_or(last.candidate.position),
+            (None, Some(through)) if chunk.current && (mode == Mode::CatchUp || !patient) => through,
+            (None, Some(through)) if through > after && !patient => through,
+            (None, _) => continue,
+        };
+        return Ok((chunk, end));
+    }
+}
+
+/// The offset has gone out in the headers, so the body holds exactly the changes through `end`, however
+/// many chunks that transaction takes and whatever follows it in the last of them.
+async fn changes_through(
+    end: Position,
+    up_to_date: bool,
+    mut chunk: Chunk,
+    mut feed: Feed,
+    mut framer: Framer,
+    mut phase: watch::Receiver<Phase>,
+) -> Result<Body, Refusal> {
+    let pieces = try_stream! {
+        loop {
+            let wanted = chunk.events.partition_point(|event| event.candidate.position <= end);
+            for event in &chunk.events[..wanted] {
+                framer.change(event);
+                if framer.is_full() {
+                    yield framer.take();
+                    yield_now().await;
+                }
+            }
+            if wanted < chunk.events.len() || chunk.through.is_some_and(|through| through >= end) {
+                break;
+            }
+            let next = tokio::select! {
+                biased;
+                chunk = Box::pin(feed.next()) => chunk,
+                _ = phase.wait_for(|phase| *phase == Phase::CutOff) => Err(Phase::cut_off()),
+            };
+            chunk = next?;
+        }
+        yield framer.finish(up_to_date.then_some(end));
+    };
+    Body::from_pieces(pieces.boxed()).await
+}

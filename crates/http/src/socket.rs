@@ -1,0 +1,145 @@
+//! Sockets, set up so that a client that stops reading costs little, and not for long.
+
+use std::io::{self, IoSlice};
+use std::net::SocketAddr;
+use std::path::Path;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use socket2::{Domain, Socket, Type};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Sleep, sleep};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::{ServerConfig, crypto};
+
+/// Room for all the clients of a node that has just died. The kernel caps it at `somaxconn`.
+const BACKLOG: i32 = 32_768;
+
+/// Accepted sockets inherit these options.
+pub fn listen(address: SocketAddr, lease: Duration) -> io::Result<TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_tcp_nodelay(true)?;
+    socket.set_nonblocking(true)?;
+    // Left alone, the kernel would queue megabytes for a stalled client before a write ever blocked, and
+    // keep them for many minutes. These are only tuning: `Leased` does the job wherever they are missing.
+    #[cfg(target_os = "linux")]
+    {
+        _ = socket.set_tcp_notsent_lowat(128 << 10);
+        _ = socket.set_tcp_user_timeout(Some(lease));
+    }
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    TcpListener::from_std(socket.into())
+}
+
+pub fn count_stalled() {
+    metrics::counter!("sharedview_evictions_total", "reason" => "stalled").increment(1);
+}
+
+/// A socket whose writes fail once they have been blocked for a lease.
+pub struct Leased {
+    stream: TcpStream,
+    lease: Duration,
+    /// Only a blocked socket has a timer.
+    blocked: Option<Pin<Box<Sleep>>>,
+}
+
+impl Leased {
+    pub fn new(stream: TcpStream, lease: Duration) -> Leased {
+        Leased { stream, lease, blocked: None }
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.blocked.is_some()
+    }
+
+    fn watch(&mut self, cx: &mut Context<'_>, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        if written.is_ready() {
+            self.blocked = None;
+            return written.map_err(note);
+        }
+        ready!(self.blocked.get_or_insert_with(|| Box::pin(sleep(self.lease))).as_mut().poll(cx));
+        // A reset frees what the kernel has queued.
+        _ = socket2::SockRef::from(&self.stream).set_linger(Some(Duration::ZERO));
+        Poll::Ready(Err(note(io::ErrorKind::TimedOut.into())))
+    }
+}
+
+/// The kernel may be the first to see the lease run out, and says so to a read or to a write.
+fn note(error: io::Error) -> io::Error {
+    if error.kind() == io::ErrorKind::TimedOut {
+        count_stalled();
+    }
+    error
+}
+
+impl AsyncRead for Leased {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(cx, into).map_err(note)
+    }
+}
+
+impl AsyncWrite for Leased {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.stream).poll_write(cx, bytes);
+        self.watch(cx, written)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.stream).poll_write_vectored(cx, slices);
+        self.watch(cx, written)
+    }
+
+    /// Otherwise hyper would copy bodies into a buffer of its own, which it never shrinks.
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use {path} for TLS: {reason}")]
+pub struct TlsError {
+    path: String,
+    reason: String,
+}
+
+#[derive(Clone)]
+pub struct Tls(pub(crate) TlsAcceptor);
+
+impl Tls {
+    /// Both files are PEM, and the first holds the whole chain.
+    pub fn load(certificate: &Path, key: &Path) -> Result<Tls, TlsError> {
+        fn about<E: ToString>(path: &Path) -> impl Fn(E) -> TlsError {
+            |error| TlsError { path: path.display().to_string(), reason: error.to_string() }
+        }
+        let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
+        let chain = chain.map_err(about(certificate))?;
+        let private_key = PrivateKeyDer::from_pem_file(key).map_err(about(key))?;
+        #[allow(deprecated, reason = "the other provider is a large C build, for post-quantum key exchange")]
+        let provider = Arc::new(crypto::ring::default_provider());
+        let mut config = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, private_key))
+            .map_err(about(certificate))?;
+        config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        Ok(Tls(Arc::new(config).into()))
+    }
+}
