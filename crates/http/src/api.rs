@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
-use hyper::{Method, StatusCode};
+use hyper::{Method, StatusCode, Uri};
 use serde_json::json;
 use sv_ports::Ingest;
 use sv_query::{Query, Shape};
@@ -14,6 +14,7 @@ use sv_serve::Serve;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use crate::access::Grant;
 use crate::body::Body;
 use crate::handle::Handle;
 use crate::problem::Problem;
@@ -57,6 +58,7 @@ struct Asked {
     shape: Shape,
     place: Place,
     wishes: Wishes,
+    grant: Option<Grant>,
 }
 
 enum Routed {
@@ -80,7 +82,7 @@ impl Api {
     pub async fn respond(&self, request: Request, crowded: bool) -> Response {
         let response = match Box::pin(self.route(request, crowded)).await {
             Ok(Routed::Answered(response)) => Ok(response),
-            Ok(Routed::Asked(asked)) => self.answer(&asked).await,
+            Ok(Routed::Asked(asked)) => self.answer(asked).await,
             Err(problem) => Err(problem),
         };
         let mut response = response.unwrap_or_else(Problem::into_response);
@@ -90,37 +92,51 @@ impl Api {
     }
 
     async fn route(&self, request: Request, crowded: bool) -> Result<Routed, Problem> {
-        let (head, body) = request.into_parts();
-        let response = match (&head.method, head.uri.path()) {
-            (&Method::OPTIONS, _) => preflight(&head.headers),
+        let name = request.uri().path().strip_prefix("/v1/shapes/");
+        let response = match (request.method(), request.uri().path()) {
+            (&Method::OPTIONS, _) => preflight(request.headers()),
             (&Method::GET | &Method::HEAD, "/v1/health") => self.health(),
             (&Method::GET | &Method::HEAD, "/metrics") => self.metrics(),
-            (_, "/v1/shape") if crowded => {
-                return Err(Problem::Unavailable("this node has as many connections as it can take".into()));
-            }
-            (method, "/v1/shape") => {
-                let mut parameters = Parameters::parse(head.uri.query().unwrap_or_default())?;
-                self.access.check_secret(&parameters)?;
-                match *method {
-                    Method::GET | Method::HEAD => {}
-                    Method::POST => self.refuse_subset(body).await?,
-                    Method::DELETE => return Box::pin(self.delete(parameters)).await.map(Routed::Answered),
-                    _ => return Ok(Routed::Answered(not_allowed("use GET"))),
-                }
-                let (shape, mut place) = (parameters.shape()?, parameters.place()?);
-                if method == Method::HEAD {
-                    place.mode = Mode::CatchUp;
-                }
-                return Ok(Routed::Asked(Asked { shape, place, wishes: Wishes::of(method, &head.headers) }));
-            }
-            _ => {
+            (_, path) if path != "/v1/shape" && name.is_none() => {
                 return Err(Problem::other(
                     StatusCode::NOT_FOUND,
                     "try GET /v1/shape, /v1/health or /metrics",
                 ));
             }
+            _ if crowded => return Err(Problem::Unavailable("this node has too many connections".into())),
+            (&Method::GET | &Method::HEAD | &Method::POST, _) => {
+                return self.ask(request).await.map(Routed::Asked);
+            }
+            (&Method::DELETE, "/v1/shape") => Box::pin(self.delete(request.uri())).await?,
+            _ => not_allowed("use GET"),
         };
         Ok(Routed::Answered(response))
+    }
+
+    async fn ask(&self, request: Request) -> Result<Asked, Problem> {
+        let (head, body) = request.into_parts();
+        let mut parameters = Parameters::parse(head.uri.query().unwrap_or_default())?;
+        let (shape, grant) = match head.uri.path().strip_prefix("/v1/shapes/") {
+            Some(name) => {
+                let (shape, grant) =
+                    Box::pin(self.access.open_named(name, &head.headers, &parameters)).await?;
+                (shape, Some(grant))
+            }
+            None => {
+                self.access.check_secret(&parameters)?;
+                (parameters.shape()?, None)
+            }
+        };
+        self.access.check_tables(&shape)?;
+        if head.method == Method::POST {
+            Box::pin(self.refuse_subset(body)).await?;
+        }
+        let mut place = parameters.place()?;
+        if head.method == Method::HEAD {
+            place.mode = Mode::CatchUp;
+        }
+        let wishes = Wishes::of(&head.headers, grant.is_none() && head.method != Method::POST);
+        Ok(Asked { shape, place, wishes, grant })
     }
 
     fn serving(&self) -> Result<&(Shapes, Arc<dyn Ingest>), Problem> {
@@ -129,9 +145,14 @@ impl Api {
             .ok_or_else(|| Problem::Unavailable("this node does not have the serve role".into()))
     }
 
-    async fn answer(&self, Asked { shape, place, wishes }: &Asked) -> Result<Response, Problem> {
-        let reply = self.serving()?.0.answer(shape, place, None).await?;
-        Ok(reply.into_response(place, wishes, &self.config))
+    async fn answer(&self, Asked { shape, place, wishes, grant }: Asked) -> Result<Response, Problem> {
+        let expiry = grant.as_ref().map(|grant| grant.expiry);
+        let reply = self.serving()?.0.answer(&shape, &place, expiry).await?;
+        let response = reply.into_response(&place, &wishes, &self.config);
+        Ok(match grant {
+            Some(grant) => response.map(|body| body.holding(grant)),
+            None => response,
+        })
     }
 
     /// The body of a POST can only describe a subset. Without one it is as good as a GET.
@@ -143,7 +164,9 @@ impl Api {
         }
     }
 
-    async fn delete(&self, mut parameters: Parameters<'_>) -> Result<Response, Problem> {
+    async fn delete(&self, uri: &Uri) -> Result<Response, Problem> {
+        let mut parameters = Parameters::parse(uri.query().unwrap_or_default())?;
+        self.access.check_secret(&parameters)?;
         if !self.config.allow_delete {
             return Ok(not_allowed("deleting shapes is off: start the engine with --allow-shape-deletion"));
         }

@@ -27,7 +27,7 @@ mod socket;
 
 use std::time::Duration;
 
-pub use access::Access;
+pub use access::{Access, AccessError, Keys, Tokens};
 pub use api::Node;
 pub use server::Server;
 pub use socket::{Tls, TlsError};

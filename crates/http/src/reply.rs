@@ -7,8 +7,8 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use hyper::StatusCode;
 use hyper::header::{self, HeaderMap, HeaderName, HeaderValue};
-use hyper::{Method, StatusCode};
 use sv_query::Plan;
 
 use crate::Config;
@@ -56,11 +56,11 @@ pub struct Wishes {
     gzip: bool,
     if_none_match: Option<String>,
     /// Whether the URL alone decides the response.
-    pub public: bool,
+    public: bool,
 }
 
 impl Wishes {
-    pub fn of(method: &Method, headers: &HeaderMap) -> Wishes {
+    pub fn of(headers: &HeaderMap, public: bool) -> Wishes {
         let text = |name| headers.get(name).and_then(|value| value.to_str().ok());
         let accepts_gzip = |coding: &str| match coding.split_once(';') {
             None => coding.trim() == "gzip",
@@ -71,7 +71,7 @@ impl Wishes {
         Wishes {
             gzip: text(header::ACCEPT_ENCODING).is_some_and(|codings| codings.split(',').any(accepts_gzip)),
             if_none_match: text(header::IF_NONE_MATCH).map(str::to_owned),
-            public: method != Method::POST,
+            public,
         }
     }
 }

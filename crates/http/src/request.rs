@@ -17,13 +17,14 @@ type Text<'a> = Option<Cow<'a, str>>;
 /// The parameters as they were sent.
 #[derive(Debug, Default)]
 pub struct Parameters<'a> {
-    pub table: Text<'a>,
-    pub filter: Text<'a>,
-    pub params: BTreeMap<u32, String>,
-    pub columns: Text<'a>,
-    pub queryable_columns: Text<'a>,
     pub handle: Text<'a>,
     pub secret: Text<'a>,
+    query: &'a str,
+    table: Text<'a>,
+    filter: Text<'a>,
+    params: BTreeMap<u32, String>,
+    columns: Text<'a>,
+    queryable_columns: Text<'a>,
     replica: Text<'a>,
     log: Text<'a>,
     offset: Text<'a>,
@@ -60,7 +61,7 @@ fn repeated(parameter: &'static str) -> Problem {
 
 impl<'a> Parameters<'a> {
     pub fn parse(query: &'a str) -> Result<Parameters<'a>, Problem> {
-        let mut this = Parameters::default();
+        let mut this = Parameters { query, ..Parameters::default() };
         for (name, value) in form_urlencoded::parse(query.as_bytes()) {
             let (name, slot) = match &*name {
                 "table" => ("table", &mut this.table),
@@ -97,6 +98,26 @@ impl<'a> Parameters<'a> {
         let number =
             number.ok_or_else(|| Problem::invalid("params", "write params[1], params[2] and so on"))?;
         self.params.insert(number, value).map_or(Ok(()), |_| Err(repeated("params")))
+    }
+
+    /// A parameter that is the app's own.
+    pub fn other(&self, name: &str) -> Result<String, Problem> {
+        let mut values = form_urlencoded::parse(self.query.as_bytes()).filter(|(other, _)| other == name);
+        match (values.next(), values.next()) {
+            (Some((_, value)), None) => Ok(value.into_owned()),
+            _ => Err(Problem::invalid("params", format!("this shape needs one value for `{name}`"))),
+        }
+    }
+
+    /// The first of those that say which rows or columns are wanted.
+    pub fn defines_a_shape(&self) -> Option<&'static str> {
+        let given = [
+            ("table", self.table.is_some()),
+            ("where", self.filter.is_some()),
+            ("params", !self.params.is_empty()),
+            ("columns", self.columns.is_some() || self.queryable_columns.is_some()),
+        ];
+        given.into_iter().find_map(|(name, given)| given.then_some(name))
     }
 
     pub fn replica(&self) -> Result<Replica, Problem> {

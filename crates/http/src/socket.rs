@@ -114,6 +114,11 @@ impl AsyncWrite for Leased {
     }
 }
 
+#[allow(deprecated, reason = "the other provider is a large C build, for post-quantum key exchange")]
+pub fn crypto() -> Arc<crypto::CryptoProvider> {
+    Arc::new(crypto::ring::default_provider())
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use {path} for TLS: {reason}")]
 pub struct TlsError {
@@ -133,9 +138,7 @@ impl Tls {
         let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
         let chain = chain.map_err(about(certificate))?;
         let private_key = PrivateKeyDer::from_pem_file(key).map_err(about(key))?;
-        #[allow(deprecated, reason = "the other provider is a large C build, for post-quantum key exchange")]
-        let provider = Arc::new(crypto::ring::default_provider());
-        let mut config = ServerConfig::builder_with_provider(provider)
+        let mut config = ServerConfig::builder_with_provider(crypto())
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, private_key))
             .map_err(about(certificate))?;

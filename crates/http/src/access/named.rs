@@ -1,0 +1,110 @@
+//! Named shapes: the operator writes the SQL, and a token or a request gives only values.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hyper::StatusCode;
+use serde::Deserialize;
+use serde_json::Value;
+use sv_query::{Query, QueryError, Replica, Shape};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::quota::{Limits, too_many};
+use crate::problem::Problem;
+use crate::request::Parameters;
+
+/// A misspelt key is an error, since a `where` that was dropped would open the whole table.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct File {
+    #[serde(default)]
+    pub limits: Limits,
+    pub shapes: BTreeMap<String, Definition>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Definition {
+    table: String,
+    #[serde(rename = "where")]
+    filter: Option<String>,
+    columns: Option<String>,
+    /// `$1`, `$2` and so on.
+    #[serde(default)]
+    params: Vec<Param>,
+    /// Claims that must have these values, or be lists that hold them.
+    #[serde(default)]
+    require: BTreeMap<String, Value>,
+    /// The requests that may be open on a node at once, from all users together.
+    max_requests: Option<u32>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Param {
+    Claim(String),
+    /// A parameter in the URL, whose value the client is free to choose.
+    Request(String),
+}
+
+pub struct NamedShape {
+    definition: Definition,
+    requests: Arc<Semaphore>,
+}
+
+impl NamedShape {
+    pub fn new(definition: Definition) -> Result<NamedShape, QueryError> {
+        let requests = definition.max_requests.map_or(Semaphore::MAX_PERMITS, |most| most as usize);
+        let named = NamedShape { definition, requests: Arc::new(Semaphore::new(requests)) };
+        Query::parse(&named.with(vec![String::new(); named.definition.params.len()], Replica::Default))?;
+        Ok(named)
+    }
+
+    pub fn enter(&self) -> Result<OwnedSemaphorePermit, Problem> {
+        self.requests.clone().try_acquire_owned().map_err(|_| too_many("requests for this shape"))
+    }
+
+    pub fn shape(&self, claims: &Value, parameters: &Parameters) -> Result<Shape, Problem> {
+        let forbidden =
+            |name| Problem::other(StatusCode::FORBIDDEN, format!("the token's `{name}` will not do"));
+        for (name, wanted) in &self.definition.require {
+            let holds =
+                |found: &Value| found == wanted || found.as_array().is_some_and(|all| all.contains(wanted));
+            claim(claims, name).filter(|found| holds(found)).ok_or_else(|| forbidden(name))?;
+        }
+        // Ignoring these would be safe too, but the app would take the answer for what it asked.
+        if let Some(parameter) = parameters.defines_a_shape() {
+            return Err(Problem::invalid(parameter, "a named shape has its own: leave it out"));
+        }
+        let values = self.definition.params.iter().map(|param| match param {
+            Param::Claim(name) => claim(claims, name).and_then(literal).ok_or_else(|| forbidden(name)),
+            Param::Request(name) => parameters.other(name),
+        });
+        Ok(self.with(values.collect::<Result<_, _>>()?, parameters.replica()?))
+    }
+
+    fn with(&self, values: Vec<String>, replica: Replica) -> Shape {
+        let Definition { table, filter, columns, .. } = &self.definition;
+        let params = (1..).zip(values).collect();
+        Shape { table: table.clone(), filter: filter.clone(), params, columns: columns.clone(), replica }
+    }
+}
+
+/// By name, or by JSON pointer. Names are often URLs, so a dot cannot be the separator.
+fn claim<'a>(claims: &'a Value, name: &str) -> Option<&'a Value> {
+    if name.starts_with('/') { claims.pointer(name) } else { claims.get(name) }
+}
+
+/// A claim as Postgres would read it. A list becomes an array, for `= ANY($1)`.
+fn literal(claim: &Value) -> Option<String> {
+    let scalar = |value: &Value| match value {
+        Value::String(text) => Some(text.clone()),
+        // A float may be a large id that has been rounded to somebody else's.
+        Value::Number(number) if !number.is_f64() => Some(number.to_string()),
+        Value::Bool(flag) => Some(flag.to_string()),
+        _ => None,
+    };
+    let Value::Array(items) = claim else { return scalar(claim) };
+    let quoted = |item| Some(format!("\"{}\"", scalar(item)?.replace('\\', "\\\\").replace('"', "\\\"")));
+    Some(format!("{{{}}}", items.iter().map(quoted).collect::<Option<Vec<_>>>()?.join(",")))
+}

@@ -1,0 +1,182 @@
+//! Verifies JSON Web Tokens. The key decides the family of algorithms, never the token.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use hyper::{StatusCode, Uri};
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
+use jsonwebtoken::{AlgorithmFamily, DecodingKey, Validation};
+use serde_json::Value;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+use ureq::tls::{RootCerts, TlsConfig};
+
+use super::AccessError;
+use crate::problem::Problem;
+
+/// RFC 7518 asks this much of a key for HS256. A shorter one can be guessed from any token.
+const MIN_SECRET_BYTES: usize = 32;
+/// How long a key that its issuer has withdrawn is still believed, while the issuer can be reached.
+const REFRESH: Duration = Duration::from_secs(300);
+/// Tokens with made-up key ids cannot make us ask more often than this.
+const MIN_REFRESH: Duration = Duration::from_secs(2);
+const FETCH_TIME: Duration = Duration::from_secs(5);
+const MAX_JWKS_BYTES: u64 = 1 << 20;
+/// For an issuer whose clock is ahead. Expiry gets none.
+const LEEWAY_SECONDS: u64 = 30;
+const FOR_EVER: Duration = Duration::from_secs(366 * 86_400);
+
+struct Key {
+    id: Option<String>,
+    key: DecodingKey,
+}
+
+type KeySet = Arc<[Key]>;
+
+pub struct Keys {
+    /// Empty until a JWKS has first been read.
+    current: watch::Receiver<KeySet>,
+    /// Asks for the JWKS again, if there is one.
+    stale: Option<Arc<Notify>>,
+}
+
+impl Keys {
+    pub fn secret(secret: &str) -> Result<Keys, AccessError> {
+        let key =
+            DecodingKey::from_secret(secret.as_bytes()).ok().filter(|_| secret.len() >= MIN_SECRET_BYTES);
+        let key = key.ok_or(AccessError(format!("a JWT secret needs {MIN_SECRET_BYTES} bytes or more")))?;
+        Ok(Keys { current: watch::channel([Key { id: None, key }].into()).1, stale: None })
+    }
+
+    /// Spawns a task that keeps them fresh, and keeps the last good set while the issuer is down.
+    pub fn jwks(url: &str) -> Result<Keys, AccessError> {
+        let local = |url: &Uri| matches!(url.host(), Some("localhost" | "127.0.0.1" | "[::1]"));
+        let url = url.parse().ok().filter(|url: &Uri| url.scheme_str() == Some("https") || local(url));
+        let url = url.ok_or(AccessError("a JWKS URL must be https, or on localhost".into()))?;
+        let (sender, current) = watch::channel(KeySet::default());
+        let stale = Arc::new(Notify::new());
+        tokio::spawn(refresh(url, sender, stale.clone()));
+        Ok(Keys { current, stale: Some(stale) })
+    }
+
+    /// An unknown id may mean that the issuer has just rotated its keys, so it is asked before we refuse.
+    async fn for_id(&self, id: Option<&String>) -> KeySet {
+        let mut current = self.current.clone();
+        let keys = current.borrow_and_update().clone();
+        let Some(stale) = self.stale.as_ref().filter(|_| !keys.iter().any(|key| key.answers_to(id))) else {
+            return keys;
+        };
+        stale.notify_one();
+        _ = timeout(MIN_REFRESH + FETCH_TIME, current.changed()).await;
+        self.current.borrow().clone()
+    }
+}
+
+impl Key {
+    fn answers_to(&self, id: Option<&String>) -> bool {
+        self.id.is_none() || id.is_none() || self.id.as_ref() == id
+    }
+}
+
+async fn refresh(url: Uri, keys: watch::Sender<KeySet>, stale: Arc<Notify>) {
+    while !keys.is_closed() {
+        let url = url.clone();
+        match tokio::task::spawn_blocking(|| fetch(url)).await.unwrap_or_else(|error| Err(error.into())) {
+            Ok(fetched) => _ = keys.send_replace(fetched),
+            Err(error) => {
+                tracing::warn!(%error, "cannot read the JWKS");
+                keys.send_modify(|_| {});
+            }
+        }
+        sleep(MIN_REFRESH).await;
+        _ = timeout(REFRESH, stale.notified()).await;
+    }
+}
+
+fn fetch(url: Uri) -> Result<KeySet, Box<dyn std::error::Error + Send + Sync>> {
+    let tls = TlsConfig::builder()
+        .root_certs(RootCerts::PlatformVerifier)
+        .unversioned_rustls_crypto_provider(crate::socket::crypto());
+    let config = ureq::Agent::config_builder()
+        .https_only(url.scheme_str() == Some("https"))
+        .timeout_global(Some(FETCH_TIME))
+        .tls_config(tls.build());
+    let mut response = config.build().new_agent().get(url).call()?;
+    let set: Value =
+        serde_json::from_slice(&response.body_mut().with_config().limit(MAX_JWKS_BYTES).read_to_vec()?)?;
+    let usable = |jwk: &Value| {
+        let jwk: Jwk = serde_json::from_value(jwk.clone()).ok()?;
+        let key = DecodingKey::from_jwk(&jwk).ok()?;
+        // A symmetric key that is published would let anyone sign.
+        let signs = key.family() != AlgorithmFamily::Hmac
+            && jwk.common.public_key_use != Some(PublicKeyUse::Encryption);
+        signs.then_some(Key { id: jwk.common.key_id, key })
+    };
+    Ok(set["keys"].as_array().ok_or("it has no `keys`")?.iter().filter_map(usable).collect())
+}
+
+pub struct Tokens {
+    pub keys: Keys,
+    pub issuer: Option<String>,
+    pub audience: Option<String>,
+}
+
+pub struct Token {
+    pub user: String,
+    pub expiry: Instant,
+    pub claims: Value,
+}
+
+fn refused(reason: &str) -> Problem {
+    Problem::other(StatusCode::UNAUTHORIZED, format!("the token {reason}"))
+}
+
+impl Tokens {
+    pub(super) async fn verify(&self, token: &str) -> Result<Token, Problem> {
+        let header = jsonwebtoken::decode_header(token).map_err(|_| refused("is not a signed JWT"))?;
+        let keys = self.keys.for_id(header.kid.as_ref()).await;
+        if keys.is_empty() {
+            return Err(Problem::Unavailable("this node has no keys to check tokens with".into()));
+        }
+        for Key { key, .. } in keys.iter().filter(|key| key.answers_to(header.kid.as_ref())) {
+            match jsonwebtoken::decode(token, key, &self.validation(key)).map_err(|error| error.into_kind()) {
+                Ok(verified) => return read_claims(verified.claims),
+                Err(ErrorKind::ImmatureSignature) => return Err(refused("is not valid yet")),
+                Err(ErrorKind::InvalidIssuer) => return Err(refused("is not from --jwt-issuer")),
+                Err(ErrorKind::InvalidAudience) => return Err(refused("is not for --jwt-audience")),
+                Err(ErrorKind::MissingRequiredClaim(claim)) => {
+                    return Err(refused(&format!("has no `{claim}`")));
+                }
+                Err(_) => {}
+            }
+        }
+        Err(refused("is not signed with a known key"))
+    }
+
+    fn validation(&self, key: &DecodingKey) -> Validation {
+        let mut validation = Validation::new_for_family(key.family());
+        (validation.validate_exp, validation.validate_nbf, validation.leeway) = (false, true, LEEWAY_SECONDS);
+        if let Some(issuer) = &self.issuer {
+            validation.set_issuer(&[issuer]);
+            validation.required_spec_claims.insert("iss".into());
+        }
+        if let Some(audience) = &self.audience {
+            validation.set_audience(&[audience]);
+            validation.required_spec_claims.insert("aud".into());
+        }
+        validation
+    }
+}
+
+fn read_claims(claims: Value) -> Result<Token, Problem> {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+    let left = claims["exp"].as_f64().map(|expiry| expiry - now).filter(|left| *left > 0.0);
+    let left = left.ok_or_else(|| refused("has expired"))?.min(FOR_EVER.as_secs_f64());
+    let user = match &claims["sub"] {
+        Value::String(user) => user.clone(),
+        Value::Number(user) => user.to_string(),
+        _ => return Err(refused("has no `sub`")),
+    };
+    Ok(Token { user, expiry: Instant::now() + Duration::from_secs_f64(left), claims })
+}
