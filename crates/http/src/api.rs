@@ -63,7 +63,7 @@ struct Asked {
 
 enum Routed {
     Answered(Response),
-    Asked(Asked),
+    Asked(Box<Asked>),
 }
 
 impl Api {
@@ -82,7 +82,7 @@ impl Api {
     pub async fn respond(&self, request: Request, crowded: bool) -> Response {
         let response = match Box::pin(self.route(request, crowded)).await {
             Ok(Routed::Answered(response)) => Ok(response),
-            Ok(Routed::Asked(asked)) => self.answer(asked).await,
+            Ok(Routed::Asked(asked)) => self.answer(*asked).await,
             Err(problem) => Err(problem),
         };
         let mut response = response.unwrap_or_else(Problem::into_response);
@@ -113,7 +113,7 @@ impl Api {
         Ok(Routed::Answered(response))
     }
 
-    async fn ask(&self, request: Request) -> Result<Asked, Problem> {
+    async fn ask(&self, request: Request) -> Result<Box<Asked>, Problem> {
         let (head, body) = request.into_parts();
         let mut parameters = Parameters::parse(head.uri.query().unwrap_or_default())?;
         let (shape, grant) = match head.uri.path().strip_prefix("/v1/shapes/") {
@@ -136,7 +136,7 @@ impl Api {
             place.mode = Mode::CatchUp;
         }
         let wishes = Wishes::of(&head.headers, grant.is_none() && head.method != Method::POST);
-        Ok(Asked { shape, place, wishes, grant })
+        Ok(Box::new(Asked { shape, place, wishes, grant }))
     }
 
     fn serving(&self) -> Result<&(Shapes, Arc<dyn Ingest>), Problem> {
