@@ -1,0 +1,87 @@
+//! What makes several processes one engine. It has no master and no consensus.
+//!
+//! Store and ingest nodes [announce](Node::run) themselves, and every node keeps a [`Roster`] of what it
+//! hears. [`Cluster`] turns that roster and a [`Transport`] into the interfaces that the roles already use:
+//! the sharded `Store`, the leading `Ingest`, and a store node's `Peers`. Only [`net`] does I/O, so a
+//! simulation can supply its own transport and carry the announcements.
+
+mod hot;
+mod merge;
+pub mod net;
+mod node;
+mod remote_ingest;
+mod roster;
+mod sharded;
+pub mod wire;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use sv_ports::{NodeId, Peers, Shard};
+use tokio::sync::Semaphore;
+
+pub use hot::HotGroups;
+pub use node::{Ingester, Node};
+pub use roster::{Placement, Places, Roster};
+use wire::{Announcement, Reply, Request};
+
+/// The call may or may not have been carried out.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unreachable(pub String);
+
+/// Dropping it cancels the call.
+pub type Replies = BoxStream<'static, Result<Reply, Unreachable>>;
+
+pub trait Transport: Send + Sync + 'static {
+    /// Carries the request to [`Node::answer`]. It must fail soon if that node is dead or paused.
+    fn call(&self, to: &Announcement, request: Request) -> Replies;
+}
+
+/// The other nodes, as one node calls them.
+pub struct Cluster {
+    id: NodeId,
+    roster: Arc<Roster>,
+    transport: Arc<dyn Transport>,
+    hedges: Semaphore,
+}
+
+impl Cluster {
+    pub fn new(id: NodeId, roster: Arc<Roster>, transport: Arc<dyn Transport>) -> Cluster {
+        Cluster { id, roster, transport, hedges: Semaphore::new(sharded::CONCURRENT_HEDGES) }
+    }
+
+    fn call(&self, to: &Announcement, request: Request) -> Replies {
+        let (roster, id) = (self.roster.clone(), to.id);
+        metrics::counter!("sharedview_peer_calls_total").increment(1);
+        let failed = move |error: &Unreachable| {
+            metrics::counter!("sharedview_peer_calls_failed_total").increment(1);
+            tracing::debug!(%error, "a call failed");
+            roster.suspect(id);
+        };
+        self.transport.call(to, request).inspect_err(failed).boxed()
+    }
+}
+
+#[async_trait]
+impl Peers for Cluster {
+    fn holders(&self, shard: Shard) -> Option<Vec<NodeId>> {
+        let placement = self.roster.is_settled().then(|| self.roster.placement())?;
+        Some(placement.of(shard).holders.iter().map(|member| member.id).filter(|id| *id != self.id).collect())
+    }
+
+    async fn ask(&self, node: NodeId, urgent: bool, request: Bytes) -> Result<Bytes, String> {
+        let (member, silent) = self.roster.member(node).ok_or("that node has gone")?;
+        if silent && urgent {
+            return Err(format!("{} has gone silent", member.address));
+        }
+        match self.call(&member, Request::Copy { urgent, request }).next().await {
+            Some(Ok(Reply::Copy(reply))) => Ok(reply),
+            Some(Err(Unreachable(reason))) => Err(reason),
+            _ => Err(format!("{} did not answer as a store node", member.address)),
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! Splitting a read among several answerers, and putting their pages back together.
+
+use sv_ports::{Page, Read, StoreError};
+
+/// The answer for some of a read's groups.
+pub(crate) struct Part {
+    /// Ascending indexes into the groups of the whole read. The page's items index this.
+    pub groups: Vec<u32>,
+    pub page: Page,
+}
+
+/// No part is asked for less than this, however few its groups: one of them may be most of the answer.
+const LEAST_SHARE: usize = 4;
+
+/// The read of some of its groups.
+pub(crate) fn narrow(read: &Read, groups: &[u32]) -> Read {
+    // Twice a fair share, so that a read which fits in one page is seldom cut by an uneven split.
+    let share = (read.limit_bytes / read.groups.len().max(1)).saturating_mul(2 * groups.len());
+    Read {
+        groups: groups.iter().map(|index| read.groups[*index as usize].clone()).collect(),
+        after: read.after.clone(),
+        limit_bytes: share.clamp(read.limit_bytes.div_ceil(LEAST_SHARE), read.limit_bytes),
+        ..*read
+    }
+}
+
+/// The page ends where the first unfinished part does: beyond that, the others would leave gaps.
+pub(crate) fn merge(read: &Read, parts: Vec<Part>) -> Result<Page, StoreError> {
+    let misfit = || StoreError::Unavailable("a store node's page does not fit the read".to_owned());
+    let more = parts.iter().filter_map(|part| part.page.more.as_ref()).min().cloned();
+    let mut items = Vec::with_capacity(parts.iter().map(|part| part.page.items.len()).sum());
+    for Part { groups, page } in parts {
+        let end = more.as_ref().filter(|_| page.more != more).map(|end| (end.position, &end.group));
+        for mut item in page.items {
+            item.group = *groups.get(item.group as usize).ok_or_else(misfit)?;
+            // A group is in one part, so the primary key never has to decide between two.
+            match end.map(|end| (item.position, &read.groups[item.group as usize]).cmp(&end)) {
+                None | Some(std::cmp::Ordering::Less) => items.push(item),
+                Some(std::cmp::Ordering::Equal) => return Err(misfit()),
+                Some(std::cmp::Ordering::Greater) => break,
+            }
+        }
+    }
+    items.sort_by_key(|item| (item.position, item.group));
+    Ok(Page { items, more })
+}

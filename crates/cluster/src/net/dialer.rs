@@ -1,0 +1,90 @@
+//! The calling side. Each peer gets two connections, so that an urgent read never queues behind a bulk one.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use http_body_util::Full;
+use hyper::client::conn::http2::{Builder, SendRequest};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use parking_lot::Mutex;
+use sv_ports::NodeId;
+use tokio::time::timeout;
+
+use super::{CALL_WINDOW_BYTES, CONNECTION_WINDOW_BYTES, Credentials, HTTP2_FRAME_BYTES, describe, messages};
+use crate::wire::{Request, frame};
+use crate::{Announcement, Replies, Transport, Unreachable};
+
+/// A peer that has calls outstanding is pinged after this much silence.
+const PING_AFTER: Duration = Duration::from_millis(150);
+/// How long a peer may take over a ping, or over connecting. Giving up on bulk work wastes more.
+const URGENT_PATIENCE: Duration = Duration::from_millis(600);
+const BULK_PATIENCE: Duration = Duration::from_secs(3);
+
+type Connection = Shared<BoxFuture<'static, Result<SendRequest<Full<Bytes>>, String>>>;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Lane {
+    id: NodeId,
+    address: String,
+    urgent: bool,
+}
+
+pub struct Dialer {
+    credentials: Credentials,
+    connections: Arc<Mutex<HashMap<Lane, Connection>>>,
+}
+
+impl Dialer {
+    pub fn new(credentials: Credentials) -> Dialer {
+        Dialer { credentials, connections: Arc::default() }
+    }
+
+    /// A task owns each connection, and takes it out of the map when it ends.
+    fn connect(&self, lane: Lane) -> Connection {
+        let (credentials, connections) = (self.credentials.clone(), self.connections.clone());
+        let (opened, connection) = tokio::sync::oneshot::channel();
+        tokio::spawn(async move {
+            let patience = if lane.urgent { URGENT_PATIENCE } else { BULK_PATIENCE };
+            let open = async {
+                let socket =
+                    credentials.dial(&lane.address, lane.id).await.map_err(|error| error.to_string())?;
+                let mut builder = Builder::new(TokioExecutor::new());
+                builder.timer(TokioTimer::new()).keep_alive_interval(PING_AFTER).keep_alive_timeout(patience);
+                builder.initial_stream_window_size(CALL_WINDOW_BYTES).max_frame_size(HTTP2_FRAME_BYTES);
+                builder.initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+                builder.max_local_error_reset_streams(None).max_concurrent_reset_streams(4096);
+                builder.handshake(TokioIo::new(socket)).await.map_err(describe)
+            };
+            match timeout(patience, open).await.unwrap_or_else(|_| Err("connecting timed out".to_owned())) {
+                Ok((sender, running)) => {
+                    opened.send(Ok(sender)).ok();
+                    running.await.ok();
+                }
+                Err(reason) => drop(opened.send(Err(reason))),
+            }
+            connections.lock().remove(&lane);
+        });
+        connection.unwrap_or_else(|_| Err("this node is stopping".to_owned())).boxed().shared()
+    }
+}
+
+impl Transport for Dialer {
+    fn call(&self, to: &Announcement, request: Request) -> Replies {
+        let lane = Lane { id: to.id, address: to.address.clone(), urgent: request.is_urgent() };
+        let connection =
+            self.connections.lock().entry(lane).or_insert_with_key(|lane| self.connect(lane.clone())).clone();
+        let address = to.address.clone();
+        let call = async move {
+            let body = Full::new(frame(&request).map_err(|error| error.to_string())?);
+            let request = hyper::Request::post("http://peer/").body(body).expect("the request is constant");
+            let response = connection.await?.send_request(request).await.map_err(describe)?;
+            Ok(messages(response.into_body()))
+        };
+        let unreachable = move |reason: String| Unreachable(format!("cannot reach {address}: {reason}"));
+        call.try_flatten_stream().map_err(unreachable).boxed()
+    }
+}

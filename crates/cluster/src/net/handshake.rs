@@ -1,0 +1,152 @@
+//! How two nodes agree on a version and prove to each other that they know the secret, without sending it.
+//!
+//! Each sends a hello with a fresh nonce, and then a keyed hash of both hellos. The caller proves itself
+//! first, so a stranger who connects learns nothing to guess the secret from. Under TLS the proofs also
+//! cover the session's keys, so they cannot be relayed.
+
+use std::io::{self, Error};
+use std::path::Path;
+use std::sync::Arc;
+
+use sv_ports::NodeId;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::wire::{OLDEST_VERSION, Secret, VERSION};
+
+const MAGIC: &[u8; 6] = b"svpeer";
+const EXPORTER_LABEL: &[u8] = b"EXPORTER-sharedview-peer";
+
+/// The magic, the oldest and newest version, the sender's id and a nonce. No version may change this.
+type Hello = [u8; 6 + 2 + 8 + 16];
+/// Ties the proofs to a TLS session. It is zero without one.
+type Binding = [u8; 32];
+
+pub(super) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+#[derive(Clone)]
+pub struct Tls {
+    acceptor: TlsAcceptor,
+    connector: TlsConnector,
+}
+
+impl Tls {
+    /// From PEM files. A node's certificate must name the host that it advertises.
+    pub fn load(certificate: &Path, key: &Path, authority: &Path) -> io::Result<Tls> {
+        let unreadable =
+            |path: &Path, error| Error::other(format!("cannot read {}: {error}", path.display()));
+        let certificates = |path: &Path| {
+            let all = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+            all.map_err(|error| unreadable(path, error))
+        };
+        let key = PrivateKeyDer::from_pem_file(key).map_err(|error| unreadable(key, error))?;
+        let mut roots = RootCertStore::empty();
+        if roots.add_parsable_certificates(certificates(authority)?).0 == 0 {
+            return Err(Error::other(format!("{} holds no certificate", authority.display())));
+        }
+        #[allow(
+            deprecated,
+            reason = "ring is what the NATS client uses, and one provider is enough to build"
+        )]
+        let provider = Arc::new(crypto::ring::default_provider());
+        let server =
+            ServerConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions();
+        let server = server.map_err(Error::other)?.with_no_client_auth();
+        let server = server.with_single_cert(certificates(certificate)?, key).map_err(Error::other)?;
+        let client = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+        let client = client.map_err(Error::other)?.with_root_certificates(roots).with_no_client_auth();
+        Ok(Tls { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
+    }
+}
+
+/// Who this node is, and how it proves that it belongs.
+#[derive(Clone)]
+pub struct Credentials {
+    pub id: NodeId,
+    pub secret: Secret,
+    pub tls: Option<Tls>,
+}
+
+impl Credentials {
+    pub(super) async fn dial(&self, address: &str, expected: NodeId) -> io::Result<Box<dyn Socket>> {
+        let tcp = TcpStream::connect(address).await?;
+        tcp.set_nodelay(true)?;
+        let (mut socket, binding): (Box<dyn Socket>, _) = match &self.tls {
+            None => (Box::new(tcp), Binding::default()),
+            Some(tls) => {
+                let host =
+                    address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+                let name = ServerName::try_from(host.to_owned()).map_err(Error::other)?;
+                let stream = tls.connector.connect(name, tcp).await?;
+                let binding = stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None);
+                (Box::new(stream), binding.map_err(Error::other)?)
+            }
+        };
+        let (id, hellos) = self.greet(&mut socket).await?;
+        if id != expected {
+            return Err(Error::other("another node now listens at that address"));
+        }
+        let transcript = [&hellos[0][..], &hellos[1], &binding].concat();
+        self.prove(&mut socket, b"caller", &transcript).await?;
+        self.check(&mut socket, b"callee", &transcript).await?;
+        Ok(socket)
+    }
+
+    pub(super) async fn admit(&self, tcp: TcpStream) -> io::Result<Box<dyn Socket>> {
+        tcp.set_nodelay(true)?;
+        let (mut socket, binding): (Box<dyn Socket>, _) = match &self.tls {
+            None => (Box::new(tcp), Binding::default()),
+            Some(tls) => {
+                let stream = tls.acceptor.accept(tcp).await?;
+                let binding = stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None);
+                (Box::new(stream), binding.map_err(Error::other)?)
+            }
+        };
+        let (_, hellos) = self.greet(&mut socket).await?;
+        let transcript = [&hellos[1][..], &hellos[0], &binding].concat();
+        self.check(&mut socket, b"caller", &transcript).await?;
+        self.prove(&mut socket, b"callee", &transcript).await?;
+        Ok(socket)
+    }
+
+    /// The other node's id, and our hello followed by its.
+    async fn greet(&self, socket: &mut dyn Socket) -> io::Result<(NodeId, [Hello; 2])> {
+        let nonce: [u8; 16] = rand::random();
+        let ours = [&MAGIC[..], &[OLDEST_VERSION, VERSION], &self.id.0.to_le_bytes(), &nonce].concat();
+        socket.write_all(&ours).await?;
+        socket.flush().await?;
+        let mut theirs = Hello::default();
+        socket.read_exact(&mut theirs).await?;
+        if !theirs.starts_with(MAGIC) {
+            return Err(Error::other("it is not a sharedview node, or only one of the two uses TLS"));
+        }
+        let (oldest, newest) = (theirs[6], theirs[7]);
+        if oldest > VERSION || newest < OLDEST_VERSION {
+            return Err(Error::other(format!(
+                "it speaks peer versions {oldest} to {newest}, and this node {OLDEST_VERSION} to {VERSION}: \
+                 upgrade the older one"
+            )));
+        }
+        let id = NodeId(u64::from_le_bytes(*theirs[8..].first_chunk().expect("a hello has an id")));
+        Ok((id, [ours.try_into().expect("the size of a hello"), theirs]))
+    }
+
+    async fn prove(&self, socket: &mut dyn Socket, side: &[u8], transcript: &[u8]) -> io::Result<()> {
+        socket.write_all(self.secret.sign(side, transcript).as_bytes()).await?;
+        socket.flush().await
+    }
+
+    async fn check(&self, socket: &mut dyn Socket, side: &[u8], transcript: &[u8]) -> io::Result<()> {
+        let mut proof = [0; 32];
+        // Hashes compare in constant time.
+        if socket.read_exact(&mut proof).await.is_err() || self.secret.sign(side, transcript) != proof {
+            return Err(Error::other("it hung up or does not have the same peer secret"));
+        }
+        Ok(())
+    }
+}

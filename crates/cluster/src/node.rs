@@ -1,0 +1,132 @@
+//! This node as its peers see it: what it announces, and how it answers them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryFutureExt};
+use sv_log::Position;
+use sv_ports::{Ingest, IngestError, NodeId, Page, StoreCopy, StoreError};
+use tokio::time::{Instant, sleep};
+
+use crate::Roster;
+use crate::wire::{ANNOUNCE_EVERY, Announcement, Holdings, Reply, Request};
+
+/// How soon a change of leader or of shards is announced.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// Long enough for peers to hear that this node is leaving, and for it to hear the same of them.
+const NOTICE: Duration = Duration::from_millis(300);
+
+/// An ingester, and whether it leads at the moment.
+pub struct Ingester {
+    pub ingest: Arc<dyn Ingest>,
+    pub leads: Box<dyn Fn() -> bool + Send + Sync>,
+}
+
+pub struct Node {
+    id: NodeId,
+    address: String,
+    ingester: Option<Ingester>,
+    store: Option<Arc<dyn StoreCopy>>,
+    roster: Arc<Roster>,
+    leaving: AtomicBool,
+}
+
+impl Node {
+    pub fn new(
+        id: NodeId,
+        address: String,
+        ingester: Option<Ingester>,
+        store: Option<Arc<dyn StoreCopy>>,
+        roster: Arc<Roster>,
+    ) -> Node {
+        Node { id, address, ingester, store, roster, leaving: AtomicBool::new(false) }
+    }
+
+    pub fn announcement(&self) -> Announcement {
+        let status = self.store.as_ref().map(|store| store.status());
+        Announcement {
+            id: self.id,
+            address: self.address.clone(),
+            leading: self.ingester.as_ref().map(|ingester| (ingester.leads)()),
+            shards: status.map(|status| Holdings { kept: status.kept, complete: status.complete }),
+            leaving: self.leaving.load(Ordering::Relaxed),
+            doubted: self.roster.doubted(),
+        }
+    }
+
+    /// Announces this node and keeps its store's shards in step with the roster, until it is dropped.
+    /// Everyone must hear what `announce` is given, this node's own roster included.
+    pub async fn run(&self, announce: impl Fn(&Announcement)) {
+        let (mut announced, mut kept) = (None::<(Announcement, Instant)>, None);
+        loop {
+            let now = self.announcement();
+            if let (Some(store), Some(holdings)) = (&self.store, now.shards)
+                && self.roster.is_settled()
+                && self.roster.member(self.id).is_some_and(|(_, silent)| !silent)
+            {
+                let shards = self.roster.placement().to_keep(self.id, holdings.kept);
+                if kept.replace(shards) != Some(shards) {
+                    tracing::info!(shards = shards.len(), "this store node's shards have changed");
+                    store.keep(shards);
+                }
+            }
+            if announced.as_ref().is_none_or(|(last, at)| *last != now || at.elapsed() >= ANNOUNCE_EVERY) {
+                announce(&now);
+                announced = Some((now, Instant::now()));
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Tells everyone that this node is leaving, and waits until it has no shard's only complete copy, or
+    /// there is nobody to take it. The caller bounds the wait.
+    pub async fn leave(&self) {
+        self.leaving.store(true, Ordering::Relaxed);
+        sleep(NOTICE).await;
+        let Some(store) = &self.store else { return };
+        loop {
+            let placement = self.roster.placement();
+            let mut places = store.status().complete.iter().map(|shard| placement.of(shard));
+            if places.all(|places| places.safe || places.owners.iter().all(|owner| owner.id == self.id)) {
+                return;
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    pub fn answer(self: Arc<Node>, request: Request) -> BoxStream<'static, Reply> {
+        let Request::Fill(request) = request else {
+            return async move { self.answer_once(request).await }.into_stream().boxed();
+        };
+        let fill = async move { self.ingest()?.fill(request).await };
+        let parts = fill.try_flatten_stream().map(|part| part.map_or_else(Reply::IngestFailed, Reply::Fill));
+        parts.boxed()
+    }
+
+    async fn answer_once(&self, request: Request) -> Reply {
+        let page = |page: Result<Page, _>| page.map_or_else(Reply::StoreFailed, Reply::Page);
+        let position =
+            |position: Result<Position, _>| position.map_or_else(Reply::IngestFailed, Reply::Position);
+        match (request, &self.store, self.ingest()) {
+            (Request::Read(read), Some(store), _) => page(store.read(read).await),
+            (Request::ReadHeld(read), Some(store), _) => page(store.read_held(read).await),
+            (Request::Copy { request, .. }, Some(store), _) => Reply::Copy(store.answer(request).await),
+            (Request::Read(_) | Request::ReadHeld(_) | Request::Copy { .. }, None, _) => {
+                Reply::StoreFailed(StoreError::Unavailable(format!("{} is not a store node", self.address)))
+            }
+            (Request::Join(table), _, Ok(ingest)) => position(ingest.join(table).await),
+            (Request::Arrange(arrangements), _, Ok(ingest)) => position(ingest.arrange(arrangements).await),
+            (Request::DeleteShape(table, query), _, Ok(ingest)) => {
+                position(ingest.delete_shape(table, query).await)
+            }
+            (Request::Head, _, Ok(ingest)) => position(ingest.head().await),
+            _ => Reply::IngestFailed(IngestError::NotLeader),
+        }
+    }
+
+    fn ingest(&self) -> Result<&dyn Ingest, IngestError> {
+        self.ingester.as_ref().map(|ingester| &*ingester.ingest).ok_or(IngestError::NotLeader)
+    }
+}

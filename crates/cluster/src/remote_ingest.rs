@@ -1,0 +1,86 @@
+//! The leading ingester, wherever it is.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::{StreamExt, stream};
+use sv_log::{Arrangement, Position, TableId, TableName};
+use sv_ports::{Fill, FillRequest, Ingest, IngestError};
+use tokio::time::{Instant, sleep};
+
+use crate::wire::{Reply, Request};
+use crate::{Cluster, Replies, Unreachable};
+
+/// A call waits this long for a leader, which covers taking over from a paused one.
+const FAILOVER: Duration = Duration::from_secs(6);
+const RETRY: Duration = Duration::from_millis(100);
+
+impl Cluster {
+    /// The leader's first reply, and the rest. Every call is idempotent, so it is safe to repeat.
+    async fn ask_leader(&self, request: Request) -> Result<(Reply, Replies), IngestError> {
+        let deadline = Instant::now() + FAILOVER;
+        let mut reason = "no ingest node is known".to_owned();
+        while Instant::now() < deadline {
+            for member in self.roster.ingesters() {
+                let mut replies = self.call(&member, request.clone());
+                let first = tokio::select! {
+                    biased;
+                    first = replies.next() => first,
+                    () = self.roster.deposed(member.id) => break,
+                };
+                reason = match first {
+                    Some(Ok(Reply::IngestFailed(IngestError::NotLeader))) => {
+                        "no ingest node leads".to_owned()
+                    }
+                    Some(Ok(Reply::IngestFailed(error))) => return Err(error),
+                    Some(Ok(reply)) => return Ok((reply, replies)),
+                    Some(Err(Unreachable(reason))) => reason,
+                    None => return Err(misfit()),
+                };
+            }
+            sleep(RETRY).await;
+        }
+        Err(IngestError::Unavailable(reason))
+    }
+
+    async fn ask_position(&self, request: Request) -> Result<Position, IngestError> {
+        match self.ask_leader(request).await? {
+            (Reply::Position(position), _) => Ok(position),
+            _ => Err(misfit()),
+        }
+    }
+}
+
+fn misfit() -> IngestError {
+    IngestError::Unavailable("an ingest node's reply does not fit the call".to_owned())
+}
+
+#[async_trait]
+impl Ingest for Cluster {
+    async fn join(&self, table: TableName) -> Result<Position, IngestError> {
+        self.ask_position(Request::Join(table)).await
+    }
+
+    async fn arrange(&self, arrangements: Vec<Arrangement>) -> Result<Position, IngestError> {
+        self.ask_position(Request::Arrange(arrangements)).await
+    }
+
+    async fn delete_shape(&self, table: TableId, query: Option<u64>) -> Result<Position, IngestError> {
+        self.ask_position(Request::DeleteShape(table, query)).await
+    }
+
+    async fn head(&self) -> Result<Position, IngestError> {
+        self.ask_position(Request::Head).await
+    }
+
+    async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError> {
+        let (first, rest) = self.ask_leader(Request::Fill(request)).await?;
+        let parts = stream::iter([Ok(first)]).chain(rest).map(|reply| match reply {
+            Ok(Reply::Fill(part)) => Ok(part),
+            Ok(Reply::IngestFailed(error)) => Err(error),
+            Ok(_) => Err(misfit()),
+            Err(Unreachable(reason)) => Err(IngestError::Unavailable(reason)),
+        });
+        Ok(parts.boxed())
+    }
+}

@@ -1,0 +1,229 @@
+//! Which store and ingest nodes there are, and where each shard belongs, as one node sees it.
+//!
+//! Nobody agrees on this. Two nodes with different rosters send a read to different copies, which costs
+//! time and changes no answer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sv_ports::{NodeId, Shard, ShardSet};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use crate::wire::{ANNOUNCE_EVERY, Announcement, Holdings};
+
+pub const COPIES: usize = 2;
+/// A node that has been silent this long is asked last.
+const QUIET: Duration = Duration::from_millis(1200);
+/// After this long, its shards are copied elsewhere.
+const ABSENT: Duration = Duration::from_secs(5);
+/// A node that failed or was slow is asked last for at least this long, and then until it is heard from.
+const PENALTY: Duration = Duration::from_secs(1);
+/// Every node that is up has been heard within this long.
+const SETTLED: Duration = Duration::from_millis(700);
+
+pub type Member = Arc<Announcement>;
+
+pub struct Roster {
+    /// How long a silent node is expected back, with its history.
+    patience: Duration,
+    state: Mutex<State>,
+    changed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// Time spent listening. It stands still while nothing is heard, so an outage of NATS, or a pause of
+    /// this process, ages nobody.
+    clock: Duration,
+    last_heard: Option<Instant>,
+    nodes: BTreeMap<NodeId, Node>,
+    /// Worked out on first use after a change.
+    placement: Option<Arc<Placement>>,
+}
+
+struct Node {
+    member: Member,
+    heard: Duration,
+    suspected: Option<Instant>,
+    standing: Standing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Standing {
+    Well,
+    Suspected,
+    Quiet,
+    Absent,
+}
+
+/// For each shard.
+pub struct Placement(Vec<Places>);
+
+pub struct Places {
+    /// Where it belongs.
+    pub owners: Vec<Member>,
+    /// The owners and every other node that may have some of it, in the order to ask them.
+    pub holders: Vec<Member>,
+    /// Whether a complete copy is on a node that is well and is staying.
+    pub safe: bool,
+    /// Whether it may have a copy on a node that has never been heard from.
+    pub doubted: bool,
+}
+
+impl Placement {
+    pub fn of(&self, shard: Shard) -> &Places {
+        &self.0[shard.index()]
+    }
+
+    /// What a store node owns, and what it has that the owners have not finished copying.
+    pub fn to_keep(&self, id: NodeId, kept: ShardSet) -> ShardSet {
+        let keeps = |shard: &Shard| {
+            let owners = &self.of(*shard).owners;
+            let handed_over = owners.len() == COPIES && owners.iter().all(|owner| owner.holds(*shard).1);
+            owners.iter().any(|owner| owner.id == id) || kept.contains(*shard) && !handed_over
+        };
+        Shard::all().filter(keeps).collect()
+    }
+}
+
+impl Announcement {
+    /// Whether it keeps the shard, and whether its copy is complete.
+    fn holds(&self, shard: Shard) -> (bool, bool) {
+        let Holdings { kept, complete } = self.shards.unwrap_or_default();
+        (kept.contains(shard), complete.contains(shard))
+    }
+}
+
+/// Rendezvous hashing: a shard belongs to the nodes that score highest, so a node that comes or goes moves
+/// only its own share. This is SplitMix64's finaliser, and all versions must agree on it.
+fn score(id: NodeId, shard: Shard) -> u64 {
+    let mut bits = id.0 ^ (u64::from(shard.0) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    bits ^ bits >> 31
+}
+
+impl Roster {
+    pub fn new(patience: Duration) -> Roster {
+        Roster { patience: patience.max(ABSENT), state: Mutex::default(), changed: Notify::new() }
+    }
+
+    pub fn hear(&self, announcement: Announcement) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        let State { clock, last_heard, nodes, placement } = &mut *state;
+        let was_new = *clock < self.patience;
+        *clock += last_heard.replace(now).map_or(Duration::ZERO, |last| (now - last).min(ANNOUNCE_EVERY));
+        let mut changed = was_new && *clock >= self.patience;
+
+        let member = Arc::new(announcement);
+        let node = nodes.entry(member.id).or_insert_with(|| {
+            tracing::info!(node = %format_args!("{:016x}", member.id.0), member.address, "a node has joined");
+            changed = true;
+            Node { member: member.clone(), heard: *clock, suspected: None, standing: Standing::Well }
+        });
+        changed |= node.member != member;
+        (node.member, node.heard) = (member, *clock);
+        node.suspected.take_if(|since| now - *since >= PENALTY);
+
+        nodes.retain(|id, node| {
+            let silence = *clock - node.heard;
+            let standing = match silence {
+                _ if silence >= ABSENT => Standing::Absent,
+                _ if silence >= QUIET => Standing::Quiet,
+                _ if node.suspected.is_some() => Standing::Suspected,
+                _ => Standing::Well,
+            };
+            changed |= std::mem::replace(&mut node.standing, standing) != standing || silence > self.patience;
+            if silence > self.patience {
+                tracing::info!(node = %format_args!("{:016x}", id.0), node.member.address, "a node has gone");
+            }
+            silence <= self.patience
+        });
+        if changed {
+            *placement = None;
+            self.changed.notify_waiters();
+        }
+    }
+
+    /// Notes that a call failed, or lost to its hedge.
+    pub fn suspect(&self, id: NodeId) {
+        let state = &mut *self.state.lock();
+        if let Some(node) = state.nodes.get_mut(&id) {
+            node.suspected = Some(Instant::now());
+            if node.standing == Standing::Well {
+                (node.standing, state.placement) = (Standing::Suspected, None);
+            }
+        }
+    }
+
+    /// Whether this node has listened for long enough to know everyone who is up.
+    pub fn is_settled(&self) -> bool {
+        self.state.lock().clock >= SETTLED
+    }
+
+    /// The node, and whether it has gone silent.
+    pub fn member(&self, id: NodeId) -> Option<(Member, bool)> {
+        self.state.lock().nodes.get(&id).map(|node| (node.member.clone(), node.standing >= Standing::Quiet))
+    }
+
+    /// In the order to ask them. A leader that NATS has lost sight of may still lead, so none is left out.
+    pub fn ingesters(&self) -> Vec<Member> {
+        let state = self.state.lock();
+        let mut nodes: Vec<_> = state.nodes.values().filter(|node| node.member.leading.is_some()).collect();
+        nodes.sort_by_key(|node| {
+            (node.standing >= Standing::Quiet, node.member.leading != Some(true), node.standing)
+        });
+        nodes.iter().map(|node| node.member.clone()).collect()
+    }
+
+    /// Resolves once this ingester has gone silent and another leads.
+    pub async fn deposed(&self, id: NodeId) {
+        loop {
+            let changed = self.changed.notified();
+            let replaced = |first: &Member| first.id != id && first.leading == Some(true);
+            if self.member(id).is_none_or(|(_, silent)| silent)
+                && self.ingesters().first().is_some_and(replaced)
+            {
+                return;
+            }
+            changed.await;
+        }
+    }
+
+    /// The shards that this node, from what it has heard itself, thinks may have a copy on a silent node.
+    pub fn doubted(&self) -> ShardSet {
+        let state = self.state.lock();
+        if state.clock < self.patience {
+            return ShardSet::ALL;
+        }
+        let silent = state.nodes.values().filter(|node| node.standing >= Standing::Quiet);
+        silent.filter_map(|node| node.member.shards).flat_map(|shards| shards.kept.iter()).collect()
+    }
+
+    pub fn placement(&self) -> Arc<Placement> {
+        let State { clock, nodes, placement, .. } = &mut *self.state.lock();
+        let place = |shard| places(nodes, shard, *clock < self.patience);
+        placement.get_or_insert_with(|| Arc::new(Placement(Shard::all().map(place).collect()))).clone()
+    }
+}
+
+fn places(nodes: &BTreeMap<NodeId, Node>, shard: Shard, newcomer: bool) -> Places {
+    let mut ranked: Vec<_> = nodes.values().filter(|node| node.member.shards.is_some()).collect();
+    ranked.sort_by_cached_key(|node| std::cmp::Reverse(score(node.member.id, shard)));
+    let staying = ranked.iter().filter(|node| node.standing != Standing::Absent && !node.member.leaving);
+    let owners: Vec<_> = staying.take(COPIES).map(|node| node.member.clone()).collect();
+    ranked.retain(|node| node.member.holds(shard).0 || owners.iter().any(|owner| owner.id == node.member.id));
+    ranked.sort_by_key(|node| (node.standing, !node.member.holds(shard).1, node.member.leaving));
+    let is_safe =
+        |node: &&Node| node.standing < Standing::Quiet && !node.member.leaving && node.member.holds(shard).1;
+    let vouches = |node: &Node| node.standing < Standing::Quiet && !node.member.doubted.contains(shard);
+    Places {
+        owners,
+        holders: ranked.iter().map(|node| node.member.clone()).collect(),
+        safe: ranked.iter().any(is_safe),
+        doubted: newcomer && !nodes.values().any(vouches),
+    }
+}

@@ -1,0 +1,143 @@
+//! The store, as serve nodes see it: a read is split by node, hedged to the other copy, and merged.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::future::{BoxFuture, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use sv_ports::{NodeId, Page, Read, Shard, Store, StoreError};
+use tokio::time::sleep;
+
+use crate::merge::{Part, merge, narrow};
+use crate::roster::{Member, Placement};
+use crate::wire::{Reply, Request};
+use crate::{Cluster, Unreachable};
+
+/// After this long the other copy is asked too, for groups that it already holds.
+const HEDGE_AFTER: Duration = Duration::from_millis(100);
+/// A node that answers pings but not this read is taken to be stuck, and the other copy may fill.
+const STUCK_AFTER: Duration = Duration::from_secs(20);
+/// So that a slow cluster is not made slower by twice the reads.
+pub(crate) const CONCURRENT_HEDGES: usize = 64;
+const CONCURRENT_SHARDS: usize = 16;
+
+/// Indexes into the read's groups, by shard.
+type Shards = BTreeMap<Shard, Vec<u32>>;
+
+#[async_trait]
+impl Store for Cluster {
+    async fn read(&self, read: Read) -> Result<Page, StoreError> {
+        let mut shards = Shards::new();
+        for (index, group) in (0..).zip(&read.groups) {
+            shards.entry(Shard::of(group)).or_default().push(index);
+        }
+        let placement = self.roster.placement();
+        let search = Search {
+            cluster: self,
+            placement: &placement,
+            read: &read,
+            asked: Vec::new(),
+            failure: None,
+            may_fill: true,
+        };
+        let parts = match search.gather(shards.clone()).await {
+            // Each node may have meant a different shard, while between them they have all the history.
+            Err(StoreError::TooOld) if shards.len() > 1 => {
+                let singly: Vec<_> =
+                    shards.into_iter().map(|shard| search.gather(Shards::from([shard]))).collect();
+                stream::iter(singly).buffered(CONCURRENT_SHARDS).try_concat().await?
+            }
+            parts => parts?,
+        };
+        merge(&read, parts)
+    }
+}
+
+/// The search for some shards' parts of a read, after some nodes have been asked.
+#[derive(Clone)]
+struct Search<'a> {
+    cluster: &'a Cluster,
+    placement: &'a Placement,
+    read: &'a Read,
+    asked: Vec<NodeId>,
+    /// Set unless every node that was asked said that the history is too old.
+    failure: Option<String>,
+    may_fill: bool,
+}
+
+impl<'a> Search<'a> {
+    /// Asks each shard's best remaining holder.
+    fn gather(&self, shards: Shards) -> BoxFuture<'_, Result<Vec<Part>, StoreError>> {
+        async move {
+            let mut by_node = BTreeMap::<NodeId, (&Member, Shards)>::new();
+            for (shard, groups) in shards {
+                let mut holders = self.placement.of(shard).holders.iter();
+                let next = holders.find(|member| !self.asked.contains(&member.id));
+                let member = next.ok_or_else(|| self.verdict(shard))?;
+                by_node.entry(member.id).or_insert((member, Shards::new())).1.insert(shard, groups);
+            }
+            let asks = by_node.into_values().map(|(member, shards)| self.ask(member, shards));
+            Ok(try_join_all(asks).await?.into_iter().flatten().collect())
+        }
+        .boxed()
+    }
+
+    /// A refetch is dear and cannot be taken back, so any doubt makes the client try again instead.
+    fn verdict(&self, shard: Shard) -> StoreError {
+        let now = self.cluster.roster.placement();
+        let unasked = now.of(shard).holders.iter().any(|member| !self.asked.contains(&member.id));
+        StoreError::Unavailable(match &self.failure {
+            Some(reason) => reason.clone(),
+            None if self.asked.is_empty() => "no store node is known".to_owned(),
+            None if unasked || now.of(shard).doubted => {
+                "a store node that has the history may be starting".to_owned()
+            }
+            None => return StoreError::TooOld,
+        })
+    }
+
+    async fn ask(&self, member: &Member, shards: Shards) -> Result<Vec<Part>, StoreError> {
+        let mut groups: Vec<u32> = shards.values().flatten().copied().collect();
+        groups.sort_unstable();
+        let read = narrow(self.read, &groups);
+        let request = if self.may_fill { Request::Read(read) } else { Request::ReadHeld(read) };
+        let mut replies = self.cluster.call(member, request);
+        let mut others = self.clone();
+        others.asked.push(member.id);
+        let reply = tokio::select! {
+            biased;
+            reply = replies.next() => reply,
+            Some(parts) = others.hedge(&shards), if self.may_fill => {
+                metrics::counter!("sharedview_hedges_won_total").increment(1);
+                self.cluster.roster.suspect(member.id);
+                return Ok(parts);
+            }
+        };
+        match reply {
+            Some(Ok(Reply::Page(page))) => return Ok(vec![Part { groups, page }]),
+            Some(Ok(Reply::StoreFailed(StoreError::TooOld))) => {}
+            Some(Ok(Reply::StoreFailed(refused @ StoreError::Refused(_)))) => return Err(refused),
+            Some(Ok(Reply::StoreFailed(StoreError::Unavailable(reason))) | Err(Unreachable(reason))) => {
+                others.failure.get_or_insert(reason);
+            }
+            _ => others.failure = Some("a store node's reply does not fit the read".to_owned()),
+        }
+        others.gather(shards).await
+    }
+
+    /// The parts from the other copies, if they can be had. Their errors decide nothing.
+    async fn hedge(&self, shards: &Shards) -> Option<Vec<Part>> {
+        sleep(HEDGE_AFTER).await;
+        let held = async {
+            let _permit = self.cluster.hedges.acquire().await.ok()?;
+            metrics::counter!("sharedview_hedges_total").increment(1);
+            Search { may_fill: false, ..self.clone() }.gather(shards.clone()).await.ok()
+        };
+        tokio::select! {
+            biased;
+            Some(parts) = held => Some(parts),
+            parts = sleep(STUCK_AFTER).then(|()| self.gather(shards.clone())) => parts.ok(),
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! What nodes say to each other, and how it is written as bytes.
+
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use sv_log::{Arrangement, Position, TableId, TableName};
+use sv_ports::{FillPart, FillRequest, IngestError, NodeId, Page, Priority, Read, ShardSet, StoreError};
+
+/// The range of versions that this build speaks. A release that changes a message raises `VERSION` and
+/// goes on speaking the one before, so that nodes can be upgraded one at a time.
+pub const VERSION: u8 = 1;
+pub const OLDEST_VERSION: u8 = 1;
+
+/// A message holds about a page, but always at least one change, however large its rows are.
+pub const MAX_FRAME_BYTES: usize = 512 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Read(Read),
+    /// A hedge. It never goes to the source, so that it cannot double a fill.
+    ReadHeld(Read),
+    /// From one store node to another.
+    Copy {
+        urgent: bool,
+        request: Bytes,
+    },
+    Join(TableName),
+    Arrange(Vec<Arrangement>),
+    DeleteShape(TableId, Option<u64>),
+    Head,
+    /// The only request that has more than one reply.
+    Fill(FillRequest),
+}
+
+impl Request {
+    /// Whether live clients are waiting for it.
+    pub fn is_urgent(&self) -> bool {
+        match self {
+            Request::Read(read) | Request::ReadHeld(read) => read.priority == Priority::Move,
+            Request::Fill(fill) => fill.priority == Priority::Move && !fill.arrangement.by.0.is_empty(),
+            Request::Copy { urgent, .. } => *urgent,
+            Request::Join(_) | Request::Arrange(_) | Request::DeleteShape(..) | Request::Head => true,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Page(Page),
+    StoreFailed(StoreError),
+    Copy(Bytes),
+    Position(Position),
+    Fill(FillPart),
+    IngestFailed(IngestError),
+}
+
+/// What a store or ingest node tells everyone about itself, twice a second.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Announcement {
+    pub id: NodeId,
+    /// Its peer listener, as `HOST:PORT`.
+    pub address: String,
+    /// Whether it leads, if it is an ingester.
+    pub leading: Option<bool>,
+    pub shards: Option<Holdings>,
+    /// It is about to stop, and should be given nothing new.
+    pub leaving: bool,
+    /// The shards that it thinks may have a copy on a node that is silent. This is how a node that has
+    /// only just started learns that there is someone to wait for.
+    pub doubted: ShardSet,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Holdings {
+    pub kept: ShardSet,
+    pub complete: ShardSet,
+}
+
+pub const ANNOUNCE_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum WireError {
+    #[error("a message of {0} bytes is over the limit of {MAX_FRAME_BYTES}")]
+    TooLarge(usize),
+    #[error("a message is damaged")]
+    Damaged,
+    #[error(
+        "a node announces itself in version {0}, and this one reads {OLDEST_VERSION} to {VERSION}: upgrade the older one"
+    )]
+    Version(u8),
+    #[error("a node announces itself with another peer secret")]
+    Forged,
+}
+
+/// The message after its length, in four bytes.
+pub fn frame(message: &impl Serialize) -> Result<Bytes, WireError> {
+    let mut frame = postcard::to_extend(message, vec![0; 4]).expect("plain data encodes");
+    let length = frame.len() - 4;
+    if length > MAX_FRAME_BYTES {
+        return Err(WireError::TooLarge(length));
+    }
+    frame[..4].copy_from_slice(&(length as u32).to_be_bytes());
+    Ok(frame.into())
+}
+
+/// Finds the messages in a stream of bytes. Its memory follows what has arrived, not what a length claims.
+#[derive(Default)]
+pub struct Frames(BytesMut);
+
+impl Frames {
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.0.extend_from_slice(bytes);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn take<T: DeserializeOwned>(&mut self) -> Result<Option<T>, WireError> {
+        let Some((length, rest)) = self.0.split_first_chunk() else { return Ok(None) };
+        let length = u32::from_be_bytes(*length) as usize;
+        if length > MAX_FRAME_BYTES {
+            return Err(WireError::TooLarge(length));
+        }
+        let Some(body) = rest.get(..length) else { return Ok(None) };
+        let message = postcard::from_bytes(body).map_err(|_| WireError::Damaged)?;
+        self.0.advance(4 + length);
+        Ok(Some(message))
+    }
+}
+
+/// The key that nodes share. It has no `Debug`, so that it cannot reach a log.
+#[derive(Clone)]
+pub struct Secret([u8; 32]);
+
+impl Secret {
+    pub fn new(secret: &str) -> Secret {
+        Secret(blake3::derive_key("sharedview 2027-01-01 peer secret", secret.as_bytes()))
+    }
+
+    pub(crate) fn sign(&self, purpose: &[u8], message: &[u8]) -> blake3::Hash {
+        blake3::Hasher::new_keyed(&self.0).update(purpose).update(b":").update(message).finalize()
+    }
+
+    /// A signature, the version, and the announcement.
+    pub fn seal(&self, announcement: &Announcement) -> Bytes {
+        let body = postcard::to_extend(announcement, vec![VERSION]).expect("plain data encodes");
+        [self.sign(b"announcement", &body).as_bytes(), &body[..]].concat().into()
+    }
+
+    pub fn open(&self, sealed: &[u8]) -> Result<Announcement, WireError> {
+        let (signature, body) = sealed.split_first_chunk::<32>().ok_or(WireError::Damaged)?;
+        if self.sign(b"announcement", body) != *signature {
+            return Err(WireError::Forged);
+        }
+        match body {
+            [OLDEST_VERSION..=VERSION, rest @ ..] => {
+                postcard::from_bytes(rest).map_err(|_| WireError::Damaged)
+            }
+            [version, ..] => Err(WireError::Version(*version)),
+            [] => Err(WireError::Damaged),
+        }
+    }
+}
