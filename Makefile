@@ -1,3 +1,10 @@
 .PHONY: test
 test:
 	cargo test --workspace --locked
+
+# Postgres, NATS and the nodes behind HAProxy, until Ctrl-C: make cluster SERVE=10 PORT=8080
+.PHONY: cluster
+cluster:
+	cargo build --release --locked -p sharedview -p sv-testbed --bin sharedview --bin cluster
+	@exec $(or $(CARGO_TARGET_DIR),target)/release/cluster --nats $(or $(NATS),3) --ingest $(or $(INGEST),2) \
+		--store $(or $(STORE),3) --serve $(or $(SERVE),3) $(if $(PORT),--port $(PORT))

@@ -3,6 +3,8 @@
 //! Each listens on loopback, on a port of its own, and is stopped when dropped or when the process that
 //! started it dies. Programs that the machine lacks are fetched once into a cache: see [`install`].
 
+mod balancer;
+mod cluster;
 mod engine;
 mod http;
 pub mod install;
@@ -13,6 +15,8 @@ mod process;
 mod proxy;
 mod wait;
 
+pub use balancer::Balancer;
+pub use cluster::{Cluster, ClusterOptions, Node};
 pub use engine::{Engine, EngineOptions, engine_binary};
 pub use http::http_get;
 pub use nats::{Nats, NatsOptions};
