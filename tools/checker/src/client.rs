@@ -1,0 +1,294 @@
+//! A client of the shape protocol that does as Electric's does, and records it all.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use rand::seq::IndexedRandom;
+use reqwest::Response;
+use serde::Deserialize;
+
+use crate::record::Exchange;
+use crate::{Entry, Event, Position, Query, Recorder, now};
+
+/// Electric's client gives up on a silent connection after this long.
+const SILENCE: Duration = Duration::from_secs(45);
+const RECORDED_HEADERS: [&str; 6] = [
+    "electric-handle",
+    "electric-offset",
+    "electric-cursor",
+    "electric-schema",
+    "content-type",
+    "retry-after",
+];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Transport {
+    LongPoll,
+    Sse,
+}
+
+/// The nodes that clients use. Every request goes to one of them at random.
+#[derive(Clone)]
+pub struct Nodes {
+    urls: Arc<[String]>,
+    http: reqwest::Client,
+    recorder: Recorder,
+}
+
+impl Nodes {
+    pub fn new(urls: Vec<String>, recorder: Recorder) -> Result<Self> {
+        let http = reqwest::Client::builder().no_proxy().read_timeout(SILENCE).build()?;
+        Ok(Self { urls: urls.into(), http, recorder })
+    }
+
+    pub fn client(&self, query: &Query, transport: Transport) -> Client {
+        let mut client = Client {
+            nodes: self.clone(),
+            name: new_name(),
+            query: query.clone(),
+            transport,
+            place: Place::start(None),
+            events: 0,
+            places: None,
+            progress: Arc::default(),
+        };
+        client.record(Event::Start(query.clone()));
+        client
+    }
+}
+
+fn new_name() -> String {
+    format!("{:012x}", rand::random::<u64>() >> 16)
+}
+
+/// All that a client needs in order to resume.
+#[derive(Clone, Debug)]
+struct Place {
+    handle: Option<String>,
+    offset: String,
+    cursor: String,
+    live: bool,
+}
+
+impl Place {
+    fn start(handle: Option<String>) -> Self {
+        Self { handle, offset: "-1".to_owned(), cursor: String::new(), live: false }
+    }
+}
+
+/// What others can see of a client, and do to it, while it runs.
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// Of its last up-to-date, or 0 while it has none.
+    pub position: AtomicU64,
+    pub stalled_until: AtomicU64,
+}
+
+/// Dropping any of its futures is a disconnection, from which the next call resumes.
+pub struct Client {
+    nodes: Nodes,
+    name: String,
+    query: Query,
+    transport: Transport,
+    place: Place,
+    events: usize,
+    /// Each place that it has been at, and how many events it had by then.
+    places: Option<Vec<(Place, usize)>>,
+    pub(crate) progress: Arc<Progress>,
+}
+
+#[derive(Deserialize)]
+struct Glance {
+    headers: GlanceHeaders,
+}
+
+#[derive(Deserialize)]
+struct GlanceHeaders {
+    control: Option<String>,
+    global_last_seen_lsn: Option<String>,
+}
+
+impl Glance {
+    fn up_to_date(&self) -> Option<Position> {
+        self.headers.control.as_ref().filter(|control| *control == "up-to-date")?;
+        self.headers.global_last_seen_lsn.as_ref()?.parse().ok()
+    }
+}
+
+impl Client {
+    pub(crate) fn record(&mut self, event: Event) {
+        self.events += 1;
+        self.nodes.recorder.write(&Entry::Client { name: self.name.clone(), at: now(), event });
+    }
+
+    /// Makes it keep every offset that it is given, for [`Self::resumers`].
+    pub fn remembering_offsets(self) -> Self {
+        Self { places: Some(Vec::new()), ..self }
+    }
+
+    /// A new client for each offset that this one was given, holding the rows that this one had then.
+    pub fn resumers(&self) -> impl Iterator<Item = Self> {
+        self.places.iter().flatten().map(|(place, events)| {
+            let mut resumer = Self {
+                nodes: self.nodes.clone(),
+                name: new_name(),
+                query: self.query.clone(),
+                place: Place { live: false, ..place.clone() },
+                events: *events,
+                places: None,
+                progress: Arc::default(),
+                ..*self
+            };
+            resumer.record(Event::Resume { client: self.name.clone(), events: *events });
+            resumer
+        })
+    }
+
+    pub fn handle(&self) -> Option<&str> {
+        self.place.handle.as_deref()
+    }
+
+    /// The position of its last up-to-date, or 0.
+    pub fn position(&self) -> Position {
+        self.progress.position.load(Relaxed)
+    }
+
+    /// Ends it without the duty to have the source's last state.
+    pub fn leave(mut self) {
+        self.record(Event::Left);
+    }
+
+    pub async fn follow(&mut self) -> std::convert::Infallible {
+        loop {
+            self.request().await;
+        }
+    }
+
+    /// Asks without `live` until it is up to date at `position` or later.
+    pub async fn catch_up(&mut self, position: Position) {
+        loop {
+            self.place.live = false;
+            self.request().await;
+            if self.place.live {
+                if self.position() >= position {
+                    return;
+                }
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+
+    /// One request, followed by a short pause if it failed.
+    pub async fn request(&mut self) {
+        self.stall().await;
+        if let Err(error) = self.exchange().await {
+            self.record(Event::Failure(format!("{error:#}")));
+            tokio::time::sleep(Duration::from_millis(rand::random_range(50..400))).await;
+        }
+    }
+
+    async fn stall(&mut self) {
+        let until = self.progress.stalled_until.load(Relaxed);
+        if let Some(rest) = until.checked_sub(now()) {
+            self.record(Event::Away { until });
+            tokio::time::sleep(Duration::from_micros(rest)).await;
+        }
+    }
+
+    async fn send(&self, node: &str, sse: bool) -> reqwest::Result<Response> {
+        let Place { handle, offset, cursor, live } = &self.place;
+        let mut parameters = vec![("log", "full"), ("offset", offset)];
+        parameters.extend(handle.as_deref().map(|handle| ("handle", handle)));
+        if *live {
+            parameters.extend([("live", "true"), ("cursor", cursor)]);
+        }
+        if sse {
+            parameters.extend([("live_sse", "true"), ("experimental_live_sse", "true")]);
+        }
+        let request = self.nodes.http.get(format!("{node}/v1/shape"));
+        request.query(&self.query.url_parameters()).query(&parameters).send().await
+    }
+
+    async fn exchange(&mut self) -> Result<()> {
+        let node = self.nodes.urls.choose(&mut rand::rng()).context("no nodes")?.clone();
+        let Place { handle, offset, live, .. } = self.place.clone();
+        let sse = live && self.transport == Transport::Sse;
+        let response =
+            self.send(&node, sse).await.map_err(reqwest::Error::without_url).context(node.clone())?;
+        let header = |name: &str| Some(response.headers().get(name)?.to_str().ok()?.to_owned());
+        let place = Place {
+            handle: header("electric-handle"),
+            offset: header("electric-offset").unwrap_or_default(),
+            cursor: header("electric-cursor").unwrap_or_default(),
+            live,
+        };
+        let headers =
+            RECORDED_HEADERS.iter().filter_map(|&name| Some((name.to_owned(), header(name)?))).collect();
+        let status = response.status().as_u16();
+        let mut exchange =
+            Box::new(Exchange { node, handle, offset, live, sse, status, headers, refusal: String::new() });
+        if status != 200 {
+            exchange.refusal = response.text().await?;
+            self.record(Event::Response(exchange));
+            return self.refused(status, place.handle);
+        }
+        if sse {
+            self.record(Event::Response(exchange));
+            self.place = place;
+            return self.read_events(response).await;
+        }
+        let body = response.text().await?;
+        self.record(Event::Response(exchange));
+        let messages: Vec<Glance> = serde_json::from_str(&body).unwrap_or_default();
+        self.deliver(body, place, messages.last().and_then(Glance::up_to_date));
+        Ok(())
+    }
+
+    fn refused(&mut self, status: u16, handle: Option<String>) -> Result<()> {
+        if status != 409 {
+            bail!("status {status}");
+        }
+        self.record(Event::Refetch);
+        self.place = Place::start(handle);
+        self.progress.position.store(0, Relaxed);
+        Ok(())
+    }
+
+    fn deliver(&mut self, messages: String, place: Place, up_to_date: Option<Position>) {
+        self.record(Event::Messages(messages));
+        let moved = place.offset != self.place.offset;
+        self.place = Place { live: place.live || up_to_date.is_some(), ..place };
+        if let Some(position) = up_to_date {
+            self.progress.position.store(position, Relaxed);
+        }
+        if let Some(places) = self.places.as_mut().filter(|_| moved) {
+            places.push((self.place.clone(), self.events));
+        }
+    }
+
+    /// Messages are held until an up-to-date, and dropped if the stream ends first.
+    async fn read_events(&mut self, mut response: Response) -> Result<()> {
+        let (mut line, mut held) = (Vec::new(), Vec::new());
+        while let Some(chunk) = response.chunk().await.map_err(reqwest::Error::without_url)? {
+            for piece in chunk.split_inclusive(|&byte| byte == b'\n') {
+                line.extend_from_slice(piece);
+                if !line.ends_with(b"\n") {
+                    continue;
+                }
+                let text = String::from_utf8(std::mem::take(&mut line))?;
+                let Some(message) = text.strip_prefix("data:").map(str::trim) else { continue };
+                held.push(message.to_owned());
+                if let Some(position) =
+                    serde_json::from_str::<Glance>(message).ok().and_then(|m| m.up_to_date())
+                {
+                    let place = Place { offset: format!("{position}_0"), ..self.place.clone() };
+                    self.deliver(format!("[{}]", std::mem::take(&mut held).join(",")), place, Some(position));
+                }
+            }
+            self.stall().await;
+        }
+        Ok(())
+    }
+}

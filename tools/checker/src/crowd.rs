@@ -1,0 +1,92 @@
+//! Many clients at once.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::client::Progress;
+use crate::{Client, Event, Position, now};
+
+#[derive(Clone, Copy, Default)]
+enum Order {
+    #[default]
+    Follow,
+    Disconnect(Duration),
+    Finish(Position, Duration),
+}
+
+/// Clients that each follow their query in a task of their own.
+#[derive(Default)]
+pub struct Crowd {
+    tasks: JoinSet<Client>,
+    progress: Vec<Arc<Progress>>,
+    orders: watch::Sender<Order>,
+}
+
+impl Crowd {
+    pub fn add(&mut self, client: Client) {
+        self.add_later(client, Duration::ZERO);
+    }
+
+    /// The client makes its first request after `delay`, or when the crowd finishes.
+    pub fn add_later(&mut self, client: Client, delay: Duration) {
+        if delay.is_zero() {
+            self.progress.push(client.progress.clone());
+        }
+        self.tasks.spawn(obey(client, delay, self.orders.subscribe()));
+    }
+
+    /// The share that is up to date at `position` or later, of the clients that started without a delay.
+    pub fn share_at(&self, position: Position) -> f64 {
+        let there = self.progress.iter().filter(|progress| progress.position.load(Relaxed) >= position);
+        there.count() as f64 / self.progress.len() as f64
+    }
+
+    /// One client in `one_in` stops reading for a while, leaving its connection open.
+    pub fn stall(&self, one_in: usize, duration: Duration) {
+        let until = now() + duration.as_micros() as u64;
+        self.progress
+            .iter()
+            .step_by(one_in)
+            .for_each(|progress| progress.stalled_until.store(until, Relaxed));
+    }
+
+    /// Every client drops its connection, and all come back together.
+    pub fn disconnect(&self, duration: Duration) {
+        self.orders.send_replace(Order::Disconnect(duration));
+    }
+
+    /// Gives each client up to `limit` to reach `position`. The judge reports those that do not.
+    pub async fn finish(self, position: Position, limit: Duration) -> Result<Vec<Client>> {
+        self.orders.send_replace(Order::Finish(position, limit));
+        Ok(self.tasks.join_all().await)
+    }
+}
+
+async fn obey(mut client: Client, delay: Duration, mut orders: watch::Receiver<Order>) -> Client {
+    let _ = tokio::time::timeout(delay, orders.clone().wait_for(|order| matches!(order, Order::Finish(..))))
+        .await;
+    loop {
+        tokio::select! {
+            biased;
+            _ = orders.changed() => {}
+            never = client.follow() => match never {},
+        }
+        let order = *orders.borrow_and_update();
+        match order {
+            Order::Follow => return client,
+            Order::Disconnect(duration) => {
+                client.record(Event::Away { until: now() + duration.as_micros() as u64 });
+                tokio::time::sleep(duration).await;
+            }
+            Order::Finish(position, limit) => {
+                let _ = tokio::time::timeout(limit, client.catch_up(position)).await;
+                return client;
+            }
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! Compares a record with the oracle's answers.
+
+mod protocol;
+mod report;
+mod stream;
+mod timing;
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+
+pub use self::report::{Kind, Report, Violation};
+use self::stream::{Message, Stream, Verdict, require};
+use self::timing::calm_time;
+use crate::oracle::{self, Step};
+use crate::{Disturbance, Event, Micros, Query, Record, Refetches};
+
+type Events<'a> = [&'a (Micros, Event)];
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The longest that a change may take to arrive, not counting disturbances, first syncs or time away.
+    pub latency: Duration,
+}
+
+/// Judges every client in the record. The oracle works in a new database on the server at `oracle_url`.
+pub async fn judge(record: &Record, oracle_url: &str, limits: Limits) -> Result<Report> {
+    ensure!(
+        !record.histories.is_empty() && !record.clients.is_empty(),
+        "the record lacks a history or clients"
+    );
+    let (mut queries, mut numbers, mut clients) = (Vec::new(), HashMap::new(), Vec::new());
+    for name in record.clients.keys() {
+        let events = record.events_of(name)?;
+        let Some((_, Event::Start(query))) = events.first() else { bail!("client {name} has no start") };
+        let number = *numbers.entry(query).or_insert_with(|| {
+            queries.push(query);
+            queries.len() - 1
+        });
+        clients.push((name, number, events));
+    }
+    let mut answers = Vec::new();
+    for history in &record.histories {
+        answers.push(oracle::answers(oracle_url, history, &queries).await.context("the oracle failed")?);
+    }
+
+    let judge_share = |share: &[(&String, usize, Vec<_>)]| {
+        let mut report = Report::default();
+        for (name, number, events) in share {
+            let answers = answers.iter().map(|steps| &steps[*number][..]).collect();
+            let case =
+                Case { name, query: queries[*number], answers, disturbances: &record.disturbances, limits };
+            report.merge(case.judge(events));
+        }
+        report
+    };
+    let transactions = record.histories.iter().map(|history| history.transactions.len()).sum();
+    let mut report =
+        Report { transactions, queries: queries.len(), clients: clients.len(), ..Report::default() };
+    std::thread::scope(|scope| {
+        let shares = clients.chunks(clients.len().div_ceil(8));
+        let threads: Vec<_> = shares.map(|share| scope.spawn(|| judge_share(share))).collect();
+        threads.into_iter().for_each(|thread| report.merge(thread.join().expect("judging does not panic")));
+    });
+    report.violations.sort_by_key(|violation| violation.at);
+    report.calm_latencies.sort_unstable();
+    Ok(report)
+}
+
+/// What is needed to judge one client.
+struct Case<'a> {
+    name: &'a str,
+    query: &'a Query,
+    /// The query's steps in each history.
+    answers: Vec<&'a [Step]>,
+    disturbances: &'a [Disturbance],
+    limits: Limits,
+}
+
+/// The outcome of following one session in one history.
+#[derive(Default)]
+struct Reading<'a> {
+    report: Report,
+    received: Vec<(Micros, &'a Step)>,
+    live_since: Option<Micros>,
+}
+
+impl<'a> Case<'a> {
+    fn judge(&self, events: &Events) -> Report {
+        let mut report = Report::default();
+        let mut sessions = events.split_inclusive(|(_, event)| matches!(event, Event::Refetch)).peekable();
+        while let Some(session) = sessions.next() {
+            let (ended_at, ending) = session[session.len() - 1];
+            let is_last = sessions.peek().is_none() && !matches!(ending, Event::Left);
+            let reading = self.best_reading(session, is_last);
+            self.judge_latency(&reading, session, &mut report);
+            report.merge(reading.report);
+            if matches!(ending, Event::Refetch) {
+                report.refetches += 1;
+                let verdict = self.judge_refetch(session[0].0, *ended_at, is_last);
+                report.violations.extend(self.violation(verdict, session));
+            }
+        }
+        report
+    }
+
+    /// A session must lie wholly in one history, and a client's last session in the last history.
+    fn best_reading(&self, session: &Events, is_last: bool) -> Reading<'a> {
+        let candidates = &self.answers[if is_last { self.answers.len() - 1 } else { 0 }..];
+        let readings = candidates.iter().map(|steps| self.read(session, steps, is_last));
+        let merit = |reading: &Reading| (reading.report.violations.is_empty(), reading.report.states);
+        readings.max_by_key(merit).expect("there is a history")
+    }
+
+    /// Stops at the first violation, since all that follows it would be wrong too.
+    fn read(&self, session: &Events, steps: &'a [Step], is_last: bool) -> Reading<'a> {
+        let (mut stream, mut reading) = (Stream::new(self.query, steps), Reading::default());
+        for index in 0..session.len() {
+            let mut verdict = reading.follow(&mut stream, &session[index..]);
+            if is_last && index + 1 == session.len() {
+                verdict = verdict.and_then(|()| stream.finish());
+            }
+            if let Some(violation) = self.violation(verdict, &session[..=index]) {
+                reading.report.violations.push(violation);
+                break;
+            }
+        }
+        (reading.report.states, reading.report.changes) = (stream.states, stream.changes);
+        reading
+    }
+
+    fn judge_refetch(&self, began_at: Micros, at: Micros, is_last: bool) -> Verdict {
+        let explains = |disturbance: &Disturbance| {
+            let concerned = match &disturbance.refetches {
+                Refetches::None => false,
+                Refetches::Reading(table) => self.query.table == *table || self.query.mentions(table),
+                Refetches::All => true,
+            };
+            concerned && disturbance.from <= at && began_at <= disturbance.until
+        };
+        require!(self.disturbances.iter().any(explains), NeedlessRefetch, "nothing had lost its history");
+        require!(!is_last, NoRecovery, "it ended with a refetch");
+        Ok(())
+    }
+
+    fn judge_latency(&self, reading: &Reading, session: &Events, report: &mut Report) {
+        let mut absences = vec![(0, reading.live_since.unwrap_or(Micros::MAX))];
+        for (at, event) in session {
+            match event {
+                Event::Away { until } => absences.push((*at, *until)),
+                Event::Resume { .. } => return,
+                _ => {}
+            }
+        }
+        let mut excuses: Vec<_> = self.disturbances.iter().map(|d| (d.from, d.until)).collect();
+        excuses.extend(&absences);
+        excuses.sort_unstable();
+        let mut verdict = None;
+        for &(at, &Step { position, committed_at, .. }) in &reading.received {
+            let (latency, calm) = (at.saturating_sub(committed_at), calm_time(committed_at, at, &excuses));
+            if calm == latency {
+                report.calm_latencies.push(latency);
+            } else if let Some(met) = self.disturbances.iter().find(|d| d.from < at && committed_at < d.until)
+            {
+                report.note_latency_during(&met.what, calm_time(committed_at, at, &absences));
+            }
+            if calm > self.limits.latency.as_micros() as u64 && verdict.is_none() {
+                let detail =
+                    format!("{position} took {} ms, {} ms of it undisturbed", latency / 1000, calm / 1000);
+                verdict = self
+                    .violation(Err((Kind::Late, detail)), &session[..session.partition_point(|e| e.0 <= at)]);
+            }
+        }
+        report.violations.extend(verdict);
+    }
+
+    /// A violation by the last of `events`.
+    fn violation(&self, verdict: Verdict, events: &Events) -> Option<Violation> {
+        let (kind, detail) = verdict.err()?;
+        let asked = events.iter().rev().find_map(|(_, event)| match event {
+            Event::Response(exchange) => Some((&exchange.node, &exchange.offset, exchange.status)),
+            _ => None,
+        });
+        let (name, table, condition) = (self.name, &self.query.table, self.query.condition());
+        let detail = format!("client {name} of {table} where {condition}, last response {asked:?}: {detail}");
+        Some(Violation { kind, at: events.last()?.0, detail })
+    }
+}
+
+impl<'a> Reading<'a> {
+    /// Takes in the first of `events`.
+    fn follow(&mut self, stream: &mut Stream<'a>, events: &Events) -> Verdict {
+        let (at, event) = events[0];
+        match event {
+            Event::Messages(json) => {
+                let (messages, mut received) = (parse(json)?, Vec::new());
+                stream.receive(&messages, &mut received)?;
+                self.received.extend(received.into_iter().map(|step| (*at, step)));
+                if messages.last().is_some_and(Message::is_up_to_date) {
+                    self.live_since.get_or_insert(*at);
+                }
+            }
+            Event::Response(exchange) => {
+                self.report.responses += 1;
+                let up_to_date = match events.get(1) {
+                    Some((_, Event::Messages(json))) if !exchange.live => {
+                        parse(json)?.last().is_some_and(Message::is_up_to_date)
+                    }
+                    _ => false,
+                };
+                protocol::check(exchange, up_to_date)?;
+            }
+            Event::Shown(rows) => require!(*rows == stream.rows, WrongState, "the library shows {rows:?}"),
+            Event::Failure(_) => self.report.failed_requests += 1,
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+fn parse(json: &str) -> Result<Vec<Message>, (Kind, String)> {
+    serde_json::from_str(json).map_err(|error| (Kind::Protocol, format!("{error}: {json}")))
+}

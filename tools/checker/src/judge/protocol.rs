@@ -1,0 +1,37 @@
+//! The rules about statuses and headers that Electric's clients depend on.
+
+use super::Kind;
+use super::stream::{Verdict, require};
+use crate::record::Exchange;
+
+/// `up_to_date` is whether its body ended in an up-to-date.
+pub(super) fn check(exchange: &Exchange, up_to_date: bool) -> Verdict {
+    let Exchange { handle, offset, live, sse, status, refusal, .. } = exchange;
+    let header = |name: &str| exchange.headers.get(name);
+    let rule = |holds: bool, rule: &str| {
+        require!(holds, Protocol, "{rule}: {exchange:?}");
+        Ok(())
+    };
+    match status {
+        200 => {
+            let moved = header("electric-offset") != Some(offset);
+            rule(
+                header("electric-handle").and(header("electric-offset")).is_some(),
+                "no handle or no offset",
+            )?;
+            rule(header("electric-cursor").is_some() == *live, "a cursor belongs on live responses alone")?;
+            rule(*live || header("electric-schema").is_some(), "no schema")?;
+            rule(!(*sse && moved), "a stream must open at the request's offset")?;
+            rule(*live || moved || up_to_date, "it neither advances nor is up to date")
+        }
+        409 => {
+            rule(header("electric-handle").is_some_and(|new| Some(new) != handle.as_ref()), "no new handle")?;
+            rule(header("content-type").is_some_and(|kind| kind.contains("application/json")), "not JSON")?;
+            let body: serde_json::Value = serde_json::from_str(refusal).unwrap_or_default();
+            rule(body[0]["headers"]["control"] == "must-refetch", "no must-refetch")
+        }
+        503 => rule(header("retry-after").is_some(), "no Retry-After"),
+        429 | 500.. => Ok(()),
+        _ => rule(false, "a good request got a status that ends the client's stream"),
+    }
+}

@@ -1,0 +1,117 @@
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+
+use crate::Micros;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub enum Kind {
+    /// A client's rows were not its query at the position that it was told.
+    WrongState,
+    /// A transaction that changed the result was skipped.
+    Gap,
+    /// A position came again, or went backwards.
+    OutOfOrder,
+    /// A change that the source's transaction did not make to the result.
+    Invented,
+    InsertOfHeldKey,
+    ChangeOfAbsentKey,
+    WrongTxid,
+    WrongOldValue,
+    /// A rule that Electric's clients depend on was broken.
+    Protocol,
+    NeedlessRefetch,
+    Late,
+    /// A client did not end with the source's last state, or the cluster did not come back.
+    NoRecovery,
+    /// A node ended by itself.
+    Crash,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Violation {
+    pub kind: Kind,
+    pub at: Micros,
+    pub detail: String,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Report {
+    pub violations: Vec<Violation>,
+    pub transactions: usize,
+    pub queries: usize,
+    pub clients: usize,
+    /// Comparisons with the oracle: one for each transaction received, and each up-to-date.
+    pub states: usize,
+    pub changes: usize,
+    pub responses: usize,
+    pub failed_requests: usize,
+    pub refetches: usize,
+    /// From commit to receipt, in order, of the transactions that met no disturbance on their way.
+    #[serde(skip)]
+    pub calm_latencies: Vec<Micros>,
+    /// The slowest delivery that began in each disturbance.
+    pub slowest_during: BTreeMap<String, Micros>,
+}
+
+impl Report {
+    pub(super) fn merge(&mut self, other: Self) {
+        self.violations.extend(other.violations);
+        self.states += other.states;
+        self.changes += other.changes;
+        self.responses += other.responses;
+        self.failed_requests += other.failed_requests;
+        self.refetches += other.refetches;
+        self.calm_latencies.extend(other.calm_latencies);
+        other.slowest_during.iter().for_each(|(what, latency)| self.note_latency_during(what, *latency));
+    }
+
+    pub(super) fn note_latency_during(&mut self, what: &str, latency: Micros) {
+        let slowest = self.slowest_during.entry(what.to_owned()).or_default();
+        *slowest = latency.max(*slowest);
+    }
+
+    pub fn calm_latency(&self, quantile: f64) -> Micros {
+        let index = (self.calm_latencies.len().saturating_sub(1) as f64 * quantile) as usize;
+        self.calm_latencies.get(index).copied().unwrap_or_default()
+    }
+
+    pub fn into_result(self) -> anyhow::Result<Self> {
+        anyhow::ensure!(self.violations.is_empty(), "{self}");
+        Ok(self)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            transactions,
+            queries,
+            clients,
+            states,
+            changes,
+            responses,
+            failed_requests,
+            refetches,
+            ..
+        } = self;
+        writeln!(f, "{transactions} transactions, {queries} queries, {clients} clients")?;
+        writeln!(f, "{states} states and {changes} changes checked")?;
+        writeln!(f, "{responses} responses, {failed_requests} failed requests, {refetches} refetches")?;
+        let [median, p99, slowest] = [0.5, 0.99, 1.0].map(|quantile| self.calm_latency(quantile) / 1000);
+        let count = self.calm_latencies.len();
+        writeln!(f, "{count} undisturbed deliveries: p50 {median} ms, p99 {p99} ms, slowest {slowest} ms")?;
+        let mut by_kind = BTreeMap::<_, Vec<_>>::new();
+        self.violations
+            .iter()
+            .for_each(|violation| by_kind.entry(violation.kind).or_default().push(violation));
+        for (kind, violations) in by_kind {
+            writeln!(f, "{kind:?}: {} violations, beginning with", violations.len())?;
+            for Violation { at, detail, .. } in violations.iter().take(3) {
+                writeln!(f, "  at {at}: {detail:.1500}")?;
+            }
+        }
+        write!(f, "{} violations", self.violations.len())
+    }
+}

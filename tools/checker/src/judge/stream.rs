@@ -1,0 +1,210 @@
+//! Follows one client's messages, from a first sync to a refetch, beside the oracle's steps.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Deserialize;
+
+use super::Kind;
+use crate::oracle::{Row, Step};
+use crate::record::Values;
+use crate::{Position, Query};
+
+pub(super) type Verdict = Result<(), (Kind, String)>;
+
+macro_rules! require {
+    ($condition:expr, $kind:ident, $($detail:tt)*) => {
+        if !$condition {
+            return Err((Kind::$kind, format!($($detail)*)));
+        }
+    };
+}
+pub(super) use require;
+
+#[derive(Debug, Deserialize)]
+pub(super) struct Message {
+    #[serde(default)]
+    key: String,
+    #[serde(default)]
+    value: Values,
+    old_value: Option<Values>,
+    headers: Headers,
+}
+
+#[derive(Debug, Deserialize)]
+struct Headers {
+    operation: Option<String>,
+    control: Option<String>,
+    lsn: Option<String>,
+    global_last_seen_lsn: Option<String>,
+    #[serde(default)]
+    txids: Vec<u64>,
+    #[serde(default)]
+    last: bool,
+}
+
+impl Message {
+    pub fn is_up_to_date(&self) -> bool {
+        self.headers.control.as_deref() == Some("up-to-date")
+    }
+}
+
+pub(super) struct Stream<'a> {
+    query: &'a Query,
+    /// The steps after `position`.
+    ahead: &'a [Step],
+    /// Unknown during the first sync.
+    position: Option<Position>,
+    pub rows: BTreeMap<String, Values>,
+    pub states: usize,
+    pub changes: usize,
+}
+
+impl<'a> Stream<'a> {
+    pub fn new(query: &'a Query, steps: &'a [Step]) -> Self {
+        Self { query, ahead: steps, position: None, rows: BTreeMap::new(), states: 0, changes: 0 }
+    }
+
+    /// Checks messages that arrived together, and adds the transactions among them to `received`.
+    pub fn receive(&mut self, messages: &[Message], received: &mut Vec<&'a Step>) -> Verdict {
+        let same_transaction =
+            |one: &Message, next: &Message| one.headers.lsn.is_some() && one.headers.lsn == next.headers.lsn;
+        for group in messages.chunk_by(same_transaction) {
+            let Headers { control, lsn, global_last_seen_lsn, .. } = &group[0].headers;
+            match (control.as_deref(), lsn) {
+                (Some("up-to-date"), _) => self.up_to_date(parse(global_last_seen_lsn)?)?,
+                (Some("snapshot-end"), _) => {}
+                (Some(other), _) => return Err((Kind::Protocol, format!("{other} inside a 200"))),
+                (None, Some(_)) => received.push(self.transaction(parse(lsn)?, group)?),
+                (None, None) => {
+                    require!(
+                        self.position.is_none(),
+                        Protocol,
+                        "no lsn after the first sync: {:?}",
+                        group[0]
+                    );
+                    self.apply(&group[0])?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn up_to_date(&mut self, position: Position) -> Verdict {
+        require!(
+            Some(position) >= self.position,
+            OutOfOrder,
+            "up-to-date at {position} after {:?}",
+            self.position
+        );
+        self.states += 1;
+        self.advance(position)
+    }
+
+    /// The client has been told that nothing else happened up to `position`.
+    fn advance(&mut self, position: Position) -> Verdict {
+        let (passed, ahead) =
+            self.ahead.split_at(self.ahead.partition_point(|step| step.position <= position));
+        self.ahead = ahead;
+        if let Some(previous) = self.position.replace(position) {
+            require!(passed.is_empty(), Gap, "from {previous} to {position} without {:?}", passed[0]);
+            return Ok(());
+        }
+        let expected: BTreeMap<_, _> = passed.iter().flat_map(|step| &step.changes).collect();
+        for key in expected.keys().copied().chain(self.rows.keys()) {
+            let row = expected.get(key).and_then(|row| row.as_deref());
+            self.compare(key, row)
+                .map_err(|(kind, detail)| (kind, format!("in the first sync, {detail}")))?;
+        }
+        Ok(())
+    }
+
+    fn transaction(&mut self, position: Position, messages: &[Message]) -> Result<&'a Step, (Kind, String)> {
+        let first = &messages[0];
+        require!(Some(position) > self.position, OutOfOrder, "after {:?} came {first:?}", self.position);
+        self.advance(position.saturating_sub(1))?;
+        self.position = Some(position);
+        self.states += 1;
+        let Some((step, ahead)) = self.ahead.split_first().filter(|(step, _)| step.position == position)
+        else {
+            return Err((Kind::Invented, format!("the result did not change at {position}: {first:?}")));
+        };
+        self.ahead = ahead;
+        let mut keys = BTreeSet::new();
+        for (index, message) in messages.iter().enumerate() {
+            self.apply(message)?;
+            require!(step.changes.contains_key(&message.key), Invented, "{message:?} is not in {step:?}");
+            require!(keys.insert(&message.key), OutOfOrder, "a key twice in a transaction: {message:?}");
+            let Headers { txids, last, .. } = &message.headers;
+            require!(
+                txids.iter().map(|&xid| xid as u32).eq([step.xid]),
+                WrongTxid,
+                "not {}: {message:?}",
+                step.xid
+            );
+            require!(!last || index + 1 == messages.len(), Protocol, "`last` before the end: {message:?}");
+        }
+        step.changes.iter().try_for_each(|(key, row)| self.compare(key, row.as_deref()))?;
+        Ok(step)
+    }
+
+    fn apply(&mut self, message: &Message) -> Verdict {
+        self.changes += 1;
+        let Message { key, value, old_value, headers } = message;
+        let operation = headers.operation.as_deref().unwrap_or_default();
+        if operation == "insert" {
+            require!(self.rows.insert(key.clone(), value.clone()).is_none(), InsertOfHeldKey, "{message:?}");
+            return Ok(());
+        }
+        let Some(held) = self.rows.get_mut(key) else {
+            return Err((Kind::ChangeOfAbsentKey, format!("{message:?}")));
+        };
+        let is_held = |(column, cell): (&String, &Option<String>)| held.get(column) == Some(cell);
+        let whole = !self.query.full_replica || value.len() == held.len();
+        require!(whole && !value.is_empty(), Protocol, "columns are missing: {message:?}");
+        match operation {
+            "delete" => {
+                require!(value.iter().all(is_held), WrongOldValue, "{held:?} was held: {message:?}");
+                self.rows.remove(key);
+            }
+            "update" => {
+                let old = old_value.iter().flatten();
+                let changed = value.iter().filter(|&cell| !is_held(cell)).map(|(column, _)| column);
+                let complete = !self.query.full_replica || changed.eq(old.clone().map(|(column, _)| column));
+                require!(
+                    complete && old.clone().all(is_held),
+                    WrongOldValue,
+                    "{held:?} was held: {message:?}"
+                );
+                held.extend(value.clone());
+            }
+            _ => return Err((Kind::Protocol, format!("an unknown operation: {message:?}"))),
+        }
+        Ok(())
+    }
+
+    fn compare(&self, key: &str, expected: Option<&Row>) -> Verdict {
+        let expected: Option<BTreeMap<_, _>> = expected.map(|row| row.returned_by(self.query).collect());
+        let held = self.rows.get(key).map(|row| row.iter().collect());
+        let position = self.position.unwrap_or_default();
+        require!(held == expected, WrongState, "at {position}, {key} is {held:?} and should be {expected:?}");
+        Ok(())
+    }
+
+    /// Requires that the client has the last state of this history.
+    pub fn finish(&self) -> Verdict {
+        require!(self.position.is_some(), NoRecovery, "it never finished its first sync");
+        require!(
+            self.ahead.is_empty(),
+            NoRecovery,
+            "it ended at {:?}, without {:?}",
+            self.position,
+            self.ahead[0]
+        );
+        Ok(())
+    }
+}
+
+fn parse(lsn: &Option<String>) -> Result<Position, (Kind, String)> {
+    let position = lsn.as_ref().and_then(|text| text.parse().ok());
+    position.ok_or_else(|| (Kind::Protocol, format!("{lsn:?} is not a position")))
+}

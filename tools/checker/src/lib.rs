@@ -1,0 +1,27 @@
+//! Records what clients receive, and afterwards judges it against Postgres's own answers.
+//!
+//! A run writes a [`Record`]: what each [`Client`] sent and received, the source's [`History`] as decoded
+//! from a slot of the checker's own, and each [`Disturbance`]. Its parts can be written on different machines
+//! and gathered in one folder. [`judge`] replays the history on a copy of the database, has Postgres evaluate
+//! every query there, and compares every state of every client with that.
+//!
+//! It is written from the documents alone, and shares no code with the engine.
+
+mod client;
+mod crowd;
+mod history;
+mod judge;
+mod oracle;
+mod pgoutput;
+mod query;
+mod record;
+
+pub use client::{Client, Nodes, Transport};
+pub use crowd::Crowd;
+pub use history::{Capture, History, migrate};
+pub use judge::{Kind, Limits, Report, Violation, judge};
+pub use query::Query;
+pub use record::{Disturbance, Entry, Event, Micros, Record, Recorder, Refetches, now};
+
+/// A commit LSN.
+pub type Position = u64;

@@ -1,0 +1,173 @@
+//! The right answers: what Postgres returns for each query after each transaction.
+//!
+//! The history is replayed on a copy, and after a transaction every query that may read what it changed is
+//! run again in full. There is one shortcut, without which a minute of load would take hours. While no table
+//! that any subquery reads changes, a row's fate depends on that row alone. So for a run of such
+//! transactions, each query is run once, over all the row versions that they made.
+
+mod copy;
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use tokio_postgres::{Client, Config, Statement};
+
+pub(crate) use self::copy::Row;
+use self::copy::{Copy, VERSION, Version};
+use crate::history::{History, Transaction, connect};
+use crate::{Micros, Position, Query};
+
+const LONGEST_RUN: usize = 2000;
+const MOST_CONNECTIONS: usize = 8;
+
+/// How one transaction changed a query's result. The first step, at position 0, is the result at the start.
+#[derive(Debug)]
+pub(crate) struct Step {
+    pub position: Position,
+    pub xid: u32,
+    pub committed_at: Micros,
+    /// By key, the new row, or nothing if it left.
+    pub changes: BTreeMap<String, Option<Arc<Row>>>,
+}
+
+/// A query, and the versions that it returns where the replay has got to.
+struct Follower<'a> {
+    query: &'a Query,
+    database: &'a Client,
+    over_table: Statement,
+    over_staged: Statement,
+    reads: HashSet<&'a str>,
+    result: HashSet<usize>,
+    steps: Vec<Step>,
+}
+
+/// The versions that left a result at one position, and those that entered it.
+#[derive(Default)]
+struct Turnover {
+    left: Vec<usize>,
+    entered: Vec<usize>,
+}
+
+impl<'a> Follower<'a> {
+    async fn new(query: &'a Query, database: &'a Client, history: &'a History) -> Result<Self> {
+        let (table, condition) = (&query.table, query.condition());
+        let prepare = async |schema: &str| {
+            let sql = format!("SELECT array_agg({VERSION}) FROM {schema}.{table} WHERE {condition}");
+            database.prepare(&sql).await.context(sql)
+        };
+        let names = history.before.iter().map(|table| table.name.as_str());
+        let reads = names.filter(|name| name == table || query.mentions(name)).collect();
+        let (over_table, over_staged) = (prepare("public").await?, prepare("staged").await?);
+        Ok(Self {
+            query,
+            database,
+            over_table,
+            over_staged,
+            reads,
+            result: HashSet::new(),
+            steps: Vec::new(),
+        })
+    }
+
+    async fn run(&self, statement: &Statement) -> Result<HashSet<usize>> {
+        let row =
+            self.database.query_one(statement, &[]).await.with_context(|| format!("{:?}", self.query))?;
+        Ok(row.get::<_, Option<Vec<i64>>>(0).into_iter().flatten().map(|number| number as usize).collect())
+    }
+
+    async fn evaluate_in_full(&mut self, transaction: &Transaction, versions: &[Version]) -> Result<()> {
+        let result = self.run(&self.over_table).await?;
+        let left = self.result.difference(&result).copied().collect();
+        let entered = result.difference(&self.result).copied().collect();
+        self.result = result;
+        self.add_step(transaction, Turnover { left, entered }, versions);
+        Ok(())
+    }
+
+    async fn evaluate_run(&mut self, run: &[Transaction], versions: &[Version]) -> Result<()> {
+        let mut turnovers = BTreeMap::<Position, Turnover>::new();
+        for number in self.run(&self.over_staged).await? {
+            turnovers.entry(versions[number].born).or_default().entered.push(number);
+            self.result.insert(number);
+        }
+        let end = run[run.len() - 1].position;
+        for number in self.result.extract_if(|&number| versions[number].died <= end) {
+            turnovers.entry(versions[number].died).or_default().left.push(number);
+        }
+        for (position, turnover) in turnovers {
+            let index = run.partition_point(|transaction| transaction.position < position);
+            self.add_step(&run[index], turnover, versions);
+        }
+        Ok(())
+    }
+
+    fn add_step(&mut self, transaction: &Transaction, turnover: Turnover, versions: &[Version]) {
+        let rows = |numbers: Vec<usize>| numbers.into_iter().map(|number| &versions[number].row);
+        let mut changes: BTreeMap<_, _> =
+            rows(turnover.entered).map(|row| (row.key.clone(), Some(row.clone()))).collect();
+        for old in rows(turnover.left) {
+            let new = changes.entry(old.key.clone()).or_default();
+            if new.as_ref().is_some_and(|new| new.returned_by(self.query).eq(old.returned_by(self.query))) {
+                changes.remove(&old.key);
+            }
+        }
+        let &Transaction { position, xid, committed_at, .. } = transaction;
+        if !changes.is_empty() {
+            self.steps.push(Step { position, xid, committed_at, changes });
+        }
+    }
+}
+
+/// Each query's steps. The copy is made in a new database on the server at `url`, and dropped afterwards.
+pub(crate) async fn answers(url: &str, history: &History, queries: &[&Query]) -> Result<Vec<Vec<Step>>> {
+    let mut config: Config = url.parse()?;
+    let (server, name) = (connect(&config).await?, format!("checker_{:x}", rand::random::<u64>()));
+    server.batch_execute(&format!("CREATE DATABASE {name} TEMPLATE template0")).await?;
+    let steps = replay(config.dbname(&name), history, queries).await;
+    server.batch_execute(&format!("DROP DATABASE {name} WITH (FORCE)")).await?;
+    steps
+}
+
+async fn replay(config: &Config, history: &History, queries: &[&Query]) -> Result<Vec<Vec<Step>>> {
+    let mut copy = Copy::create(connect(config).await?, history).await?;
+    let count = queries.len().div_ceil(50).min(MOST_CONNECTIONS);
+    let databases = try_join_all((0..count).map(|_| connect(config))).await?;
+    let assigned = queries.iter().zip(databases.iter().cycle());
+    let mut followers =
+        try_join_all(assigned.map(|(query, database)| Follower::new(query, database, history))).await?;
+
+    let start = Transaction { position: 0, committed_at: history.began_at, xid: 0, changes: Vec::new() };
+    try_join_all(followers.iter_mut().map(|follower| follower.evaluate_in_full(&start, &copy.versions)))
+        .await?;
+
+    let names = history.before.iter().map(|table| table.name.as_str());
+    let only_outer: HashSet<_> =
+        names.filter(|name| !queries.iter().any(|query| query.mentions(name))).collect();
+    let is_plain = |transaction: &Transaction| {
+        transaction.changes.iter().all(|change| change.table().is_some_and(|name| only_outer.contains(name)))
+    };
+    let runs = history.transactions.chunk_by(|one, next| is_plain(one) && is_plain(next));
+    for run in runs.flat_map(|run| run.chunks(LONGEST_RUN)) {
+        copy.apply(run).await?;
+        let touched: HashSet<_> =
+            run.iter().flat_map(|one| &one.changes).map(|change| change.table()).collect();
+        let concerned = followers.iter_mut().filter(|follower| {
+            touched.iter().any(|table| table.is_none_or(|name| follower.reads.contains(name)))
+        });
+        if run.len() == 1 {
+            try_join_all(concerned.map(|follower| follower.evaluate_in_full(&run[0], &copy.versions)))
+                .await?;
+        } else {
+            try_join_all(concerned.map(|follower| follower.evaluate_run(run, &copy.versions))).await?;
+        }
+    }
+
+    copy.ensure_equal_to(&history.after).await?;
+    for follower in &followers {
+        let agrees = follower.run(&follower.over_table).await? == follower.result;
+        ensure!(agrees, "the checker is wrong: it lost track of {:?}", follower.query);
+    }
+    Ok(followers.into_iter().map(|follower| follower.steps).collect())
+}

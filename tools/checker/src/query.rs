@@ -1,0 +1,69 @@
+use serde::{Deserialize, Serialize};
+
+/// What a client subscribes to. Tables are in `public` and have plain lower-case names.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Query {
+    pub table: String,
+    pub predicate: Option<String>,
+    pub params: Vec<String>,
+    pub columns: Option<Vec<String>>,
+    pub full_replica: bool,
+}
+
+impl Query {
+    pub fn all(table: &str) -> Self {
+        Self { table: table.to_owned(), ..Self::default() }
+    }
+
+    pub fn new(table: &str, predicate: &str) -> Self {
+        Self { predicate: Some(predicate.to_owned()), ..Self::all(table) }
+    }
+
+    pub fn param(mut self, value: impl ToString) -> Self {
+        self.params.push(value.to_string());
+        self
+    }
+
+    pub fn columns(self, columns: &[&str]) -> Self {
+        Self { columns: Some(columns.iter().map(|&name| name.to_owned()).collect()), ..self }
+    }
+
+    /// The query as parameters of `/v1/shape`.
+    pub fn url_parameters(&self) -> Vec<(String, String)> {
+        let mut pairs = vec![("table".to_owned(), self.table.clone())];
+        pairs.extend(self.predicate.clone().map(|predicate| ("where".to_owned(), predicate)));
+        pairs.extend(
+            (1..).zip(&self.params).map(|(number, value)| (format!("params[{number}]"), value.clone())),
+        );
+        if let Some(columns) = &self.columns {
+            let quoted: Vec<_> = columns.iter().map(|name| format!("\"{name}\"")).collect();
+            pairs.push(("columns".to_owned(), quoted.join(",")));
+        }
+        pairs.extend(self.full_replica.then(|| ("replica".to_owned(), "full".to_owned())));
+        pairs
+    }
+
+    /// The predicate with its parameters written in.
+    pub fn condition(&self) -> String {
+        let predicate = self.predicate.clone().unwrap_or_else(|| "true".to_owned());
+        let highest_first = self.params.iter().enumerate().rev();
+        highest_first
+            .fold(predicate, |sql, (index, value)| sql.replace(&format!("${}", index + 1), &literal(value)))
+    }
+
+    /// Whether the predicate may read `table`. A wrong yes only costs time.
+    pub(crate) fn mentions(&self, table: &str) -> bool {
+        let mut words =
+            self.predicate.iter().flat_map(|sql| sql.split(|c: char| !c.is_alphanumeric() && c != '_'));
+        words.any(|word| word.eq_ignore_ascii_case(table))
+    }
+
+    pub(crate) fn returns(&self, column: &str) -> bool {
+        self.columns.as_ref().is_none_or(|columns| columns.iter().any(|name| name == column))
+    }
+}
+
+pub(crate) fn literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}

@@ -1,0 +1,155 @@
+//! The record of a run: a folder of `.jsonl` files, one [`Entry`] to a line.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{History, Query};
+
+/// Microseconds since 1970. Latencies are only as good as the agreement of the clients' clock with Postgres's.
+pub type Micros = u64;
+
+pub fn now() -> Micros {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64)
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Entry {
+    Client { name: String, at: Micros, event: Event },
+    History(History),
+    Disturbance(Disturbance),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Event {
+    Start(Query),
+    /// Starts with the rows and offset that another client had after its first `events` events.
+    Resume {
+        client: String,
+        events: usize,
+    },
+    Response(Box<Exchange>),
+    /// A JSON array of the messages that reached the application together.
+    Messages(String),
+    /// The rows that a client library showed, by key.
+    Shown(BTreeMap<String, Values>),
+    /// It was told to drop its rows and start again.
+    Refetch,
+    /// A request got no complete answer.
+    Failure(String),
+    /// It chose not to read until then.
+    Away {
+        until: Micros,
+    },
+    /// It ends here, and need not have the source's last state.
+    Left,
+}
+
+/// A row: each column's text.
+pub type Values = BTreeMap<String, Option<String>>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Exchange {
+    pub node: String,
+    pub handle: Option<String>,
+    pub offset: String,
+    pub live: bool,
+    pub sse: bool,
+    pub status: u16,
+    pub headers: BTreeMap<String, String>,
+    /// The body, unless the status is 200.
+    pub refusal: String,
+}
+
+/// A time, from a fault to the recovery from it, in which changes may be late.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Disturbance {
+    pub what: String,
+    pub from: Micros,
+    pub until: Micros,
+    pub refetches: Refetches,
+}
+
+/// Which of the clients that began before a disturbance ended may be told to refetch because of it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Refetches {
+    #[default]
+    None,
+    /// Those whose query reads this table.
+    Reading(String),
+    All,
+}
+
+/// Appends to a file of its own in the record's folder.
+#[derive(Clone)]
+pub struct Recorder(Arc<Mutex<BufWriter<File>>>);
+
+impl Recorder {
+    pub fn create(folder: &Path) -> Result<Self> {
+        fs::create_dir_all(folder)?;
+        let file = File::create_new(folder.join(format!("{:016x}.jsonl", rand::random::<u64>())))?;
+        Ok(Self(Arc::new(Mutex::new(BufWriter::with_capacity(1 << 20, file)))))
+    }
+
+    /// Panics if it cannot be written, since a record with a hole would be judged wrongly.
+    pub fn write(&self, entry: &Entry) {
+        let mut line = serde_json::to_vec(entry).expect("entries are plain data");
+        line.push(b'\n');
+        self.0.lock().write_all(&line).expect("writing the record");
+    }
+
+    pub fn flush(&self) -> Result<()> {
+        Ok(self.0.lock().flush()?)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Record {
+    pub clients: BTreeMap<String, Vec<(Micros, Event)>>,
+    /// Oldest first. There is more than one if the source failed over.
+    pub histories: Vec<History>,
+    pub disturbances: Vec<Disturbance>,
+}
+
+impl Record {
+    pub fn read(folder: &Path) -> Result<Self> {
+        let mut record = Self::default();
+        for file in fs::read_dir(folder)? {
+            let path = file?.path();
+            if path.extension().is_some_and(|extension| extension == "jsonl") {
+                for line in BufReader::new(File::open(&path)?).lines() {
+                    record.add(serde_json::from_str(&line?).with_context(|| path.display().to_string())?);
+                }
+            }
+        }
+        record.histories.sort_by_key(|history| history.began_at);
+        Ok(record)
+    }
+
+    fn add(&mut self, entry: Entry) {
+        match entry {
+            Entry::Client { name, at, event } => self.clients.entry(name).or_default().push((at, event)),
+            Entry::History(history) => self.histories.push(history),
+            Entry::Disturbance(disturbance) => self.disturbances.push(disturbance),
+        }
+    }
+
+    /// A client's events, after those that it inherited by resuming.
+    pub(crate) fn events_of(&self, name: &str) -> Result<Vec<&(Micros, Event)>> {
+        let own = self.clients.get(name).with_context(|| format!("no record of client {name}"))?;
+        let mut all = Vec::new();
+        if let Some((_, Event::Resume { client, events })) = own.first() {
+            all = self.events_of(client)?;
+            all.truncate(*events);
+        }
+        all.extend(own);
+        Ok(all)
+    }
+}

@@ -1,0 +1,148 @@
+//! The checker must accept a right record, and name what is wrong with each damaged one.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use sv_checker::{
+    Capture, Disturbance, Event, History, Kind, Limits, Query, Record, Refetches, judge, migrate,
+};
+use sv_testbed::Postgres;
+
+const SECOND: u64 = 1_000_000;
+
+type Deliveries = Vec<Vec<Value>>;
+
+async fn history(postgres: &Postgres) -> Result<History> {
+    let source = postgres.connect().await?;
+    let schema = "CREATE TABLE tasks (id int PRIMARY KEY, project int, title text);
+        CREATE TABLE projects (id int PRIMARY KEY, open bool);
+        INSERT INTO projects VALUES (1, true), (2, false); INSERT INTO tasks VALUES (1, 1, 'a'), (2, 2, NULL)";
+    source.batch_execute(schema).await?;
+    let capture = Capture::begin(&postgres.url()).await?;
+    // The first three are one run for the oracle's shortcut, and cancel out.
+    source.batch_execute("UPDATE tasks SET title = 'b' WHERE id = 1").await?;
+    source.batch_execute("UPDATE tasks SET title = 'c' WHERE id = 2").await?;
+    source
+        .batch_execute("UPDATE tasks SET title = 'x' WHERE id = 1; UPDATE tasks SET title = 'a' WHERE id = 1")
+        .await?;
+    source.batch_execute("UPDATE projects SET open = NOT open").await?;
+    migrate(&source, "ALTER TABLE projects ADD note text DEFAULT 'harmless'").await?;
+    capture.finish(&postgres.url()).await
+}
+
+fn right_answer(history: &History) -> Deliveries {
+    let change = |transaction: Option<usize>, operation: &str, value: Value| {
+        let mut headers = json!({ "operation": operation });
+        if let Some(transaction) = transaction.map(|index| &history.transactions[index]) {
+            headers["lsn"] = json!(transaction.position.to_string());
+            headers["txids"] = json!([transaction.xid]);
+        }
+        json!({ "key": format!("\"public\".\"tasks\"/{}", value["id"]), "value": value, "headers": headers })
+    };
+    vec![
+        vec![change(None, "insert", json!({"id": "1", "project": "1", "title": "a"})), up_to_date(1)],
+        vec![change(Some(0), "update", json!({"id": "1", "title": "b"}))],
+        vec![change(Some(2), "update", json!({"id": "1", "title": "a"}))],
+        vec![
+            change(Some(3), "delete", json!({"id": "1"})),
+            change(Some(3), "insert", json!({"id": "2", "project": "2", "title": "c"})),
+            up_to_date(history.end()),
+        ],
+    ]
+}
+
+fn up_to_date(position: u64) -> Value {
+    json!({ "headers": { "control": "up-to-date", "global_last_seen_lsn": position.to_string() } })
+}
+
+fn record(history: &History, deliveries: &Deliveries) -> Record {
+    let query = Query::new("tasks", "project IN (SELECT id FROM projects WHERE open = $1)").param(true);
+    let mut events = vec![(history.began_at, Event::Start(query))];
+    events.extend(
+        deliveries.iter().map(|messages| (history.began_at, Event::Messages(json!(messages).to_string()))),
+    );
+    Record {
+        clients: [("one".to_owned(), events)].into(),
+        histories: vec![history.clone()],
+        disturbances: vec![],
+    }
+}
+
+async fn kinds(postgres: &Postgres, record: &Record) -> Result<Vec<Kind>> {
+    let report = judge(record, &postgres.url(), Limits { latency: Duration::from_secs(2) }).await?;
+    Ok(report.violations.iter().map(|violation| violation.kind).collect())
+}
+
+#[tokio::test]
+async fn each_kind_of_damage_to_a_stream_is_named() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let history = history(&postgres).await?;
+    assert_eq!(kinds(&postgres, &record(&history, &right_answer(&history))).await?, []);
+
+    type Damage = fn(&mut Deliveries);
+    let damages: [(Kind, Damage); 14] = [
+        (Kind::WrongState, |all| drop(all[0].remove(0))),
+        (Kind::WrongState, |all| all[1][0]["value"]["title"] = json!("wrong")),
+        (Kind::WrongState, |all| all[3][1]["value"]["title"] = json!(null)),
+        (Kind::WrongState, |all| {
+            let second_half = all[3].split_off(1);
+            all.push(second_half);
+        }),
+        (Kind::Gap, |all| drop(all.drain(1..3))),
+        (Kind::Gap, |all| drop(all[3].drain(..2))),
+        (Kind::OutOfOrder, |all| all.insert(2, all[1].clone())),
+        (Kind::OutOfOrder, |all| all.push(vec![up_to_date(1)])),
+        (Kind::Invented, |all| all[1][0]["headers"]["lsn"] = json!("2")),
+        (Kind::InsertOfHeldKey, |all| all[1][0]["headers"]["operation"] = json!("insert")),
+        (Kind::ChangeOfAbsentKey, |all| all[3][1]["headers"]["operation"] = json!("update")),
+        (Kind::WrongTxid, |all| all[3][0]["headers"]["txids"] = json!([1])),
+        (Kind::Protocol, |all| all[1][0]["headers"]["lsn"] = json!(null)),
+        (Kind::NoRecovery, |all| drop(all.pop())),
+    ];
+    for (index, (kind, damage)) in damages.into_iter().enumerate() {
+        let mut deliveries = right_answer(&history);
+        damage(&mut deliveries);
+        assert_eq!(kinds(&postgres, &record(&history, &deliveries)).await?, [kind], "damage {index}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn delays_and_refetches_need_a_disturbance_to_excuse_them() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let history = history(&postgres).await?;
+    let mut record = record(&history, &right_answer(&history));
+    let committed_at = history.transactions[3].committed_at;
+    let events = record.clients.get_mut("one").unwrap();
+    events[4].0 = committed_at + 5 * SECOND;
+    let again: Vec<_> =
+        events[1..].iter().map(|(_, event)| (committed_at + 6 * SECOND, event.clone())).collect();
+    events.push((committed_at + 6 * SECOND, Event::Refetch));
+    events.extend(again);
+    assert_eq!(kinds(&postgres, &record).await?, [Kind::Late, Kind::NeedlessRefetch]);
+
+    let cases = [
+        (1, Refetches::Reading("other".into()), &[Kind::Late, Kind::NeedlessRefetch][..]),
+        (4, Refetches::None, &[Kind::NeedlessRefetch]),
+        (4, Refetches::Reading("projects".into()), &[]),
+    ];
+    for (seconds, refetches, expected) in cases {
+        let until = committed_at + seconds * SECOND;
+        record.disturbances =
+            vec![Disturbance { what: "fault".into(), from: committed_at, until, refetches }];
+        assert_eq!(kinds(&postgres, &record).await?, expected);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_history_with_a_hole_is_refused() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let mut history = history(&postgres).await?;
+    let deliveries = right_answer(&history);
+    history.transactions.remove(1);
+    let error = kinds(&postgres, &record(&history, &deliveries)).await.unwrap_err();
+    assert!(format!("{error:#}").contains("its copy of tasks is not the source's"), "{error:#}");
+    Ok(())
+}
