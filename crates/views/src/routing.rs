@@ -1,0 +1,177 @@
+//! The backward walk: from a key to the views that held it, and so to the subscriptions that reach it.
+//!
+//! It may over-deliver, since it ignores positions and filters. It never misses a covered subscription.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use slotmap::SlotMap;
+use sv_log::{Key, Row, TableId};
+use sv_query::{Digest, Keys, Params, Plan, SelectId};
+
+use crate::family::FamilyId;
+use crate::set::Index;
+use crate::{Map, SharedPlan, ViewChange, Views};
+
+slotmap::new_key_type! {
+    pub struct PlanId;
+    pub struct SubscriptionId;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PathId {
+    pub select: SelectId,
+    pub(crate) path: usize,
+}
+
+struct Routes {
+    plan: Arc<SharedPlan>,
+    subscriptions: usize,
+    /// By select and path: who has each constant key. This is all that a subscription adds.
+    by_key: Vec<Vec<Index<SubscriptionId>>>,
+}
+
+#[derive(Default)]
+pub struct Routing {
+    plans: SlotMap<PlanId, Routes>,
+    by_digest: Map<Digest, PlanId>,
+    by_table: Map<TableId, Vec<PlanId>>,
+    by_family: Map<FamilyId, Vec<(PlanId, PathId)>>,
+}
+
+type Visit<'v> = &'v mut dyn FnMut(SubscriptionId) -> ControlFlow<()>;
+
+impl Routing {
+    /// The shared form of a plan. It lives until its last subscription is removed.
+    pub fn share(&mut self, views: &mut Views, plan: Plan) -> PlanId {
+        *self.by_digest.entry(plan.digest).or_insert_with(|| {
+            let indexes = |select: &sv_query::Select| select.paths.iter().map(|_| Index::default()).collect();
+            let by_key = plan.selects.iter().map(indexes).collect();
+            let plan = Arc::new(views.attach(Arc::new(plan)));
+            let id = self.plans.insert(Routes { plan: plan.clone(), subscriptions: 0, by_key });
+            self.by_table.entry(plan.plan.table.id).or_default().push(id);
+            for (path, _) in plan.all_paths().filter(|(path, _)| path.select != Plan::OUTER) {
+                self.by_family.entry(plan.family(path)).or_default().push((id, path));
+            }
+            id
+        })
+    }
+
+    pub fn plan(&self, id: PlanId) -> Option<&Arc<SharedPlan>> {
+        self.plans.get(id).map(|routes| &routes.plan)
+    }
+
+    pub fn plans(&self) -> impl Iterator<Item = (PlanId, &Arc<SharedPlan>)> {
+        self.plans.iter().map(|(id, routes)| (id, &routes.plan))
+    }
+
+    /// Returns whether it is the plan's first.
+    pub fn add(&mut self, id: PlanId, params: &Params, subscription: SubscriptionId) -> bool {
+        let routes = &mut self.plans[id];
+        routes.each_key(params, |index, key| index.insert(key, subscription));
+        routes.subscriptions += 1;
+        routes.subscriptions == 1
+    }
+
+    /// It touches no view: those that nobody reaches any more are found by [`Routing::sweep`].
+    pub fn remove(&mut self, views: &mut Views, id: PlanId, params: &Params, subscription: SubscriptionId) {
+        let routes = &mut self.plans[id];
+        routes.each_key(params, |index, key| index.remove(key, subscription));
+        routes.subscriptions -= 1;
+        if routes.subscriptions == 0 {
+            let plan = self.plans.remove(id).expect("just seen").plan;
+            self.by_digest.remove(&plan.plan.digest);
+            forget(&mut self.by_table, plan.plan.table.id, |other| *other == id);
+            for family in plan.families.iter().flatten() {
+                forget(&mut self.by_family, *family, |(other, _)| *other == id);
+            }
+            views.detach(&plan);
+        }
+    }
+
+    pub fn plans_on(&self, table: TableId) -> &[PlanId] {
+        self.by_table.get(&table).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn paths_to(&self, change: &ViewChange) -> &[(PlanId, PathId)] {
+        self.by_family.get(&change.family).map_or(&[], Vec::as_slice)
+    }
+
+    /// Visits, perhaps more than once, each subscription of the plan that may include a row.
+    pub fn route_row(&self, views: &Views, id: PlanId, row: &Row, mut visit: impl FnMut(SubscriptionId)) {
+        let Some(routes) = self.plans.get(id) else { return };
+        for (path, outer) in routes.plan.paths(Plan::OUTER) {
+            let _ = routes.walk(views, path, &outer.index.by.key(row), &mut |subscription| {
+                visit(subscription);
+                ControlFlow::Continue(())
+            });
+        }
+    }
+
+    /// The subscriptions whose path may reach `key`, perhaps more than once, stopping at `limit`.
+    pub fn route_key(
+        &self,
+        views: &Views,
+        id: PlanId,
+        path: PathId,
+        key: &Key,
+        limit: usize,
+    ) -> Vec<SubscriptionId> {
+        let mut found = Vec::new();
+        if let Some(routes) = self.plans.get(id) {
+            let _ = routes.walk(views, path, key, &mut |subscription| {
+                found.push(subscription);
+                if found.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            });
+        }
+        found
+    }
+
+    /// Looks at the next `count` views, and abandons those from which the walk finds nobody. Counting
+    /// references instead would make a subscription's cost depend on the size of its views.
+    pub fn sweep(&self, views: &mut Views, count: usize) {
+        for _ in 0..count.min(views.rota.len()) {
+            let Some(id) = views.rota.pop_front() else { break };
+            let Some(view) = views.views.get(id) else { continue };
+            let reaches = |&(plan, path): &(PlanId, PathId)| {
+                self.plans[plan].walk(views, path, &view.key, &mut |_| ControlFlow::Break(())).is_break()
+            };
+            if self.by_family.get(&view.family).is_some_and(|users| users.iter().any(reaches)) {
+                views.rota.push_back(id);
+            } else {
+                views.abandon(id);
+            }
+        }
+    }
+}
+
+fn forget<K: Eq + std::hash::Hash + Copy, T>(map: &mut Map<K, Vec<T>>, key: K, gone: impl Fn(&T) -> bool) {
+    if let Some(members) = map.get_mut(&key) {
+        members.retain(|member| !gone(member));
+        if members.is_empty() {
+            map.remove(&key);
+        }
+    }
+}
+
+impl Routes {
+    fn each_key(&mut self, params: &Params, mut act: impl FnMut(&mut Index<SubscriptionId>, &Key)) {
+        for (id, path) in self.plan.all_paths() {
+            if let Keys::Constant(constant) = path.keys {
+                params.keys(constant).iter().for_each(|key| act(&mut self.by_key[id.select][id.path], key));
+            }
+        }
+    }
+
+    fn walk(&self, views: &Views, path: PathId, key: &Key, visit: Visit<'_>) -> ControlFlow<()> {
+        match self.plan.plan.selects[path.select].paths[path.path].keys {
+            Keys::Constant(_) => self.by_key[path.select][path.path].get(key).try_for_each(visit),
+            Keys::Values(child) => self.plan.paths(child).try_for_each(|(inner, _)| {
+                let holders = views.families[self.plan.family(inner)].holders.get(key);
+                holders
+                    .filter_map(|id| views.views.get(id))
+                    .try_for_each(|v| self.walk(views, inner, &v.key, visit))
+            }),
+        }
+    }
+}
