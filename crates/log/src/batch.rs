@@ -16,7 +16,7 @@ pub struct Change {
 }
 
 impl Change {
-    pub fn rows(&self) -> impl Iterator<Item = &Row> {
+    pub fn rows(&self) -> impl Iterator<Item = &Row> + Clone {
         self.old.iter().chain(&self.new)
     }
 

@@ -20,6 +20,8 @@ pub enum Missing {
 /// The views that a subscription reaches, by select.
 pub struct Cover {
     from: Position,
+    /// It says nothing of values that enter later.
+    pub upper: Position,
     views: Vec<Vec<ViewId>>,
 }
 
@@ -32,7 +34,7 @@ impl Views {
         params: &Params,
         from: Position,
     ) -> Result<Cover, Vec<(Missing, Group, ViewId)>> {
-        let mut cover = Cover { from, views: vec![Vec::new(); plan.plan.selects.len()] };
+        let mut cover = Cover { from, upper: self.upper, views: vec![Vec::new(); plan.plan.selects.len()] };
         let mut missing = Vec::new();
         for select in (1..cover.views.len()).rev() {
             for (id, path) in plan.paths(select) {
@@ -65,15 +67,17 @@ impl Views {
         })
     }
 
-    /// Whether those who reach a value of `select`, touched at `position`, are still covered.
-    pub fn still_covers(&self, plan: &SharedPlan, select: SelectId, value: &Key, position: Position) -> bool {
+    /// Whether those who reach a touched value are still covered.
+    pub fn still_covers(&self, plan: &SharedPlan, touch: &Touch) -> bool {
+        self.covers_behind(plan, touch.select, &touch.value, touch.position.before())
+    }
+
+    fn covers_behind(&self, plan: &SharedPlan, select: SelectId, value: &Key, from: Position) -> bool {
         let Some(path) = plan.path_through(select).filter(|_| !value.has_null()) else { return true };
         self.view(plan.family(path), value).is_some_and(|view| {
-            view.covers(position.before())
+            view.covers(from)
                 && (plan.path_through(path.select).is_none()
-                    || view
-                        .keys_since(position.before())
-                        .all(|v| self.still_covers(plan, path.select, v, position)))
+                    || view.keys_since(from).all(|value| self.covers_behind(plan, path.select, value, from)))
         })
     }
 }

@@ -77,17 +77,17 @@ impl Reach {
         Reach::new([&self[..], &other[..]].concat())
     }
 
-    /// Whether `group`, which one of the rows is in, is the first here to hold any of them. Deciding a row
+    /// Whether the group at this index, which one of the rows is in, is the first here to hold any of them. Deciding a row
     /// only there needs no memory of what was sent, however many pages the groups take.
     pub fn first_holds<'r>(
         &self,
         plan: &SharedPlan,
-        group: &Group,
-        rows: impl Iterator<Item = &'r Row>,
+        group: u32,
+        rows: impl IntoIterator<Item = &'r Row>,
     ) -> bool {
-        let earlier = &self[..self.partition_point(|other| other < group)];
+        let earlier = &self[..group as usize];
         let holds = |row: &Row| plan.groups_of(row).any(|group| earlier.binary_search(&group).is_ok());
-        earlier.is_empty() || !{ rows }.any(holds)
+        earlier.is_empty() || !rows.into_iter().any(holds)
     }
 }
 

@@ -6,6 +6,7 @@ use sv_log::{Group, Key, Row};
 use sv_query::{Keys, Path, Plan, Select, SelectId};
 
 use crate::set::Index;
+use crate::view::{TOUCH_BYTES, value_bytes};
 use crate::{Map, PathId, ViewId};
 
 slotmap::new_key_type! { pub struct FamilyId; }
@@ -27,6 +28,13 @@ pub struct Support {
     /// The columns for the part of the filter that differs between subscriptions, if there is one. They
     /// are judged when the view is probed, which is what lets every inner query be shared.
     pub(crate) rest: Option<Row>,
+}
+
+impl Support {
+    /// What one change to it costs a view to remember.
+    pub fn bytes(&self) -> usize {
+        TOUCH_BYTES + value_bytes(&self.value, self.rest.as_ref())
+    }
 }
 
 impl Family {

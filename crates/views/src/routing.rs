@@ -97,15 +97,28 @@ impl Routing {
         self.by_family.get(&change.family).map_or(&[], Vec::as_slice)
     }
 
-    /// Visits, perhaps more than once, each subscription of the plan that may include a row.
-    pub fn route_row(&self, views: &Views, id: PlanId, row: &Row, mut visit: impl FnMut(SubscriptionId)) {
-        let Some(routes) = self.plans.get(id) else { return };
+    /// The plan's subscriptions that may include any of the rows, perhaps more than once.
+    pub fn route_rows<'r>(
+        &self,
+        views: &Views,
+        id: PlanId,
+        rows: impl Iterator<Item = &'r Row> + Clone,
+    ) -> Vec<SubscriptionId> {
+        let mut found = Vec::new();
+        let Some(routes) = self.plans.get(id) else { return found };
         for (path, outer) in routes.plan.paths(Plan::OUTER) {
-            let _ = routes.walk(views, path, &outer.index.by.key(row), &mut |subscription| {
-                visit(subscription);
-                ControlFlow::Continue(())
-            });
+            let mut last = None;
+            // An update usually leaves its key alone.
+            for key in rows.clone().map(|row| outer.index.by.key(row)) {
+                if last.as_ref() != Some(&key) {
+                    let _ = routes.walk(views, path, last.insert(key), &mut |subscription| {
+                        found.push(subscription);
+                        ControlFlow::Continue(())
+                    });
+                }
+            }
         }
+        found
     }
 
     /// The subscriptions whose path may reach `key`, perhaps more than once, stopping at `limit`.

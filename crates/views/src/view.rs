@@ -68,7 +68,7 @@ impl View {
         });
         let found = supports.iter().position(|(rest, _)| rest.as_deref() == support.rest.as_ref());
         let at = found.unwrap_or_else(|| {
-            self.bytes += bytes(&support.value, support.rest.as_ref());
+            self.bytes += value_bytes(&support.value, support.rest.as_ref());
             supports.push((support.rest.clone().map(Box::new), Versions::default()));
             supports.len() - 1
         });
@@ -97,7 +97,7 @@ impl View {
         supports.retain(|(rest, versions)| {
             versions.trim(position);
             if versions.is_empty() {
-                self.bytes -= bytes(value, rest.as_deref());
+                self.bytes -= value_bytes(value, rest.as_deref());
             }
             !versions.is_empty()
         });
@@ -108,6 +108,6 @@ impl View {
     }
 }
 
-fn bytes(value: &Key, rest: Option<&Row>) -> usize {
+pub(crate) fn value_bytes(value: &Key, rest: Option<&Row>) -> usize {
     VALUE_BYTES + 2 * value.encoded().len() + rest.map_or(0, |row| size_of::<Row>() + row.encoded().len())
 }

@@ -133,6 +133,16 @@ impl Views {
         self.upper = upper;
     }
 
+    /// Forgets every view and hold, for a log that does not continue what was applied.
+    pub fn restart(&mut self, upper: Position) {
+        for id in std::mem::take(&mut self.rota) {
+            self.abandon(id);
+        }
+        self.holds.revoke_taken_before(Position(u64::MAX));
+        self.to_trim.clear();
+        (self.trimmed, self.upper) = (Position::default(), upper);
+    }
+
     /// Adds one of the rows that [`crate::Missing::Rows`] asked for.
     pub fn load(&mut self, id: ViewId, row: &Row) {
         let Some(view) = self.views.get_mut(id) else { return };
@@ -169,10 +179,14 @@ impl Views {
         (after, through): (Position, Position),
         deltas: Vec<(Position, Xid, Support, i32)>,
     ) {
-        let Some(view) = self.views.get_mut(id).filter(|view| view.since <= through) else { return };
+        let Some(since) = self.views.get(id).map(|view| view.since).filter(|since| *since <= through) else {
+            return;
+        };
+        // Compaction may have run out of fuel halfway through the transaction at `since`.
+        while self.trim_one(id, since) {}
+        let view = &mut self.views[id];
         let holders = &mut self.families[view.family].holders;
         self.value_bytes -= view.bytes;
-        let since = view.since;
         for (position, xid, support, delta) in deltas.into_iter().rev().filter(|delta| delta.0 <= since) {
             view.update(id, holders, &support, |versions| versions.prepend(position, delta));
             view.touches.push_front((position, xid, support.value));

@@ -1,0 +1,185 @@
+//! A stretch of a subscription's stream, pulled from the store's history. Resuming, failing over and
+//! recovering from being cut loose are all this.
+
+use std::sync::Arc;
+
+use sv_log::{Group, Position, Xid};
+use sv_ports::{Cursor, Item, Page, Priority, Read, Want};
+use sv_views::{Reach, Set, Touch};
+
+use crate::held::{Held, SLICE, Stop, persist};
+use crate::node::turn;
+use crate::{Candidate, Event, Refusal, Subscription};
+
+/// Each transaction that moves rows costs a read, so a page ends after this many.
+const MOVES_PER_PAGE: usize = 64;
+/// With more touches than this, one read of a subscription's own groups pays for itself.
+const FEW_TOUCHES: usize = 2;
+
+pub(crate) struct Caught {
+    pub events: Arc<[Event]>,
+    /// The last position that is complete.
+    pub through: Position,
+    /// Set if the events go on into the transaction just after it.
+    pub within: Option<Within>,
+}
+
+/// A place inside a transaction that is larger than a page. Its changed rows come first, then its moved ones.
+#[derive(Clone)]
+pub(crate) struct Within {
+    /// `None` among the changed rows.
+    moved_by: Option<Xid>,
+    /// Kept, since which group a row is sent for depends on the whole set.
+    groups: Reach,
+    after: Cursor,
+}
+
+struct CatchUp<'a> {
+    subscription: &'a Subscription,
+    held: Held<'a>,
+    events: Vec<Event>,
+    bytes: usize,
+}
+
+impl Subscription {
+    /// One page of the events after `from`, going no further than where the tail takes over.
+    pub(crate) async fn catch_up(&self, from: Position, within: Option<&Within>) -> Result<Caught, Refusal> {
+        persist(|| self.catch_up_page(from, within.cloned())).await
+    }
+
+    async fn catch_up_page(&self, from: Position, within: Option<Within>) -> Result<Caught, Stop> {
+        let (held, cover) = self.hold(from).await?;
+        let to = within.as_ref().map_or(cover.upper, |within| within.after.position);
+        let to = if within.is_some() {
+            to
+        } else {
+            self.shared.tail.lock().since.map_or(to, |since| since.min(to))
+        };
+        let mut page = CatchUp { subscription: self, held, events: Vec::new(), bytes: 0 };
+        if to <= from {
+            return Ok(page.finish(from, None));
+        }
+        let _turn = turn(&self.node.catch_ups).await?;
+        let (groups, after) = match within {
+            Some(Within { moved_by: Some(xid), groups, after }) => {
+                let within = page.moved(to, xid, groups, Some(after)).await?;
+                return Ok(page.finish(to, within));
+            }
+            Some(Within { groups, after, .. }) => (groups, Some(after)),
+            None => (page.held.read(|reader| Ok(cover.reach(reader)))?, None),
+        };
+        let Page { items, more } =
+            page.read(&groups, Want::Changes { after: from, through: to }, after).await?;
+        let through = more.as_ref().map_or(to, |more| more.position.before());
+        if let Some(after) = more.filter(|_| through == from) {
+            page.decide(&groups, &items, None)?;
+            return Ok(page.finish(after.position, Some(Within { moved_by: None, groups, after })));
+        }
+        let items = &items[..items.partition_point(|item| item.position <= through)];
+        let touches = page.held.read(|reader| Ok(cover.touches(reader, through)))?;
+        page.replay(&groups, items, &touches, through).await
+    }
+}
+
+impl CatchUp<'_> {
+    /// `position` is the last transaction that the events are of, and `within` says if it is unfinished.
+    fn finish(self, position: Position, within: Option<Within>) -> Caught {
+        let through = if within.is_some() { position.before() } else { position };
+        Caught { events: self.events.into(), through, within }
+    }
+
+    /// Interleaves the changes with the moves that the touches caused.
+    async fn replay(
+        mut self,
+        groups: &Reach,
+        all: &[Item],
+        touches: &[Touch],
+        through: Position,
+    ) -> Result<Caught, Stop> {
+        let relevant =
+            if touches.len() > FEW_TOUCHES { self.relevant(groups, all, through).await? } else { None };
+        let (mut items, mut moves) = (all, 0);
+        for touches in touches.chunk_by(|a, b| a.position == b.position) {
+            let Touch { position, xid, .. } = touches[0];
+            let mut moved = self.held.read(|reader| reader.moves(position, touches))?;
+            if let Some(relevant) = &relevant {
+                moved = Reach::new(moved.iter().filter(|group| relevant.contains(group)).cloned().collect());
+            }
+            if moved.is_empty() {
+                continue;
+            }
+            let (changed, later) = items.split_at(items.partition_point(|item| item.position <= position));
+            self.decide(groups, changed, None)?;
+            let within = self.moved(position, xid, moved, None).await?;
+            (items, moves) = (later, moves + 1);
+            if within.is_some()
+                || moves == MOVES_PER_PAGE
+                || self.bytes >= self.subscription.node.config.page_bytes
+            {
+                return Ok(self.finish(position, within));
+            }
+        }
+        self.decide(groups, items, None)?;
+        Ok(self.finish(through, None))
+    }
+
+    /// For a subscription with a few rows of its own under a large view: every group that any of those rows
+    /// was in. Most flips are then passed over without a read.
+    async fn relevant(
+        &self,
+        own: &Reach,
+        changes: &[Item],
+        at: Position,
+    ) -> Result<Option<Set<Group>>, Stop> {
+        let plan = &self.subscription.shared.plan;
+        if !plan.has_own_groups() {
+            return Ok(None);
+        }
+        let Page { items, more: None } = self.read(own, Want::Rows { at }, None).await? else {
+            return Ok(None);
+        };
+        let rows = items.iter().chain(changes).flat_map(|item| item.old.iter().chain(&item.new));
+        Ok(Some(rows.flat_map(|row| plan.groups_of(row)).collect()))
+    }
+
+    /// Adds a page of the rows that a transaction moved, and says where to go on if there are more.
+    async fn moved(
+        &mut self,
+        at: Position,
+        xid: Xid,
+        groups: Reach,
+        after: Option<Cursor>,
+    ) -> Result<Option<Within>, Stop> {
+        let Page { items, more } = self.read(&groups, Want::Untouched { at }, after).await?;
+        self.decide(&groups, &items, Some(xid))?;
+        Ok(more.map(|after| Within { moved_by: Some(xid), groups, after }))
+    }
+
+    fn decide(&mut self, groups: &Reach, items: &[Item], moved_by: Option<Xid>) -> Result<(), Stop> {
+        let plan = &self.subscription.shared.plan;
+        for items in items.chunks(SLICE) {
+            self.held.read(|reader| {
+                for Item { position, group, xid, old, new } in items {
+                    let old = if moved_by.is_some() { new } else { old };
+                    if let Some(operation) = reader.decide(*position, old.as_ref(), new.as_ref())?
+                        && groups.first_holds(plan, *group, old.iter().chain(new))
+                    {
+                        let candidate =
+                            Candidate::new(*position, moved_by.unwrap_or(*xid), old.clone(), new.clone());
+                        self.bytes += candidate.row_bytes();
+                        self.events.push(Event { operation, candidate });
+                    }
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    async fn read(&self, groups: &Reach, want: Want, after: Option<Cursor>) -> Result<Page, Refusal> {
+        let Subscription { node, shared } = self.subscription;
+        let (epoch, limit_bytes) = (shared.identity.epoch, node.config.page_bytes);
+        node.read(Read { epoch, groups: groups.to_vec(), want, after, limit_bytes, priority: Priority::Move })
+            .await
+    }
+}

@@ -1,0 +1,103 @@
+//! One client's place in a subscription's stream.
+
+use std::sync::Arc;
+
+use sv_log::Position;
+
+use crate::catch_up::{Caught, Within};
+use crate::tail::Found;
+use crate::{Chunk, Refusal, Subscription};
+
+/// It pins nothing while the client is not reading.
+pub struct Feed {
+    subscription: Subscription,
+    /// The client has everything up to here.
+    position: Position,
+    /// How far it is through the next transaction, if that takes several chunks.
+    within: Option<Box<Within>>,
+    current: bool,
+}
+
+impl Feed {
+    pub(crate) fn new(subscription: Subscription, position: Position) -> Feed {
+        Feed { subscription, position, within: None, current: false }
+    }
+
+    /// Returns at once while there is anything to catch up on, and in any case until it has returned a
+    /// chunk that is `current`. After that it waits for changes. It is cancel-safe. An error ends the feed.
+    pub async fn next(&mut self) -> Result<Chunk, Refusal> {
+        while self.current {
+            let shared = &self.subscription.shared;
+            let changed = shared.changed.notified();
+            self.subscription.node.health()?;
+            let found = shared.tail.lock().after(self.position)?;
+            match found {
+                Found::Nothing => changed.await,
+                Found::Events(chunk) => {
+                    drop(changed);
+                    return Ok(self.pass(chunk));
+                }
+                Found::Behind => break,
+            }
+        }
+        self.now().await
+    }
+
+    /// Like `next`, but never waits for changes: an idle feed gives an empty chunk at the node's frontier.
+    /// It fails if the node is cut off from the log.
+    pub async fn now(&mut self) -> Result<Chunk, Refusal> {
+        self.subscription.node.health()?;
+        if let Some(chunk) = self.in_tail()? {
+            return Ok(self.pass(chunk));
+        }
+        // Boxed, so that an idle connection does not carry room for it.
+        let chunk = Box::pin(self.pull()).await?;
+        Ok(self.pass(chunk))
+    }
+
+    fn pass(&mut self, chunk: Chunk) -> Chunk {
+        self.position = chunk.through.unwrap_or(self.position);
+        self.current = chunk.current;
+        chunk
+    }
+
+    /// Everything up to the subscription's own position, if the tail has it.
+    fn in_tail(&self) -> Result<Option<Chunk>, Refusal> {
+        if self.within.is_some() {
+            return Ok(None);
+        }
+        // The lock keeps the follower from moving the position and the tail apart.
+        let state = self.subscription.node.state.read();
+        let mut chunk = match self.subscription.shared.tail.lock().after(self.position)? {
+            Found::Events(chunk) => chunk,
+            Found::Nothing => Chunk { events: Arc::default(), through: Some(self.position), current: true },
+            Found::Behind => return Ok(None),
+        };
+        if chunk.current {
+            chunk.through = chunk.through.max(state.position_of(self.subscription.shared.id));
+        }
+        Ok(Some(chunk))
+    }
+
+    async fn pull(&mut self) -> Result<Chunk, Refusal> {
+        // Clients take turns, because the first will often leave in the tail what the others came for.
+        let _turn = self.subscription.shared.catching_up.lock().await;
+        loop {
+            if let Some(chunk) = self.in_tail()? {
+                return Ok(chunk);
+            }
+            let Caught { events, through, within } =
+                self.subscription.catch_up(self.position, self.within.as_deref()).await?;
+            let whole = self.within.is_none() && within.is_none();
+            let fitted = whole && self.subscription.keep(self.position, through, &events);
+            if fitted && let Some(chunk) = self.in_tail()? {
+                return Ok(chunk);
+            }
+            if whole && through == self.position {
+                continue;
+            }
+            (self.position, self.within) = (through, within.map(Box::new));
+            return Ok(Chunk { events, through: self.within.is_none().then_some(through), current: false });
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! A subscription's rows at one position, a page at a time.
+
+use sv_log::{Key, Position, Row};
+use sv_ports::{Cursor, Priority, Read, Want};
+use sv_query::Plan;
+
+use crate::held::{SLICE, Stop, persist};
+use crate::node::turn;
+use crate::{Refusal, Subscription};
+
+/// Groups are asked for this many at a time, so that a page does not wait for fills that it will not use.
+const WINDOW: usize = 512;
+/// A filter that rejects nearly every row still ends its page after this many reads.
+const READS_PER_PAGE: usize = 64;
+
+pub struct SyncPage {
+    pub rows: Vec<Row>,
+    pub more: Option<Cursor>,
+}
+
+impl Subscription {
+    /// One page of the rows at a position. The order depends on the query alone, so any node can go on
+    /// from `after`, which it treats as untrusted. A page may be empty and still have `more`.
+    pub async fn first_sync(&self, at: Position, after: Option<Cursor>) -> Result<SyncPage, Refusal> {
+        let after = after.map(|cursor| Cursor { position: at, ..cursor });
+        Box::pin(persist(|| self.sync_page(at, after.clone()))).await
+    }
+
+    async fn sync_page(&self, at: Position, mut after: Option<Cursor>) -> Result<SyncPage, Stop> {
+        let (node, plan) = (&self.node, &self.shared.plan);
+        let (held, _) = self.hold(at).await?;
+        let is_scan = plan.plan.selects[Plan::OUTER].paths.iter().any(|path| path.index.by.0.is_empty());
+        let _turn = turn(if is_scan { &node.scans } else { &node.first_syncs }).await?;
+        let reach = held.read(|reader| reader.at(at).reach())?;
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        for _ in 0..READS_PER_PAGE {
+            let start =
+                after.as_ref().map_or(0, |cursor| reach.partition_point(|group| *group < cursor.group));
+            let end = reach.len().min(start + WINDOW);
+            let read = Read {
+                epoch: self.shared.identity.epoch,
+                groups: reach[start..end].to_vec(),
+                want: Want::Rows { at },
+                after,
+                limit_bytes: node.config.page_bytes,
+                priority: Priority::FirstSync,
+            };
+            let page = node.read(read).await?;
+            for items in page.items.chunks(SLICE) {
+                let full = held.read(|reader| {
+                    for (group, row) in
+                        items.iter().filter_map(|i| Some((start + i.group as usize, i.new.as_ref()?)))
+                    {
+                        if !reader.at(at).includes(row)? || !reach.first_holds(plan, group as u32, [row]) {
+                            continue;
+                        }
+                        rows.push(row.clone());
+                        bytes += row.encoded().len();
+                        if bytes >= node.config.page_bytes {
+                            let primary_key = plan.plan.table.primary_key_of(row);
+                            return Ok(Some(Cursor {
+                                position: at,
+                                group: reach[group].clone(),
+                                primary_key,
+                            }));
+                        }
+                    }
+                    Ok(None)
+                })?;
+                if full.is_some() {
+                    return Ok(SyncPage { rows, more: full });
+                }
+            }
+            // The empty key comes before every primary key.
+            let next_window = |group| Cursor { position: at, group, primary_key: Key::default() };
+            after = page.more.or_else(|| reach.get(end).cloned().map(next_window));
+            if after.is_none() {
+                break;
+            }
+        }
+        Ok(SyncPage { rows, more: after })
+    }
+}

@@ -1,0 +1,87 @@
+//! The one task that follows the log. It does everything in slices, so that the lock is never held for long
+//! and the sockets that it has woken are written before it wakes more.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::StreamExt;
+use sv_log::Mark;
+use sv_ports::LogEvent;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
+
+use crate::moved::{Move, Moved};
+use crate::node::Node;
+use crate::upkeep::{TICK, Upkeep};
+
+/// About five milliseconds of writing to sockets.
+const DELIVERY_FUEL: usize = 8192;
+
+pub(crate) async fn run(node: Arc<Node>) {
+    let mut log = node.log.follow(None);
+    let mut reads = JoinSet::<(Move, Option<Moved>)>::new();
+    let move_memory = Arc::new(Semaphore::new(node.config.buffer_bytes));
+    let mut upkeep = Upkeep::new(node.clone());
+    let mut ticks = interval(TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut heard, mut busy) = (Instant::now(), false);
+    loop {
+        tokio::select! {
+            biased;
+            _ = ticks.tick() => {
+                if heard.elapsed() > node.config.silence {
+                    lose_the_log(&node);
+                }
+                upkeep.tick();
+            }
+            Some(Ok((of, moved))) = reads.join_next() => node.state.write().finish_move(of, moved),
+            Some(event) = log.next() => {
+                heard = Instant::now();
+                hear(&node, event);
+            }
+            () = std::future::ready(()), if busy => {}
+        }
+        {
+            let mut state = node.state.write();
+            busy = state.deliver(DELIVERY_FUEL);
+            state.expire_tails(&node.config);
+            for of in std::mem::take(&mut state.moves.to_read) {
+                let (node, epoch, memory) = (node.clone(), state.epoch, move_memory.clone());
+                let plan = state.routing.plan(of.plan).cloned();
+                reads.spawn(async move {
+                    // Well inside the lease, so that the views still have the versions that it will need.
+                    let read = async { Moved::read(&node, epoch, &*plan?, of.clone(), memory).await };
+                    let moved = timeout(node.config.lease / 3, read).await.ok().flatten();
+                    (of, moved)
+                });
+            }
+        }
+        tokio::task::yield_now().await;
+    }
+}
+
+fn hear(node: &Node, event: LogEvent) {
+    let mut state = node.state.write();
+    let (progress, hearing) = match event {
+        LogEvent::Start(checkpoint) => {
+            let progress = (checkpoint.epoch, Mark::whole(checkpoint.position));
+            state.start(checkpoint);
+            (progress, false)
+        }
+        LogEvent::Batch(batch) => {
+            state.apply(&batch);
+            ((batch.epoch, batch.to), true)
+        }
+    };
+    node.progress.send_replace(Some(progress));
+    node.hearing.store(hearing, Ordering::Relaxed);
+}
+
+/// Lets every client go, rather than tell it that it is up to date.
+fn lose_the_log(node: &Node) {
+    if node.hearing.swap(false, Ordering::Relaxed) {
+        tracing::warn!(silence = ?node.config.silence, "cut off from the log: letting clients go");
+        node.state.read().subscriptions.values().for_each(|entry| entry.shared.changed.notify_waiters());
+    }
+}

@@ -1,0 +1,276 @@
+//! Live delivery: routing puts each batch in the inboxes of the subscriptions that it may concern, and
+//! each of those then decides. A subscription with an empty inbox is at the frontier without being touched.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use sv_log::{Batch, Change, Position, Transaction};
+use sv_query::EvalError;
+use sv_views::{PathId, PlanId, Reader, SubscriptionId, Touch, ViewChange};
+
+use crate::moved::{Lookup, Move, Moved, Moves};
+use crate::state::{Entry, State};
+use crate::subscription::Shared;
+use crate::{Candidate, Event};
+
+/// A subscription with more than this waiting is better served by the store, a page at a time.
+const INBOX_LIMIT: usize = 8192;
+
+pub(crate) struct Live {
+    /// Everything up to here is decided, whatever is routed late.
+    after: Position,
+    /// In log order.
+    inbox: Vec<Pending>,
+    /// Whether it is queued, or waiting for a move that will queue it.
+    scheduled: bool,
+}
+
+#[derive(Clone)]
+pub(crate) enum Pending {
+    Changed(Arc<Candidate>),
+    Touched(Arc<Touch>),
+    Moved(Arc<Moved>),
+}
+
+impl Pending {
+    fn position(&self) -> Position {
+        match self {
+            Pending::Changed(candidate) => candidate.position,
+            Pending::Touched(touch) => touch.position,
+            Pending::Moved(moved) => moved.of.position,
+        }
+    }
+
+    /// Routing may find a subscription twice.
+    fn repeats(&self, other: &Pending) -> bool {
+        match (self, other) {
+            (Pending::Changed(a), Pending::Changed(b)) => Arc::ptr_eq(a, b),
+            (Pending::Touched(a), Pending::Touched(b)) => a == b,
+            (Pending::Moved(a), Pending::Moved(b)) => Arc::ptr_eq(a, b),
+            _ => false,
+        }
+    }
+}
+
+/// Subscriptions with something to decide. Moves queue apart, so that a storm does not delay bystanders.
+#[derive(Default)]
+pub(crate) struct Queues {
+    ordinary: VecDeque<SubscriptionId>,
+    moving: VecDeque<SubscriptionId>,
+}
+
+impl State {
+    /// Joins routing at the frontier. The subscription must be covered, and the log between transactions.
+    pub fn go_live(&mut self, id: SubscriptionId) {
+        let Entry { live: live @ None, shared, .. } = &mut self.subscriptions[id] else { return };
+        let after = self.views.upper();
+        *live = Some(Live { after, inbox: Vec::new(), scheduled: false });
+        shared.tail.lock().restart(Some(after));
+    }
+
+    /// Takes a subscription off the short cut. Its clients pull what they lack, which puts it back.
+    pub fn cut_loose(&mut self, id: SubscriptionId, reason: &'static str) {
+        if let Some(entry) = self.subscriptions.get_mut(id)
+            && entry.live.take().is_some()
+        {
+            entry.shared.tail.lock().restart(None);
+            entry.shared.changed.notify_waiters();
+            metrics::counter!("sharedview_pulls_forced_total", "reason" => reason).increment(1);
+        }
+    }
+
+    pub fn apply(&mut self, batch: &Batch) {
+        for transaction in &batch.transactions {
+            if let Some(catalog) = &transaction.catalog {
+                self.migrate(catalog.clone());
+            }
+            let is_split_at = |mark: sv_log::Mark| !mark.is_whole() && mark.position == transaction.position;
+            self.route(transaction, is_split_at(batch.from) || is_split_at(batch.to));
+            self.committed_at = transaction.committed_at;
+        }
+        self.views.advance(batch.to.frontier());
+        self.mid_transaction = !batch.to.is_whole();
+    }
+
+    /// Whoever a `split` transaction concerns is cut loose, so that its size never reaches an inbox.
+    fn route(&mut self, transaction: &Transaction, split: bool) {
+        // Views first, so that a row is routed through a value that enters with it.
+        let mut changed = Vec::new();
+        for change in &transaction.changes {
+            self.views.apply(transaction.position, transaction.xid, change, &mut changed);
+        }
+        for change in changed {
+            for (plan, path) in self.routing.paths_to(&change).to_vec() {
+                self.route_touch(transaction, plan, path, &change, split);
+            }
+        }
+        for change in &transaction.changes {
+            self.route_change(transaction, change, split);
+        }
+    }
+
+    fn route_change(&mut self, transaction: &Transaction, change: &Change, split: bool) {
+        for at in 0..self.routing.plans_on(change.table).len() {
+            let found =
+                self.routing.route_rows(&self.views, self.routing.plans_on(change.table)[at], change.rows());
+            if split {
+                found.into_iter().for_each(|id| self.cut_loose(id, "large_transaction"));
+            } else if !found.is_empty() {
+                let (old, new) = (change.old.clone(), change.new.clone());
+                let pending =
+                    Pending::Changed(Candidate::new(transaction.position, transaction.xid, old, new));
+                found.into_iter().for_each(|id| self.post(id, &pending));
+            }
+        }
+    }
+
+    fn route_touch(
+        &mut self,
+        transaction: &Transaction,
+        plan: PlanId,
+        path: PathId,
+        change: &ViewChange,
+        split: bool,
+    ) {
+        let &Transaction { position, xid, .. } = transaction;
+        let touch = Arc::new(Touch { position, xid, select: path.select, value: change.value.clone() });
+        let shared_plan = self.routing.plan(plan).expect("routing named it");
+        let covered = self.views.still_covers(shared_plan, &touch);
+        if covered && !split && self.defer(plan, path, &change.key, &touch) {
+            return;
+        }
+        let pending = Pending::Touched(touch);
+        for id in self.routing.route_key(&self.views, plan, path, &change.key, usize::MAX) {
+            match (split, covered) {
+                (true, _) => self.cut_loose(id, "large_transaction"),
+                (_, false) => self.cut_loose(id, "view_not_loaded"),
+                (false, true) => self.post(id, &pending),
+            }
+        }
+    }
+
+    pub fn post(&mut self, id: SubscriptionId, pending: &Pending) {
+        let Some(Entry { live: Some(live), .. }) = self.subscriptions.get_mut(id) else { return };
+        let position = pending.position();
+        let at = live.inbox.iter().rposition(|other| other.position() <= position).map_or(0, |last| last + 1);
+        if position <= live.after || live.inbox[..at].last().is_some_and(|last| last.repeats(pending)) {
+            return;
+        }
+        if live.inbox.len() >= INBOX_LIMIT {
+            return self.cut_loose(id, "inbox_full");
+        }
+        live.inbox.insert(at, pending.clone());
+        if !std::mem::replace(&mut live.scheduled, true) {
+            match pending {
+                Pending::Changed(_) => self.queues.ordinary.push_back(id),
+                _ => self.queues.moving.push_back(id),
+            }
+        }
+    }
+
+    /// Queues a subscription whose wait is over.
+    pub fn resume(&mut self, id: SubscriptionId) {
+        self.queues.moving.push_back(id);
+    }
+
+    /// The position up to which a live subscription's tail is complete.
+    pub fn position_of(&self, id: SubscriptionId) -> Option<Position> {
+        let Entry { live: Some(live), plan, shared, .. } = self.subscriptions.get(id)? else { return None };
+        let routed =
+            self.moves.barrier(&self.views, *plan, shared, live.after).map(|of| of.position.before());
+        let decided = live.inbox.first().map(|first| first.position().before());
+        [routed, decided, Some(self.views.upper())].into_iter().flatten().min()
+    }
+
+    /// Decides for queued subscriptions until about `fuel` rows have been handed to clients. Returns
+    /// whether more are queued.
+    pub fn deliver(&mut self, mut fuel: usize) -> bool {
+        while fuel > 0 {
+            let Some(id) = self.queues.ordinary.pop_front().or_else(|| self.queues.moving.pop_front()) else {
+                return false;
+            };
+            let work = self.advance(id).unwrap_or_else(|_| {
+                // If it is the query's fault, the pull will meet the same error and report it.
+                self.cut_loose(id, "undecided");
+                0
+            });
+            fuel = fuel.saturating_sub(4 + work);
+        }
+        true
+    }
+
+    /// Takes one subscription as far as it can go without waiting, and returns the work that this made.
+    fn advance(&mut self, id: SubscriptionId) -> Result<usize, EvalError> {
+        let Some(Entry { live: Some(live), plan, shared, .. }) = self.subscriptions.get_mut(id) else {
+            return Ok(0);
+        };
+        let Some(first) = live.inbox.first().map(Pending::position) else {
+            live.scheduled = false;
+            return Ok(0);
+        };
+        let reader =
+            self.views.recent(first.before(), &shared.plan, &shared.params).ok_or(sv_views::UNCOVERED)?;
+        let barrier = self.moves.barrier(&self.views, *plan, shared, live.after).cloned();
+        let mut through = barrier.as_ref().map_or(self.views.upper(), |of| of.position.before());
+        let (mut events, mut done) = (Vec::new(), 0);
+        for transaction in live.inbox.chunk_by(|a, b| a.position() == b.position()) {
+            let position = transaction[0].position();
+            if let Some(of) = barrier.as_ref().filter(|_| position > through) {
+                self.moves.wait_for(of, id);
+                break;
+            }
+            if !decide(transaction, *plan, shared, reader, &mut self.moves, &mut events)? {
+                through = position.before();
+                break;
+            }
+            done += transaction.len();
+        }
+        live.inbox = live.inbox.split_off(done);
+        live.scheduled = !live.inbox.is_empty();
+        live.after = live.after.max(through);
+        if events.is_empty() {
+            return Ok(0);
+        }
+        let events: Arc<[Event]> = events.into();
+        self.tails.note(id, &events);
+        // A write to a socket costs about as much as encoding sixteen rows.
+        let work = (Arc::strong_count(shared) - 1) * (16 + events.len());
+        shared.tail.lock().push(through, events);
+        shared.changed.notify_waiters();
+        Ok(work)
+    }
+}
+
+/// Adds one transaction's events, or returns false if it must wait for the rows of a move.
+fn decide(
+    transaction: &[Pending],
+    plan: PlanId,
+    shared: &Shared,
+    reader: Reader<'_>,
+    moves: &mut Moves,
+    events: &mut Vec<Event>,
+) -> Result<bool, EvalError> {
+    let touches: Vec<Touch> = transaction
+        .iter()
+        .filter_map(
+            |pending| if let Pending::Touched(touch) = pending { Some((**touch).clone()) } else { None },
+        )
+        .collect();
+    let mut moved = None;
+    if let Some(&Touch { position, xid, .. }) = touches.first() {
+        let groups = reader.moves(position, &touches)?;
+        if !groups.is_empty() {
+            match moves.look_up(Move { plan, position, xid, groups }, shared.id) {
+                Lookup::Read(rows) => moved = Some(rows),
+                Lookup::Waiting => return Ok(false),
+            }
+        }
+    }
+    for pending in transaction {
+        if let Pending::Changed(candidate) = pending {
+            events.extend(candidate.decide(reader)?);
+        }
+    }
+    moved.map_or(Ok(()), |moved| moved.decide(shared, reader, events))?;
+    Ok(true)
+}

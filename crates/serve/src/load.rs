@@ -1,0 +1,167 @@
+//! Loading views from the store and extending them backwards, once for all who ask.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use sv_log::{Epoch, Group, Position};
+use sv_ports::{Item, Priority, Read, Want};
+use sv_views::{Missing, ViewId};
+
+use crate::Refusal;
+use crate::held::SLICE;
+use crate::node::Node;
+use crate::state::State;
+
+pub(crate) type Loading = Shared<BoxFuture<'static, Result<(), Refusal>>>;
+
+/// Views that need the same read. Those of different families may be of the same group.
+struct Load {
+    node: Arc<Node>,
+    epoch: Epoch,
+    views: BTreeMap<Group, Vec<ViewId>>,
+}
+
+impl State {
+    /// Starts the reads that are not under way already. The future ends when all of them have.
+    pub fn load(
+        &mut self,
+        node: &Arc<Node>,
+        from: Position,
+        missing: Vec<(Missing, Group, ViewId)>,
+    ) -> impl Future<Output = Result<(), Refusal>> + use<> {
+        let mut waits = Vec::new();
+        let mut loads = BTreeMap::<Missing, BTreeMap<Group, Vec<ViewId>>>::new();
+        // One read serves all extensions, since a view ignores the changes that it already has.
+        let newest = missing.iter().map(|(need, ..)| *need).max();
+        for (need, group, view) in missing {
+            if let Some(theirs) = self.loading.get(&view) {
+                waits.push((theirs.clone(), false));
+                continue;
+            }
+            let need = if let Missing::Changes { .. } = need { newest.unwrap_or(need) } else { need };
+            let views = loads.entry(need).or_default().entry(group).or_default();
+            if !views.contains(&view) {
+                views.push(view);
+            }
+        }
+        for (need, views) in loads {
+            let ids: Vec<ViewId> = views.values().flatten().copied().collect();
+            // A task of its own, so that it outlives the client that happened to ask first.
+            let task = tokio::spawn(Load { node: node.clone(), epoch: self.epoch, views }.run(need, from));
+            let loading =
+                task.map(|done| done.unwrap_or_else(|e| Err(Refusal::unavailable(e)))).boxed().shared();
+            self.loading.extend(ids.into_iter().map(|id| (id, loading.clone())));
+            waits.push((loading, true));
+        }
+        async move {
+            for (loading, ours) in waits {
+                match loading.await {
+                    // Someone else's refusal may be about an older position, or a view that we do not need.
+                    Err(Refusal::Refetch(_) | Refusal::Invalid(_)) if !ours => {}
+                    outcome => outcome?,
+                }
+            }
+            Ok(())
+        }
+    }
+}
+
+impl Load {
+    async fn run(self, need: Missing, from: Position) -> Result<(), Refusal> {
+        let outcome = match need {
+            Missing::Rows { at } => self.rows(at).await,
+            Missing::Changes { through } => self.extend(from, through).await,
+        };
+        let mut state = self.node.state.write();
+        for &id in self.views.values().flatten() {
+            state.loading.remove(&id);
+            match (need, &outcome) {
+                (Missing::Rows { .. }, Ok(())) => state.views.loaded(id),
+                (Missing::Rows { .. }, Err(_)) => state.views.abandon(id),
+                (Missing::Changes { .. }, _) => {}
+            }
+        }
+        outcome
+    }
+
+    async fn rows(&self, at: Position) -> Result<(), Refusal> {
+        let outcome = self
+            .each_slice(Want::Rows { at }, |items| {
+                let mut state = self.node.state.write();
+                for (item, id) in items {
+                    item.new.iter().for_each(|row| state.views.load(id, row));
+                }
+                match state.views.bytes() <= self.node.config.view_bytes {
+                    true => Ok(()),
+                    false => Err(Refusal::unavailable("this node has no room for the subquery's values")),
+                }
+            })
+            .await;
+        // It is this node's frontier that the store has no history for, not the client's offset.
+        outcome.map_err(|refusal| {
+            if let Refusal::Refetch(_) = refusal {
+                Refusal::unavailable("the store has moved past this node")
+            } else {
+                refusal
+            }
+        })
+    }
+
+    async fn extend(&self, after: Position, through: Position) -> Result<(), Refusal> {
+        metrics::counter!("sharedview_views_extended_total").increment(self.views.len() as u64);
+        let mut deltas: BTreeMap<ViewId, Vec<_>> =
+            self.views.values().flatten().map(|id| (*id, Vec::new())).collect();
+        let mut bytes = 0;
+        self.each_slice(Want::Changes { after, through }, |items| {
+            let state = self.node.state.read();
+            for (item, id) in items {
+                for (support, delta) in state.views.deltas(id, item.old.as_ref(), item.new.as_ref()) {
+                    bytes += support.bytes();
+                    deltas.entry(id).or_default().push((item.position, item.xid, support, delta));
+                }
+            }
+            // Starting afresh is cheaper than replaying this much.
+            if bytes > self.node.config.view_bytes / 4 {
+                Err(Refusal::Refetch("too_far_behind"))
+            } else {
+                Ok(())
+            }
+        })
+        .await?;
+        let mut state = self.node.state.write();
+        deltas.into_iter().for_each(|(id, deltas)| state.views.extend(id, (after, through), deltas));
+        Ok(())
+    }
+
+    /// Reads all pages, pairing each item with the views of its group.
+    async fn each_slice(
+        &self,
+        want: Want,
+        mut take: impl FnMut(&mut dyn Iterator<Item = (&Item, ViewId)>) -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
+        let views: Vec<_> = self.views.values().collect();
+        let mut read = Read {
+            epoch: self.epoch,
+            groups: self.views.keys().cloned().collect(),
+            want,
+            after: None,
+            limit_bytes: self.node.config.page_bytes,
+            // A view holds up every subscription that reaches it, and is small beside their rows.
+            priority: Priority::Move,
+        };
+        loop {
+            let page = self.node.read(read.clone()).await?;
+            for items in page.items.chunks(SLICE) {
+                take(
+                    &mut items
+                        .iter()
+                        .flat_map(|item| views[item.group as usize].iter().map(move |id| (item, *id))),
+                )?;
+            }
+            let Some(more) = page.more else { return Ok(()) };
+            read.after = Some(more);
+        }
+    }
+}

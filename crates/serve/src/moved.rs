@@ -1,0 +1,232 @@
+//! The rows of live moves. They are read once for all the subscriptions that a storm concerns, each of which
+//! waits at its own position while the others go on.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use sv_log::{Epoch, Key, Position, Xid};
+use sv_ports::{Priority, Read, Want};
+use sv_query::{EvalError, Keys, Path, Plan};
+use sv_views::{Map, PathId, PlanId, Reach, Reader, SharedPlan, SubscriptionId, Touch, Views};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::live::Pending;
+use crate::node::Node;
+use crate::state::State;
+use crate::subscription::Shared;
+use crate::{Candidate, Event};
+
+/// A touch that reaches more subscriptions than this is routed by its rows, if it can be.
+const CROWD: usize = 16;
+const SPREAD_LIMIT: usize = 1024;
+/// Every subscription of a plan looks at its deferred touches, so there must be few.
+const DEFERRED_LIMIT: usize = 64;
+
+/// The groups whose rows one transaction may have moved, for one plan.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct Move {
+    pub plan: PlanId,
+    pub position: Position,
+    pub xid: Xid,
+    pub groups: Reach,
+}
+
+pub(crate) struct Moved {
+    pub of: Move,
+    /// By their key in the plan's first path.
+    rows: BTreeMap<Key, Vec<Arc<Candidate>>>,
+    _memory: OwnedSemaphorePermit,
+}
+
+enum Flight {
+    Reading(Vec<SubscriptionId>),
+    /// The inboxes of those who need it keep it alive.
+    Read(Weak<Moved>),
+}
+
+/// A touch that has been routed to nobody yet, because its rows will say whom it concerns. Archiving one of
+/// 50,000 projects then costs a hundred assignees, not everyone who can see the project.
+struct Deferred {
+    touch: Arc<Touch>,
+    of: Move,
+    /// Where the touch happened, to find everyone after all if the rows cannot be had.
+    at: (PathId, Key),
+}
+
+#[derive(Default)]
+pub(crate) struct Moves {
+    flights: Map<Move, Flight>,
+    /// In log order.
+    deferred: Map<PlanId, Vec<Deferred>>,
+    /// For the follower to start.
+    pub to_read: Vec<Move>,
+}
+
+pub(crate) enum Lookup {
+    Read(Arc<Moved>),
+    Waiting,
+}
+
+impl Moves {
+    pub fn look_up(&mut self, of: Move, id: SubscriptionId) -> Lookup {
+        if let Some(Flight::Read(moved)) = self.flights.get(&of)
+            && let Some(moved) = moved.upgrade()
+        {
+            return Lookup::Read(moved);
+        }
+        self.wait_for(&of, id);
+        Lookup::Waiting
+    }
+
+    pub fn wait_for(&mut self, of: &Move, id: SubscriptionId) {
+        self.reading(of).push(id);
+    }
+
+    fn reading(&mut self, of: &Move) -> &mut Vec<SubscriptionId> {
+        let flight = self.flights.entry(of.clone()).or_insert(Flight::Read(Weak::new()));
+        if let Flight::Read(_) = flight {
+            *flight = Flight::Reading(Vec::new());
+            self.to_read.push(of.clone());
+        }
+        let Flight::Reading(waiting) = flight else { unreachable!("just set") };
+        waiting
+    }
+
+    /// The first deferred move after `after` that the subscription cannot pass, since its value flipped for it.
+    pub fn barrier(&self, views: &Views, plan: PlanId, shared: &Shared, after: Position) -> Option<&Move> {
+        let blocks = |touch: &Touch| {
+            let reader = views.recent(touch.position.before(), &shared.plan, &shared.params);
+            reader.is_none_or(|reader| reader.flipped(touch) != Ok(false))
+        };
+        let deferred = self.deferred.get(&plan)?;
+        deferred.iter().find(|d| d.touch.position > after && blocks(&d.touch)).map(|d| &d.of)
+    }
+
+    pub fn forget_finished(&mut self) {
+        self.flights.retain(|_, flight| !matches!(flight, Flight::Read(moved) if moved.strong_count() == 0));
+        self.deferred.retain(|_, deferred| !deferred.is_empty());
+    }
+}
+
+impl State {
+    /// Returns whether the touch will be routed by its rows.
+    pub fn defer(&mut self, plan: PlanId, path: PathId, key: &Key, touch: &Arc<Touch>) -> bool {
+        let Some(shared_plan) = self.routing.plan(plan).filter(|plan| plan.has_own_groups()) else {
+            return false;
+        };
+        if self.moves.deferred.get(&plan).is_some_and(|deferred| deferred.len() >= DEFERRED_LIMIT)
+            || self.routing.route_key(&self.views, plan, path, key, CROWD + 1).len() <= CROWD
+        {
+            return false;
+        }
+        let Some(groups) = self.views.spread(shared_plan, touch, SPREAD_LIMIT) else { return false };
+        let of = Move { plan, position: touch.position, xid: touch.xid, groups };
+        self.moves.reading(&of);
+        let deferred = Deferred { touch: touch.clone(), of, at: (path, key.clone()) };
+        self.moves.deferred.entry(plan).or_default().push(deferred);
+        true
+    }
+
+    pub fn finish_move(&mut self, of: Move, moved: Option<Moved>) {
+        let deferred: Vec<Deferred> = self
+            .moves
+            .deferred
+            .entry(of.plan)
+            .or_default()
+            .extract_if(.., |deferred| deferred.of == of)
+            .collect();
+        let Some(Flight::Reading(waiting)) = self.moves.flights.remove(&of) else { return };
+        let Some(moved) = moved.map(Arc::new) else {
+            let route =
+                |d: &Deferred| self.routing.route_key(&self.views, of.plan, d.at.0, &d.at.1, usize::MAX);
+            let everyone: Vec<_> = deferred.iter().flat_map(route).chain(waiting).collect();
+            return everyone.into_iter().for_each(|id| self.cut_loose(id, "move_not_read"));
+        };
+        let rows = Pending::Moved(moved.clone());
+        for id in if deferred.is_empty() { Vec::new() } else { self.route_rows(&moved) } {
+            deferred.iter().for_each(|deferred| self.post(id, &Pending::Touched(deferred.touch.clone())));
+            self.post(id, &rows);
+        }
+        for id in waiting {
+            self.post(id, &rows);
+            self.resume(id);
+        }
+        self.moves.flights.insert(of, Flight::Read(Arc::downgrade(&moved)));
+    }
+
+    fn route_rows(&self, moved: &Moved) -> Vec<SubscriptionId> {
+        let rows = moved.rows.values().flatten().filter_map(|candidate| candidate.after.as_ref());
+        let mut found = self.routing.route_rows(&self.views, moved.of.plan, rows);
+        found.sort_unstable();
+        found.dedup();
+        found
+    }
+}
+
+impl Moved {
+    /// `None` if the store fails, or the rows do not fit in `memory`.
+    pub async fn read(
+        node: &Node,
+        epoch: Epoch,
+        plan: &SharedPlan,
+        of: Move,
+        memory: Arc<Semaphore>,
+    ) -> Option<Moved> {
+        let outer = &plan.plan.selects[Plan::OUTER];
+        let mut taken = memory.clone().try_acquire_many_owned(0).ok()?;
+        let mut rows = BTreeMap::<Key, Vec<_>>::new();
+        let mut read = Read {
+            epoch,
+            groups: of.groups.to_vec(),
+            want: Want::Untouched { at: of.position },
+            after: None,
+            limit_bytes: node.config.page_bytes,
+            priority: Priority::Move,
+        };
+        let mut bytes_read = 0;
+        loop {
+            let page = node.read(read.clone()).await.ok()?;
+            let mut bytes = 0;
+            for (group, row) in page.items.into_iter().filter_map(|item| Some((item.group, item.new?))) {
+                bytes_read += row.encoded().len();
+                if outer.admits(&row) && of.groups.first_holds(plan, group, [&row]) {
+                    let key = outer.paths[0].index.by.key(&row);
+                    let candidate = Candidate::new(of.position, of.xid, Some(row.clone()), Some(row));
+                    bytes += candidate.bytes();
+                    rows.entry(key).or_default().push(candidate);
+                }
+            }
+            taken.merge(memory.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()?);
+            match page.more {
+                None => return Some(Moved { of, rows, _memory: taken }),
+                Some(_) if bytes_read > node.config.buffer_bytes / 16 => return None,
+                more => read.after = more,
+            }
+        }
+    }
+
+    pub fn decide(
+        &self,
+        shared: &Shared,
+        reader: Reader<'_>,
+        events: &mut Vec<Event>,
+    ) -> Result<(), EvalError> {
+        let outer = &shared.plan.plan.selects[Plan::OUTER];
+        let mut decide = |rows: &Vec<Arc<Candidate>>| {
+            if outer.keyed && outer.paths.len() == 1 {
+                // The key is all that matters, so one row speaks for its group.
+                if let Some(Event { operation, .. }) = rows[0].decide(reader)? {
+                    events.extend(rows.iter().map(|row| Event { operation, candidate: row.clone() }));
+                }
+                return Ok(());
+            }
+            rows.iter().try_for_each(|row| row.decide(reader).map(|event| events.extend(event)))
+        };
+        match outer.paths[..] {
+            [Path { keys: Keys::Constant(own), .. }] => {
+                shared.params.keys(own).iter().filter_map(|key| self.rows.get(key)).try_for_each(&mut decide)
+            }
+            _ => self.rows.values().try_for_each(&mut decide),
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! The serve role's front door.
+
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use sv_log::{Catalog, Epoch, Mark, Position};
+use sv_ports::{Ingest, Log, Page, Read, Store, StoreError};
+use sv_query::{Digest, Params, Plan, Query, Shape};
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::state::State;
+use crate::subscription::Shared;
+use crate::{Config, Refusal, Subscription, follower};
+
+/// How long a request waits for the log, or for its turn, before it is told to try again.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// A client's own retry starts at a second, so a short outage of the store is cheaper to wait out here.
+const STORE_RETRIES: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug)]
+pub struct Status {
+    pub epoch: Option<Epoch>,
+    pub frontier: Position,
+    /// The source's commit time of the newest transaction, in microseconds since 1970.
+    pub committed_at: i64,
+    pub subscriptions: usize,
+    pub view_bytes: usize,
+}
+
+#[derive(Clone)]
+pub struct Serve {
+    node: Arc<Node>,
+    _follower: Arc<JoinSet<()>>,
+}
+
+pub(crate) struct Node {
+    pub config: Config,
+    pub log: Arc<dyn Log>,
+    pub store: Arc<dyn Store>,
+    pub ingest: Arc<dyn Ingest>,
+    /// Never held across an await, and held for a bounded slice of work.
+    pub state: RwLock<State>,
+    /// How far `state` has come, for those who wait on it.
+    pub progress: watch::Sender<Option<(Epoch, Mark)>>,
+    pub hearing: AtomicBool,
+    /// Each bounds the pages in memory, and they are apart so that none can crowd out another.
+    pub first_syncs: Semaphore,
+    pub scans: Semaphore,
+    pub catch_ups: Semaphore,
+}
+
+impl Serve {
+    /// Spawns the task that follows the log. It ends when the last clone is dropped.
+    pub fn start(config: Config, log: Arc<dyn Log>, store: Arc<dyn Store>, ingest: Arc<dyn Ingest>) -> Serve {
+        let node = Arc::new(Node {
+            config,
+            log,
+            store,
+            ingest,
+            state: RwLock::default(),
+            progress: watch::Sender::new(None),
+            hearing: AtomicBool::new(false),
+            first_syncs: Semaphore::new(128),
+            scans: Semaphore::new(8),
+            catch_ups: Semaphore::new(256),
+        });
+        let mut follower = JoinSet::new();
+        follower.spawn(follower::run(node.clone()));
+        Serve { node, _follower: Arc::new(follower) }
+    }
+
+    /// `Err` with the reason while the node is starting or cut off from the log.
+    pub fn health(&self) -> Result<(), Refusal> {
+        self.node.health()
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.node.state.read().catalog.clone()
+    }
+
+    pub fn status(&self) -> Status {
+        let state = self.node.state.read();
+        Status {
+            epoch: self.node.epoch(),
+            frontier: state.views.upper(),
+            committed_at: state.committed_at,
+            subscriptions: state.subscriptions.len(),
+            view_bytes: state.views.bytes(),
+        }
+    }
+
+    /// Waits until this node has reached a position that a client brought. Call it before `subscribe`,
+    /// so that a lagging node does not judge a handle by an older catalog. A dead epoch is a refetch, a
+    /// position beyond the source's log is invalid, and a node that stays behind is unavailable.
+    pub async fn reach(&self, epoch: Epoch, position: Position) -> Result<(), Refusal> {
+        self.health()?;
+        if self
+            .node
+            .progress
+            .borrow()
+            .is_some_and(|(ours, mark)| ours == epoch && mark.frontier() >= position)
+        {
+            return Ok(());
+        }
+        Box::pin(self.node.reach(epoch, position)).await
+    }
+
+    /// Finds or makes the subscription, joining tables and beginning arrangements as needed.
+    pub async fn subscribe(&self, shape: &Shape) -> Result<Subscription, Refusal> {
+        self.health()?;
+        let name = name_of(shape);
+        let known = self.node.state.read().find(name);
+        let shared = match known {
+            Some(shared) => shared,
+            None => Box::pin(self.node.subscribe(name, shape)).await?,
+        };
+        shared.used.store(true, Ordering::Relaxed);
+        Ok(Subscription { node: self.node.clone(), shared })
+    }
+}
+
+/// Subscriptions are found by their exact words, so that a returning client costs no parsing.
+fn name_of(shape: &Shape) -> Digest {
+    struct Words(Vec<u8>);
+    impl Hasher for Words {
+        fn write(&mut self, bytes: &[u8]) {
+            self.0.extend_from_slice(bytes);
+        }
+        fn finish(&self) -> u64 {
+            0
+        }
+    }
+    let mut words = Words(Vec::with_capacity(512));
+    shape.hash(&mut words);
+    *blake3::hash(&words.0).as_bytes().first_chunk().expect("32 bytes")
+}
+
+impl Node {
+    pub fn health(&self) -> Result<(), Refusal> {
+        match self.hearing.load(Ordering::Relaxed) {
+            true => Ok(()),
+            false if self.epoch().is_none() => Err(Refusal::unavailable("waiting for the log to start")),
+            false => Err(Refusal::unavailable("cut off from the log")),
+        }
+    }
+
+    fn epoch(&self) -> Option<Epoch> {
+        self.progress.borrow().map(|(epoch, _)| epoch)
+    }
+
+    pub async fn wait(&self, limit: Duration, done: impl Fn(Epoch, Mark) -> bool) -> Result<(), Refusal> {
+        let mut progress = self.progress.subscribe();
+        let reached = progress.wait_for(|progress| progress.is_some_and(|(epoch, mark)| done(epoch, mark)));
+        timeout(limit, reached)
+            .await
+            .map(drop)
+            .map_err(|_| Refusal::unavailable("this node is behind the log"))
+    }
+
+    /// Returns once the node has reached the position, or has left the epoch.
+    pub async fn pass(&self, epoch: Epoch, position: Position) -> Result<(), Refusal> {
+        self.wait(PATIENCE, |ours, mark| ours != epoch || mark.frontier() >= position).await
+    }
+
+    pub async fn between_transactions(&self) -> Result<(), Refusal> {
+        self.wait(PATIENCE, |_, mark| mark.is_whole()).await
+    }
+
+    async fn reach(&self, epoch: Epoch, position: Position) -> Result<(), Refusal> {
+        let arrived = |ours, mark: Mark| ours == epoch && mark.frontier() >= position;
+        if self.epoch() != Some(epoch) {
+            self.confirm(epoch).await?;
+        }
+        // Most such clients come from a node that was a batch ahead.
+        if self.wait(Duration::from_secs(1), arrived).await.is_ok() {
+            return Ok(());
+        }
+        let head = self.ingest.head().await;
+        self.confirm(epoch).await?;
+        if head.is_ok_and(|head| head < position) {
+            let message = "this offset lies beyond the end of the database's log: start again from offset=-1";
+            return Err(Refusal::invalid("offset", message));
+        }
+        self.wait(PATIENCE, arrived).await
+    }
+
+    /// A refetch is only ordered by a node that is in the current epoch, since it names the next handle.
+    async fn confirm(&self, epoch: Epoch) -> Result<(), Refusal> {
+        let current = self.log.current_epoch().await.map_err(Refusal::unavailable)?;
+        if current == Some(epoch) {
+            return Ok(());
+        }
+        self.wait(PATIENCE, |ours, _| Some(ours) == current).await?;
+        Err(Refusal::Refetch("epoch"))
+    }
+
+    async fn subscribe(self: &Arc<Self>, name: Digest, shape: &Shape) -> Result<Arc<Shared>, Refusal> {
+        let query = Query::parse(shape)?;
+        // A round ends early when it has changed the catalog, or a migration has.
+        for _ in 0..8 {
+            let (epoch, catalog) = self.state.read().catalog();
+            let Some((plan, params)) = self.prepare(&query, epoch, &catalog).await? else { continue };
+            let mut state = self.state.write();
+            if Arc::ptr_eq(&state.catalog, &catalog) {
+                return state.subscribe(&self.config, name, query.hash(), plan, params);
+            }
+        }
+        Err(Refusal::unavailable("the catalog keeps changing"))
+    }
+
+    /// Plans the query, or else brings the catalog closer to what it needs and returns `None`.
+    async fn prepare(
+        &self,
+        query: &Query,
+        epoch: Epoch,
+        catalog: &Arc<Catalog>,
+    ) -> Result<Option<(Plan, Params)>, Refusal> {
+        let absent: Vec<_> =
+            query.tables().into_iter().filter(|name| catalog.table_named(name).is_none()).collect();
+        if !absent.is_empty() {
+            let joined =
+                futures::future::try_join_all(absent.into_iter().map(|name| self.ingest.join(name))).await?;
+            return self.pass(epoch, joined.into_iter().max().unwrap_or_default()).await.map(|()| None);
+        }
+        let (plan, params) = match query.plan(catalog) {
+            Ok(planned) => planned,
+            Err(_) if self.catalog_moves_on(catalog).await => return Ok(None),
+            Err(error) => return Err(error.into()),
+        };
+        let arrangements = plan.arrangements();
+        if arrangements.iter().any(|arrangement| !catalog.arrangements.contains_key(&arrangement.id())) {
+            let begun = self.ingest.arrange(arrangements).await?;
+            return self.pass(epoch, begun).await.map(|()| None);
+        }
+        Ok(Some((plan, params)))
+    }
+
+    /// A 400 stops a client for good, so it must not come from a migration that is still on its way here.
+    async fn catalog_moves_on(&self, catalog: &Arc<Catalog>) -> bool {
+        if let Ok(head) = self.ingest.head().await {
+            let _ = self.wait(Duration::from_secs(1), |_, mark| mark.frontier() >= head.before()).await;
+        }
+        !Arc::ptr_eq(&self.state.read().catalog, catalog)
+    }
+
+    pub async fn read(&self, read: Read) -> Result<Page, Refusal> {
+        if read.groups.is_empty() {
+            return Ok(Page::default());
+        }
+        let (give_up, mut pause) = (Instant::now() + STORE_RETRIES, Duration::from_millis(20));
+        loop {
+            match self.store.read(read.clone()).await {
+                Err(StoreError::Unavailable(_)) if Instant::now() < give_up => sleep(pause).await,
+                outcome => return Ok(outcome?),
+            }
+            pause = (pause * 2).min(Duration::from_millis(320));
+        }
+    }
+}
+
+pub(crate) async fn turn(semaphore: &Semaphore) -> Result<SemaphorePermit<'_>, Refusal> {
+    let permit = timeout(PATIENCE, semaphore.acquire()).await;
+    permit.ok().and_then(Result::ok).ok_or_else(|| Refusal::unavailable("too many clients are syncing"))
+}

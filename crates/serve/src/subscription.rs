@@ -1,0 +1,86 @@
+//! A subscription: a shared plan, its parameters, and a position.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use parking_lot::Mutex;
+use sv_log::{Epoch, Position};
+use sv_query::{Params, Plan};
+use sv_views::{SharedPlan, SubscriptionId};
+use tokio::sync::Notify;
+
+use crate::node::Node;
+use crate::tail::Tail;
+use crate::{Event, Feed};
+
+/// What a handle must carry. If any of it differs from what a client brought, its rows are no good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Identity {
+    pub epoch: Epoch,
+    /// [`sv_query::Query::hash`]. A handle with another belongs to another query.
+    pub query: u64,
+    /// Changes with a migration that matters to the query, a `TRUNCATE`, or the shape's deletion.
+    pub version: u64,
+    /// The position at which this version began.
+    pub since: Position,
+}
+
+impl Identity {
+    pub(crate) fn new(epoch: Epoch, query: u64, plan: &Plan, deleted: Option<Position>) -> Identity {
+        let deleted = deleted.unwrap_or_default();
+        let version = u64::from_le_bytes(*plan.digest.first_chunk().expect("16 bytes")) ^ deleted.0;
+        Identity { epoch, query, version, since: plan.since.max(deleted) }
+    }
+}
+
+/// The part of a subscription that its clients can use without the node's lock.
+pub(crate) struct Shared {
+    pub id: SubscriptionId,
+    pub identity: Identity,
+    pub plan: Arc<SharedPlan>,
+    pub params: Params,
+    pub tail: Mutex<Tail>,
+    pub changed: Notify,
+    pub catching_up: tokio::sync::Mutex<()>,
+    /// Set by each request, so that upkeep notices clients who come and go between its visits.
+    pub used: AtomicBool,
+}
+
+/// A client's reference to a subscription, which all clients of one query share.
+#[derive(Clone)]
+pub struct Subscription {
+    pub(crate) node: Arc<Node>,
+    pub(crate) shared: Arc<Shared>,
+}
+
+impl Subscription {
+    pub fn plan(&self) -> &Arc<Plan> {
+        &self.shared.plan.plan
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.shared.identity
+    }
+
+    /// The node's frontier, from which a first sync or `offset=now` can start.
+    pub fn head(&self) -> Position {
+        let progress = *self.node.progress.borrow();
+        // Another epoch's position must never be paired with this handle.
+        let same_epoch = progress.filter(|(epoch, _)| *epoch == self.shared.identity.epoch);
+        same_epoch.map_or(Position::default(), |(_, mark)| mark.frontier()).max(self.shared.identity.since)
+    }
+
+    /// The changes after a position.
+    pub fn follow(&self, after: Position) -> Feed {
+        Feed::new(self.clone(), after)
+    }
+
+    /// Offers a finished catch-up to the tail. Returns whether it was taken.
+    pub(crate) fn keep(&self, after: Position, through: Position, events: &Arc<[Event]>) -> bool {
+        let kept = self.shared.tail.lock().extend_back(after, through, events);
+        if kept && !events.is_empty() {
+            self.node.state.write().tails.note(self.shared.id, events);
+        }
+        kept
+    }
+}
