@@ -121,9 +121,8 @@ impl Credentials {
         socket.write_all(&ours).await?;
         socket.flush().await?;
         let mut theirs = Hello::default();
-        socket.read_exact(&mut theirs).await?;
-        if !theirs.starts_with(MAGIC) {
-            return Err(Error::other("it is not a sharedview node, or only one of the two uses TLS"));
+        if socket.read_exact(&mut theirs).await.is_err() || !theirs.starts_with(MAGIC) {
+            return Err(Error::other("it hung up, is not a sharedview node, or differs in using TLS"));
         }
         let (oldest, newest) = (theirs[6], theirs[7]);
         if oldest > VERSION || newest < OLDEST_VERSION {

@@ -1,0 +1,87 @@
+//! Mutates real messages and feeds them to every decoder. `SV_FUZZ_INPUTS=10000000` makes it a campaign.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use sv_cluster::wire::*;
+use sv_cluster::{Node, Roster};
+use sv_log::Position;
+use sv_ports::*;
+
+use crate::model::*;
+
+fn seeds(random: &mut StdRng, announcement: &Announcement, secret: &Secret) -> Vec<Bytes> {
+    let mut history = History::default();
+    (0..5).for_each(|_| drop(history.commit(random)));
+    let mut read = read_of(groups(0..9), Want::Changes { after: Position(0), through: history.head() });
+    read.limit_bytes = 60;
+    let page = history.read(&read);
+    read.after = page.more.clone();
+    let keys = read.groups.iter().map(|group| group.key.clone()).collect();
+    let fill = FillRequest { epoch: read.epoch, arrangement: arrangement(), keys, priority: read.priority };
+    let copy = Request::Copy { urgent: true, request: Bytes::from_static(b"opaque") };
+    let requests = [Request::Read(read), Request::Fill(fill), Request::Arrange(vec![arrangement()]), copy];
+    let rows = FillPart::Rows(page.items.iter().filter_map(|item| item.new.clone()).collect());
+    let replies =
+        [Reply::Page(page), Reply::Fill(rows), Reply::StoreFailed(StoreError::Refused("no".into()))];
+    let framed = requests.iter().map(frame).chain(replies.iter().map(frame)).chain([frame(announcement)]);
+    framed.map(Result::unwrap).chain([secret.seal(announcement)]).collect()
+}
+
+fn mutate(random: &mut StdRng, input: &mut Vec<u8>) {
+    let at = random.random_range(0..=input.len());
+    let end = (at + random.random_range(0..9)).min(input.len());
+    match random.random_range(0..4) {
+        0 => input[at..end].fill_with(|| random.random()),
+        // The largest lengths that a varint can claim.
+        1 => {
+            drop(input.splice(at..end, [0xff; 8][..random.random_range(0..9)].iter().copied().chain([0x7f])))
+        }
+        2 => drop(input.drain(at..end)),
+        _ => input.extend_from_within(at..end),
+    }
+}
+
+#[tokio::test]
+async fn no_input_makes_a_decoder_panic_or_passes_for_an_announcement() {
+    let inputs = std::env::var("SV_FUZZ_INPUTS").map_or(200_000, |count| count.parse().unwrap());
+    let (random, secret) = (&mut StdRng::seed_from_u64(inputs), Secret::new("secret"));
+    let roster = Arc::new(Roster::new(Duration::ZERO));
+    let announcement = Node::new(NodeId(1), "host:1".into(), None, None, roster).announcement();
+    let (seeds, mut decoded) = (seeds(random, &announcement, &secret), 0);
+    for _ in 0..inputs {
+        let mut input = seeds[random.random_range(0..seeds.len())].to_vec();
+        (0..random.random_range(1..4)).for_each(|_| mutate(random, &mut input));
+        assert!(
+            secret.open(&input).is_ok_and(|opened| opened == announcement) || secret.open(&input).is_err()
+        );
+        // Usually put the length right, or little would get past it.
+        let length = input.len().saturating_sub(4) as u32;
+        if let Some(prefix) = input.first_chunk_mut().filter(|_| random.random_bool(0.9)) {
+            *prefix = length.to_be_bytes();
+        }
+        let frames = || {
+            let mut frames = Frames::default();
+            frames.push(&input);
+            frames
+        };
+        let results = [
+            frames().take::<Request>().is_ok_and(|request| request.is_some()),
+            frames().take::<Reply>().is_ok_and(|reply| reply.is_some()),
+            frames().take::<Announcement>().is_ok_and(|announcement| announcement.is_some()),
+        ];
+        decoded += u64::from(results.contains(&true));
+    }
+    println!("{decoded} of {inputs} inputs decoded");
+    assert!(decoded > inputs / 20 && decoded < inputs * 19 / 20, "the mutations are too harsh or too mild");
+}
+
+#[test]
+fn a_frame_over_the_limit_is_refused_from_its_length_alone() {
+    let mut frames = Frames::default();
+    frames.push(&(MAX_FRAME_BYTES as u32 + 1).to_be_bytes());
+    assert_eq!(frames.take::<u8>(), Err(WireError::TooLarge(MAX_FRAME_BYTES + 1)));
+}

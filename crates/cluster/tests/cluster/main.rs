@@ -1,0 +1,7 @@
+//! The cluster's logic against a model store, and its network against real sockets.
+
+mod fuzz;
+mod hot;
+mod model;
+mod network;
+mod placement;

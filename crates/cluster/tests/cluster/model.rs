@@ -1,0 +1,294 @@
+//! A slow, obvious store over a random history, and nodes that pretend to hold copies of it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::Rng;
+use rand::rngs::StdRng;
+use sv_log::*;
+use sv_ports::*;
+
+pub const TABLE: TableId = TableId(1);
+pub const GROUPS: u32 = 60;
+
+pub fn arrangement() -> Arrangement {
+    Arrangement { table: TABLE, by: KeySpec(vec![(1, KeyForm::Verbatim)]) }
+}
+
+pub fn catalog(generation: Position) -> Arc<Catalog> {
+    let name = TableName { schema: "public".into(), name: "tasks".into() };
+    let table = Table {
+        id: TABLE,
+        name,
+        generation,
+        columns: vec![],
+        primary_key: vec![0],
+        deleted_shapes: BTreeMap::new(),
+    };
+    let arrangements = [(arrangement().id(), (arrangement(), generation))].into();
+    Arc::new(Catalog { tables: [(TABLE, Arc::new(table))].into(), arrangements })
+}
+
+pub fn groups(keys: impl IntoIterator<Item = u32>) -> Vec<Group> {
+    let group = |key: u32| Group {
+        arrangement: arrangement().id(),
+        key: Key::new([Some(key.to_string().as_bytes())]),
+    };
+    let mut groups: Vec<_> = keys.into_iter().map(group).collect();
+    groups.sort();
+    groups
+}
+
+pub fn read_of(groups: Vec<Group>, want: Want) -> Read {
+    Read {
+        epoch: Epoch::default(),
+        groups,
+        want,
+        after: None,
+        limit_bytes: 1 << 20,
+        priority: Priority::Move,
+    }
+}
+
+fn primary_key(row: &Row) -> Key {
+    Key::new([row.cell(0)])
+}
+
+/// Transactions are at multiples of ten.
+#[derive(Default)]
+pub struct History(pub Vec<Transaction>);
+
+impl History {
+    pub fn head(&self) -> Position {
+        Position(self.0.len() as u64 * 10)
+    }
+
+    pub fn commit(&mut self, random: &mut StdRng) -> Transaction {
+        let (rows, position) = (self.rows(self.head()), Position(self.head().0 + 10));
+        let mut changes = BTreeMap::new();
+        for _ in 0..random.random_range(1..12) {
+            let group = random.random_range(0..GROUPS).min(random.random_range(0..GROUPS));
+            let cells = [random.random_range(0..400), group, random.random()].map(|cell| cell.to_string());
+            let row = Row::new(cells.iter().map(|cell| Some(cell.as_bytes())));
+            let old = rows.get(&primary_key(&row)).map(|(_, row)| row.clone());
+            let new = (old.is_none() || random.random_bool(0.8)).then(|| row.clone());
+            changes.insert(row.cell(0).map(<[u8]>::to_vec), Change { table: TABLE, old, new });
+        }
+        let (xid, changes) = (position.0 as Xid, changes.into_values().collect());
+        self.0.push(Transaction { position, xid, committed_at: 0, catalog: None, changes });
+        self.0[self.0.len() - 1].clone()
+    }
+
+    pub fn truncate(&mut self) -> Transaction {
+        let position = Position(self.head().0 + 10);
+        self.0.push(Transaction {
+            position,
+            xid: 1,
+            committed_at: 0,
+            catalog: Some(catalog(position)),
+            changes: vec![],
+        });
+        self.0[self.0.len() - 1].clone()
+    }
+
+    /// Each with where it was last written.
+    fn rows(&self, at: Position) -> BTreeMap<Key, (Position, Row)> {
+        let mut rows = BTreeMap::new();
+        for transaction in self.0.iter().filter(|transaction| transaction.position <= at) {
+            if transaction.catalog.is_some() {
+                rows.clear();
+            }
+            for change in &transaction.changes {
+                change.old.iter().for_each(|row| drop(rows.remove(&primary_key(row))));
+                rows.extend(
+                    change.new.iter().map(|row| (primary_key(row), (transaction.position, row.clone()))),
+                );
+            }
+        }
+        rows
+    }
+
+    pub fn read(&self, read: &Read) -> Page {
+        let (mut items, by) = (BTreeMap::new(), arrangement().by);
+        let mut add = |row: &Row, mut item: Item| {
+            if let Ok(index) = read.groups.binary_search_by_key(&&by.key(row), |group| &group.key) {
+                item.group = index as u32;
+                let group = read.groups[index].clone();
+                items.insert(Cursor { position: item.position, group, primary_key: primary_key(row) }, item);
+            }
+        };
+        match read.want {
+            Want::Rows { at } | Want::Untouched { at } => {
+                for (written, row) in self.rows(at).into_values() {
+                    if read.want != (Want::Untouched { at: written }) {
+                        add(&row, Item { position: at, group: 0, xid: 0, old: None, new: Some(row.clone()) });
+                    }
+                }
+            }
+            Want::Changes { after, through } => {
+                for Transaction { position, xid, changes, .. } in &self.0 {
+                    for change in changes.iter().filter(|_| after < *position && *position <= through) {
+                        let Change { old, new, .. } = change.clone();
+                        let item = Item { position: *position, group: 0, xid: *xid, old, new };
+                        change.rows().for_each(|row| add(row, item.clone()));
+                    }
+                }
+            }
+        }
+        let (mut page, mut bytes) = (Page::default(), 0);
+        for (cursor, item) in items.into_iter().filter(|(cursor, _)| Some(cursor) > read.after.as_ref()) {
+            bytes += item.old.iter().chain(&item.new).map(|row| row.encoded().len()).sum::<usize>();
+            page.items.push(item);
+            if bytes > read.limit_bytes {
+                page.more = Some(cursor);
+                break;
+            }
+        }
+        page
+    }
+
+    /// Of any kind, at any position from `oldest` on, in pages that may be tiny.
+    pub fn random_read(&self, random: &mut StdRng, oldest: Position) -> Read {
+        let mut ends =
+            [(); 2].map(|()| Position((random.random_range(oldest.0..=self.head().0) / 5 * 5).max(oldest.0)));
+        ends.sort();
+        let [after, at] = ends;
+        let want = [Want::Rows { at }, Want::Untouched { at }, Want::Changes { after, through: at }]
+            [random.random_range(0..3)];
+        let (share, limit_bytes) = (random.random_range(0.0..1.0), 1 << random.random_range(6..14));
+        Read { limit_bytes, ..read_of(groups((0..GROUPS).filter(|_| random.random_bool(share))), want) }
+    }
+
+    /// Pages through the read, and compares it with the whole answer.
+    pub async fn check(history: &Mutex<History>, store: &dyn Store, mut read: Read) {
+        let expected = history.lock().read(&Read { limit_bytes: usize::MAX, ..read.clone() }).items;
+        let mut items = Vec::new();
+        loop {
+            let page = store.read(read.clone()).await.unwrap();
+            items.extend(page.items);
+            let Some(more) = page.more else { break };
+            assert!(Some(&more) > read.after.as_ref(), "the read does not advance");
+            read.after = Some(more);
+        }
+        assert_eq!(items, expected, "{read:?}");
+    }
+}
+
+#[derive(Default)]
+pub struct CopyState {
+    pub kept: ShardSet,
+    pub complete: ShardSet,
+    /// Shards whose history it has lost.
+    pub lost: ShardSet,
+    /// While set, shards that it gains stay incomplete.
+    pub copying: bool,
+    /// It holds no groups, so every read of rows goes to the source.
+    pub cold: bool,
+    pub delay: Duration,
+    pub reads: usize,
+    pub fills: usize,
+}
+
+pub struct ModelCopy {
+    pub history: Arc<Mutex<History>>,
+    pub state: Mutex<CopyState>,
+}
+
+impl ModelCopy {
+    pub fn new(history: &Arc<Mutex<History>>) -> Arc<ModelCopy> {
+        Arc::new(ModelCopy { history: history.clone(), state: Mutex::default() })
+    }
+}
+
+#[async_trait]
+impl Store for ModelCopy {
+    async fn read(&self, read: Read) -> Result<Page, StoreError> {
+        let (delay, complete, lost) = {
+            let mut state = self.state.lock();
+            state.reads += 1;
+            state.fills += usize::from(state.cold) * read.groups.len();
+            (state.delay, state.complete, state.lost)
+        };
+        tokio::time::sleep(delay).await;
+        if !read.groups.iter().all(|group| complete.contains(Shard::of(group))) {
+            return Err(StoreError::Unavailable("not here".into()));
+        }
+        if read.groups.iter().any(|group| lost.contains(Shard::of(group))) {
+            return Err(StoreError::TooOld);
+        }
+        Ok(self.history.lock().read(&read))
+    }
+}
+
+#[async_trait]
+impl StoreCopy for ModelCopy {
+    fn keep(&self, shards: ShardSet) {
+        self.state.lock().kept = shards;
+    }
+
+    fn status(&self) -> CopyStatus {
+        let state = &mut *self.state.lock();
+        state.complete =
+            state.kept.iter().filter(|shard| !state.copying || state.complete.contains(*shard)).collect();
+        CopyStatus { kept: state.kept, complete: state.complete, ..Default::default() }
+    }
+
+    async fn read_held(&self, read: Read) -> Result<Page, StoreError> {
+        if self.state.lock().cold {
+            return Err(StoreError::Unavailable("not held".into()));
+        }
+        self.read(read).await
+    }
+
+    async fn answer(&self, request: Bytes) -> Bytes {
+        request
+    }
+}
+
+/// An ingester whose head is its name, and whose fills never end.
+#[derive(Default)]
+pub struct ModelIngest {
+    pub head: u64,
+    pub leads: Mutex<bool>,
+    /// Parts of a megabyte that have been taken from its fills. Each fill that is still open has a clone.
+    pub parts: Arc<Mutex<usize>>,
+}
+
+impl ModelIngest {
+    pub fn ingester(self: &Arc<Self>) -> sv_cluster::Ingester {
+        let this = self.clone();
+        sv_cluster::Ingester { ingest: self.clone(), leads: Box::new(move || *this.leads.lock()) }
+    }
+}
+
+#[async_trait]
+impl Ingest for ModelIngest {
+    async fn join(&self, table: TableName) -> Result<Position, IngestError> {
+        Err(IngestError::Refused(format!("there is no {table}")))
+    }
+
+    async fn arrange(&self, _: Vec<Arrangement>) -> Result<Position, IngestError> {
+        std::future::pending().await
+    }
+
+    async fn delete_shape(&self, _: TableId, _: Option<u64>) -> Result<Position, IngestError> {
+        self.head().await
+    }
+
+    async fn head(&self) -> Result<Position, IngestError> {
+        self.leads.lock().then_some(Position(self.head)).ok_or(IngestError::NotLeader)
+    }
+
+    async fn fill(&self, _: FillRequest) -> Result<Fill, IngestError> {
+        self.head().await?;
+        let (parts, row) = (self.parts.clone(), Row::from_encoded(vec![0; 1 << 20].into()));
+        Ok(Box::pin(futures::stream::repeat_with(move || {
+            *parts.lock() += 1;
+            Ok(FillPart::Rows(vec![row.clone()]))
+        })))
+    }
+}

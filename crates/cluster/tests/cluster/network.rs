@@ -1,0 +1,176 @@
+//! Calls over real sockets.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::StreamExt;
+use parking_lot::Mutex;
+use sv_cluster::net::{Credentials, Dialer, Tls, listen};
+use sv_cluster::wire::{Announcement, Reply, Request, Secret};
+use sv_cluster::{Node, Roster, Transport};
+use sv_ports::*;
+use sv_testbed::{Link, Proxy, eventually};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+use tokio::time::{sleep, timeout};
+
+use crate::model::*;
+
+const LONG: Duration = Duration::from_secs(30);
+
+fn credentials(secret: &str, tls: Option<Tls>) -> Credentials {
+    Credentials { id: NodeId(7), secret: Secret::new(secret), tls }
+}
+
+fn self_signed() -> Tls {
+    let folder = tempfile::tempdir().unwrap();
+    let (certificate, key) = (folder.path().join("certificate"), folder.path().join("key"));
+    let signed = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    std::fs::write(&certificate, signed.cert.pem()).unwrap();
+    std::fs::write(&key, signed.signing_key.serialize_pem()).unwrap();
+    Tls::load(&certificate, &key, &certificate).unwrap()
+}
+
+/// A leading ingester behind a proxy.
+async fn start(credentials: Credentials) -> (Announcement, Arc<ModelIngest>, Proxy) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy = Proxy::start(listener.local_addr().unwrap().port()).unwrap();
+    let ingest = Arc::new(ModelIngest { leads: Mutex::new(true), ..Default::default() });
+    let (address, roster) = (format!("127.0.0.1:{}", proxy.port()), Arc::new(Roster::new(LONG)));
+    let node = Arc::new(Node::new(credentials.id, address, Some(ingest.ingester()), None, roster));
+    tokio::spawn(listen(listener, credentials, node.clone()));
+    (node.announcement(), ingest, proxy)
+}
+
+async fn head(dialer: &Dialer, to: &Announcement) -> Result<()> {
+    let replies: Vec<_> = dialer.call(to, Request::Head).collect().await;
+    ensure!(matches!(replies[..], [Ok(Reply::Position(_))]), "{replies:?}");
+    Ok(())
+}
+
+/// Waits for a failure that gives this reason. On a busy machine an attempt can time out instead.
+async fn refused(dialer: &Dialer, to: &Announcement, reason: &str) {
+    let attempt = || async {
+        let error = head(dialer, to).await.expect_err("the call went through");
+        if error.to_string().contains(reason) { Ok(()) } else { Err(error) }
+    };
+    eventually(reason, LONG, attempt).await.unwrap();
+}
+
+fn fill(priority: Priority) -> Request {
+    Request::Fill(FillRequest {
+        epoch: Default::default(),
+        arrangement: arrangement(),
+        keys: vec![],
+        priority,
+    })
+}
+
+#[tokio::test]
+async fn only_a_caller_with_the_secret_and_the_same_tls_gets_through() {
+    let tls = self_signed();
+    let (plain, _, _proxy) = start(credentials("right", None)).await;
+    let (secure, _, _proxy) = start(credentials("right", Some(tls.clone()))).await;
+    let dialer = |secret, tls| Dialer::new(credentials(secret, tls));
+    for (dialer, to) in [(dialer("right", None), &plain), (dialer("right", Some(tls.clone())), &secure)] {
+        eventually("a call", LONG, || head(&dialer, to)).await.unwrap();
+    }
+    refused(&dialer("wrong", None), &plain, "the same peer secret").await;
+    refused(&dialer("wrong", Some(tls.clone())), &secure, "the same peer secret").await;
+    refused(&dialer("right", Some(self_signed())), &secure, "certificate").await;
+    refused(&dialer("right", None), &secure, "TLS").await;
+    refused(&dialer("right", Some(tls)), &plain, "cannot reach").await;
+    refused(&dialer("right", None), &Announcement { id: NodeId(8), ..plain }, "another node").await;
+}
+
+#[tokio::test]
+async fn an_impostor_learns_nothing_and_a_version_too_new_is_named() {
+    for (version, reason) in [(1, "the same peer secret"), (9, "peer versions 9 to 9")] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (mut to, ..) = start(credentials("hunter2", None)).await;
+        to.address = listener.local_addr().unwrap().to_string();
+        let impostor = async {
+            loop {
+                // It sends the caller's own hello and proof back.
+                let (mut socket, mut bytes) = (listener.accept().await.unwrap().0, [0; 32]);
+                while socket.read_exact(&mut bytes).await.is_ok() {
+                    assert!(!bytes.windows(7).any(|window| window == b"hunter2"));
+                    if bytes.starts_with(b"svpeer") {
+                        bytes[6..8].fill(version);
+                    }
+                    socket.write_all(&bytes).await.ok();
+                }
+            }
+        };
+        let dialer = Dialer::new(credentials("hunter2", None));
+        tokio::select! { () = impostor => {}, () = refused(&dialer, &to, reason) => {} }
+    }
+}
+
+#[tokio::test]
+async fn a_paused_peer_fails_its_calls_and_a_slow_call_does_not() {
+    let (to, _, proxy) = start(credentials("", None)).await;
+    let dialer = Dialer::new(credentials("", None));
+    let outlasts_the_pings = || async {
+        let mut endless = dialer.call(&to, Request::Arrange(vec![]));
+        ensure!(timeout(Duration::from_secs(2), endless.next()).await.is_err(), "the call ended");
+        Ok(endless)
+    };
+    let mut endless = eventually("a slow call", LONG, outlasts_the_pings).await.unwrap();
+    proxy.set(Link::CUT);
+    assert!(timeout(LONG, endless.next()).await.unwrap().unwrap().is_err());
+    assert!(timeout(LONG, head(&dialer, &to)).await.unwrap().is_err());
+    proxy.set(Link::default());
+    eventually("a new connection", LONG, || head(&dialer, &to)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_fill_that_nobody_reads_stops_and_holds_up_nothing() {
+    let (to, ingest, _proxy) = start(credentials("", None)).await;
+    let dialer = Dialer::new(credentials("", None));
+    let mut stalled = dialer.call(&to, fill(Priority::FirstSync));
+    stalled.next().await.unwrap().unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert!(*ingest.parts.lock() < 8, "{} MB were sent to a reader that took one", ingest.parts.lock());
+
+    eventually("an urgent call", LONG, || head(&dialer, &to)).await.unwrap();
+    let beside = dialer.call(&to, fill(Priority::FirstSync)).take(20);
+    assert!(beside.all(|part| async move { part.is_ok() }).await);
+    drop(stalled);
+    let closed =
+        || async { (Arc::strong_count(&ingest.parts) == 1).then_some(()).ok_or(anyhow::anyhow!("open")) };
+    eventually("the fills to be cancelled", LONG, closed).await.unwrap();
+}
+
+/// `cargo test --release -p sv-cluster -- --ignored --nocapture`
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "a measurement"]
+async fn what_a_call_costs() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let ingest = Arc::new(ModelIngest { leads: Mutex::new(true), ..Default::default() });
+    let (address, roster) = (listener.local_addr().unwrap().to_string(), Arc::new(Roster::new(LONG)));
+    let node = Arc::new(Node::new(NodeId(7), address, Some(ingest.ingester()), None, roster));
+    tokio::spawn(listen(listener, credentials("", None), node.clone()));
+    let (dialer, to) = (Dialer::new(credentials("", None)), node.announcement());
+    for (beside, priority) in
+        [("nothing", None), ("own", Some(Priority::Move)), ("other", Some(Priority::FirstSync))]
+    {
+        let bulk = (0..4).filter_map(|_| priority).map(|priority| dialer.call(&to, fill(priority)));
+        let bulk: Vec<_> = bulk.map(|parts| tokio::spawn(parts.count())).collect();
+        let (began, parts, mut times) = (std::time::Instant::now(), *ingest.parts.lock(), Vec::new());
+        while began.elapsed() < Duration::from_secs(3) {
+            let sent = std::time::Instant::now();
+            head(&dialer, &to).await.unwrap();
+            times.push(sent.elapsed());
+        }
+        times.sort();
+        let (median, p99, rate) =
+            (times[times.len() / 2], times[times.len() * 99 / 100], (*ingest.parts.lock() - parts) / 3);
+        println!("fills on {beside} connection, {rate} MB/s: a call takes {median:?}, p99 {p99:?}");
+        bulk.iter().for_each(|task| task.abort());
+    }
+    let began = std::time::Instant::now();
+    futures::stream::iter(0..200_000).map(|_| head(&dialer, &to)).buffer_unordered(64).count().await;
+    println!("{:.0} calls/s, 64 at a time", 200_000.0 / began.elapsed().as_secs_f64());
+}

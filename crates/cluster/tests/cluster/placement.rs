@@ -1,0 +1,261 @@
+//! Whole clusters of model nodes, on a paused clock.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use sv_cluster::wire::{Announcement, Request};
+use sv_cluster::{Cluster, Ingester, Node, Replies, Roster, Transport, Unreachable};
+use sv_log::Position;
+use sv_ports::*;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::model::*;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+const SECOND: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct Network {
+    nodes: BTreeMap<u64, Arc<Node>>,
+    rosters: Vec<Arc<Roster>>,
+    /// They announce nothing, and a call to one fails after a second.
+    paused: Vec<u64>,
+    nats_is_down: bool,
+}
+
+#[derive(Clone, Default)]
+struct World {
+    network: Arc<Mutex<Network>>,
+    history: Arc<Mutex<History>>,
+}
+
+impl Transport for World {
+    fn call(&self, to: &Announcement, request: Request) -> Replies {
+        let network = self.network.lock();
+        if network.paused.contains(&to.id.0) {
+            return sleep(SECOND).map(|()| Err(Unreachable("paused".into()))).into_stream().boxed();
+        }
+        network.nodes[&to.id.0].clone().answer(request).map(Ok).boxed()
+    }
+}
+
+impl World {
+    async fn with_stores(count: u64) -> (World, Vec<Arc<ModelCopy>>, Cluster) {
+        let (world, mut random) = (World::default(), StdRng::seed_from_u64(count));
+        (0..200).for_each(|_| drop(world.history.lock().commit(&mut random)));
+        let (copies, cluster) = ((0..count).map(|id| world.store(id)).collect(), world.serve());
+        sleep(PATIENCE + SECOND).await;
+        (world, copies, cluster)
+    }
+
+    fn roster(&self) -> Arc<Roster> {
+        let roster = Arc::new(Roster::new(PATIENCE));
+        self.network.lock().rosters.push(roster.clone());
+        roster
+    }
+
+    fn serve(&self) -> Cluster {
+        Cluster::new(NodeId(999), self.roster(), Arc::new(self.clone()))
+    }
+
+    fn store(&self, id: u64) -> Arc<ModelCopy> {
+        let copy = ModelCopy::new(&self.history);
+        self.start(id, None, Some(copy.clone()));
+        copy
+    }
+
+    fn start(&self, id: u64, ingester: Option<Ingester>, store: Option<Arc<dyn StoreCopy>>) {
+        let node = Arc::new(Node::new(NodeId(id), id.to_string(), ingester, store, self.roster()));
+        self.network.lock().nodes.insert(id, node.clone());
+        let network = self.network.clone();
+        let announce = move |announcement: &Announcement| {
+            let network = network.lock();
+            if !network.nats_is_down && !network.paused.contains(&id) {
+                network.rosters.iter().for_each(|roster| roster.hear(announcement.clone()));
+            }
+        };
+        tokio::spawn(async move { node.run(announce).await });
+    }
+
+    fn pause(&self, ids: &[u64]) {
+        self.network.lock().paused = ids.to_vec();
+    }
+
+    fn everything(&self) -> Read {
+        read_of(groups(0..GROUPS), Want::Rows { at: self.history.lock().head() })
+    }
+
+    /// How long a checked read of everything takes.
+    async fn time(&self, cluster: &Cluster) -> Duration {
+        let began = Instant::now();
+        History::check(&self.history, cluster, self.everything()).await;
+        began.elapsed()
+    }
+}
+
+fn copies_of_each_shard(copies: &[Arc<ModelCopy>]) -> Vec<usize> {
+    let count = |shard| copies.iter().filter(|copy| copy.status().complete.contains(shard)).count();
+    let mut counts: Vec<_> = Shard::all().map(count).collect();
+    counts.sort();
+    counts.dedup();
+    counts
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_from_many_nodes_merge_into_the_one_order() {
+    for stores in [1, 2, 3, 7] {
+        let (world, copies, cluster) = World::with_stores(stores).await;
+        assert_eq!(copies_of_each_shard(&copies), [stores.min(2) as usize]);
+        let mut random = StdRng::seed_from_u64(stores);
+        for _ in 0..25 {
+            let read = world.history.lock().random_read(&mut random, Position(0));
+            History::check(&world.history, &cluster, read).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_node_costs_one_hedge_and_is_used_again_when_it_wakes() {
+    let (world, copies, cluster) = World::with_stores(3).await;
+    world.pause(&[1]);
+    assert_eq!(world.time(&cluster).await, Duration::from_millis(100));
+    for _ in 0..10 {
+        assert_eq!(world.time(&cluster).await, Duration::ZERO);
+        sleep(SECOND / 3).await;
+    }
+    world.pause(&[]);
+    sleep(SECOND).await;
+    world.time(&cluster).await;
+    assert_eq!(copies[1].state.lock().reads, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_fill_is_not_doubled_by_its_hedge() {
+    let (world, copies, cluster) = World::with_stores(3).await;
+    for copy in &copies {
+        let mut state = copy.state.lock();
+        (state.cold, state.delay) = (true, 5 * SECOND);
+    }
+    assert_eq!(world.time(&cluster).await, 5 * SECOND);
+    assert_eq!(copies.iter().map(|copy| copy.state.lock().fills).sum::<usize>(), GROUPS as usize);
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_is_too_old_only_if_no_copy_of_some_shard_has_it() {
+    let (world, copies, cluster) = World::with_stores(2).await;
+    for (half, copy) in (0..).zip(&copies) {
+        copy.state.lock().lost = Shard::all().filter(|shard| shard.0 % 2 == half).collect();
+    }
+    world.time(&cluster).await;
+    copies[0].state.lock().lost = ShardSet::ALL;
+    assert_eq!(cluster.read(world.everything()).await, Err(StoreError::TooOld));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_is_down_is_waited_for_even_by_a_node_that_never_met_it() {
+    let (world, copies, cluster) = World::with_stores(2).await;
+    copies[0].state.lock().lost = ShardSet::ALL;
+    world.pause(&[1]);
+    sleep(2 * SECOND).await;
+    let newcomer = world.serve();
+    for _ in 0..10 {
+        for cluster in [&cluster, &newcomer] {
+            assert!(matches!(cluster.read(world.everything()).await, Err(StoreError::Unavailable(_))));
+        }
+        sleep(SECOND).await;
+    }
+    sleep(PATIENCE / 3).await;
+    for cluster in [&cluster, &newcomer] {
+        assert_eq!(cluster.read(world.everything()).await, Err(StoreError::TooOld));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_everything_restarts_the_first_node_back_does_not_speak_for_the_rest() {
+    let world = World::default();
+    let (wiped, cluster) = (world.store(0), world.serve());
+    wiped.state.lock().lost = ShardSet::ALL;
+    sleep(10 * SECOND).await;
+    assert!(matches!(cluster.read(world.everything()).await, Err(StoreError::Unavailable(_))));
+    world.store(1);
+    sleep(2 * SECOND).await;
+    world.time(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_of_nats_moves_no_shard_and_stops_no_read() {
+    let (world, copies, cluster) = World::with_stores(4).await;
+    world.network.lock().nats_is_down = true;
+    sleep(10 * PATIENCE).await;
+    assert_eq!(world.time(&cluster).await, Duration::ZERO);
+    world.network.lock().nats_is_down = false;
+    for _ in 0..50 {
+        assert_eq!(copies_of_each_shard(&copies), [2]);
+        sleep(SECOND / 20).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_owners_keep_a_shard_until_the_new_one_has_copied_it() {
+    let (world, mut copies, cluster) = World::with_stores(3).await;
+    let before: Vec<_> = copies.iter().map(|copy| copy.status().kept).collect();
+    copies.push(world.store(3));
+    copies[3].state.lock().copying = true;
+    sleep(PATIENCE).await;
+    assert_eq!(copies[..3].iter().map(|copy| copy.status().kept).collect::<Vec<_>>(), before);
+    assert_eq!(world.time(&cluster).await, Duration::ZERO);
+    assert_eq!(copies[3].state.lock().reads, 0);
+
+    copies[3].state.lock().copying = false;
+    sleep(SECOND).await;
+    assert_eq!(copies_of_each_shard(&copies), [2]);
+    assert!((100..156).contains(&copies[3].status().kept.len()));
+    for (copy, before) in copies.iter().zip(before) {
+        assert!(copy.status().kept.iter().all(|shard| before.contains(shard)), "only the newcomer gains");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_nodes_shards_are_copied_again() {
+    let (world, copies, _) = World::with_stores(4).await;
+    world.pause(&[0]);
+    sleep(6 * SECOND).await;
+    assert_eq!(copies_of_each_shard(&copies[1..]), [2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_leave_together_wait_to_hand_over_the_last_copy() {
+    let (world, copies, _) = World::with_stores(3).await;
+    copies[2].state.lock().copying = true;
+    let nodes = world.network.lock().nodes.clone();
+    let both = || futures::future::join(nodes[&0].leave(), nodes[&1].leave());
+    assert!(timeout(PATIENCE, both()).await.is_err());
+    copies[2].state.lock().copying = false;
+    timeout(SECOND, both()).await.unwrap();
+    assert_eq!(copies[2].status().complete, ShardSet::ALL);
+    timeout(SECOND, nodes[&2].leave()).await.expect("there is nobody left to wait for");
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_follow_the_leader() {
+    let world = World::default();
+    let ingesters = [0, 1].map(|head| Arc::new(ModelIngest { head, ..Default::default() }));
+    ingesters.iter().for_each(|ingest| world.start(ingest.head, Some(ingest.ingester()), None));
+    let cluster = world.serve();
+    assert!(matches!(cluster.head().await, Err(IngestError::Unavailable(_))));
+
+    let elect = |index: usize| {
+        sleep(2 * SECOND).map(move |()| index).map(|index| *ingesters[index].leads.lock() = true)
+    };
+    assert_eq!(tokio::join!(cluster.head(), elect(1)).0, Ok(Position(1)));
+    // A paused leader still thinks that it leads.
+    world.pause(&[1]);
+    assert_eq!(tokio::join!(cluster.head(), elect(0)).0, Ok(Position(0)));
+    let table = sv_log::TableName { schema: "public".into(), name: "missing".into() };
+    assert!(matches!(cluster.join(table).await, Err(IngestError::Refused(_))));
+}
