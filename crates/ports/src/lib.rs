@@ -14,7 +14,7 @@ mod source;
 mod store;
 
 pub use ingest::{Fill, FillPart, FillRequest, Ingest, IngestError, Priority};
-pub use log::{Anchor, Log, LogError, LogEvent, LogWriter, Saved};
+pub use log::{Anchor, Log, LogError, LogEvent, LogWriter, Publisher, Saved, Tail};
 pub use shard::{CopyStatus, NoPeers, NodeId, Peers, SHARDS, Shard, ShardSet, StoreCopy, group_hash};
 pub use source::{Fact, Opened, Rewritten, Source, SourceEvent, SourceSession};
 pub use store::{Cursor, Item, Page, Read, Store, StoreError, Want};

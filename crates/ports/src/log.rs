@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use sv_log::{Batch, Checkpoint, Epoch, Mark, Position, Xid};
@@ -22,7 +21,7 @@ pub enum LogEvent {
 pub enum LogError {
     #[error("the log is unavailable: {0}")]
     Unavailable(String),
-    /// The writer must stop, and begin again from [`LogWriter::saved`].
+    /// The writer must stop, and begin again from [`LogWriter::tail`].
     #[error("the log is not where this writer left it: {0}")]
     Superseded(String),
 }
@@ -46,25 +45,54 @@ pub struct Anchor {
 }
 
 /// Where a new leader takes over.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Saved {
-    /// The log is durable and unbroken up to here.
+    /// The log is durable up to here.
     pub checkpoint: Checkpoint,
     /// What the source called itself when the epoch began.
     pub source: String,
     /// The newest transaction that is known to have been broadcast, durable or not.
-    pub anchor: Option<Anchor>,
+    pub anchor: Anchor,
+    /// Readers may have been told that nothing committed after the anchor, up to here.
+    pub broadcast: Position,
+}
+
+/// The end of the durable log.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Tail {
+    /// Changes with every write.
+    pub revision: u64,
+    /// `None` if the log is empty, or has lost so much that only a new epoch will do.
+    pub saved: Option<Saved>,
 }
 
 #[async_trait]
 pub trait LogWriter: Send + Sync + 'static {
-    /// `None` if the log is empty, or has lost so much that only a new epoch will do.
-    async fn saved(&self) -> Result<Option<Saved>, LogError>;
+    async fn tail(&self) -> Result<Tail, LogError>;
 
-    /// Numbers a new epoch by compare-and-swap. It starts at `position` with an empty catalog.
-    async fn begin_epoch(&self, source: String, position: Position) -> Result<Saved, LogError>;
+    /// Numbers a new epoch by compare-and-swap: it fails unless the log is still at `revision`. The epoch
+    /// starts just after `anchor`, with an empty catalog.
+    async fn begin_epoch(&self, revision: u64, source: String, anchor: Anchor) -> Result<Saved, LogError>;
 
-    /// Broadcasts the batch before it returns. The future resolves once this batch and all before it
-    /// are durable, and waits out an outage. The caller bounds how much is outstanding.
-    fn publish(&self, batch: Arc<Batch>) -> BoxFuture<'static, Result<(), LogError>>;
+    /// Goes on from the checkpoint. What is not yet durable when the result is dropped may never be.
+    fn resume(&self, saved: &Saved) -> Box<dyn Publisher>;
+
+    /// Tells the other ingesters that this one is at work, even if it has nothing to publish yet.
+    fn pulse(&self);
+
+    /// How many pulses have come from the others.
+    fn pulses_heard(&self) -> u64;
+}
+
+#[async_trait]
+pub trait Publisher: Send + Sync {
+    /// Broadcasts the batch at once, and saves it alongside, waiting out any outage.
+    fn publish(&mut self, batch: Arc<Batch>);
+
+    /// The size of what is not durable yet. It is for the caller to bound.
+    fn backlog_bytes(&self) -> usize;
+
+    /// Waits until more is durable, and returns the position through which the source may forget its
+    /// log. That is always before the anchor that a successor would find. Safe to cancel.
+    async fn released(&mut self) -> Result<Position, LogError>;
 }

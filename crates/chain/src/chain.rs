@@ -1,0 +1,162 @@
+//! One process's handle on the log.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use sv_log::{Checkpoint, DecodeError, Epoch, Mark};
+use sv_ports::{Anchor, Log, LogError, LogEvent, LogWriter, Publisher, Saved, Tail};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::appender::End;
+use crate::disk::DiskRecords;
+use crate::follower::Follower;
+use crate::format::{Assembler, Broadcast, Link, Payload, Summary, Tip, seal, unseal};
+use crate::heard::{Arrival, Heard};
+use crate::publisher::ChainPublisher;
+use crate::{Freshness, Network, Records, replay};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How much is kept for replay. A reader that misses more starts afresh.
+    pub max_age: Duration,
+    pub max_bytes: u64,
+    /// Tells this process from all others, and makes the random part of its epochs.
+    pub seed: u64,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config { max_age: Duration::from_secs(3600), max_bytes: 2 << 30, seed: rand::random() }
+    }
+}
+
+pub struct Shared {
+    pub config: Config,
+    pub records: Arc<dyn Records>,
+    pub network: Option<Arc<dyn Network>>,
+    pub heard: watch::Sender<Heard>,
+    pulses: Arc<AtomicU64>,
+    _listener: JoinSet<()>,
+}
+
+impl Shared {
+    pub fn id(&self) -> u64 {
+        self.config.seed
+    }
+}
+
+/// Both ends of the log. However many follow it, it listens once and decodes once.
+pub struct Chain(Arc<Shared>);
+
+impl Chain {
+    /// Without a network, only this process hears what it publishes.
+    pub fn new(records: Arc<dyn Records>, network: Option<Arc<dyn Network>>, config: Config) -> Arc<Chain> {
+        let (heard, pulses) = (watch::Sender::new(Heard::default()), Arc::<AtomicU64>::default());
+        let mut listener = JoinSet::new();
+        if let Some(network) = &network {
+            listener.spawn(listen(network.listen(), config.seed, heard.clone(), pulses.clone()));
+        }
+        Arc::new(Chain(Arc::new(Shared { config, records, network, heard, pulses, _listener: listener })))
+    }
+
+    /// The log of a process that is alone, kept in a directory of its own.
+    pub fn on_disk(directory: impl AsRef<Path>, config: Config) -> io::Result<Arc<Chain>> {
+        let records = DiskRecords::open(directory.as_ref(), config.max_bytes)?;
+        Ok(Chain::new(Arc::new(records), None, config))
+    }
+}
+
+async fn listen(
+    mut messages: BoxStream<'static, Bytes>,
+    own_id: u64,
+    heard: watch::Sender<Heard>,
+    pulses: Arc<AtomicU64>,
+) {
+    let mut assembler = Assembler::default();
+    let mut unreadable = 0u64;
+    while let Some(message) = messages.next().await {
+        match unseal(&message) {
+            Ok(Broadcast::Pulse { sender } | Broadcast::Links { sender, .. }) if sender == own_id => {}
+            Ok(Broadcast::Pulse { .. }) => _ = pulses.fetch_add(1, Ordering::Relaxed),
+            Ok(Broadcast::Links { tip, part, .. }) => {
+                let links: Vec<Link> = assembler.push(&part).unwrap_or_default();
+                heard.send_modify(|heard| {
+                    heard.note(tip);
+                    links.into_iter().for_each(|link| heard.push(Arrival::new(link, None)));
+                });
+            }
+            Err(error) => {
+                // A leader that speaks a newer format is still a leader, and must not be evicted.
+                pulses.fetch_add(matches!(error, DecodeError::Version(_)).into(), Ordering::Relaxed);
+                if unreadable.is_multiple_of(1024) {
+                    tracing::error!(%error, "cannot read a broadcast");
+                }
+                unreadable += 1;
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl Log for Chain {
+    fn follow(&self, from: Option<(Epoch, Mark)>) -> BoxStream<'static, LogEvent> {
+        let next = |mut follower: Follower| async move { Some((follower.next().await, follower)) };
+        stream::unfold(Follower::new(self.0.clone(), from), next).boxed()
+    }
+
+    async fn current_epoch(&self) -> Result<Option<Epoch>, LogError> {
+        let (_, summary) = replay::end(&*self.0.records, Freshness::Latest).await?;
+        Ok(summary.map(|summary| summary.tip.epoch))
+    }
+}
+
+#[async_trait]
+impl LogWriter for Chain {
+    async fn tail(&self) -> Result<Tail, LogError> {
+        let (revision, summary) = replay::end(&*self.0.records, Freshness::Latest).await?;
+        let Some(summary) = summary else { return Ok(Tail { revision, saved: None }) };
+        let checkpoint = replay::checkpoint(&*self.0.records, &summary).await?;
+        let heard = self.0.heard.borrow().tip(summary.tip.epoch);
+        let Tip { anchor, to, .. } = heard.map_or(summary.tip, |heard| heard.merge(summary.tip));
+        let source = summary.source;
+        let saved =
+            checkpoint.map(|checkpoint| Saved { checkpoint, source, anchor, broadcast: to.frontier() });
+        Ok(Tail { revision, saved })
+    }
+
+    async fn begin_epoch(&self, revision: u64, source: String, anchor: Anchor) -> Result<Saved, LogError> {
+        let (_, previous) = replay::end(&*self.0.records, Freshness::Latest).await?;
+        let saved_number = previous.map_or(0, |summary| summary.tip.epoch.number);
+        let number = saved_number.max(self.0.heard.borrow().highest_epoch_number()).wrapping_add(1);
+        let epoch = Epoch { number, nonce: xxh3_64_with_seed(&seal(&(number, anchor)), self.0.config.seed) };
+        let tip = Tip { epoch, to: Mark::whole(anchor.position), anchor };
+        let summary = Summary { tip, source: source.clone(), catalog: None };
+        let mut end = End { sequence: revision, summary: summary.clone() };
+        end.append(&*self.0.records, Payload::Links, &Vec::<Link>::new(), summary).await?;
+        let checkpoint = Checkpoint { epoch, position: anchor.position, catalog: Arc::default() };
+        Ok(Saved { checkpoint, source, anchor, broadcast: anchor.position })
+    }
+
+    fn resume(&self, saved: &Saved) -> Box<dyn Publisher> {
+        Box::new(ChainPublisher::start(self.0.clone(), saved))
+    }
+
+    fn pulse(&self) {
+        if let Some(network) = &self.0.network {
+            network.broadcast(seal(&Broadcast::Pulse { sender: self.0.id() }));
+        }
+    }
+
+    fn pulses_heard(&self) -> u64 {
+        self.0.pulses.load(Ordering::Relaxed)
+    }
+}

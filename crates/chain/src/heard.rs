@@ -1,0 +1,112 @@
+//! The latest broadcasts, shared by a process's followers, so that each batch is decoded once at most.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use sv_log::{Batch, DecodeError, Epoch, Mark};
+use tokio::time::Instant;
+
+use crate::format::{Link, Tip};
+
+/// About two seconds at full load. A follower that falls further behind replays.
+const MAX_BYTES: usize = 32 << 20;
+const MAX_ARRIVALS: usize = 4096;
+/// An older heartbeat no longer shows that the source is there.
+const HEARTBEAT_LIFE: Duration = Duration::from_secs(1);
+
+pub struct Arrival {
+    link: Link,
+    at: Instant,
+    batch: OnceLock<Result<Arc<Batch>, DecodeError>>,
+}
+
+impl Arrival {
+    /// The publisher's own process has the batch already.
+    pub fn new(link: Link, batch: Option<Arc<Batch>>) -> Arc<Arrival> {
+        let batch = batch.map_or_else(OnceLock::new, |batch| Ok(batch).into());
+        Arc::new(Arrival { link, at: Instant::now(), batch })
+    }
+
+    pub fn batch(&self) -> &Result<Arc<Batch>, DecodeError> {
+        self.batch.get_or_init(|| self.link.decode().map(Arc::new))
+    }
+
+    fn bytes(&self) -> usize {
+        self.link.bytes() + self.link.decoded_bytes as usize
+    }
+}
+
+/// What the broadcasts hold for one follower.
+pub enum News {
+    Next(Arc<Arrival>),
+    /// The broadcasts have moved on past something that it lacks.
+    Gap,
+    /// Somebody is writing another epoch. It may be a new leader, or an old one that woke up.
+    Stranger,
+    Nothing,
+}
+
+#[derive(Default)]
+pub struct Heard {
+    arrivals: VecDeque<Arc<Arrival>>,
+    /// How many arrivals have been dropped from the front.
+    dropped: u64,
+    bytes: usize,
+    /// The furthest tips of the last few epochs, newest last.
+    tips: VecDeque<Tip>,
+}
+
+impl Heard {
+    pub fn push(&mut self, arrival: Arc<Arrival>) {
+        self.note(arrival.link.tip);
+        while self.arrivals.len() >= MAX_ARRIVALS || self.bytes + arrival.bytes() > MAX_BYTES {
+            let Some(oldest) = self.arrivals.pop_front() else { break };
+            self.bytes -= oldest.bytes();
+            self.dropped += 1;
+        }
+        self.bytes += arrival.bytes();
+        self.arrivals.push_back(arrival);
+    }
+
+    pub fn note(&mut self, tip: Tip) {
+        match self.tips.iter_mut().find(|known| known.epoch == tip.epoch) {
+            Some(known) => *known = known.merge(tip),
+            None => self.tips.push_back(tip),
+        }
+        if self.tips.len() > 8 {
+            self.tips.pop_front();
+        }
+    }
+
+    pub fn tip(&self, epoch: Epoch) -> Option<Tip> {
+        self.tips.iter().find(|tip| tip.epoch == epoch).copied()
+    }
+
+    pub fn highest_epoch_number(&self) -> u32 {
+        self.tips.iter().map(|tip| tip.epoch.number).max().unwrap_or(0)
+    }
+
+    /// Looks through the arrivals after `seen`, and moves it past those that are of no more use.
+    pub fn news(&self, seen: &mut u64, place: Option<(Epoch, Mark)>) -> News {
+        *seen = self.dropped.max(*seen);
+        let mut news = News::Nothing;
+        for arrival in self.arrivals.range((*seen - self.dropped) as usize..) {
+            let link = &arrival.link;
+            let mark = place.filter(|(epoch, _)| *epoch == link.tip.epoch).map(|(_, mark)| mark);
+            if mark.is_some_and(|mark| link.from > mark) {
+                return News::Gap;
+            }
+            *seen += 1;
+            match mark {
+                None => news = News::Stranger,
+                Some(mark) if link.continues(mark) => return News::Next(arrival.clone()),
+                Some(mark) if link.from == mark && arrival.at.elapsed() < HEARTBEAT_LIFE => {
+                    return News::Next(arrival.clone());
+                }
+                Some(_) => {}
+            }
+        }
+        news
+    }
+}

@@ -1,0 +1,27 @@
+//! The log: batches that chain by position, broadcast at once and saved alongside.
+//!
+//! ```text
+//!              ┌── broadcast ──► heard (one per process) ──► follower, follower, …
+//! publisher ───┤                                                │ on a gap
+//!              └── backlog ──► appender ──► Records ◄── replay ─┤
+//!                     ▲                                         │
+//!                     └─────────────── ask the leader ──────────┘
+//! ```
+//!
+//! Nothing here trusts the transport: it may lose, repeat, reorder or damage anything. The same code
+//! runs over one process's disk, over JetStream, and over memory in a simulation.
+
+mod appender;
+mod backlog;
+mod chain;
+mod disk;
+mod follower;
+mod format;
+mod heard;
+pub mod memory;
+mod publisher;
+mod replay;
+mod transport;
+
+pub use chain::{Chain, Config};
+pub use transport::{Answerer, Freshness, Network, Records, Stored};

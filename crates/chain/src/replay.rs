@@ -1,0 +1,139 @@
+//! Reading the saved log: its end, its catalog, and the links after a mark.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use sv_log::{Catalog, Checkpoint, DecodeError, Epoch, Mark};
+use sv_ports::LogError;
+
+use crate::format::{Assembler, Link, Payload, Pointer, Record, Summary, unseal};
+use crate::{Freshness, Records, Stored};
+
+/// How many records are fetched at once, so that replay outruns the log on a slow network.
+const WINDOW: u64 = 8;
+
+/// Links that chain from a mark, and the sequence to go on from.
+pub struct Stretch {
+    pub links: Vec<Link>,
+    pub resume: u64,
+}
+
+pub enum Replay {
+    Found(Stretch),
+    /// The saved log does not reach past the mark yet.
+    NotYet,
+    /// It is in another epoch, or has a hole after the mark.
+    Lost,
+}
+
+/// A damaged record counts as missing. One from a newer build does not: nothing may be concluded from it.
+fn open(stored: &Stored) -> Result<Option<Record>, LogError> {
+    match unseal(&stored.bytes) {
+        Ok(record) => Ok(Some(record)),
+        Err(DecodeError::Damaged) => Ok(None),
+        Err(error) => Err(LogError::Unavailable(error.to_string())),
+    }
+}
+
+/// The last sequence, and what its record says if it is intact.
+pub async fn end(records: &dyn Records, freshness: Freshness) -> Result<(u64, Option<Summary>), LogError> {
+    match records.last(freshness).await? {
+        Some(stored) => Ok((stored.sequence, open(&stored)?.map(|record| record.summary))),
+        None => Ok((0, None)),
+    }
+}
+
+/// `None` if the catalog has been lost.
+pub async fn checkpoint(records: &dyn Records, summary: &Summary) -> Result<Option<Checkpoint>, LogError> {
+    let catalog = match summary.catalog {
+        Some(pointer) => catalog(records, pointer).await?,
+        None => Some(Arc::default()),
+    };
+    let (epoch, position) = (summary.tip.epoch, summary.tip.to.frontier());
+    Ok(catalog.map(|catalog| Checkpoint { epoch, position, catalog }))
+}
+
+async fn catalog(records: &dyn Records, pointer: Pointer) -> Result<Option<Arc<Catalog>>, LogError> {
+    let mut assembler = Assembler::default();
+    let mut sequence = pointer.start;
+    while let Some(stored) = records.first_from(sequence, Freshness::Latest).await? {
+        match open(&stored)? {
+            Some(Record { part, .. }) if part.checksum == pointer.checksum => {
+                let catalog = assembler.push(&part);
+                if part.last {
+                    return Ok(catalog);
+                }
+            }
+            _ => break,
+        }
+        sequence = stored.sequence + 1;
+    }
+    Ok(None)
+}
+
+pub async fn after(
+    records: &dyn Records,
+    (epoch, mark): (Epoch, Mark),
+    freshness: Freshness,
+) -> Result<Replay, LogError> {
+    let Some(stored) = records.last(freshness).await? else { return Ok(Replay::NotYet) };
+    let Some(last) = open(&stored)? else { return Ok(Replay::NotYet) };
+    if last.summary.tip.epoch != epoch {
+        return Ok(Replay::Lost);
+    }
+    if last.summary.tip.to <= mark {
+        return Ok(Replay::NotYet);
+    }
+    // Find the first record that reaches past the mark. Most gaps are recent, so gallop back from the
+    // end before bisecting.
+    let (mut low, mut high, mut start, mut stride) = (0, stored.sequence, last.start, 1u64);
+    while low + 1 < high {
+        let probe = high.saturating_sub(stride).max(low.midpoint(high));
+        stride = stride.saturating_mul(2);
+        let Some(stored) = records.first_from(probe, freshness).await?.filter(|it| it.sequence < high) else {
+            high = probe;
+            continue;
+        };
+        match open(&stored)? {
+            Some(record) if record.summary.tip.epoch == epoch && record.summary.tip.to > mark => {
+                (high, start) = (probe, record.start);
+            }
+            _ => low = stored.sequence,
+        }
+    }
+    Ok(read_on(records, start, (epoch, mark), freshness).await?.map_or(Replay::Lost, Replay::Found))
+}
+
+/// Reads from `sequence` until it has some links. `None` at the end of the log, or at a hole.
+pub async fn read_on(
+    records: &dyn Records,
+    mut sequence: u64,
+    (epoch, mut mark): (Epoch, Mark),
+    freshness: Freshness,
+) -> Result<Option<Stretch>, LogError> {
+    let mut stretch = Stretch { links: Vec::new(), resume: sequence };
+    let mut assembler = Assembler::default();
+    'reading: while stretch.links.is_empty() {
+        let window = (0..WINDOW).map(|step| records.first_from(sequence.saturating_add(step), freshness));
+        for stored in try_join_all(window).await? {
+            let Some(stored) = stored else { break 'reading };
+            if stored.sequence < sequence {
+                continue;
+            }
+            sequence = stored.sequence + 1;
+            let Some(record) = open(&stored)?.filter(|it| it.payload == Payload::Links) else { continue };
+            let Some(links) = assembler.push::<Vec<Link>>(&record.part) else { continue };
+            for link in links {
+                if link.tip.epoch != epoch || link.from > mark {
+                    break 'reading;
+                }
+                if link.continues(mark) {
+                    mark = link.tip.to;
+                    stretch.links.push(link);
+                }
+            }
+            stretch.resume = sequence;
+        }
+    }
+    Ok((!stretch.links.is_empty()).then_some(stretch))
+}

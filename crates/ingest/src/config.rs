@@ -1,0 +1,46 @@
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How long the store keeps history. An arrangement unused for longer is abandoned.
+    pub retention: Duration,
+    /// The least time between batches. Every node wakes, and writes to its sockets, once for each.
+    pub batch_interval: Duration,
+    /// A batch is cut at this size, and a transaction that is larger is split.
+    pub batch_bytes: usize,
+    /// A transaction that is larger than this waits for its commit on disk.
+    pub transaction_memory_bytes: usize,
+    pub spill_directory: PathBuf,
+    /// While this much of the log is not durable, the source is not read.
+    pub backlog_bytes: usize,
+    /// A standby evicts a leader that has been silent for this long, and up to a fifth more.
+    pub evict_after: Duration,
+    /// How often an idle leader commits an anchor, which is what lets the slot move on.
+    pub anchor_interval: Duration,
+    /// How many fills of each kind are read at once. The rest wait, and are read together.
+    pub move_reads: usize,
+    pub first_sync_reads: usize,
+    pub scan_reads: usize,
+    /// Keeps standbys from acting at the same moment.
+    pub seed: u64,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            retention: Duration::from_secs(24 * 3600),
+            batch_interval: Duration::from_millis(10),
+            batch_bytes: 1 << 20,
+            transaction_memory_bytes: 32 << 20,
+            spill_directory: std::env::temp_dir(),
+            backlog_bytes: 128 << 20,
+            evict_after: Duration::from_millis(2500),
+            anchor_interval: Duration::from_secs(10),
+            move_reads: 3,
+            first_sync_reads: 3,
+            scan_reads: 2,
+            seed: rand::random(),
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Standing by for the slot, which is the leader lock, and starting to lead.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use metrics::counter;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use sv_ports::{IngestError, LogError, LogWriter, Opened, Saved, Source, SourceEvent};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::Config;
+use crate::continuity::{Break, Proof};
+use crate::ingester::Role;
+use crate::leader::Leader;
+
+const POLL: Duration = Duration::from_millis(100);
+const PULSE: Duration = Duration::from_millis(250);
+const LONGEST_RETRY: Duration = Duration::from_secs(1);
+
+/// Why an ingester stopped leading, or could not start.
+pub enum Stop {
+    Broken(Break),
+    Failed(String),
+}
+
+impl From<IngestError> for Stop {
+    fn from(error: IngestError) -> Stop {
+        Stop::Failed(error.to_string())
+    }
+}
+
+impl From<LogError> for Stop {
+    fn from(error: LogError) -> Stop {
+        Stop::Failed(error.to_string())
+    }
+}
+
+impl From<io::Error> for Stop {
+    fn from(error: io::Error) -> Stop {
+        Stop::Failed(format!("cannot spill a large transaction to disk: {error}"))
+    }
+}
+
+pub async fn next_events(opened: &mut Opened) -> Result<Vec<SourceEvent>, Stop> {
+    Ok(opened.events.next().await.ok_or(Stop::Failed("the source ended its stream".into()))??)
+}
+
+pub struct Candidate {
+    config: Arc<Config>,
+    source: Arc<dyn Source>,
+    log: Arc<dyn LogWriter>,
+    role: watch::Sender<Role>,
+    random: StdRng,
+    /// Evictions since another ingester was last heard. Each doubles the wait for the next, since
+    /// whoever keeps taking the slot back is alive, though not on this log.
+    evictions: u32,
+}
+
+impl Candidate {
+    pub fn new(
+        config: Config,
+        source: Arc<dyn Source>,
+        log: Arc<dyn LogWriter>,
+        role: watch::Sender<Role>,
+    ) -> Candidate {
+        let random = StdRng::seed_from_u64(config.seed);
+        Candidate { config: Arc::new(config), source, log, role, random, evictions: 0 }
+    }
+
+    pub async fn run(mut self) {
+        let mut retry = POLL;
+        loop {
+            let started = Instant::now();
+            let reason = match self.serve().await {
+                Err(Stop::Broken(reason)) => reason.into(),
+                Err(Stop::Failed(reason)) => reason,
+            };
+            if !matches!(&*self.role.borrow(), Role::Failing(known) if *known == reason) {
+                tracing::warn!(%reason, "ingest stopped, and will try again");
+            }
+            self.role.send_replace(Role::Failing(reason));
+            retry = if started.elapsed() > LONGEST_RETRY { POLL } else { LONGEST_RETRY.min(retry * 2) };
+            sleep(retry).await;
+        }
+    }
+
+    async fn serve(&mut self) -> Result<Infallible, Stop> {
+        // An ingester that cannot reach the log must leave the slot to one that can.
+        self.log.tail().await?;
+        let opened = self.stand_by().await?;
+        let pulses = async {
+            loop {
+                self.log.pulse();
+                sleep(PULSE).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            never = pulses => never,
+            stop = self.lead(opened) => stop,
+        }
+    }
+
+    async fn stand_by(&mut self) -> Result<Opened, Stop> {
+        let mut pulses = self.log.pulses_heard();
+        let mut patience = self.patience();
+        loop {
+            match self.source.open(false).await {
+                Err(IngestError::NotLeader) => _ = self.role.send_replace(Role::Standby),
+                opened => return Ok(opened?),
+            }
+            // Silence is counted in polls and not by the clock, so that a standby that was itself paused
+            // does not blame the leader for it.
+            sleep(POLL).await;
+            patience = patience.saturating_sub(POLL);
+            // An empty log has never had a leader, so the slot may well be another installation's.
+            let evict = patience.is_zero() && self.log.tail().await?.saved.is_some();
+            if self.log.pulses_heard() != pulses {
+                (pulses, self.evictions) = (self.log.pulses_heard(), 0);
+                patience = self.patience();
+            } else if evict {
+                tracing::warn!("the slot's holder is silent: evicting it");
+                counter!("sharedview_ingest_evictions_total").increment(1);
+                self.evictions += 1;
+                // This starts the other standbys' wait again, so that they do not evict this one in turn.
+                self.log.pulse();
+                return Ok(self.source.open(true).await?);
+            } else if patience.is_zero() {
+                patience = self.patience();
+            }
+        }
+    }
+
+    fn patience(&mut self) -> Duration {
+        self.config.evict_after.mul_f64(self.random.random_range(1.0..1.2)) * (1 << self.evictions.min(5))
+    }
+
+    async fn lead(&self, mut opened: Opened) -> Result<Infallible, Stop> {
+        self.role.send_replace(Role::Starting);
+        let tail = self.log.tail().await?;
+        let reason = match &tail.saved {
+            None => "there is no saved log",
+            Some(saved) => match self.resume(&mut opened, saved).await {
+                Err(Stop::Broken(reason)) => reason,
+                Err(failure) => return Err(failure),
+            },
+        };
+        let (saved, events) = self.begin_epoch(&mut opened, tail.revision).await?;
+        tracing::info!(epoch = %saved.checkpoint.epoch, reason, "began a new epoch");
+        counter!("sharedview_ingest_epochs_total").increment(1);
+        self.leader(&opened, &saved, None).run(&mut opened, events).await
+    }
+
+    async fn resume(&self, opened: &mut Opened, saved: &Saved) -> Result<Infallible, Stop> {
+        let head = opened.session.head().await?;
+        let proof = Proof::begin(saved, &opened.identity, opened.start, head).map_err(Stop::Broken)?;
+        opened.session.follow(saved.checkpoint.catalog.clone());
+        self.leader(opened, saved, Some(proof)).run(opened, Vec::new()).await
+    }
+
+    /// An epoch starts at a transaction committed just now, so it has an anchor from its first moment.
+    /// Seeing it also shows that this ingester still had the slot after it read `revision`.
+    async fn begin_epoch(
+        &self,
+        opened: &mut Opened,
+        revision: u64,
+    ) -> Result<(Saved, Vec<SourceEvent>), Stop> {
+        let session = opened.session.clone();
+        session.follow(Arc::default());
+        let head = session.head().await?;
+        session.emit(None).await?;
+        loop {
+            let mut events = next_events(opened).await?.into_iter();
+            while let Some(event) = events.next() {
+                if let SourceEvent::Begin(anchor) = event
+                    && anchor.position > head
+                {
+                    let saved = self.log.begin_epoch(revision, opened.identity.clone(), anchor).await?;
+                    return Ok((saved, events.collect()));
+                }
+            }
+        }
+    }
+
+    fn leader(&self, opened: &Opened, saved: &Saved, proof: Option<Proof>) -> Leader {
+        let (config, session) = (self.config.clone(), opened.session.clone());
+        Leader::new(config, session, self.log.resume(saved), self.role.clone(), &saved.checkpoint, proof)
+    }
+}

@@ -1,0 +1,250 @@
+//! Fills wait here for a turn at the source. Those that are waiting for the same arrangement when a turn
+//! comes are read together, so the busier the source is, the fewer queries it gets for each group.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::quality::FixedState;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use metrics::counter;
+use parking_lot::Mutex;
+use sv_log::{Arrangement, Key, KeySpec, Position, Row, Table};
+use sv_ports::{Fill, FillPart, FillRequest, IngestError, Priority};
+use tokio::sync::mpsc;
+
+use crate::Config;
+use crate::term::Term;
+
+/// For each lane. Beyond it, fills are turned away.
+const MAX_WAITING_BYTES: usize = 32 << 20;
+/// Requests are added to a read until it has this many keys.
+const KEYS_PER_READ: usize = 2048;
+/// A reader that takes no rows for this long loses its fill, since it holds a connection and its fellows.
+const READER_PATIENCE: Duration = Duration::from_secs(10);
+const MAX_COUNTED_GROUPS: usize = 900_000;
+
+struct Waiting {
+    request: FillRequest,
+    parts: mpsc::Sender<Result<FillPart, IngestError>>,
+}
+
+impl Waiting {
+    fn bytes(&self) -> usize {
+        1024 + self.request.keys.iter().map(|key| size_of::<Key>() + key.encoded().len()).sum::<usize>()
+    }
+
+    async fn send(&self, part: Result<FillPart, IngestError>) -> bool {
+        self.parts.send_timeout(part, READER_PATIENCE).await.is_ok()
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Move,
+    FirstSync,
+    Scan,
+}
+
+#[derive(Default)]
+struct Lane {
+    waiting: VecDeque<Waiting>,
+    bytes: usize,
+    free_turns: usize,
+}
+
+impl Lane {
+    /// The oldest request and those that can share its read. With none, the turn is given back.
+    fn next_read(&mut self) -> Vec<Waiting> {
+        let (mut together, mut keys) = (Vec::<Waiting>::new(), 0);
+        for waiting in std::mem::take(&mut self.waiting) {
+            let shares = |first: &Waiting| first.request.arrangement == waiting.request.arrangement;
+            if waiting.parts.is_closed() {
+                self.bytes -= waiting.bytes();
+            } else if keys < KEYS_PER_READ && together.first().is_none_or(shares) {
+                self.bytes -= waiting.bytes();
+                keys += waiting.request.keys.len();
+                together.push(waiting);
+            } else {
+                self.waiting.push_back(waiting);
+            }
+        }
+        self.free_turns += usize::from(together.is_empty());
+        together
+    }
+}
+
+pub struct Fills {
+    lanes: [Mutex<Lane>; 3],
+    /// How often each group has been read, by its hash. It only feeds a metric, and is cleared when full.
+    reads: Mutex<std::collections::HashMap<u64, u8, FixedState>>,
+}
+
+impl Fills {
+    pub fn new(config: &Config) -> Fills {
+        let lane = |turns: usize| Mutex::new(Lane { free_turns: turns.max(1), ..Lane::default() });
+        let lanes = [config.move_reads, config.first_sync_reads, config.scan_reads].map(lane);
+        Fills { lanes, reads: Mutex::default() }
+    }
+
+    fn count(&self, arrangement: &Arrangement, keys: &[Key]) {
+        let (id, mut reads) = (arrangement.id(), self.reads.lock());
+        if reads.len() > MAX_COUNTED_GROUPS {
+            reads.clear();
+        }
+        let mut counts = [0; 3];
+        for key in keys {
+            let earlier = reads.entry(FixedState::default().hash_one((id, key))).or_default();
+            counts[usize::from(*earlier)] += 1;
+            *earlier = 2.min(*earlier + 1);
+        }
+        counter!("sharedview_ingest_source_reads_total").increment(1);
+        for (time, count) in ["first", "second", "later"].into_iter().zip(counts) {
+            counter!("sharedview_ingest_groups_read_total", "time" => time).increment(count);
+        }
+    }
+}
+
+pub fn fill(term: Arc<Term>, request: FillRequest) -> Result<Fill, IngestError> {
+    if request.epoch != term.epoch {
+        return Err(IngestError::Unavailable("the fill is for another epoch".into()));
+    }
+    let kind = match request.priority {
+        _ if request.arrangement.by.0.is_empty() => Kind::Scan,
+        Priority::Move => Kind::Move,
+        Priority::FirstSync => Kind::FirstSync,
+    };
+    let (parts, received) = mpsc::channel(2);
+    let waiting = Waiting { request, parts };
+    let mut lane = term.fills.lanes[kind as usize].lock();
+    if lane.bytes > MAX_WAITING_BYTES {
+        counter!("sharedview_ingest_fills_refused_total").increment(1);
+        return Err(IngestError::Unavailable("too many reads are waiting for the source".into()));
+    }
+    counter!("sharedview_ingest_fills_total").increment(1);
+    lane.bytes += waiting.bytes();
+    lane.waiting.push_back(waiting);
+    if lane.free_turns > 0 {
+        lane.free_turns -= 1;
+        tokio::spawn(take_turns(term.clone(), kind));
+    }
+    // The stream ends with its last part, or with an error if the sender gave up on this reader.
+    let next = |received: Option<mpsc::Receiver<_>>| async {
+        let mut received = received?;
+        let cut_short = || Err(IngestError::Unavailable("the fill was not read in time".into()));
+        let part = received.recv().await.unwrap_or_else(cut_short);
+        let more = matches!(part, Ok(FillPart::Rows(_)));
+        Some((part, more.then_some(received)))
+    };
+    Ok(stream::unfold(Some(received), next).boxed())
+}
+
+async fn take_turns(term: Arc<Term>, kind: Kind) {
+    loop {
+        let readers = term.fills.lanes[kind as usize].lock().next_read();
+        let Some(first) = readers.first() else { return };
+        let (arrangement, priority) = (first.request.arrangement.clone(), first.request.priority);
+        let mut readers = Readers::new(readers);
+        let read = term.while_leading(read(&term, arrangement, priority, &mut readers)).await;
+        // The wait for the log needs no connection, so the next read does not wait for it.
+        let term = term.clone();
+        tokio::spawn(async move {
+            let last = async { settle(&term, read?, priority).await }.await;
+            join_all(readers.waiting.iter().flatten().map(|reader| reader.send(last.clone()))).await;
+        });
+    }
+}
+
+/// A read whose rows have all been handed out.
+struct Read {
+    table: Arc<Table>,
+    visible_through: Position,
+    watermark: Position,
+}
+
+async fn read(
+    term: &Term,
+    arrangement: Arrangement,
+    priority: Priority,
+    readers: &mut Readers,
+) -> Result<Read, IngestError> {
+    let table = term.catalog().tables.get(&arrangement.table).cloned().ok_or_else(table_changed)?;
+    let keys: Vec<_> = readers.by_key.keys().cloned().collect();
+    term.fills.count(&arrangement, &keys);
+    let mut parts = term.session.read(table.clone(), arrangement.clone(), keys, priority).await?;
+    while let Some(part) = parts.next().await {
+        match part? {
+            FillPart::Rows(rows) => readers.hand_out(&arrangement.by, rows).await?,
+            FillPart::End { visible_through, watermark } => {
+                return Ok(Read { table, visible_through, watermark });
+            }
+        }
+    }
+    Err(IngestError::Unavailable("the source ended a read early".into()))
+}
+
+/// Rows count only once this same term has broadcast their watermark, with the table still as it was read.
+async fn settle(term: &Term, read: Read, priority: Priority) -> Result<FillPart, IngestError> {
+    let Read { table, visible_through, watermark } = read;
+    // A first sync can wait for the next batch, and there are too many to wake every node for each.
+    if priority == Priority::Move {
+        term.hurry(watermark);
+    }
+    term.until(|published| published.frontier >= watermark).await?;
+    match term.catalog().tables.get(&table.id) {
+        Some(now) if (now.generation, &now.columns) == (table.generation, &table.columns) => {
+            Ok(FillPart::End { visible_through, watermark })
+        }
+        _ => Err(table_changed()),
+    }
+}
+
+fn table_changed() -> IngestError {
+    IngestError::Unavailable("the table changed while it was being read".into())
+}
+
+/// Those who share one read.
+struct Readers {
+    /// `None` once a reader has gone, or has been cut loose.
+    waiting: Vec<Option<Waiting>>,
+    by_key: BTreeMap<Key, BTreeSet<usize>>,
+}
+
+impl Readers {
+    fn new(waiting: Vec<Waiting>) -> Readers {
+        let mut by_key = BTreeMap::<Key, BTreeSet<usize>>::new();
+        for (index, reader) in waiting.iter().enumerate() {
+            for key in &reader.request.keys {
+                by_key.entry(key.clone()).or_default().insert(index);
+            }
+        }
+        Readers { waiting: waiting.into_iter().map(Some).collect(), by_key }
+    }
+
+    async fn hand_out(&mut self, by: &KeySpec, rows: Vec<Row>) -> Result<(), IngestError> {
+        let mut shares = vec![Vec::new(); self.waiting.len()];
+        if shares.len() == 1 || by.0.is_empty() {
+            shares.fill(rows);
+        } else {
+            for row in rows {
+                let readers = self.by_key.get(&by.key(&row)).into_iter().flatten();
+                readers.for_each(|index| shares[*index].push(row.clone()));
+            }
+        }
+        join_all(self.waiting.iter_mut().zip(shares).map(send_share)).await;
+        match self.waiting.iter().any(Option::is_some) {
+            true => Ok(()),
+            false => Err(IngestError::Unavailable("nobody is reading the fill".into())),
+        }
+    }
+}
+
+async fn send_share((reader, rows): (&mut Option<Waiting>, Vec<Row>)) {
+    if let Some(waiting) = reader.as_ref().filter(|_| !rows.is_empty())
+        && !waiting.send(Ok(FillPart::Rows(rows))).await
+    {
+        *reader = None;
+    }
+}

@@ -1,0 +1,96 @@
+//! The role as the rest of the process sees it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use sv_log::{Arrangement, Epoch, Position, TableId, TableName};
+use sv_ports::{Fill, FillRequest, Ingest, IngestError, LogWriter, Source};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::election::Candidate;
+use crate::term::Term;
+use crate::{Config, fills};
+
+/// How long a request waits for an ingester that is about to lead.
+const START_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Status {
+    /// It has only just started, or has the slot and is checking the source against the log.
+    Starting,
+    /// Another process has the slot.
+    Standby,
+    Leading(Epoch),
+    /// It keeps trying. The message says what is wrong, and how to fix it where the source knows.
+    Failing(String),
+}
+
+pub enum Role {
+    Starting,
+    Standby,
+    Leading(Arc<Term>),
+    Failing(String),
+}
+
+/// Leads or stands by until it is dropped.
+pub struct Ingester {
+    role: watch::Receiver<Role>,
+    _candidate: JoinSet<()>,
+}
+
+impl Ingester {
+    pub fn start(config: Config, source: Arc<dyn Source>, log: Arc<dyn LogWriter>) -> Arc<Ingester> {
+        let (sender, role) = watch::channel(Role::Starting);
+        let mut candidate = JoinSet::new();
+        candidate.spawn(Candidate::new(config, source, log, sender).run());
+        Arc::new(Ingester { role, _candidate: candidate })
+    }
+
+    pub fn status(&self) -> Status {
+        match &*self.role.borrow() {
+            Role::Starting => Status::Starting,
+            Role::Standby => Status::Standby,
+            Role::Leading(term) => Status::Leading(term.epoch),
+            Role::Failing(reason) => Status::Failing(reason.clone()),
+        }
+    }
+
+    pub fn is_leader(&self) -> bool {
+        matches!(*self.role.borrow(), Role::Leading(_))
+    }
+
+    async fn term(&self) -> Result<Arc<Term>, IngestError> {
+        let mut role = self.role.clone();
+        let started = timeout(START_PATIENCE, role.wait_for(|role| !matches!(role, Role::Starting))).await;
+        match started.ok().and_then(Result::ok).as_deref() {
+            Some(Role::Leading(term)) => Ok(term.clone()),
+            _ => Err(IngestError::NotLeader),
+        }
+    }
+}
+
+#[async_trait]
+impl Ingest for Ingester {
+    async fn join(&self, table: TableName) -> Result<Position, IngestError> {
+        self.term().await?.join(table).await
+    }
+
+    async fn arrange(&self, arrangements: Vec<Arrangement>) -> Result<Position, IngestError> {
+        self.term().await?.arrange(arrangements).await
+    }
+
+    async fn delete_shape(&self, table: TableId, query: Option<u64>) -> Result<Position, IngestError> {
+        self.term().await?.delete_shape(table, query).await
+    }
+
+    async fn head(&self) -> Result<Position, IngestError> {
+        self.term().await?.head().await
+    }
+
+    async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError> {
+        fills::fill(self.term().await?, request)
+    }
+}

@@ -1,0 +1,262 @@
+//! Nets a transaction to one change for each primary key, in order of table and key.
+//!
+//! A change takes a row away and puts a row there. Under a deferred constraint a key can have several
+//! rows for a while, so rows are matched by content and not by order: taking away a row that the
+//! transaction itself put there cancels out, and any other was there before it began.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap};
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use sv_log::{Catalog, Change, Key, Position, Row, Table, TableId};
+use sv_ports::Fact;
+
+use crate::facts;
+use crate::spill::{Items, Spill};
+
+/// A transaction that would spill more than this makes its tables' clients refetch instead. It is a
+/// constant because every ingester must decide alike, and it keeps the count of changes within a `Mark`.
+const MAX_TRANSACTION_BYTES: u64 = 16 << 30;
+
+/// A change that stays within one primary key.
+#[derive(Serialize, Deserialize)]
+struct Step {
+    key: Key,
+    change: Change,
+}
+
+impl Step {
+    fn order(&self) -> (TableId, &Key) {
+        (self.change.table, &self.key)
+    }
+}
+
+/// What a transaction came to.
+pub struct Netted {
+    /// Set if it changed.
+    pub catalog: Option<Arc<Catalog>>,
+    pub changes: Changes,
+}
+
+/// Takes in one transaction after another.
+pub struct Netting {
+    catalog: Arc<Catalog>,
+    /// The catalog before the open transaction, once that has had a fact.
+    before: Option<Arc<Catalog>>,
+    position: Position,
+    /// Most transactions are this one change, and need no sorting and no keys.
+    only: Option<Change>,
+    steps: Vec<Step>,
+    written: BTreeSet<TableId>,
+    held_bytes: usize,
+    total_bytes: u64,
+    spill: Spill,
+    memory_bytes: usize,
+    spill_directory: PathBuf,
+}
+
+impl Netting {
+    pub fn new(catalog: Arc<Catalog>, memory_bytes: usize, spill_directory: PathBuf) -> Netting {
+        Netting {
+            catalog,
+            before: None,
+            position: Position::default(),
+            only: None,
+            steps: Vec::new(),
+            written: BTreeSet::new(),
+            held_bytes: 0,
+            total_bytes: 0,
+            spill: Spill::default(),
+            memory_bytes,
+            spill_directory,
+        }
+    }
+
+    pub fn begin(&mut self, position: Position) {
+        self.position = position;
+    }
+
+    pub fn fact(&mut self, fact: Fact) {
+        if let Some(only) = self.only.take() {
+            self.push(only);
+        }
+        self.before.get_or_insert_with(|| self.catalog.clone());
+        let written = |table| self.written.contains(&table);
+        facts::fold(Arc::make_mut(&mut self.catalog), fact, self.position, written);
+    }
+
+    pub fn change(&mut self, change: Change) -> io::Result<()> {
+        let Some(table) = followed(&self.catalog, change.table, self.position) else { return Ok(()) };
+        if self.total_bytes == 0 && self.only.is_none() && !moves_key(table, &change) {
+            self.only = Some(change);
+            return Ok(());
+        }
+        if self.total_bytes > MAX_TRANSACTION_BYTES {
+            tracing::warn!(table = %table.name, "a transaction is too large to follow, so clients will refetch");
+            self.fact(Fact::Truncated(change.table));
+            return Ok(());
+        }
+        self.only.take().into_iter().chain([change]).for_each(|change| self.push(change));
+        if self.held_bytes > self.memory_bytes {
+            metrics::counter!("sharedview_ingest_spilled_bytes_total").increment(self.held_bytes as u64);
+            self.steps.sort_by(|a, b| a.order().cmp(&b.order()));
+            self.spill.write_run(&self.spill_directory, &self.steps)?;
+            self.steps.clear();
+            self.held_bytes = 0;
+        }
+        Ok(())
+    }
+
+    fn push(&mut self, Change { table: id, old, new }: Change) {
+        let Some(table) = followed(&self.catalog, id, self.position) else { return };
+        self.written.insert(id);
+        let [old_key, new_key] = [&old, &new].map(|row| row.as_ref().map(|row| table.primary_key_of(row)));
+        let halves = if old_key == new_key {
+            [(old_key, old, new), (None, None, None)]
+        } else {
+            [(old_key, old, None), (new_key, None, new)]
+        };
+        for (key, old, new) in halves {
+            let Some(key) = key else { continue };
+            let change = Change { table: id, old, new };
+            let bytes = change.bytes() + size_of::<Key>() + key.encoded().len();
+            self.held_bytes += bytes;
+            self.total_bytes += bytes as u64;
+            self.steps.push(Step { key, change });
+        }
+    }
+
+    pub fn commit(&mut self) -> io::Result<Netted> {
+        let catalog =
+            self.before.take().filter(|before| *before != self.catalog).map(|_| self.catalog.clone());
+        if self.total_bytes == 0 {
+            let differs = |change: &Change| match (&change.old, &change.new) {
+                (Some(old), Some(new)) => !same_row(&self.catalog.tables[&change.table], old, new),
+                (old, new) => old != new,
+            };
+            return Ok(Netted { catalog, changes: Changes::One(self.only.take().filter(differs)) });
+        }
+        (self.held_bytes, self.total_bytes) = (0, 0);
+        self.written.clear();
+        let mut steps = std::mem::take(&mut self.steps);
+        steps.sort_by(|a, b| a.order().cmp(&b.order()));
+        let mut steps: Items<Step> = Box::new(steps.into_iter().map(Ok));
+        if !self.spill.is_empty() {
+            steps =
+                Box::new(Merge::new(std::mem::take(&mut self.spill).into_runs().chain([steps]).collect())?);
+        }
+        let sorted =
+            Sorted { steps: steps.peekable(), catalog: self.catalog.clone(), position: self.position };
+        Ok(Netted { catalog, changes: Changes::Many(Box::new(sorted)) })
+    }
+}
+
+/// A table has no changes at the position where its generation starts.
+fn followed(catalog: &Catalog, id: TableId, position: Position) -> Option<&Table> {
+    catalog.tables.get(&id).map(Arc::as_ref).filter(|table| table.generation != position)
+}
+
+fn moves_key(table: &Table, change: &Change) -> bool {
+    let (Some(old), Some(new)) = (&change.old, &change.new) else { return false };
+    table.primary_key.iter().any(|slot| old.cell(*slot) != new.cell(*slot))
+}
+
+/// Columns can be added and dropped between two images of one row, so only those that remain count.
+fn same_row(table: &Table, a: &Row, b: &Row) -> bool {
+    let (mut a, mut b, mut slot) = (a.cells(), b.cells(), 0);
+    table.columns.iter().all(|column| {
+        let skipped = usize::from(column.slot).saturating_sub(slot);
+        slot += skipped + 1;
+        a.nth(skipped).flatten() == b.nth(skipped).flatten()
+    })
+}
+
+pub enum Changes {
+    One(Option<Change>),
+    Many(Box<Sorted>),
+}
+
+impl Iterator for Changes {
+    type Item = io::Result<Change>;
+
+    fn next(&mut self) -> Option<io::Result<Change>> {
+        match self {
+            Changes::One(change) => change.take().map(Ok),
+            Changes::Many(sorted) => sorted.next_change().transpose(),
+        }
+    }
+}
+
+/// Steps in order of key, and within a key in the order that they happened.
+pub struct Sorted {
+    steps: std::iter::Peekable<Items<Step>>,
+    catalog: Arc<Catalog>,
+    position: Position,
+}
+
+impl Sorted {
+    fn next_change(&mut self) -> io::Result<Option<Change>> {
+        while let Some(Step { key, change: first }) = self.steps.next().transpose()? {
+            let id = first.table;
+            let Some(table) = followed(&self.catalog, id, self.position) else { continue };
+            let (mut old, mut new, mut others) = (first.old, first.new, Vec::new());
+            let same_key =
+                |step: &io::Result<Step>| step.as_ref().map_or(true, |it| it.order() == (id, &key));
+            while let Some(Step { change, .. }) = self.steps.next_if(same_key).transpose()? {
+                others.extend(new.take());
+                if let Some(taken) = change.old {
+                    match others.iter().rposition(|put| same_row(table, put, &taken)) {
+                        Some(index) => _ = others.remove(index),
+                        None if old.is_none() => old = Some(taken),
+                        // Only one row was there before, so this is one of ours that prints differently now.
+                        None => _ = others.pop(),
+                    }
+                }
+                new = change.new.or_else(|| others.pop());
+            }
+            match (&old, &new) {
+                (None, None) => {}
+                (Some(old), Some(new)) if same_row(table, old, new) => {}
+                _ => return Ok(Some(Change { table: id, old, new })),
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Merges sorted runs. Of equal keys, the earlier run's come first.
+struct Merge {
+    runs: Vec<(Items<Step>, Option<Change>)>,
+    heads: BinaryHeap<Reverse<(TableId, Key, usize)>>,
+}
+
+impl Merge {
+    fn new(runs: Vec<Items<Step>>) -> io::Result<Merge> {
+        let runs = runs.into_iter().map(|run| (run, None)).collect();
+        let mut merge = Merge { runs, heads: BinaryHeap::new() };
+        (0..merge.runs.len()).try_for_each(|index| merge.refill(index))?;
+        Ok(merge)
+    }
+
+    fn refill(&mut self, index: usize) -> io::Result<()> {
+        let (run, head) = &mut self.runs[index];
+        if let Some(Step { key, change }) = run.next().transpose()? {
+            self.heads.push(Reverse((change.table, key, index)));
+            *head = Some(change);
+        }
+        Ok(())
+    }
+}
+
+impl Iterator for Merge {
+    type Item = io::Result<Step>;
+
+    fn next(&mut self) -> Option<io::Result<Step>> {
+        let Reverse((_, key, index)) = self.heads.pop()?;
+        let change = self.runs[index].1.take()?;
+        Some(self.refill(index).map(|()| Step { key, change }))
+    }
+}

@@ -1,0 +1,297 @@
+//! What a leader does on request. It all ends with its hold on the slot.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sv_log::{Arrangement, ArrangementId, Batch, Catalog, Epoch, Position, TableId, TableName};
+use sv_ports::{Fact, IngestError, SourceSession};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::Config;
+use crate::facts::{MAX_ARRANGEMENTS_PER_TABLE, arrangement_count, earliest_start};
+use crate::fills::Fills;
+use crate::flights::Flights;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+const JOINS_AT_ONCE: usize = 4;
+/// With the above, this bounds what clients can make the source do by naming tables that it lacks.
+const REFUSAL_PAUSE: Duration = Duration::from_millis(20);
+const HEAD_INTERVAL: Duration = Duration::from_millis(10);
+
+/// How far the log has been broadcast.
+pub struct Published {
+    pub frontier: Position,
+    pub catalog: Arc<Catalog>,
+    /// A position from which the catalog has been as it is.
+    catalog_at: Position,
+    last_transaction: Position,
+}
+
+impl Published {
+    pub fn new(frontier: Position, catalog: Arc<Catalog>) -> Published {
+        Published { frontier, catalog, catalog_at: frontier, last_transaction: frontier }
+    }
+
+    pub fn advance(&mut self, batch: &Batch) {
+        self.frontier = batch.to.frontier();
+        for transaction in &batch.transactions {
+            self.last_transaction = transaction.position;
+            if let Some(catalog) = &transaction.catalog {
+                (self.catalog, self.catalog_at) = (catalog.clone(), transaction.position);
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Usage {
+    /// An arrangement that is missing here is timed from when it is next looked at.
+    last_used: BTreeMap<ArrangementId, Instant>,
+    /// Their end is on its way through the source's log, so they must not be promised to anyone.
+    abandoning: BTreeSet<ArrangementId>,
+}
+
+/// The last reading of the source's head, and which reading it was.
+struct Head {
+    round: u64,
+    position: Result<Position, IngestError>,
+    next_at: Instant,
+}
+
+pub struct Term {
+    pub epoch: Epoch,
+    pub session: Arc<dyn SourceSession>,
+    pub fills: Fills,
+    config: Arc<Config>,
+    published: watch::Receiver<Published>,
+    hurried: watch::Sender<Position>,
+    joins: Flights<TableName>,
+    joining: Semaphore,
+    arrangings: Flights<Vec<Arrangement>>,
+    deletions: Flights<(TableId, Option<u64>)>,
+    usage: Mutex<Usage>,
+    head: tokio::sync::Mutex<Head>,
+    head_rounds: AtomicU64,
+}
+
+impl Term {
+    pub fn new(
+        config: Arc<Config>,
+        epoch: Epoch,
+        session: Arc<dyn SourceSession>,
+        published: watch::Receiver<Published>,
+    ) -> Arc<Term> {
+        Arc::new(Term {
+            fills: Fills::new(&config),
+            hurried: watch::Sender::default(),
+            joins: Flights::new(),
+            joining: Semaphore::new(JOINS_AT_ONCE),
+            arrangings: Flights::new(),
+            deletions: Flights::new(),
+            usage: Mutex::default(),
+            head: Head { round: 0, position: Ok(Position::default()), next_at: Instant::now() }.into(),
+            head_rounds: AtomicU64::new(0),
+            epoch,
+            session,
+            config,
+            published,
+        })
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.published.borrow().catalog.clone()
+    }
+
+    /// Asks for the position to be broadcast without waiting for more.
+    pub fn hurry(&self, position: Position) {
+        let frontier = self.published.borrow().frontier;
+        self.hurried.send_modify(|hurried| {
+            if *hurried <= frontier || (frontier < position && position < *hurried) {
+                *hurried = position;
+            }
+        });
+    }
+
+    pub fn hurried(&self) -> watch::Receiver<Position> {
+        self.hurried.subscribe()
+    }
+
+    /// Abandons the work if the term ends first.
+    pub async fn while_leading<T>(
+        &self,
+        work: impl Future<Output = Result<T, IngestError>>,
+    ) -> Result<T, IngestError> {
+        // Nothing else ever closes the channel, and a look every so often spares a wake-up for each batch.
+        let ended = async {
+            while self.published.has_changed().is_ok() {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = ended => Err(IngestError::NotLeader),
+            outcome = work => outcome,
+        }
+    }
+
+    /// Waits until what has been broadcast passes the test, and returns the catalog's position.
+    pub async fn until(&self, test: impl Fn(&Published) -> bool) -> Result<Position, IngestError> {
+        let mut published = self.published.clone();
+        match timeout(PATIENCE, published.wait_for(test)).await {
+            Ok(Ok(published)) => Ok(published.catalog_at),
+            Ok(Err(_)) => Err(IngestError::NotLeader),
+            Err(_) => Err(IngestError::Unavailable("the source's stream is too far behind".into())),
+        }
+    }
+
+    pub async fn join(self: Arc<Self>, name: TableName) -> Result<Position, IngestError> {
+        if self.catalog().table_named(&name).is_some() {
+            return self.until(|_| true).await;
+        }
+        let term = self.clone();
+        let key = name.clone();
+        let join = async move {
+            let permit = term.joining.acquire().await;
+            if let Err(error) = term.while_leading(term.session.join(name.clone())).await {
+                sleep(REFUSAL_PAUSE).await;
+                return Err(error);
+            }
+            drop(permit);
+            term.until(|published| published.catalog.table_named(&name).is_some()).await
+        };
+        self.joins.share(key, join).await
+    }
+
+    pub async fn arrange(self: Arc<Self>, wanted: Vec<Arrangement>) -> Result<Position, IngestError> {
+        {
+            let (mut usage, catalog) = (self.usage.lock(), self.catalog());
+            for id in wanted.iter().map(Arrangement::id).filter(|id| catalog.arrangements.contains_key(id)) {
+                if usage.abandoning.contains(&id) {
+                    return Err(IngestError::Unavailable(
+                        "the arrangement is ending, and can then begin again".into(),
+                    ));
+                }
+                usage.last_used.insert(id, Instant::now());
+            }
+        }
+        let new = missing(&self.catalog(), &wanted)?;
+        if new.is_empty() {
+            return self.until(|_| true).await;
+        }
+        let term = self.clone();
+        let key = new.clone();
+        let arrange = async move {
+            term.while_leading(term.session.emit(Some(Fact::Arranged(new.clone())))).await?;
+            let settled = |it: &Published| !missing(&it.catalog, &new).is_ok_and(|left| !left.is_empty());
+            let position = term.until(settled).await?;
+            missing(&term.catalog(), &new).map(|_| position)
+        };
+        self.arrangings.share(key, arrange).await
+    }
+
+    pub async fn delete_shape(
+        self: Arc<Self>,
+        id: TableId,
+        query: Option<u64>,
+    ) -> Result<Position, IngestError> {
+        let before = self.published.borrow().last_transaction;
+        let deleted = move |published: &Published| {
+            published.catalog.tables.get(&id).is_none_or(|table| {
+                let shape = query.and_then(|query| table.deleted_shapes.get(&query));
+                table.generation > before || shape.is_some_and(|deleted| *deleted > before)
+            })
+        };
+        let term = self.clone();
+        let delete = async move {
+            if term.catalog().tables.contains_key(&id) {
+                term.while_leading(term.session.emit(Some(Fact::ShapeDeleted(id, query)))).await?;
+            }
+            term.until(deleted).await
+        };
+        self.deletions.share((id, query), delete).await
+    }
+
+    /// Callers share a reading, but only one that began after they called.
+    pub async fn head(&self) -> Result<Position, IngestError> {
+        let begun = self.head_rounds.load(Ordering::SeqCst);
+        let mut head = self.head.lock().await;
+        if head.round <= begun {
+            sleep_until(head.next_at).await;
+            head.next_at = Instant::now() + HEAD_INTERVAL;
+            let round = self.head_rounds.fetch_add(1, Ordering::SeqCst) + 1;
+            head.position = self.while_leading(self.session.head()).await;
+            head.round = round;
+        }
+        head.position.clone()
+    }
+
+    /// The slot stays behind the newest transaction, so an idle source needs one now and then. One at
+    /// the start makes sure that the stream goes far enough to settle a proof.
+    pub async fn commit_anchors(self: Arc<Self>, mut idle: bool) {
+        loop {
+            if idle && let Err(error) = self.session.emit(None).await {
+                tracing::warn!(%error, "cannot commit an anchor, so the slot cannot move on");
+            }
+            sleep(self.config.anchor_interval / 2).await;
+            let before = self.published.borrow().last_transaction;
+            sleep(self.config.anchor_interval / 2).await;
+            idle = self.published.borrow().last_transaction == before;
+        }
+    }
+
+    pub async fn abandon_unused(self: Arc<Self>) {
+        loop {
+            let unused = self.unused();
+            if !unused.is_empty() {
+                tracing::info!(count = unused.len(), "abandoning arrangements that nobody has used");
+                let gone = |it: &Published| unused.iter().all(|id| !it.catalog.arrangements.contains_key(id));
+                let emitted = self.session.emit(Some(Fact::Abandoned(unused.clone()))).await;
+                // Even a failed commit may have happened, so there is no way back.
+                if emitted.is_err() || self.until(gone).await.is_err() {
+                    sleep(Duration::from_secs(1)).await;
+                    continue;
+                }
+                self.usage.lock().abandoning.clear();
+            }
+            sleep(self.config.retention / 16).await;
+        }
+    }
+
+    fn unused(&self) -> Vec<ArrangementId> {
+        let (mut usage, catalog) = (self.usage.lock(), self.catalog());
+        let Usage { last_used, abandoning } = &mut *usage;
+        last_used.retain(|id, _| catalog.arrangements.contains_key(id) && !abandoning.contains(id));
+        for id in catalog.arrangements.keys() {
+            // Users renew only now and then, so the last use may be well after the last renewal.
+            if last_used.entry(*id).or_insert_with(Instant::now).elapsed() > self.config.retention * 5 / 4 {
+                last_used.remove(id);
+                abandoning.insert(*id);
+            }
+        }
+        abandoning.iter().copied().collect()
+    }
+}
+
+/// Those that have not begun, provided that they all can.
+fn missing(catalog: &Catalog, wanted: &[Arrangement]) -> Result<Vec<Arrangement>, IngestError> {
+    let new: BTreeSet<_> = wanted.iter().filter(|it| !catalog.arrangements.contains_key(&it.id())).collect();
+    for arrangement in &new {
+        let table = catalog.tables.get(&arrangement.table);
+        let Some(table) = table.filter(|table| earliest_start(table, arrangement).is_some()) else {
+            return Err(IngestError::Unavailable("the table has changed since the query was planned".into()));
+        };
+        let more = new.iter().filter(|other| other.table == table.id).count();
+        if arrangement_count(catalog, table.id) + more > MAX_ARRANGEMENTS_PER_TABLE {
+            return Err(IngestError::Refused(format!(
+                "{} is already looked up by {MAX_ARRANGEMENTS_PER_TABLE} different sets of columns, which is \
+                 the limit: filter on columns that other shapes use",
+                table.name
+            )));
+        }
+    }
+    Ok(new.into_iter().cloned().collect())
+}
