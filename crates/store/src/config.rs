@@ -1,0 +1,46 @@
+use std::time::Duration;
+
+use sv_ports::ShardSet;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The shards to keep from the start. With `None`, those on the disk, until the cluster says.
+    pub shards: Option<ShardSet>,
+    /// How long a change stays in the history. Only time for which the node runs counts.
+    pub retention: Duration,
+    /// Beyond this the oldest history goes, however young.
+    pub max_history_bytes: u64,
+    /// Beyond either of these, the groups that were read longest ago stop being held.
+    pub max_held_bytes: u64,
+    pub max_held_groups: usize,
+    /// A larger group is refused.
+    pub max_group_bytes: u64,
+    /// Memory for recently read history.
+    pub cache_bytes: u64,
+    /// How much of a large transaction, fill or roll-back is worked on in memory at once.
+    pub chunk_bytes: usize,
+    /// How often the node makes its state durable, and enforces its bounds.
+    pub save_interval: Duration,
+    /// How long a read waits for its position to arrive.
+    pub position_timeout: Duration,
+    /// How long a read waits for its groups to fill. The fill goes on without it.
+    pub fill_timeout: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            shards: Some(ShardSet::ALL),
+            retention: Duration::from_secs(24 * 60 * 60),
+            max_history_bytes: 8 << 30,
+            max_held_bytes: 8 << 30,
+            max_held_groups: 2_000_000,
+            max_group_bytes: 2 << 30,
+            cache_bytes: 64 << 20,
+            chunk_bytes: 1 << 20,
+            save_interval: Duration::from_secs(1),
+            position_timeout: Duration::from_secs(5),
+            fill_timeout: Duration::from_secs(30),
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! A real disk: the map is an LSM tree in `rows/`, and the files are in `history/`.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::ops::{ControlFlow, Range};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use parking_lot::{Mutex, RwLock};
+
+use super::{Disk, DiskError, Visit, Volume, Writes};
+
+/// Covers everything in the directory, the encoding of the catalog included.
+const FORMAT: u32 = 1;
+const FORMAT_PREFIX: &str = "sharedview store format ";
+const MEMTABLE_BYTES: u64 = 16 << 20;
+const CACHE_BYTES: u64 = 64 << 20;
+const JOURNAL_BYTES: u64 = 128 << 20;
+const MAX_OPEN_FILES: usize = 256;
+/// The first byte of the key that counts writes. The store's own keys are all above it.
+const COUNT: u8 = 0;
+
+pub struct DirectoryDisk {
+    path: PathBuf,
+    /// The tree stopped without saying why. If it met damage, it would do so again on every opening.
+    suspect: Arc<AtomicBool>,
+}
+
+impl DirectoryDisk {
+    /// The directory is made when it is first opened. Other files in it are left alone.
+    pub fn new(path: impl Into<PathBuf>) -> DirectoryDisk {
+        DirectoryDisk { path: path.into(), suspect: Arc::default() }
+    }
+
+    fn check_format(&self) -> Result<(), DiskError> {
+        let marker = self.path.join("format");
+        let text = match fs::read(&marker) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                self.wipe()?;
+                fs::create_dir_all(self.path.join("history"))?;
+                fs::write(&marker, format!("{FORMAT_PREFIX}{FORMAT}\n"))?;
+                return sync(&marker).and(sync(&self.path));
+            }
+            other => other?,
+        };
+        match String::from_utf8_lossy(&text).trim().strip_prefix(FORMAT_PREFIX).map(str::parse) {
+            Some(Ok(FORMAT)) => Ok(()),
+            Some(Ok(found)) => Err(DiskError::Version { found, supported: FORMAT }),
+            _ => Err(DiskError::Corrupt("the format marker is unreadable".into())),
+        }
+    }
+}
+
+impl Disk for DirectoryDisk {
+    fn open(&self) -> Result<Arc<dyn Volume>, DiskError> {
+        self.check_format()?;
+        let database = Database::builder(self.path.join("rows"))
+            .cache_size(CACHE_BYTES)
+            .max_journaling_size(JOURNAL_BYTES)
+            .max_cached_files(Some(MAX_OPEN_FILES))
+            .manual_journal_persist(true)
+            .worker_threads(2)
+            .open()?;
+        let options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
+        let directory = Directory {
+            map: database.keyspace("map", options)?,
+            database,
+            count: Mutex::new(0),
+            history: self.path.join("history"),
+            open_files: RwLock::default(),
+            new_file: AtomicBool::new(false),
+            suspect: self.suspect.clone(),
+        };
+        *directory.count.lock() = directory.recover_count()?;
+        if self.suspect.swap(false, Relaxed) {
+            directory.scan(&[0][..]..&[u8::MAX], &mut |_, _| ControlFlow::Continue(()))?;
+        }
+        Ok(Arc::new(directory))
+    }
+
+    fn wipe(&self) -> Result<(), DiskError> {
+        // Without the marker, an interrupted wipe is finished on opening.
+        if self.path.exists() {
+            unless_missing(fs::remove_file(self.path.join("format")))?;
+            sync(&self.path)?;
+        }
+        unless_missing(fs::remove_dir_all(self.path.join("rows")))?;
+        unless_missing(fs::remove_dir_all(self.path.join("history")))
+    }
+
+    fn blocks(&self) -> bool {
+        true
+    }
+}
+
+struct Directory {
+    map: Keyspace,
+    database: Database,
+    count: Mutex<u64>,
+    history: PathBuf,
+    open_files: RwLock<BTreeMap<u64, Arc<File>>>,
+    new_file: AtomicBool,
+    suspect: Arc<AtomicBool>,
+}
+
+impl Directory {
+    /// The tree takes damage in a journal for a torn tail, and goes on to the next journal. So each write
+    /// replaces the key of the write before it with its own: if one was skipped, two keys are left.
+    fn recover_count(&self) -> Result<u64, DiskError> {
+        let mut counts = Vec::new();
+        self.scan(&[COUNT][..]..&[COUNT + 1], &mut |key, _| {
+            counts.extend(key.last_chunk().map(|count| u64::from_be_bytes(*count)));
+            ControlFlow::Continue(())
+        })?;
+        match counts[..] {
+            [] => Ok(0),
+            [count] => Ok(count),
+            _ => Err(DiskError::Corrupt("some writes are missing".into())),
+        }
+    }
+
+    fn file(&self, number: u64, create: bool) -> Result<Arc<File>, DiskError> {
+        if let Some(file) = self.open_files.read().get(&number) {
+            return Ok(file.clone());
+        }
+        let mut open_files = self.open_files.write();
+        let path = self.history.join(number.to_string());
+        let file = Arc::new(File::options().read(true).write(true).create(create).open(path)?);
+        self.new_file.fetch_or(create, Relaxed);
+        if open_files.len() >= MAX_OPEN_FILES {
+            open_files.pop_first();
+        }
+        open_files.insert(number, file.clone());
+        Ok(file)
+    }
+
+    fn failed(&self, error: fjall::Error) -> DiskError {
+        self.suspect.fetch_or(matches!(error, fjall::Error::Poisoned), Relaxed);
+        error.into()
+    }
+}
+
+impl Volume for Directory {
+    fn scan(&self, keys: Range<&[u8]>, visit: Visit<'_>) -> Result<(), DiskError> {
+        for entry in self.map.range(keys) {
+            let (key, value) = entry.into_inner()?;
+            if visit(&key, &value).is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&self, writes: Writes) -> Result<(), DiskError> {
+        let count_key = |count: u64| [&[COUNT][..], &count.to_be_bytes()].concat();
+        let mut batch = self.database.batch();
+        for (key, value) in writes {
+            match value {
+                Some(value) => batch.insert(&self.map, key, &value[..]),
+                None => batch.remove(&self.map, key),
+            }
+        }
+        let mut count = self.count.lock();
+        batch.remove_weak(&self.map, count_key(*count));
+        *count += 1;
+        batch.insert(&self.map, count_key(*count), []);
+        batch.commit().map_err(|error| self.failed(error))
+    }
+
+    fn sync(&self) -> Result<(), DiskError> {
+        self.database.persist(PersistMode::SyncData).map_err(|error| self.failed(error))
+    }
+
+    fn files(&self) -> Result<Vec<u64>, DiskError> {
+        let mut numbers = Vec::new();
+        for entry in fs::read_dir(&self.history)? {
+            numbers.extend(entry?.file_name().to_str().and_then(|name| name.parse::<u64>().ok()));
+        }
+        Ok(numbers)
+    }
+
+    fn write_file(&self, file: u64, offset: u64, bytes: &[u8]) -> Result<(), DiskError> {
+        Ok(self.file(file, offset == 0)?.write_all_at(bytes, offset)?)
+    }
+
+    fn read_file(&self, file: u64, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.file(file, false)?.read_exact_at(&mut bytes, range.start)?;
+        Ok(bytes)
+    }
+
+    fn sync_file(&self, file: u64) -> Result<(), DiskError> {
+        self.file(file, false)?.sync_data()?;
+        if self.new_file.swap(false, Relaxed) { sync(&self.history) } else { Ok(()) }
+    }
+
+    fn remove_file(&self, file: u64) -> Result<(), DiskError> {
+        self.open_files.write().remove(&file);
+        unless_missing(fs::remove_file(self.history.join(file.to_string())))
+    }
+}
+
+fn sync(path: &Path) -> Result<(), DiskError> {
+    Ok(File::open(path)?.sync_all()?)
+}
+
+fn unless_missing(result: io::Result<()>) -> Result<(), DiskError> {
+    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error.into()) })
+}
+
+impl From<io::Error> for DiskError {
+    fn from(error: io::Error) -> DiskError {
+        match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => DiskError::Full,
+            ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData => {
+                DiskError::Corrupt(error.to_string())
+            }
+            _ => DiskError::Io(error.to_string()),
+        }
+    }
+}
+
+impl From<fjall::Error> for DiskError {
+    fn from(error: fjall::Error) -> DiskError {
+        match error {
+            fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => error.into(),
+            fjall::Error::Locked => DiskError::Io("another process is using the data directory".into()),
+            fjall::Error::Poisoned => DiskError::Io("a write failed in the background".into()),
+            other => DiskError::Corrupt(other.to_string()),
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! All that the store needs of a disk: one ordered map, and files that only grow.
+
+mod directory;
+mod fail_stop;
+mod memory;
+
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use bytes::Bytes;
+pub use directory::DirectoryDisk;
+pub use fail_stop::FailStop;
+pub use memory::MemoryDisk;
+
+/// The longest key that the map takes.
+pub const MAX_KEY_BYTES: usize = 65_000;
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum DiskError {
+    #[error("the store's disk is full")]
+    Full,
+    /// Nothing on the disk can be trusted.
+    #[error("the store's disk is damaged: {0}")]
+    Corrupt(String),
+    #[error(
+        "the store's disk has format {found}, and this build reads format {supported}: run a build that \
+         reads it, or empty the data directory"
+    )]
+    Version { found: u32, supported: u32 },
+    #[error("the store's disk failed: {0}")]
+    Io(String),
+}
+
+impl From<postcard::Error> for DiskError {
+    fn from(error: postcard::Error) -> DiskError {
+        DiskError::Corrupt(error.to_string())
+    }
+}
+
+/// New values by key, with `None` to remove one.
+pub type Writes = BTreeMap<Vec<u8>, Option<Bytes>>;
+
+pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
+
+pub trait Disk: Send + Sync + 'static {
+    /// There is one volume at a time. After any error it must be dropped and opened again.
+    fn open(&self) -> Result<Arc<dyn Volume>, DiskError>;
+
+    /// Discards everything. No volume may be open.
+    fn wipe(&self) -> Result<(), DiskError>;
+
+    /// Whether calls can take time, and so belong on threads of their own.
+    fn blocks(&self) -> bool;
+}
+
+pub trait Volume: Send + Sync + 'static {
+    /// Visits keys and values in order. Damage is an error, never a wrong value.
+    fn scan(&self, keys: Range<&[u8]>, visit: Visit<'_>) -> Result<(), DiskError>;
+
+    /// Atomic. A crash loses only calls since the last [`Volume::sync`], and only the latest of them.
+    fn write(&self, writes: Writes) -> Result<(), DiskError>;
+
+    fn sync(&self) -> Result<(), DiskError>;
+
+    fn files(&self) -> Result<Vec<u64>, DiskError>;
+
+    /// Makes the file if need be. Readers must check what they get back.
+    fn write_file(&self, file: u64, offset: u64, bytes: &[u8]) -> Result<(), DiskError>;
+
+    fn read_file(&self, file: u64, range: Range<u64>) -> Result<Vec<u8>, DiskError>;
+
+    fn sync_file(&self, file: u64) -> Result<(), DiskError>;
+
+    fn remove_file(&self, file: u64) -> Result<(), DiskError>;
+}
+
+impl dyn Volume {
+    pub(crate) fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
+        let mut found = None;
+        self.scan(key..&[key, &[0]].concat(), &mut |_, value| {
+            found = Some(value.to_vec());
+            ControlFlow::Break(())
+        })?;
+        Ok(found)
+    }
+}

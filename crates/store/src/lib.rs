@@ -1,0 +1,19 @@
+//! A store node: it follows the log, keeps the history of its shards and the rows of the groups that
+//! somebody has asked for, and answers [`sv_ports::Store`]'s one question.
+//!
+//! ```text
+//! node      tasks and time: following the log, flights to the source, calls to peers
+//! replica   the rules: what a batch, a fill or a read does. No runtime, no clock
+//! history   changes by group and position
+//! disk      the seam: a directory, or memory for the simulation
+//! ```
+
+mod config;
+mod disk;
+mod history;
+mod node;
+mod replica;
+
+pub use config::Config;
+pub use disk::{DirectoryDisk, Disk, DiskError, MemoryDisk, Volume, Writes};
+pub use node::StoreNode;

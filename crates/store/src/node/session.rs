@@ -1,0 +1,183 @@
+//! An open replica, and the waiting and queueing that it leaves to others.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sv_log::{Group, Mark};
+use sv_ports::{Page, Priority, Read, StoreError, Want};
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Context;
+use super::flights::Flights;
+use crate::DiskError;
+use crate::replica::{Answer, Failure, Replica, unavailable};
+
+/// A catch-up on more groups than this is too much work for the caller's thread, even if it is empty.
+const MAX_INLINE_GROUPS: usize = 256;
+/// A read gives up if its groups are released this often between their fill and its turn.
+const MAX_FILLS: usize = 4;
+
+/// Each kind of work queues on its own, so that none can crowd out another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    Move,
+    FirstSync,
+    /// Whole tables, and pages after the first.
+    Scan,
+    /// What peers have and nobody here is waiting for.
+    Copy,
+}
+
+impl Lane {
+    pub const ALL: [Lane; 4] = [Lane::Move, Lane::FirstSync, Lane::Scan, Lane::Copy];
+
+    /// How many reads, and how many fills, it runs at once.
+    pub fn width(self) -> usize {
+        match self {
+            Lane::Move | Lane::FirstSync => 8,
+            Lane::Scan | Lane::Copy => 2,
+        }
+    }
+
+    pub fn of(priority: Priority, scan: bool) -> Lane {
+        match priority {
+            _ if scan => Lane::Scan,
+            Priority::Move => Lane::Move,
+            Priority::FirstSync => Lane::FirstSync,
+        }
+    }
+}
+
+pub struct Session {
+    pub context: Arc<Context>,
+    pub replica: Replica,
+    pub flights: Flights,
+    pub shards_changed: Notify,
+    mark: watch::Sender<Mark>,
+    /// Set when the session must end.
+    failure: watch::Sender<Option<DiskError>>,
+    lanes: [Arc<Semaphore>; 4],
+}
+
+impl Session {
+    pub fn new(context: Arc<Context>, replica: Replica) -> Arc<Session> {
+        Arc::new(Session {
+            context,
+            mark: watch::Sender::new(replica.coverage().mark),
+            replica,
+            flights: Flights::default(),
+            shards_changed: Notify::new(),
+            failure: watch::Sender::new(None),
+            lanes: Lane::ALL.map(|lane| Arc::new(Semaphore::new(lane.width()))),
+        })
+    }
+
+    /// Runs something that may touch the disk. An error of the disk ends the session.
+    pub async fn work<T: Send + 'static, E: Into<Failure>>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Replica) -> Result<T, E> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let session = self.clone();
+        let work = move || {
+            work(&session.replica).map_err(|failure| match failure.into() {
+                Failure::Request(error) => error,
+                Failure::Disk(error) => {
+                    session.fail(error.clone());
+                    unavailable(error)
+                }
+            })
+        };
+        self.context.blocking(work).await
+    }
+
+    pub async fn work_in<T: Send + 'static, E: Into<Failure>>(
+        self: &Arc<Self>,
+        lane: Lane,
+        work: impl FnOnce(&Replica) -> Result<T, E> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        // The work keeps its turn even if its caller leaves, since its thread is still busy.
+        let turn = self.lanes[lane as usize].clone().acquire_owned().await.map_err(unavailable)?;
+        self.work(move |replica| (work(replica), turn).0).await
+    }
+
+    fn fail(&self, error: DiskError) {
+        self.failure.send_modify(|failure| _ = failure.get_or_insert(error));
+    }
+
+    pub async fn failed(&self) -> DiskError {
+        let failure = self.failure.subscribe().wait_for(Option::is_some).await.map(|failure| failure.clone());
+        failure.ok().flatten().expect("the session has the sender")
+    }
+
+    /// Everything that has the session while it waits must run under this, or the disk could not be closed.
+    pub async fn while_open<T>(
+        &self,
+        work: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T, StoreError> {
+        tokio::select! {
+            biased;
+            result = work => result,
+            error = self.failed() => Err(unavailable(error)),
+        }
+    }
+
+    pub async fn close(self: Arc<Self>) {
+        self.fail(DiskError::Io("it is being closed".into()));
+        while Arc::strong_count(&self) > 1 {
+            sleep(Duration::from_millis(2)).await;
+        }
+        self.context.clone().blocking(move || drop(self)).await;
+    }
+
+    pub fn announce_mark(&self) {
+        self.mark.send_replace(self.replica.coverage().mark);
+    }
+
+    pub async fn reach(&self, mark: Mark, patience: Duration) -> Result<(), StoreError> {
+        let mut marks = self.mark.subscribe();
+        let reached = timeout(patience, marks.wait_for(|applied| *applied >= mark)).await;
+        reached.map(drop).map_err(|_| unavailable("the store has not reached that position"))
+    }
+
+    pub async fn read(self: &Arc<Self>, read: Read, may_fill: bool) -> Result<Page, StoreError> {
+        let began = Instant::now();
+        let (kind, mark) = match read.want {
+            Want::Rows { at } => ("rows", Mark::whole(at).max(self.replica.rows_ready_at)),
+            Want::Untouched { at } => ("untouched", Mark::whole(at).max(self.replica.rows_ready_at)),
+            Want::Changes { through, .. } => ("changes", Mark::whole(through)),
+        };
+        let answer = async {
+            self.reach(mark, self.context.config.position_timeout).await?;
+            if read.groups.len() <= MAX_INLINE_GROUPS && self.replica.is_empty(&read) {
+                return Ok(Page::default());
+            }
+            self.read_from_disk(Arc::new(read), may_fill).await
+        };
+        let result = self.while_open(answer).await;
+        metrics::histogram!("sharedview_store_read_seconds", "want" => kind).record(began.elapsed());
+        result
+    }
+
+    async fn read_from_disk(self: &Arc<Self>, read: Arc<Read>, may_fill: bool) -> Result<Page, StoreError> {
+        let whole_table = |group: &Group| group.key.encoded().is_empty();
+        let rows = !matches!(read.want, Want::Changes { .. });
+        let lane =
+            Lane::of(read.priority, read.after.is_some() || rows && read.groups.iter().any(whole_table));
+        let deadline = Instant::now() + self.context.config.fill_timeout;
+        for attempt in 0..MAX_FILLS {
+            let shared = read.clone();
+            match self.work_in(lane, move |replica| replica.read(&shared)).await? {
+                Answer::Page(page) => return Ok(page),
+                Answer::Missing(groups) if may_fill || groups.is_empty() => {
+                    let lane = |group: &Group| Lane::of(read.priority, whole_table(group));
+                    let filled = self.flights.fill(groups, lane, attempt > 0);
+                    let late = |_| unavailable("the rows are still being read from the database");
+                    tokio::time::timeout_at(deadline, filled).await.map_err(late)??;
+                }
+                Answer::Missing(_) => break,
+            }
+        }
+        Err(unavailable("the store does not hold those rows"))
+    }
+}

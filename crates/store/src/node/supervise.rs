@@ -1,0 +1,197 @@
+//! The node's life: open the disk, follow the log, and start again when either breaks.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use sv_log::{Checkpoint, Mark};
+use sv_ports::LogEvent;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use super::session::Session;
+use super::{Context, fill, peer};
+use crate::DiskError;
+use crate::replica::Replica;
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The pause between bouts of sweeping, which keeps it to a small share of a core.
+const SWEEP_PAUSE: Duration = Duration::from_millis(10);
+
+type Events = BoxStream<'static, LogEvent>;
+
+enum Ending {
+    Stopped,
+    Failed(DiskError),
+    /// The log cannot continue what the disk has. The events follow on from the checkpoint.
+    Outdated(Checkpoint, Events),
+}
+
+pub async fn recover(context: &Context) -> Result<Option<Replica>, DiskError> {
+    let (disk, config) = (context.disk.clone(), context.config.clone());
+    context.blocking(move || Replica::recover(disk.open()?, &config)).await
+}
+
+async fn create(context: &Context, start: Checkpoint) -> Result<Replica, DiskError> {
+    tracing::info!(epoch = %start.epoch, position = %start.position, "the store starts empty");
+    let (disk, config) = (context.disk.clone(), context.config.clone());
+    context.blocking(move || disk.wipe().and_then(|()| Replica::create(disk.open()?, &config, start))).await
+}
+
+pub async fn run(
+    context: Arc<Context>,
+    recovered: Result<Option<Replica>, DiskError>,
+    current: watch::Sender<Option<Arc<Session>>>,
+    stop: watch::Receiver<bool>,
+) {
+    let life = Life { context, current, stop };
+    let mut ending = life.resume(recovered).await;
+    loop {
+        ending = match ending {
+            Ending::Stopped => return,
+            Ending::Outdated(start, events) => match create(&life.context, start).await {
+                Ok(replica) => life.serve(replica, events).await,
+                Err(error) => Ending::Failed(error),
+            },
+            Ending::Failed(error) => life.repair(error).await,
+        };
+    }
+}
+
+struct Life {
+    context: Arc<Context>,
+    current: watch::Sender<Option<Arc<Session>>>,
+    stop: watch::Receiver<bool>,
+}
+
+impl Life {
+    async fn stopped(&self) -> Ending {
+        let _ = self.stop.clone().wait_for(|stop| *stop).await;
+        Ending::Stopped
+    }
+
+    async fn resume(&self, recovered: Result<Option<Replica>, DiskError>) -> Ending {
+        match recovered {
+            Ok(Some(replica)) => {
+                let events = self.context.log.follow(Some((replica.epoch, replica.coverage().mark)));
+                self.serve(replica, events).await
+            }
+            Ok(None) => {
+                let mut events = self.context.log.follow(None);
+                tokio::select! {
+                    biased;
+                    ending = self.stopped() => ending,
+                    Some(LogEvent::Start(start)) = events.next() => Ending::Outdated(start, events),
+                }
+            }
+            Err(error) => Ending::Failed(error),
+        }
+    }
+
+    /// What is in memory is forgotten, as in a crash, and the log replays what the disk did not take.
+    async fn repair(&self, error: DiskError) -> Ending {
+        tracing::error!(%error, "the store is out of service until its disk works again");
+        metrics::counter!("sharedview_store_disk_failures_total").increment(1);
+        if let DiskError::Corrupt(_) = error {
+            let disk = self.context.disk.clone();
+            if let Err(error) = self.context.blocking(move || disk.wipe()).await {
+                tracing::error!(%error, "the damaged disk could not be emptied");
+            }
+        }
+        tokio::select! {
+            biased;
+            ending = self.stopped() => ending,
+            () = sleep(RETRY_DELAY) => self.resume(recover(&self.context).await).await,
+        }
+    }
+
+    async fn serve(&self, replica: Replica, events: Events) -> Ending {
+        let session = Session::new(self.context.clone(), replica);
+        let mut shards = self.context.shards.subscribe();
+        keep(&session, &mut shards).await;
+        self.current.send_replace(Some(session.clone()));
+        let ending = tokio::select! {
+            biased;
+            error = session.failed() => Ending::Failed(error),
+            ending = self.stopped() => ending,
+            ending = follow(&session, events) => ending,
+            never = keep_shards(&session, shards) => match never {},
+            never = fill::run(&session) => match never {},
+            never = peer::copy_shards(&session) => match never {},
+            never = save(&session) => match never {},
+            never = sweep(&session) => match never {},
+        };
+        self.current.send_replace(None);
+        if let Ending::Stopped = ending {
+            let _ = session.work(|replica| replica.save(Duration::ZERO)).await;
+        }
+        session.close().await;
+        ending
+    }
+}
+
+async fn follow(session: &Arc<Session>, mut events: Events) -> Ending {
+    loop {
+        let (epoch, mark) = (session.replica.epoch, session.replica.coverage().mark);
+        let continues = match events.next().await {
+            // The log lost a tail that this node has, and will send the same again.
+            Some(LogEvent::Start(start)) if start.epoch == epoch && Mark::whole(start.position) <= mark => {
+                true
+            }
+            Some(LogEvent::Start(start)) => return Ending::Outdated(start, events),
+            Some(LogEvent::Batch(batch)) => {
+                session.work(move |replica| replica.apply(&batch)).await == Ok(true)
+            }
+            None => false,
+        };
+        session.announce_mark();
+        if !continues {
+            sleep(RETRY_DELAY).await;
+            events = session.context.log.follow(Some((epoch, mark)));
+        }
+    }
+}
+
+async fn keep(session: &Arc<Session>, shards: &mut watch::Receiver<Option<sv_ports::ShardSet>>) {
+    let wanted = *shards.borrow_and_update();
+    if let Some(wanted) = wanted {
+        let _ = session.work(move |replica| replica.keep(wanted)).await;
+        session.shards_changed.notify_one();
+    }
+}
+
+async fn keep_shards(
+    session: &Arc<Session>,
+    mut shards: watch::Receiver<Option<sv_ports::ShardSet>>,
+) -> Infallible {
+    loop {
+        shards.changed().await.expect("the context has the sender");
+        keep(session, &mut shards).await;
+    }
+}
+
+async fn save(session: &Arc<Session>) -> Infallible {
+    let mut last = Instant::now();
+    loop {
+        sleep(session.context.config.save_interval).await;
+        let elapsed = last.elapsed();
+        last += elapsed;
+        let _ = session.work(move |replica| replica.save(elapsed)).await;
+        let status = session.replica.status();
+        metrics::gauge!("sharedview_store_shards").set(status.kept.len() as f64);
+        metrics::gauge!("sharedview_store_shards_copying")
+            .set((status.kept.len() - status.complete.len()) as f64);
+        metrics::gauge!("sharedview_store_held_groups").set(status.held_groups as f64);
+        metrics::gauge!("sharedview_store_held_bytes").set(status.held_bytes as f64);
+        metrics::gauge!("sharedview_store_history_bytes").set(status.history_bytes as f64);
+    }
+}
+
+async fn sweep(session: &Arc<Session>) -> Infallible {
+    loop {
+        let more = session.work(Replica::sweep).await == Ok(true);
+        sleep(if more { SWEEP_PAUSE } else { session.context.config.save_interval }).await;
+    }
+}

@@ -1,0 +1,184 @@
+//! Applying the log.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use sv_log::{ArrangementId, Batch, Catalog, Change, Group, Key, Mark, Position, Row, Slot, Transaction};
+use sv_ports::{Shard, group_hash};
+
+use super::save::ROWS_MARK;
+use super::space::row_key;
+use super::{Coverage, Replica};
+use crate::disk::{DiskError, Writes};
+use crate::history::Record;
+
+/// The parts of a large transaction are gathered up to this many chunks, so that the history has few
+/// sorted runs of it to merge.
+const GATHERED_CHUNKS: usize = 16;
+
+pub struct Writer {
+    /// The end of the last batch. It is ahead of the replica's mark by `unfinished`.
+    received: Mark,
+    unfinished: Option<Transaction>,
+}
+
+impl Writer {
+    pub fn new(mark: Mark) -> Writer {
+        Writer { received: mark, unfinished: None }
+    }
+}
+
+/// Held rows of an arrangement are good for as long as this stays the same.
+#[derive(PartialEq)]
+pub struct Stamp {
+    start: Position,
+    pub rewritten_at: Position,
+    primary_key: Vec<Slot>,
+}
+
+impl Stamp {
+    pub fn of(catalog: &Catalog, id: ArrangementId) -> Option<Stamp> {
+        let (arrangement, start) = catalog.arrangements.get(&id)?;
+        let table = catalog.tables.get(&arrangement.table)?;
+        Some(Stamp {
+            start: *start,
+            rewritten_at: table.rewritten_at(),
+            primary_key: table.primary_key.clone(),
+        })
+    }
+}
+
+/// Visits each group that a change touches, with the row that leaves it and the row that enters it.
+pub fn each_group(catalog: &Catalog, change: &Change, mut visit: impl FnMut(Group, [Option<&Row>; 2])) {
+    let (old, new) = (change.old.as_ref(), change.new.as_ref());
+    for (id, (arrangement, _)) in catalog.arrangements.iter().filter(|(_, (a, _))| a.table == change.table) {
+        let mut visit = |key: Option<Key>, rows| {
+            if let Some(key) = key.filter(|key| !key.has_null()) {
+                visit(Group { arrangement: *id, key }, rows);
+            }
+        };
+        let [from, to] = [old, new].map(|row| row.map(|row| arrangement.by.key(row)));
+        if from == to {
+            visit(to, [old, new]);
+        } else {
+            visit(from, [old, None]);
+            visit(to, [None, new]);
+        }
+    }
+}
+
+pub fn stored(row: &Row) -> Bytes {
+    Bytes::copy_from_slice(row.encoded())
+}
+
+/// What some transactions add to the disk.
+#[derive(Default)]
+struct Effects {
+    records: Vec<Record>,
+    rows: Writes,
+    unholdable: BTreeSet<Group>,
+}
+
+impl Replica {
+    /// Drops what it has seen already. Returns false, having done nothing, if the batch leaves a gap.
+    pub fn apply(&self, batch: &Batch) -> Result<bool, DiskError> {
+        let mut writer = self.writer.lock();
+        if batch.epoch != self.epoch || batch.from > writer.received {
+            return Ok(false);
+        }
+        if batch.to <= writer.received {
+            return Ok(true);
+        }
+        let fresh = batch.after(writer.received).transactions;
+        let (transactions, mark) = self.gather(&mut writer, fresh, batch.to);
+        let mut effects = Effects::default();
+        let mut coverage = self.coverage();
+        for transaction in transactions {
+            if let Some(catalog) = transaction.catalog.clone() {
+                self.write(&mut writer, std::mem::take(&mut effects), mark)?;
+                self.change_catalog(&mut writer, catalog)?;
+                coverage = self.coverage();
+            }
+            self.route(&coverage, transaction, &mut effects);
+        }
+        self.write(&mut writer, effects, mark)?;
+        self.update_coverage(&mut writer, |coverage| coverage.mark = mark);
+        Ok(true)
+    }
+
+    /// Returns what is to be applied now, and the mark after it.
+    fn gather(&self, writer: &mut Writer, mut fresh: Vec<Transaction>, to: Mark) -> (Vec<Transaction>, Mark) {
+        writer.received = to;
+        if let Some(mut unfinished) = writer.unfinished.take() {
+            if fresh.first().is_some_and(|first| first.position == unfinished.position) {
+                unfinished.changes.append(&mut fresh.remove(0).changes);
+            }
+            fresh.insert(0, unfinished);
+        }
+        let limit = self.config.chunk_bytes * GATHERED_CHUNKS;
+        writer.unfinished = fresh.pop_if(|last| {
+            last.position > to.frontier() && last.changes.iter().map(Change::bytes).sum::<usize>() < limit
+        });
+        let mark = if writer.unfinished.is_some() { Mark::whole(to.frontier()) } else { to };
+        (fresh, mark.max(self.coverage().mark))
+    }
+
+    fn change_catalog(&self, writer: &mut Writer, catalog: Arc<Catalog>) -> Result<(), DiskError> {
+        let before = self.coverage().catalog.clone();
+        let changed = |id: &&ArrangementId| Stamp::of(&before, **id) != Stamp::of(&catalog, **id);
+        let spoiled: BTreeSet<_> = before.arrangements.keys().filter(changed).collect();
+        if !spoiled.is_empty() {
+            self.release_groups(writer, |group, _| spoiled.contains(&group.arrangement))?;
+        }
+        self.update_coverage(writer, |coverage| coverage.catalog = catalog);
+        Ok(())
+    }
+
+    fn route(&self, coverage: &Coverage, transaction: Transaction, effects: &mut Effects) {
+        let held = self.held.read();
+        for change in transaction.changes {
+            let table = coverage.catalog.tables.get(&change.table);
+            let Some((table, row)) = table.zip(change.rows().next()) else { continue };
+            let primary_key = table.primary_key_of(row);
+            let mut groups = SmallVec::new();
+            each_group(&coverage.catalog, &change, |group, rows| {
+                let hash = group_hash(&group);
+                if coverage.range(Shard::of_hash(hash)).is_none() {
+                    return;
+                }
+                groups.push(hash);
+                let Some(hold) = held.get(&group) else { return };
+                held.resize(&group, hold, rows, &mut effects.rows);
+                match row_key(hold.space, &primary_key) {
+                    Ok(key) => _ = effects.rows.insert(key, rows[1].map(stored)),
+                    Err(_) => _ = effects.unholdable.insert(group),
+                }
+            });
+            if !groups.is_empty() {
+                let (position, xid) = (transaction.position, transaction.xid);
+                effects.records.push(Record { position, xid, change, primary_key, groups });
+            }
+        }
+    }
+
+    fn write(&self, writer: &mut Writer, effects: Effects, mark: Mark) -> Result<(), DiskError> {
+        metrics::counter!("sharedview_store_changes_total").increment(effects.records.len() as u64);
+        self.history.append(effects.records)?;
+        self.write_rows(writer, effects.rows, mark)?;
+        if effects.unholdable.is_empty() {
+            return Ok(());
+        }
+        self.release_groups(writer, |group, _| effects.unholdable.contains(group))
+    }
+
+    /// Held rows can reach the disk before the history does, so they say how far they have come.
+    pub(super) fn write_rows(&self, _: &mut Writer, mut writes: Writes, mark: Mark) -> Result<(), DiskError> {
+        if writes.is_empty() {
+            return Ok(());
+        }
+        writes.insert(ROWS_MARK.into(), Some(postcard::to_stdvec(&mark.max(self.rows_ready_at))?.into()));
+        self.volume.write(writes)
+    }
+}

@@ -1,0 +1,171 @@
+//! The groups whose rows are on disk and kept current.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+
+use foldhash::fast::FixedState;
+use sv_log::{Group, Row};
+
+use super::Replica;
+use super::apply::Writer;
+use super::space::Space;
+use crate::disk::{DiskError, Volume, Writes};
+
+const HELD: u8 = b'h';
+
+#[derive(Default)]
+pub struct Held {
+    groups: HashMap<Group, Hold, FixedState>,
+    bytes: AtomicU64,
+    /// Counts the times that the bounds were enforced.
+    tick: AtomicU32,
+}
+
+pub struct Hold {
+    pub space: Space,
+    /// An estimate: a change that is laid over a fill, or replayed after a crash, can count twice.
+    bytes: AtomicU64,
+    read_at: AtomicU32,
+}
+
+fn record_key(space: Space) -> Vec<u8> {
+    [&[HELD][..], &space.to_be_bytes()].concat()
+}
+
+fn record(group: &Group, space: Space, bytes: u64, writes: &mut Writes) {
+    let value = postcard::to_stdvec(&(group, space, bytes)).expect("plain data encodes");
+    writes.insert(record_key(space), Some(value.into()));
+}
+
+pub fn stored_bytes(row: Option<&Row>) -> u64 {
+    row.map_or(0, |row| row.encoded().len() as u64)
+}
+
+impl Held {
+    /// Visits the groups on disk in the order of their spaces, starting at `from`.
+    pub fn scan(
+        volume: &dyn Volume,
+        from: Space,
+        mut visit: impl FnMut(Group, Space, u64) -> ControlFlow<()>,
+    ) -> Result<(), DiskError> {
+        let mut result = Ok(());
+        volume.scan(
+            &record_key(from)[..]..&[HELD + 1],
+            &mut |_, value| match postcard::from_bytes(value) {
+                Ok((group, space, bytes)) => visit(group, space, bytes),
+                Err(error) => {
+                    result = Err(error.into());
+                    ControlFlow::Break(())
+                }
+            },
+        )?;
+        result
+    }
+
+    pub fn count(&self) -> usize {
+        self.groups.len()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+
+    pub fn get(&self, group: &Group) -> Option<&Hold> {
+        self.groups.get(group)
+    }
+
+    /// The same for a reader, which keeps the group warm.
+    pub fn read(&self, group: &Group) -> Option<Space> {
+        let hold = self.get(group)?;
+        hold.read_at.store(self.tick.load(Relaxed), Relaxed);
+        Some(hold.space)
+    }
+
+    pub fn insert(&mut self, group: Group, space: Space, bytes: u64) {
+        *self.bytes.get_mut() += bytes;
+        let read_at = AtomicU32::new(self.tick.load(Relaxed));
+        self.groups.insert(group, Hold { space, bytes: AtomicU64::new(bytes), read_at });
+    }
+
+    /// Accounts for one row replacing another.
+    pub fn resize(&self, group: &Group, hold: &Hold, rows: [Option<&Row>; 2], writes: &mut Writes) {
+        let before = hold.bytes.load(Relaxed);
+        let after = (before + stored_bytes(rows[1])).saturating_sub(stored_bytes(rows[0]));
+        hold.bytes.store(after, Relaxed);
+        self.bytes.fetch_add(after.wrapping_sub(before), Relaxed);
+        // The size on disk is only rewritten when one of its four leading bits changes.
+        if (before ^ after) > before.max(after) >> 4 {
+            record(group, hold.space, after, writes);
+        }
+    }
+}
+
+impl Replica {
+    pub fn holds(&self, group: &Group) -> bool {
+        self.held.read().get(group).is_some()
+    }
+
+    /// The rows in the spaces must be current at the mark.
+    pub(super) fn hold_groups(
+        &self,
+        writer: &mut Writer,
+        groups: Vec<(Group, Space, u64)>,
+    ) -> Result<(), DiskError> {
+        let mut writes = Writes::new();
+        groups.iter().for_each(|(group, space, bytes)| record(group, *space, *bytes, &mut writes));
+        self.write_rows(writer, writes, self.coverage().mark)?;
+        let mut held = self.held.write();
+        groups.into_iter().for_each(|(group, space, bytes)| held.insert(group, space, bytes));
+        Ok(())
+    }
+
+    pub(super) fn release_groups(
+        &self,
+        _: &mut Writer,
+        unwanted: impl Fn(&Group, &Hold) -> bool,
+    ) -> Result<(), DiskError> {
+        let mut spaces = Vec::new();
+        let mut held = self.held.write();
+        let Held { groups, bytes, .. } = &mut *held;
+        for (_, hold) in groups.extract_if(|group, hold| unwanted(group, hold)) {
+            *bytes.get_mut() -= hold.bytes.into_inner();
+            spaces.push(hold.space);
+        }
+        drop(held);
+        spaces.sort_unstable();
+        // The records go before the rows, or a crash could leave a group held with half of its rows.
+        for spaces in spaces.chunks(4096) {
+            self.volume.write(spaces.iter().map(|space| (record_key(*space), None)).collect())?;
+        }
+        for run in spaces.chunk_by(|one, next| one + 1 == *next) {
+            self.spaces.discard(run[0]..run[0] + run.len() as u64);
+        }
+        Ok(())
+    }
+
+    /// Once a bound is passed, releases the coldest groups until a tenth of it is free.
+    pub(super) fn evict(&self) -> Result<(), DiskError> {
+        let (max_bytes, max_count) = (self.config.max_held_bytes, self.config.max_held_groups);
+        let held = self.held.read();
+        held.tick.fetch_add(1, Relaxed);
+        let (mut bytes, mut count) = (held.bytes(), held.count());
+        if bytes <= max_bytes && count <= max_count {
+            return Ok(());
+        }
+        let age = |hold: &Hold| (hold.read_at.load(Relaxed), hold.space);
+        let mut by_age: Vec<_> =
+            held.groups.values().map(|hold| (age(hold), hold.bytes.load(Relaxed))).collect();
+        drop(held);
+        by_age.sort_unstable();
+        let mut newest = (0, 0);
+        for (age, size) in by_age {
+            if bytes <= max_bytes - max_bytes / 10 && count <= max_count - max_count / 10 {
+                break;
+            }
+            (newest, bytes, count) = (age, bytes.saturating_sub(size), count - 1);
+            metrics::counter!("sharedview_store_evictions_total").increment(1);
+        }
+        self.release_groups(&mut self.writer.lock(), |_, hold| age(hold) <= newest)
+    }
+}

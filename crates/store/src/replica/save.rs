@@ -1,0 +1,112 @@
+//! Durability. One record says how far the history on disk is complete, and is written only after that
+//! history is durable. Whatever came later is replayed from the log.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+use sv_log::{Checkpoint, Epoch, Mark};
+use sv_ports::Shard;
+
+use super::apply::Writer;
+use super::held::Held;
+use super::space::Spaces;
+use super::{Coverage, Replica, no_ranges};
+use crate::Config;
+use crate::disk::{DiskError, FailStop, Volume, Writes};
+use crate::history::{History, Manifest};
+
+const SAVED: &[u8] = b"s";
+pub const ROWS_MARK: &[u8] = b"m";
+/// Each opening takes this many bits' worth of new space numbers.
+const SPACE_BITS: u32 = 36;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Saved {
+    epoch: Epoch,
+    coverage: Arc<Coverage>,
+    history: Manifest,
+    openings: u64,
+    /// The clock by which history ages.
+    uptime: Duration,
+}
+
+impl Saved {
+    fn write(&self, volume: &dyn Volume) -> Result<(), DiskError> {
+        volume.write(Writes::from([(SAVED.into(), Some(postcard::to_stdvec(self)?.into()))]))?;
+        volume.sync()
+    }
+}
+
+impl Replica {
+    /// Starts on an empty volume, with no shards.
+    pub fn create(volume: Arc<dyn Volume>, config: &Config, start: Checkpoint) -> Result<Replica, DiskError> {
+        let coverage =
+            Coverage { mark: Mark::whole(start.position), catalog: start.catalog, ranges: no_ranges() };
+        let (coverage, history) = (Arc::new(coverage), Manifest::default());
+        let saved = Saved { epoch: start.epoch, coverage, history, openings: 0, uptime: Duration::ZERO };
+        Replica::open(volume, config, saved)
+    }
+
+    /// `None` if nothing was ever saved on the volume.
+    pub fn recover(volume: Arc<dyn Volume>, config: &Config) -> Result<Option<Replica>, DiskError> {
+        let Some(saved) = volume.get(SAVED)? else { return Ok(None) };
+        Replica::open(volume, config, postcard::from_bytes(&saved)?).map(Some)
+    }
+
+    fn open(volume: Arc<dyn Volume>, config: &Config, mut saved: Saved) -> Result<Replica, DiskError> {
+        let (volume, coverage) = (FailStop::wrap(volume), saved.coverage.clone());
+        let history = History::open(volume.clone(), config, saved.history.clone(), &coverage.catalog)?;
+        saved.openings += 1;
+        saved.write(&*volume)?;
+        let (mut held, mut used) = (Held::default(), Vec::new());
+        Held::scan(&*volume, 0, |group, space, bytes| {
+            held.insert(group, space, bytes);
+            used.push(space);
+            ControlFlow::Continue(())
+        })?;
+        let rows_mark = volume.get(ROWS_MARK)?.map(|mark| postcard::from_bytes(&mark)).transpose()?;
+        let replica = Replica {
+            epoch: saved.epoch,
+            rows_ready_at: rows_mark.unwrap_or(coverage.mark),
+            config: config.clone(),
+            volume,
+            history,
+            coverage: Mutex::new(coverage.clone()),
+            held: RwLock::new(held),
+            writer: Mutex::new(Writer::new(coverage.mark)),
+            spaces: Spaces::new(saved.openings << SPACE_BITS, used.into_iter()),
+            undos: Mutex::default(),
+            saved: Mutex::new(saved),
+        };
+        // Replaying the log would not keep a group current if its shard or arrangement came after the save.
+        replica.release_groups(&mut replica.writer.lock(), |group, _| {
+            coverage.range(Shard::of(group)).is_none()
+                || !coverage.catalog.arrangements.contains_key(&group.arrangement)
+        })?;
+        Ok(replica)
+    }
+
+    /// Enforces the bounds, and makes all that has been applied durable. `elapsed` is since the last call.
+    pub fn save(&self, elapsed: Duration) -> Result<(), DiskError> {
+        let mut saved = self.saved.lock();
+        let uptime = saved.uptime + elapsed;
+        self.evict()?;
+        self.undos.lock().age(elapsed);
+        self.history.trim(uptime, &self.coverage().catalog)?;
+        let writer = self.writer.lock();
+        let next = Saved { coverage: self.coverage(), history: self.history.cut()?, uptime, ..*saved };
+        drop(writer);
+        self.history.sync(&next.history)?;
+        next.write(&*self.volume)?;
+        let previous = std::mem::replace(&mut *saved, next);
+        self.history.release(&previous.history, &saved.history)
+    }
+
+    /// Frees a little of the space of groups that are no longer held, and says whether there may be more.
+    pub fn sweep(&self) -> Result<bool, DiskError> {
+        self.spaces.sweep(&*self.volume)
+    }
+}
