@@ -1,5 +1,35 @@
 //! SQL to a typed plan, and evaluation exactly as Postgres does it. There is no I/O here.
+//!
+//! A [`Shape`] is parsed into a [`Query`] (`parse`). Its names and types are resolved against the catalog
+//! (`bind`). Then its constants are lifted out into [`Params`] and its paths are chosen (`planner`,
+//! `paths`), which leaves a [`Plan`] that everyone with the same query shares. `eval` runs it on a row.
 
+mod bind;
+mod eval;
+mod explain;
+mod expr;
+mod function;
+mod params;
+mod parse;
+mod paths;
 mod plan;
+mod planner;
+mod query;
+mod value;
 
-pub use plan::*;
+pub use params::Params;
+pub use plan::{Index, Keys, Path, Plan, Select, SelectId, Subqueries, Term};
+pub use query::{Query, QueryError, Replica, Shape};
+
+/// An error that Postgres would raise too, such as a division by zero.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("{0}")]
+pub struct EvalError(pub &'static str);
+
+/// A collision-resistant hash, the same on every node and in every build.
+pub type Digest = [u8; 16];
+
+fn digest(value: &impl serde::Serialize) -> Digest {
+    let hash = blake3::hash(&postcard::to_stdvec(value).expect("plain data encodes"));
+    *hash.as_bytes().first_chunk().expect("32 bytes")
+}

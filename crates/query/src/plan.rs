@@ -1,73 +1,14 @@
 //! What the rest of the engine knows about a query.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use sv_log::{
-    Arrangement, ArrangementId, Catalog, Key, KeySpec, Position, Row, Slot, Table, TableId, TableName,
-};
+use serde::Serialize;
+use sv_log::{Arrangement, ArrangementId, Catalog, Key, KeySpec, Position, Row, Slot, Table, TableId};
 
-/// A subset of a table, in the client's own words.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Shape {
-    pub table: String,
-    pub filter: Option<String>,
-    /// The values of `$1`, `$2` and so on.
-    pub params: BTreeMap<u32, String>,
-    /// The comma list as it was sent.
-    pub columns: Option<String>,
-    pub replica: Replica,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub enum Replica {
-    /// Updates carry the key and the changed columns, and deletes the key.
-    #[default]
-    Default,
-    Full,
-}
-
-/// A shape that cannot be served. The message says what to change.
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
-#[error("{message}")]
-pub struct QueryError {
-    /// The request parameter at fault: `table`, `where`, `params` or `columns`.
-    pub parameter: &'static str,
-    pub message: String,
-}
-
-/// An error that Postgres would raise too, such as a division by zero.
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
-#[error("{0}")]
-pub struct EvalError(pub &'static str);
-
-/// A shape that has been parsed, but not yet checked against the catalog.
-pub struct Query {}
-
-impl Query {
-    pub fn parse(_shape: &Shape) -> Result<Query, QueryError> {
-        todo!()
-    }
-
-    /// Every table that it names, the outer one first. They must join before it can be planned.
-    pub fn tables(&self) -> Vec<TableName> {
-        todo!()
-    }
-
-    /// Names the shape, parameters included, whatever the catalog says. It is the same on every node and
-    /// in every build, since handles carry it.
-    pub fn hash(&self) -> u64 {
-        todo!()
-    }
-
-    /// A pure function of the query and the catalog's tables.
-    pub fn plan(&self, _catalog: &Catalog) -> Result<(Plan, Params), QueryError> {
-        todo!()
-    }
-}
-
-/// A collision-resistant hash, the same on every node and in every build.
-pub type Digest = [u8; 16];
+use crate::eval::Context;
+use crate::expr::Expr;
+use crate::{Digest, EvalError, Params, Query, Replica};
 
 /// An index into [`Plan::selects`].
 pub type SelectId = usize;
@@ -88,19 +29,33 @@ pub struct Plan {
     pub replica: Replica,
     /// The outer query, then every subquery after its parent.
     pub selects: Vec<Select>,
+    /// The table of each select, as it was when planned.
+    pub(crate) tables: Vec<Arc<Table>>,
+    /// One of the queries that give this plan.
+    pub(crate) query: Query,
 }
 
 impl Plan {
     pub const OUTER: SelectId = 0;
 
     /// Whether the plan is still what planning against `catalog` would give.
-    pub fn holds_in(&self, _catalog: &Catalog) -> bool {
-        todo!()
+    pub fn holds_in(&self, catalog: &Catalog) -> bool {
+        self.tables.iter().all(|table| catalog.tables.get(&table.id) == Some(table))
+            || self.query.plan(catalog).is_ok_and(|(plan, _)| plan.digest == self.digest)
     }
 
     /// All that its paths name, and the terms of the outer query.
     pub fn arrangements(&self) -> Vec<Arrangement> {
-        todo!()
+        let paths = self
+            .selects
+            .iter()
+            .flat_map(|select| select.paths.iter().map(|path| (select.table, &path.index)));
+        let terms = self.selects.iter().filter_map(|select| select.term.as_ref());
+        let terms = terms.filter(|term| term.parent == Plan::OUTER).filter_map(|term| term.index.as_ref());
+        let indexes = paths.chain(terms.map(|index| (self.table.id, index)));
+        let distinct: BTreeSet<_> =
+            indexes.map(|(table, index)| Arrangement { table, by: index.by.clone() }).collect();
+        distinct.into_iter().collect()
     }
 }
 
@@ -115,22 +70,26 @@ pub struct Select {
     pub keyed: bool,
     /// The columns that [`Select::matches`] reads, ascending.
     pub reads: Vec<Slot>,
-    /// What a subquery selects. Empty for the outer query.
+    /// What a subquery selects. Empty for the outer query, and for an `EXISTS` with no correlation.
     pub output: KeySpec,
     /// Where a subquery is used. Each is used once.
     pub term: Option<Term>,
+    /// The filter is this and `varying`.
+    pub(crate) fixed: Expr,
+    pub(crate) varying: Expr,
 }
 
 impl Select {
     /// The part of the filter that has no parameter or subquery and cannot fail. [`Select::matches`]
     /// implies it.
-    pub fn admits(&self, _row: &Row) -> bool {
-        todo!()
+    pub fn admits(&self, row: &Row) -> bool {
+        Context { row, subscription: None }.is(&self.fixed, true) == Ok(true)
     }
 
     /// Whether the whole filter is true.
-    pub fn matches(&self, _row: &Row, _params: &Params, _views: &dyn Subqueries) -> Result<bool, EvalError> {
-        todo!()
+    pub fn matches(&self, row: &Row, params: &Params, views: &dyn Subqueries) -> Result<bool, EvalError> {
+        Ok(self.admits(row)
+            && Context { row, subscription: Some((params, views)) }.is(&self.varying, true)?)
     }
 }
 
@@ -139,6 +98,12 @@ impl Select {
 pub struct Index {
     pub arrangement: ArrangementId,
     pub by: KeySpec,
+}
+
+impl Index {
+    pub(crate) fn new(table: TableId, by: KeySpec) -> Index {
+        Index { arrangement: Arrangement { table, by: by.clone() }.id(), by }
+    }
 }
 
 /// A way to reach rows: some groups of an arrangement.
@@ -151,9 +116,10 @@ pub struct Path {
     pub view: Digest,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub enum Keys {
-    /// Those in [`Params::keys`] under this number. A scan has one key, the empty one.
+    /// Those in [`Params::keys`] under this number. A scan has one key, the empty one, or none if
+    /// the filter is plainly false.
     Constant(usize),
     /// The values of a subquery whose term is positive and has this path's index.
     Values(SelectId),
@@ -167,22 +133,6 @@ pub struct Term {
     pub index: Option<Index>,
     /// Whether it is under nothing but AND and OR, so that unknown is as good as false.
     pub positive: bool,
-}
-
-/// One subscription's constants. It is small, since there is one for each.
-#[derive(Debug)]
-pub struct Params {}
-
-impl Params {
-    /// Ascending and distinct, and none has a NULL.
-    pub fn keys(&self, _constant: usize) -> &[Key] {
-        todo!()
-    }
-
-    /// With [`Plan::digest`], it names a subscription.
-    pub fn digest(&self) -> Digest {
-        todo!()
-    }
 }
 
 /// The results of a plan's subqueries, for one subscription at one position.

@@ -1,0 +1,90 @@
+//! Which collation applies to text, and whether we can do exactly what it does.
+
+use sv_log::{Collation, Column, TypeKind};
+
+use super::{Binder, Typed};
+use crate::parse::Checked;
+use crate::value::Ty;
+use crate::value::text::{self, Casing};
+
+/// The collations that Postgres might choose for an expression, or none for the database's default. We
+/// go on only if all of them give the same answer, and so never need to know which it would be.
+#[derive(Clone, Default)]
+pub struct Derivation {
+    candidates: Vec<Collation>,
+    is_explicit: bool,
+}
+
+impl Derivation {
+    pub fn of(collation: &Collation) -> Derivation {
+        Derivation { candidates: vec![collation.clone()], is_explicit: false }
+    }
+
+    /// `COLLATE "C"`
+    pub fn explicit() -> Derivation {
+        let c = Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true };
+        Derivation { candidates: vec![c], is_explicit: true }
+    }
+
+    pub fn among<'a>(operands: impl IntoIterator<Item = &'a Typed>) -> Derivation {
+        let mut merged = Derivation::default();
+        for operand in operands {
+            if operand.collation.is_explicit {
+                return operand.collation.clone();
+            }
+            for candidate in &operand.collation.candidates {
+                if !merged.candidates.contains(candidate) {
+                    merged.candidates.push(candidate.clone());
+                }
+            }
+        }
+        merged
+    }
+
+    /// Only then is text equal exactly when its bytes are. A database's default always qualifies.
+    pub fn check_deterministic(&self) -> Checked<()> {
+        match self.candidates.iter().find(|collation| !collation.deterministic) {
+            Some(collation) => Err(format!(
+                "comparing text in the nondeterministic collation {} is not supported: add COLLATE \"C\"",
+                collation.order
+            )),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Binder<'_> {
+    fn candidates(&self, derivation: &Derivation) -> Checked<Vec<Collation>> {
+        if !derivation.candidates.is_empty() {
+            return Ok(derivation.candidates.clone());
+        }
+        // The catalog gives the default to every column whose type has no collation.
+        let has_none = |column: &&Column| {
+            let ty = Ty::of(&column.ty);
+            !ty.element().is_text() && column.ty.kind != TypeKind::Other && column.ty.name != "name"
+        };
+        let default = self.columns().find(has_none).map(|column| vec![column.collation.clone()]);
+        default.ok_or_else(|| {
+            "the collation of text that comes from no column is not known: add COLLATE \"C\"".into()
+        })
+    }
+
+    pub fn check_order(&self, derivation: &Derivation) -> Checked<()> {
+        match self.candidates(derivation)?.iter().find(|collation| !text::orders_by_bytes(collation)) {
+            Some(collation) => Err(format!(
+                "ordering text in the collation {} is not supported: add COLLATE \"C\"",
+                collation.order
+            )),
+            None => Ok(()),
+        }
+    }
+
+    pub fn casing(&self, derivation: &Derivation) -> Checked<Casing> {
+        let candidates = self.candidates(derivation)?;
+        let casing = Casing::of(&candidates[0]);
+        casing.filter(|_| candidates.iter().all(|other| Casing::of(other) == casing)).ok_or_else(|| {
+            let locales: Vec<&str> = candidates.iter().map(|collation| &*collation.case).collect();
+            format!("upper and lower case in {} are not supported: add COLLATE \"C\"", locales.join(" with "))
+        })
+    }
+}

@@ -1,0 +1,172 @@
+//! Comparisons. Every test of equality with constants becomes a list of keys, which a path can use.
+
+use sv_log::Key;
+
+use super::collation::Derivation;
+use super::typed::common_type;
+use super::{Binder, Typed, calls};
+use crate::expr::{Comparison, Expr, Op};
+use crate::function::Function;
+use crate::parse::{Checked, Node};
+use crate::value::{Ty, Value, cast};
+
+pub fn named(operator: &str) -> Option<Comparison> {
+    Some(match operator {
+        "=" => Comparison::Equal,
+        "<>" => Comparison::NotEqual,
+        "<" => Comparison::Less,
+        "<=" => Comparison::LessOrEqual,
+        ">" => Comparison::Greater,
+        ">=" => Comparison::GreaterOrEqual,
+        _ => return None,
+    })
+}
+
+pub fn operand_type(left: &Ty, right: &Ty) -> Checked<Ty> {
+    left.operand(right).ok_or_else(|| format!("{left} cannot be compared with {right}: add a cast"))
+}
+
+impl<'a> Binder<'a> {
+    pub fn compare_nodes(
+        &mut self,
+        comparison: Comparison,
+        left: &'a Node,
+        right: &'a Node,
+    ) -> Checked<Expr> {
+        match (left, right) {
+            (Node::Row(left), Node::Row(right)) if left.len() == right.len() && !comparison.orders() => {
+                let pairs = left.iter().zip(right).map(|(left, right)| {
+                    let (left, right) = (self.bind(left)?, self.bind(right)?);
+                    self.compare(Comparison::Equal, left, right)
+                });
+                let equal = Expr::all(pairs.collect::<Checked<Vec<_>>>()?);
+                Ok(if comparison == Comparison::Equal { equal } else { equal.negated() })
+            }
+            _ => {
+                let (left, right) = (self.bind(left)?, self.bind(right)?);
+                self.compare(comparison, left, right)
+            }
+        }
+    }
+
+    pub fn compare(&self, comparison: Comparison, left: Typed, right: Typed) -> Checked<Expr> {
+        let ty = operand_type(&left.ty, &right.ty)?;
+        if comparison.orders()
+            || left.literal().is_some() == right.literal().is_some()
+            || !ty.prints_exactly()
+        {
+            let operands = self.comparable([left, right], &ty, comparison.orders())?;
+            return Ok(Typed::apply(Op::Compare(comparison), operands, Ty::Bool)?.expr);
+        }
+        self.check_comparable(&ty, &Derivation::among([&left, &right]), false)?;
+        let (operand, constant) = if left.literal().is_some() { (right, left) } else { (left, right) };
+        let constant = constant.cast(&ty)?;
+        let equal = match (&ty, constant.literal()) {
+            // There are only two such plans, and as a constant it would stop views being shared.
+            (Ty::Bool, Some(Some("t"))) => operand.expr,
+            (Ty::Bool, Some(Some(_))) => operand.expr.negated(),
+            _ => constant.with_value(|value| list(operand, &ty, &[value]))??,
+        };
+        Ok(if comparison == Comparison::Equal { equal } else { equal.negated() })
+    }
+
+    pub fn check_comparable(&self, ty: &Ty, collation: &Derivation, orders: bool) -> Checked<()> {
+        match ty.element() {
+            Ty::Opaque(_) => Err(format!("a value of type {ty} can only be tested with IS NULL")),
+            Ty::Jsonb if ty.is_array() => Err(format!("comparing {ty} is not supported")),
+            Ty::Jsonb | Ty::Enum(_) if orders => Err(format!("ordering {ty} is not supported here")),
+            text if text.is_text() && orders => self.check_order(collation),
+            _ => collation.check_deterministic(),
+        }
+    }
+
+    /// Both as `ty`, in a form in which [`Value::compare`] agrees with Postgres.
+    pub fn comparable(&self, operands: [Typed; 2], ty: &Ty, orders: bool) -> Checked<Vec<Typed>> {
+        let is_ranked = orders && matches!(ty, Ty::Enum(_));
+        self.check_comparable(ty, &Derivation::among(&operands), orders && !is_ranked)?;
+        let convert = |operand: Typed| match ty {
+            Ty::Enum(it) if orders => {
+                Typed::call(Function::Rank(it.labels.clone()), [operand.cast(ty)?], Ty::Int4)
+            }
+            Ty::Jsonb => Typed::call(Function::JsonKey, [operand.cast(ty)?], Ty::Text),
+            _ => operand.cast(ty),
+        };
+        operands.into_iter().map(convert).collect()
+    }
+
+    /// Postgres gives the items that read no column one type, if there are several, and compares the
+    /// others one by one. It shows: a `real` of 0.1 is `IN (0.1, 0.2)` but not `IN (0.1)`.
+    pub fn in_list(&mut self, left: &'a Node, items: &'a [Node]) -> Checked<Expr> {
+        let mut terms = Vec::new();
+        if matches!(left, Node::Row(_)) {
+            for item in items {
+                terms.push(self.compare_nodes(Comparison::Equal, left, item)?);
+            }
+            return Ok(Expr::any(terms));
+        }
+        let scope = self.scopes.last().cloned().unwrap_or_default();
+        let is_fixed =
+            |item: &Typed| !item.expr.columns().iter().any(|(relation, _)| scope.contains(relation));
+        let (mut fixed, mut others): (Vec<_>, Vec<_>) = self.bind_all(items)?.into_iter().partition(is_fixed);
+        let operand = self.bind(left)?;
+        if let Ok(ty) = common_type([&operand].into_iter().chain(&fixed))
+            && fixed.len() > 1
+            && !ty.is_array()
+        {
+            fixed = fixed.into_iter().map(|item| item.cast(&ty)).collect::<Checked<_>>()?;
+            if ty != Ty::Jsonb {
+                let array = calls::make_array(std::mem::take(&mut fixed), ty)?;
+                terms.push(self.quantified(Comparison::Equal, false, operand, array)?);
+            }
+        }
+        for item in fixed.into_iter().chain(others.drain(..)) {
+            let operand = self.bind(left)?;
+            terms.push(self.compare(Comparison::Equal, operand, item)?);
+        }
+        Ok(Expr::any(terms))
+    }
+
+    pub fn quantified(&self, comparison: Comparison, all: bool, left: Typed, array: Typed) -> Checked<Expr> {
+        if left.ty.is_array() || !(array.ty.is_array() || array.ty == Ty::Unknown) {
+            return Err("ANY and ALL need a value on the left and an array on the right".into());
+        }
+        let ty = operand_type(&left.ty, array.ty.element())?;
+        self.check_comparable(&ty.clone().array(), &Derivation::among([&left, &array]), comparison.orders())?;
+        let array = array.cast(&ty.clone().array())?;
+        let is_membership = comparison == if all { Comparison::NotEqual } else { Comparison::Equal };
+        if !is_membership || array.literal().is_none() || left.literal().is_some() || !ty.prints_exactly() {
+            return Ok(
+                Typed::apply(Op::Quantified { comparison, all }, [left.cast(&ty)?, array], Ty::Bool)?.expr
+            );
+        }
+        let member = array.with_value(|array| match array {
+            // Even NULL is plainly not in an empty array. The list stays, so that the path reads nothing.
+            Value::Array(array) if array.items.is_empty() => {
+                Ok(Expr::all([list(left, &ty, &[])?, Expr::boolean(false)]))
+            }
+            Value::Array(array) => list(left, &ty, &array.items),
+            null => list(left, &ty, &[null]),
+        })??;
+        Ok(if all { member.negated() } else { member })
+    }
+}
+
+/// `operand IN (values)`, compared as `ty`. Where widening the operand loses nothing, the values are
+/// narrowed instead, so that a column stays plain and its keys are valid for it.
+fn list(operand: Typed, ty: &Ty, values: &[Value<'_>]) -> Checked<Expr> {
+    let narrows = (operand.ty.is_integer() && ty.is_exact()) || operand.ty.is_instant();
+    let operand = if narrows { operand } else { operand.cast(ty)? };
+    let own = match &operand.expr.op {
+        Op::Column { ty, .. } => ty.clone(),
+        _ => operand.ty.clone(),
+    };
+    let key = |value: &Value<'_>| -> Option<Key> {
+        if !narrows {
+            return Some(value.key(ty));
+        }
+        let narrow = cast::apply(value.clone(), ty, &own).ok()?;
+        cast::apply(narrow.clone(), &own, ty).ok()?.compare(value).is_eq().then(|| narrow.key(&own))
+    };
+    let keys = values.iter().filter_map(key).collect();
+    Ok(Expr::new(Op::List(own, keys), [operand.expr]))
+}

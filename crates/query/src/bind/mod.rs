@@ -1,0 +1,182 @@
+//! From syntax to a typed expression: names are resolved, and operators chosen, as Postgres would.
+
+mod calls;
+mod collation;
+mod compare;
+mod subquery;
+mod typed;
+
+use std::sync::Arc;
+
+use sv_log::{Column, Table, TypeKind};
+use typed::Typed;
+
+use crate::expr::{Comparison, Expr, Op};
+use crate::parse::{Checked, Node};
+use crate::value::{Ty, Value};
+
+/// `BETWEEN` and `IN` repeat their operand, so that nesting them multiplies it. This bounds the result,
+/// in bytes of constants and [`NODE_WEIGHT`] for each node.
+const MAX_WEIGHT: usize = 8 << 20;
+const NODE_WEIGHT: usize = 100;
+
+/// `tables` are all that the query names, the outer one first.
+pub fn filter(node: &Node, tables: &[Arc<Table>]) -> Checked<Expr> {
+    let outer = Relation { table: &tables[0], alias: None };
+    Binder { tables, relations: vec![outer], scopes: std::iter::once(0..1).collect(), weight: 0 }
+        .condition(node)
+}
+
+/// One mention of a table.
+struct Relation<'a> {
+    table: &'a Arc<Table>,
+    alias: Option<&'a str>,
+}
+
+impl Relation<'_> {
+    fn name(&self) -> &str {
+        self.alias.unwrap_or(&self.table.name.name)
+    }
+
+    fn answers_to(&self, qualifiers: &[String]) -> bool {
+        match qualifiers {
+            [] => true,
+            [name] => self.name() == name,
+            [schema, name] => {
+                self.alias.is_none() && self.name() == name && self.table.name.schema == *schema
+            }
+            _ => false,
+        }
+    }
+}
+
+struct Binder<'a> {
+    tables: &'a [Arc<Table>],
+    relations: Vec<Relation<'a>>,
+    /// The relations of each enclosing select, the innermost last.
+    scopes: Vec<std::ops::Range<usize>>,
+    weight: usize,
+}
+
+impl<'a> Binder<'a> {
+    fn condition(&mut self, node: &'a Node) -> Checked<Expr> {
+        self.bind(node)?.condition()
+    }
+
+    fn bind_all(&mut self, nodes: &'a [Node]) -> Checked<Vec<Typed>> {
+        nodes.iter().map(|node| self.bind(node)).collect()
+    }
+
+    fn bind(&mut self, node: &'a Node) -> Checked<Typed> {
+        let typed = match node {
+            Node::Column(names) => self.column(names)?,
+            Node::Number(digits) => number(digits)?,
+            Node::Untyped(text) => {
+                Typed::new(Expr::new(Op::Literal(Ty::Unknown, text.clone()), []), Ty::Unknown)
+            }
+            Node::Bool(value) => Typed::boolean(Expr::boolean(*value)),
+            Node::And(terms) | Node::Or(terms) => {
+                let terms = terms.iter().map(|term| self.condition(term)).collect::<Checked<Vec<_>>>()?;
+                Typed::boolean(if matches!(node, Node::And(_)) { Expr::all(terms) } else { Expr::any(terms) })
+            }
+            Node::Call(name, operands) => self.operation(name, operands)?,
+            Node::Cast(operand, name) => self.cast(operand, name)?,
+            Node::InList(operands) => Typed::boolean(self.in_list(&operands[0], &operands[1..])?),
+            Node::Quantified { operator, all, operands } => {
+                let comparison =
+                    compare::named(operator).ok_or(format!("{operator} is not supported with ANY or ALL"))?;
+                let (left, array) = (self.bind(&operands[0])?, self.bind(&operands[1])?);
+                Typed::boolean(self.quantified(comparison, *all, left, array)?)
+            }
+            Node::Row(_) => return Err("a row such as (a, b) is supported only with =, <> and IN".into()),
+            Node::Subquery(subquery) => Typed::boolean(self.subquery(subquery)?),
+        };
+        self.weight += NODE_WEIGHT + typed.literal().flatten().map_or(0, str::len);
+        if self.weight > MAX_WEIGHT {
+            return Err("the filter is too large: pass a long list as an array, as in id = ANY($1)".into());
+        }
+        Ok(typed)
+    }
+
+    /// The operators that take rows or repeat an operand need its syntax. The rest need only its type.
+    fn operation(&mut self, name: &str, operands: &'a [Node]) -> Checked<Typed> {
+        Ok(Typed::boolean(match (name, operands) {
+            ("BETWEEN", [operand, low, high]) => Expr::all([
+                self.compare_nodes(Comparison::GreaterOrEqual, operand, low)?,
+                self.compare_nodes(Comparison::LessOrEqual, operand, high)?,
+            ]),
+            (_, [left, right]) if let Some(comparison) = compare::named(name) => {
+                self.compare_nodes(comparison, left, right)?
+            }
+            _ => {
+                let operands = self.bind_all(operands)?;
+                return self.call(name, operands);
+            }
+        }))
+    }
+
+    fn column(&self, names: &[String]) -> Checked<Typed> {
+        let (name, qualifiers) = names.split_last().ok_or("a column needs a name")?;
+        for scope in self.scopes.iter().rev() {
+            let mut named =
+                scope.clone().filter(|place| self.relations[*place].answers_to(qualifiers)).peekable();
+            let is_hiding = !qualifiers.is_empty() && named.peek().is_some();
+            let mut found = named.filter_map(|place| {
+                Some((place, self.relations[place].table.columns.iter().find(|column| column.name == *name)?))
+            });
+            match (found.next(), found.next()) {
+                (Some((relation, column)), None) => return Typed::column(relation, column),
+                (Some(_), Some(_)) => {
+                    return Err(format!("column \"{name}\" is ambiguous: put its table before it"));
+                }
+                _ if is_hiding => break,
+                _ => {}
+            }
+        }
+        Err(format!("column \"{}\" does not exist", names.join(".")))
+    }
+
+    fn columns(&self) -> impl Iterator<Item = &'a Column> + use<'a> {
+        self.tables.iter().flat_map(|table| &table.columns)
+    }
+
+    fn cast(&mut self, operand: &'a Node, name: &str) -> Checked<Typed> {
+        let ty = self.type_named(name)?;
+        // The cast reaches each item, which is what gives ARRAY[]::int[] and ARRAY['1']::int[] their type.
+        if let (Node::Call(array, items), Ty::Array(element)) = (operand, &ty)
+            && array == "ARRAY"
+        {
+            let items = self.bind_all(items)?.into_iter().map(|item| item.cast(element));
+            return calls::make_array(items.collect::<Checked<_>>()?, (**element).clone());
+        }
+        self.bind(operand)?.cast(&ty)
+    }
+
+    /// An enum is known only if a column of the query's tables has it.
+    fn type_named(&self, written: &str) -> Checked<Ty> {
+        let element = written.trim_end_matches("[]");
+        let unqualified = element.rsplit('.').next().unwrap_or_default();
+        let name = match unqualified.strip_prefix('"') {
+            Some(quoted) => quoted.trim_end_matches('"').into(),
+            None => unqualified.to_ascii_lowercase(),
+        };
+        let is_named =
+            |column: &&Column| matches!(column.ty.kind, TypeKind::Enum(_)) && column.ty.name == name;
+        let ty = (Ty::builtin(&element.to_ascii_lowercase()))
+            .or_else(|| self.columns().find(is_named).map(|column| Ty::of(&column.ty).element().clone()))
+            .ok_or_else(|| format!("a cast to {written} is not supported"))?;
+        Ok(if element == written { ty } else { ty.array() })
+    }
+}
+
+/// A number has the first of these types that holds it.
+fn number(digits: &str) -> Checked<Typed> {
+    let ty = match digits.parse::<i64>() {
+        Ok(value) if i32::try_from(value).is_ok() => Ty::Int4,
+        Ok(_) => Ty::Int8,
+        Err(_) => Ty::Numeric,
+    };
+    let value =
+        Value::input(&ty, digits).map_err(|error| format!("{digits} is not a valid number: {error}"))?;
+    Ok(Typed::constant(&value, ty))
+}

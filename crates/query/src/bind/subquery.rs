@@ -1,0 +1,185 @@
+//! `IN (SELECT …)`, `EXISTS` and inner joins all become one thing: a key that is looked for among the
+//! values of a select on a single table.
+//!
+//! A correlation `inner.a = outer.x` adds `a` to the output and `x` to the left side. A joined table only
+//! decides which rows of its neighbour count, so it becomes a subquery in that neighbour's filter.
+
+use std::collections::BTreeSet;
+
+use sv_log::KeySpec;
+
+use super::collation::Derivation;
+use super::compare::operand_type;
+use super::{Binder, Relation, Typed};
+use crate::expr::{Comparison, Expr, Op, Subquery};
+use crate::parse::{self, Checked, Node};
+use crate::value::Ty;
+
+/// A key is made for each row, and stored for each value.
+const MAX_COLUMNS: usize = 16;
+
+/// The conditions of a select that no table has taken yet.
+#[derive(Default)]
+struct Conditions {
+    /// Equalities between two tables.
+    links: Vec<[Typed; 2]>,
+    others: Vec<Expr>,
+    tables: BTreeSet<usize>,
+}
+
+fn relations(expr: &Expr) -> BTreeSet<usize> {
+    expr.columns().into_iter().map(|(relation, _)| relation).collect()
+}
+
+impl Conditions {
+    /// Takes the links with a side that reads only `relation`, and another that `is_other`. That one is first.
+    fn take_links(&mut self, relation: usize, is_other: impl Fn(usize) -> bool) -> Vec<[Typed; 2]> {
+        let joins = |a: &Typed, b: &Typed| {
+            relations(&b.expr) == [relation].into() && relations(&a.expr).into_iter().all(&is_other)
+        };
+        let taken = self.links.extract_if(.., |[a, b]| joins(a, b) || joins(b, a));
+        taken.map(|[a, b]| if joins(&a, &b) { [a, b] } else { [b, a] }).collect()
+    }
+}
+
+impl<'a> Binder<'a> {
+    pub fn subquery(&mut self, syntax: &'a parse::Subquery) -> Checked<Expr> {
+        let left = self.bind_all(&syntax.left)?;
+        let first = self.relations.len();
+        for (table, alias) in &syntax.from {
+            let relation = Relation { table: &self.tables[*table], alias: alias.as_deref() };
+            if self.relations[first..].iter().any(|other| other.name() == relation.name()) {
+                return Err(format!("\"{}\" is named twice in one FROM: give it an alias", relation.name()));
+            }
+            self.relations.push(relation);
+        }
+        let scope = first..self.relations.len();
+        self.scopes.push(scope.clone());
+        let output = self.bind_all(&syntax.output)?;
+        let mut conditions = Conditions { tables: scope.clone().collect(), ..Conditions::default() };
+        for node in &syntax.conditions {
+            self.gather(node, &mut conditions)?;
+        }
+        self.scopes.pop();
+
+        let listed = left.len();
+        let mut pairs: Vec<[Typed; 2]> = left.into_iter().zip(output).map(<[_; 2]>::from).collect();
+        for relation in scope.clone() {
+            pairs.extend(conditions.take_links(relation, |other| other < first));
+        }
+        let root = Vec::from_iter(
+            pairs.iter().flat_map(|[_, output]| relations(&output.expr)).collect::<BTreeSet<_>>(),
+        );
+        let expr = match root[..] {
+            [] => self.select(first, pairs, listed, &mut conditions)?,
+            [root] if scope.contains(&root) => self.select(root, pairs, listed, &mut conditions)?,
+            _ => {
+                return Err(
+                    "the columns that a subquery selects or correlates must all be of one of its tables"
+                        .into(),
+                );
+            }
+        };
+        if !conditions.links.is_empty() || !conditions.others.is_empty() {
+            return Err(
+                "a condition on two tables must be one equality between them, under nothing but AND, \
+                        and joins must not form a cycle"
+                    .into(),
+            );
+        }
+        match conditions.tables.first() {
+            Some(table) => {
+                Err(format!("join \"{}\" to the other tables by an equality", self.relations[*table].name()))
+            }
+            None => Ok(expr),
+        }
+    }
+
+    fn gather(&mut self, node: &'a Node, conditions: &mut Conditions) -> Checked<()> {
+        match node {
+            Node::And(terms) => return terms.iter().try_for_each(|term| self.gather(term, conditions)),
+            Node::Call(name, sides) if name == "=" && !matches!(sides[0], Node::Row(_)) => {
+                let (left, right) = (self.bind(&sides[0])?, self.bind(&sides[1])?);
+                let (a, b) = (relations(&left.expr), relations(&right.expr));
+                if !a.is_empty() && !b.is_empty() && a != b {
+                    conditions.links.push([left, right]);
+                } else {
+                    conditions.others.push(self.compare(Comparison::Equal, left, right)?);
+                }
+            }
+            _ => conditions.others.extend(self.condition(node)?.split(&Op::And)),
+        }
+        Ok(())
+    }
+
+    /// Each pair is a part of the left side and the column of `relation` that it must equal.
+    fn select(
+        &self,
+        relation: usize,
+        pairs: Vec<[Typed; 2]>,
+        listed: usize,
+        conditions: &mut Conditions,
+    ) -> Checked<Expr> {
+        if pairs.len() > MAX_COLUMNS {
+            return Err(format!("a subquery can select or correlate at most {MAX_COLUMNS} columns"));
+        }
+        conditions.tables.remove(&relation);
+        let is_own = |condition: &mut Expr| relations(condition).iter().all(|other| *other == relation);
+        let mut filter: Vec<Expr> = conditions.others.extract_if(.., is_own).collect();
+        for joined in conditions.tables.clone() {
+            if conditions.tables.contains(&joined) {
+                let links = conditions.take_links(joined, |other| other == relation);
+                if !links.is_empty() {
+                    filter.push(self.select(joined, links, 0, conditions)?);
+                }
+            }
+        }
+        let table = self.relations[relation].table.clone();
+        let (output, left) = (KeySpec::default(), (!pairs.is_empty()).then(KeySpec::default));
+        let mut subquery =
+            Subquery { table, filter: Expr::all(filter), output, left, types: Vec::new(), listed };
+        let arguments =
+            pairs.into_iter().map(|pair| add_column(&mut subquery, pair)).collect::<Checked<Vec<_>>>()?;
+        Ok(Expr::new(Op::Subquery(Box::new(subquery)), arguments))
+    }
+}
+
+/// Returns the left side in a form whose key is the output's key exactly when the two are equal.
+fn add_column(subquery: &mut Subquery, [left, output]: [Typed; 2]) -> Checked<Expr> {
+    let (Op::Column { ty: stored, .. }, Some(column)) = (&output.expr.op, output.expr.key_column()) else {
+        return Err(match output.expr.op {
+            Op::Column { .. } => {
+                format!("matching a subquery on a column of type {} is not supported", output.ty)
+            }
+            _ => "a subquery must select, correlate and join on plain columns of its own".into(),
+        });
+    };
+    Derivation::among([&left, &output]).check_deterministic()?;
+    let ty = operand_type(&left.ty, &output.ty)?;
+    let is_plain = left.expr.key_column().is_some();
+    // The source is asked for groups by value, so each value must be input that the left column accepts.
+    let is_lookup = match (&left.ty, stored) {
+        (a, b) if a == b || (a.is_exact() && b.is_integer()) => true,
+        (Ty::Text | Ty::Varchar, b) => b.is_text() && ty != Ty::Char,
+        _ => false,
+    };
+    let left = match (&left.ty, stored) {
+        (a, b) if a == b && (is_plain || b.prints_exactly()) => left,
+        (a, b) if a.is_exact() && b.is_exact() => left,
+        (Ty::Unknown, b) if b.prints_exactly() => left.cast(&ty)?,
+        (_, b) if b.is_text() && (ty != Ty::Char || *b == Ty::Char) => left.cast(&ty)?,
+        (_, Ty::Timestamp | Ty::Timestamptz) => left.cast(stored)?,
+        (a, b) => {
+            return Err(format!(
+                "matching {a} against a subquery of {b} is not supported: compare columns of one type"
+            ));
+        }
+    };
+    subquery.output.0.push(column);
+    subquery.types.push(left.ty);
+    match (&mut subquery.left, left.expr.key_column()) {
+        (Some(spec), Some(column)) if is_lookup => spec.0.push(column),
+        (spec, _) => *spec = None,
+    }
+    Ok(left.expr)
+}

@@ -1,0 +1,123 @@
+//! An expression with its type, and conversions to other types.
+
+use sv_log::{Column, Row};
+
+use super::collation::Derivation;
+use crate::eval::Context;
+use crate::expr::{Expr, Op};
+use crate::function::Function;
+use crate::parse::Checked;
+use crate::value::{Ty, Value, cast};
+
+#[derive(Clone)]
+pub struct Typed {
+    pub expr: Expr,
+    pub ty: Ty,
+    pub collation: Derivation,
+}
+
+impl Typed {
+    pub fn new(expr: Expr, ty: Ty) -> Typed {
+        Typed { expr, ty, collation: Derivation::default() }
+    }
+
+    pub fn boolean(expr: Expr) -> Typed {
+        Typed::new(expr, Ty::Bool)
+    }
+
+    pub fn constant(value: &Value<'_>, ty: Ty) -> Typed {
+        Typed::new(Expr::new(Op::Literal(ty.clone(), value.print(&ty).map(String::from)), []), ty)
+    }
+
+    pub fn column(relation: usize, column: &Column) -> Checked<Typed> {
+        if let Some(reason) = &column.unavailable {
+            return Err(format!("column \"{}\" cannot be used in a filter: {reason}", column.name));
+        }
+        let ty = Ty::of(&column.ty);
+        let collation =
+            if ty.element().is_text() { Derivation::of(&column.collation) } else { Derivation::default() };
+        Ok(Typed {
+            expr: Expr::new(Op::Column { relation, slot: column.slot, ty: ty.clone() }, []),
+            ty,
+            collation,
+        })
+    }
+
+    /// A node of type `ty`. If its arguments are all constants, it is evaluated now.
+    pub fn apply(op: Op, arguments: impl IntoIterator<Item = Typed>, ty: Ty) -> Checked<Typed> {
+        let arguments: Vec<Typed> = arguments.into_iter().collect();
+        let collation =
+            if ty.element().is_text() { Derivation::among(&arguments) } else { Derivation::default() };
+        let is_constant = arguments.iter().all(|argument| argument.literal().is_some());
+        let expr = Expr::new(op, arguments.into_iter().map(|argument| argument.expr));
+        let typed = Typed::new(expr, ty);
+        let typed = if is_constant {
+            typed.with_value(|value| Typed::constant(&value, typed.ty.clone()))?
+        } else {
+            typed
+        };
+        Ok(Typed { collation, ..typed })
+    }
+
+    pub fn call(function: Function, arguments: impl IntoIterator<Item = Typed>, ty: Ty) -> Checked<Typed> {
+        Typed::apply(Op::Call(function), arguments, ty)
+    }
+
+    /// Its text, or `Some(None)` for NULL, if it is a constant.
+    pub fn literal(&self) -> Option<Option<&str>> {
+        if let Op::Literal(_, text) = &self.expr.op { Some(text.as_deref()) } else { None }
+    }
+
+    /// Evaluates an expression that reads no column.
+    pub fn with_value<T>(&self, then: impl FnOnce(Value<'_>) -> T) -> Checked<T> {
+        let context = Context { row: &Row::default(), subscription: None };
+        context
+            .value(&self.expr)
+            .map(then)
+            .map_err(|error| format!("a constant in the filter has no value: {error}"))
+    }
+
+    pub fn condition(self) -> Checked<Expr> {
+        match &self.ty {
+            Ty::Bool | Ty::Unknown => Ok(self.cast(&Ty::Bool)?.expr),
+            other => Err(format!("a condition must be boolean, not {other}")),
+        }
+    }
+
+    pub fn cast(self, to: &Ty) -> Checked<Typed> {
+        let from = self.ty.clone();
+        if let (Ty::Unknown, Some(text)) = (&from, self.literal()) {
+            let value = text.map_or(Ok(Value::Null), |text| {
+                let shown: String = text.chars().take(100).collect();
+                Value::input(to, text).map_err(|error| format!("'{shown}' is not a valid {to}: {error}"))
+            });
+            let collation = if to.element().is_text() { self.collation } else { Derivation::default() };
+            return Ok(Typed { collation, ..Typed::constant(&value?, to.clone()) });
+        }
+        // These change neither the value nor its key, so a column stays a plain column.
+        let is_text = |ty: &Ty| matches!(ty, Ty::Text | Ty::Varchar);
+        if from == *to
+            || (is_text(&from) && is_text(to))
+            || (to.is_integer() && from.is_integer() && from < *to)
+        {
+            return Ok(Typed { ty: to.clone(), ..self });
+        }
+        if !cast::is_supported(&from, to) {
+            return Err(format!("a cast from {from} to {to} is not supported"));
+        }
+        Typed::call(Function::Cast { from, to: to.clone() }, [self], to.clone())
+    }
+}
+
+/// Gives the items the one type that Postgres would choose for a list of them.
+pub fn unify(items: Vec<Typed>) -> Checked<(Vec<Typed>, Ty)> {
+    let ty = common_type(items.iter())?;
+    Ok((items.into_iter().map(|item| item.cast(&ty)).collect::<Checked<_>>()?, ty))
+}
+
+pub fn common_type<'a>(mut items: impl Iterator<Item = &'a Typed>) -> Checked<Ty> {
+    let common = items.try_fold(Ty::Unknown, |ty, item| {
+        ty.common(&item.ty).ok_or_else(|| format!("{ty} and {} cannot be in one list: add a cast", item.ty))
+    })?;
+    Ok(if common == Ty::Unknown { Ty::Text } else { common })
+}

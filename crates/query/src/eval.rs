@@ -1,0 +1,157 @@
+//! Evaluation of one expression on one row, in SQL's three-valued logic.
+
+use smallvec::SmallVec;
+use sv_log::{Cell, Key, Row};
+
+use crate::expr::{Comparison, Expr, Op};
+use crate::value::{Evaluated, INVALID, MISTYPED, Ty, Value};
+use crate::{Params, SelectId, Subqueries};
+
+/// Up to this many columns, it is cheaper to probe for every pattern of NULLs than to walk a view.
+const MAX_PROBED_COLUMNS: usize = 4;
+
+pub struct Context<'a> {
+    pub row: &'a Row,
+    /// Absent for an expression that has neither constants nor subqueries.
+    pub subscription: Option<(&'a Params, &'a dyn Subqueries)>,
+}
+
+impl<'a> Context<'a> {
+    /// Whether the expression is known to be `wanted`. A filter never needs to tell unknown from the
+    /// opposite, and not asking spares both a subquery's NULL rules and the errors of rejected rows.
+    pub fn is(&self, expr: &'a Expr, wanted: bool) -> Evaluated<bool> {
+        match &expr.op {
+            Op::Not => self.is(&expr.arguments[0], !wanted),
+            Op::And | Op::Or => {
+                let decisive = (expr.op == Op::Or) == wanted;
+                let results = expr.arguments.iter().map(|argument| self.is(argument, wanted).map(Some));
+                Ok(junction(results, decisive)? == Some(true))
+            }
+            Op::In { select, types, .. } if wanted => {
+                let left = self.key(&expr.arguments, types)?;
+                Ok(!left.has_null() && self.views()?.contains(*select, &left)?)
+            }
+            Op::Member(ty, constant) => Ok(self.member(&expr.arguments, ty, *constant)? == Some(wanted)),
+            _ => Ok(self.value(expr)?.truth() == Some(wanted)),
+        }
+    }
+
+    pub fn value(&self, expr: &'a Expr) -> Evaluated<Value<'a>> {
+        let argument = |place: usize| self.value(&expr.arguments[place]);
+        let mut arguments = expr.arguments.iter().map(|argument| self.value(argument));
+        Ok(match &expr.op {
+            Op::Column { slot, ty, .. } => read(ty, self.row.cell(*slot))?,
+            Op::Literal(ty, text) => read(ty, text.as_deref().map(str::as_bytes))?,
+            Op::Constant(ty, constant) => read(ty, self.params()?.cell(*constant))?,
+            Op::And | Op::Or => {
+                junction(arguments.map(|value| Ok(value?.truth())), expr.op == Op::Or)?.into()
+            }
+            Op::Not => argument(0)?.truth().map(|truth| !truth).into(),
+            Op::IsNull => Value::Bool(match expr.arguments[0].op {
+                Op::Column { slot, .. } => self.row.cell(slot).is_none(),
+                _ => argument(0)?.is_null(),
+            }),
+            Op::IsDistinct => Value::Bool(argument(0)?.compare(&argument(1)?).is_ne()),
+            Op::Compare(comparison) => compare(*comparison, &argument(0)?, &argument(1)?).into(),
+            Op::Quantified { comparison, all } => match (argument(0)?, argument(1)?) {
+                (left, Value::Array(array)) => {
+                    junction(array.items.iter().map(|item| Ok(compare(*comparison, &left, item))), !all)?
+                        .into()
+                }
+                _ => Value::Null,
+            },
+            Op::Member(ty, constant) => self.member(&expr.arguments, ty, *constant)?.into(),
+            Op::In { select, types, listed } => {
+                self.in_subquery(*select, &self.key(&expr.arguments, types)?, *listed)?.into()
+            }
+            Op::Coalesce => {
+                arguments.find(|value| !matches!(value, Ok(Value::Null))).unwrap_or(Ok(Value::Null))?
+            }
+            Op::Call(function) => function.apply(&mut arguments.collect::<Evaluated<SmallVec<[_; 2]>>>()?)?,
+            Op::List(..) | Op::Subquery(_) => return Err(MISTYPED),
+        })
+    }
+
+    fn params(&self) -> Evaluated<&'a Params> {
+        Ok(self.subscription.ok_or(MISTYPED)?.0)
+    }
+
+    fn views(&self) -> Evaluated<&'a dyn Subqueries> {
+        Ok(self.subscription.ok_or(MISTYPED)?.1)
+    }
+
+    /// A column's text is its key almost as it stands, so it is never parsed.
+    fn key(&self, parts: &'a [Expr], types: &[Ty]) -> Evaluated<Key> {
+        let part = |(part, ty): (&'a Expr, &Ty)| match part.key_column() {
+            Some((slot, form)) => Ok(Key::new([self.row.cell(slot).map(|text| form.canonical(text))])),
+            None => Ok(self.value(part)?.key(ty)),
+        };
+        if let ([only], [ty]) = (parts, types) {
+            return part((only, ty));
+        }
+        let parts = parts.iter().zip(types).map(part).collect::<Evaluated<SmallVec<[Key; 4]>>>()?;
+        Ok(Key::new(parts.iter().flat_map(Key::cells)))
+    }
+
+    fn member(&self, operand: &'a [Expr], ty: &Ty, constant: usize) -> Evaluated<Option<bool>> {
+        let params = self.params()?;
+        Ok(match operand[0].key_column() {
+            Some((slot, form)) => {
+                params.lists(constant, self.row.cell(slot).map(|text| form.canonical(text)))
+            }
+            None => params.lists(constant, self.value(&operand[0])?.key(ty).cells().next().flatten()),
+        })
+    }
+
+    /// True if some value equals `left`. Otherwise unknown if some value might, but for a NULL on either side.
+    fn in_subquery(&self, select: SelectId, left: &Key, listed: usize) -> Evaluated<Option<bool>> {
+        let views = self.views()?;
+        if left.cells().skip(listed).any(|cell| cell.is_none()) {
+            return Ok(Some(false));
+        }
+        if !left.has_null() && views.contains(select, left)? {
+            return Ok(Some(true));
+        }
+        if left.has_null() || listed > MAX_PROBED_COLUMNS {
+            let might_equal = &mut |value: &Key| {
+                let mut pairs = left.cells().zip(value.cells()).enumerate();
+                pairs.all(|(place, (a, b))| a == b || (place < listed && (a.is_none() || b.is_none())))
+            };
+            return Ok((!views.any(select, might_equal)?).then_some(false));
+        }
+        for nulls in 1..1_usize << listed {
+            let is_kept = |place: usize| place >= listed || nulls >> place & 1 == 0;
+            let value =
+                Key::new(left.cells().enumerate().map(|(place, cell)| cell.filter(|_| is_kept(place))));
+            if views.contains(select, &value)? {
+                return Ok(None);
+            }
+        }
+        Ok(Some(false))
+    }
+}
+
+fn read<'a>(ty: &Ty, cell: Cell<'a>) -> Evaluated<Value<'a>> {
+    cell.map_or(Ok(Value::Null), |text| Value::read(ty, str::from_utf8(text).map_err(|_| INVALID)?))
+}
+
+fn compare(comparison: Comparison, a: &Value<'_>, b: &Value<'_>) -> Option<bool> {
+    (!a.is_null() && !b.is_null()).then(|| comparison.accepts(a.compare(b)))
+}
+
+/// OR if true is `decisive`, and AND if false is. The decisive answer beats an error wherever it comes,
+/// since SQL promises no order and a row must get one answer whichever path reaches it.
+fn junction(
+    results: impl Iterator<Item = Evaluated<Option<bool>>>,
+    decisive: bool,
+) -> Evaluated<Option<bool>> {
+    let mut otherwise = Ok(Some(!decisive));
+    for result in results {
+        match result {
+            Ok(Some(truth)) if truth == decisive => return result,
+            Ok(Some(_)) => {}
+            Ok(None) | Err(_) => otherwise = otherwise.and(result),
+        }
+    }
+    otherwise
+}

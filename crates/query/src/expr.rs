@@ -1,0 +1,158 @@
+//! A typed expression. Every node has one shape, so that all but evaluation can walk it blindly.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use serde::Serialize;
+use sv_log::{Key, KeySpec, Slot, Table};
+
+use crate::SelectId;
+use crate::function::Function;
+use crate::value::Ty;
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Expr {
+    pub op: Op,
+    pub arguments: Vec<Expr>,
+}
+
+/// Digests hold each variant's number, so add new ones after the last that a plan can have.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub enum Op {
+    Column {
+        /// Which mention of a table it belongs to. Only binding needs to know.
+        #[serde(skip)]
+        relation: usize,
+        slot: Slot,
+        ty: Ty,
+    },
+    /// In a plan it is a boolean or NULL. All others have become a [`Op::Constant`].
+    Literal(Ty, Option<String>),
+    /// The one cell under this number in the parameters.
+    Constant(Ty, usize),
+    And,
+    Or,
+    Not,
+    IsNull,
+    IsDistinct,
+    Compare(Comparison),
+    /// `ANY (array)` or `ALL (array)`.
+    Quantified {
+        comparison: Comparison,
+        all: bool,
+    },
+    /// Whether the argument is among the keys under this number in the parameters.
+    Member(Ty, usize),
+    /// Whether the arguments, as a key of these types, are among a subquery's values. The first `listed`
+    /// follow the NULL rules of `IN`. The rest are correlations, which NULL simply fails.
+    In {
+        select: SelectId,
+        types: Vec<Ty>,
+        listed: usize,
+    },
+    Coalesce,
+    Call(Function),
+    /// A [`Op::Member`] that is not yet part of a plan.
+    #[serde(skip)]
+    List(Ty, Vec<Key>),
+    /// An [`Op::In`] that is not yet part of a plan.
+    #[serde(skip)]
+    Subquery(Box<Subquery>),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Subquery {
+    pub table: Arc<Table>,
+    pub filter: Expr,
+    pub output: KeySpec,
+    /// The left side, if it is columns whose groups can be looked up by the subquery's values.
+    pub left: Option<KeySpec>,
+    pub types: Vec<Ty>,
+    pub listed: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub enum Comparison {
+    Equal,
+    NotEqual,
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+}
+
+impl Comparison {
+    pub fn accepts(self, order: Ordering) -> bool {
+        match self {
+            Comparison::Equal => order.is_eq(),
+            Comparison::NotEqual => order.is_ne(),
+            Comparison::Less => order.is_lt(),
+            Comparison::LessOrEqual => order.is_le(),
+            Comparison::Greater => order.is_gt(),
+            Comparison::GreaterOrEqual => order.is_ge(),
+        }
+    }
+
+    pub fn orders(self) -> bool {
+        !matches!(self, Comparison::Equal | Comparison::NotEqual)
+    }
+}
+
+impl Expr {
+    pub fn new(op: Op, arguments: impl IntoIterator<Item = Expr>) -> Expr {
+        Expr { op, arguments: arguments.into_iter().collect() }
+    }
+
+    pub fn boolean(value: bool) -> Expr {
+        Expr::new(Op::Literal(Ty::Bool, Some(if value { "t" } else { "f" }.into())), [])
+    }
+
+    pub fn negated(mut self) -> Expr {
+        if self.op == Op::Not { self.arguments.remove(0) } else { Expr::new(Op::Not, [self]) }
+    }
+
+    /// A flat AND, with what is cheap before the subqueries.
+    pub fn all(terms: impl IntoIterator<Item = Expr>) -> Expr {
+        let mut terms: Vec<Expr> = terms.into_iter().flat_map(|term| term.split(&Op::And)).collect();
+        terms.retain(|term| *term != Expr::boolean(true));
+        terms.sort_by_key(|term| term.has(&|op| matches!(op, Op::Subquery(_))));
+        if terms.len() == 1 { terms.remove(0) } else { Expr::new(Op::And, terms) }
+    }
+
+    /// A flat OR, in which `a = 1 OR a = 2` has become `a IN (1, 2)`.
+    pub fn any(terms: impl IntoIterator<Item = Expr>) -> Expr {
+        let mut merged: Vec<Expr> = Vec::new();
+        for mut term in terms.into_iter().flat_map(|term| term.split(&Op::Or)) {
+            let is_list = |expr: &Expr| matches!(expr.op, Op::List(..));
+            let same =
+                merged.iter_mut().find(|it| is_list(&term) && is_list(it) && it.arguments == term.arguments);
+            match (same.map(|same| &mut same.op), &mut term.op) {
+                (Some(Op::List(ty, keys)), Op::List(other, more)) if ty == other => keys.append(more),
+                _ => merged.push(term),
+            }
+        }
+        if merged.len() == 1 { merged.remove(0) } else { Expr::new(Op::Or, merged) }
+    }
+
+    /// Its arguments if it is this AND or OR, and otherwise itself.
+    pub fn split(self, junction: &Op) -> Vec<Expr> {
+        if self.op == *junction { self.arguments } else { vec![self] }
+    }
+
+    pub fn has(&self, test: &impl Fn(&Op) -> bool) -> bool {
+        test(&self.op) || self.arguments.iter().any(|argument| argument.has(test))
+    }
+
+    /// The relation and slot of every column that it reads, outside its subqueries.
+    pub fn columns(&self) -> Vec<(usize, Slot)> {
+        match self.op {
+            Op::Column { relation, slot, .. } => vec![(relation, slot)],
+            _ => self.arguments.iter().flat_map(Expr::columns).collect(),
+        }
+    }
+
+    /// How to take a key from it, if it is a plain column.
+    pub fn key_column(&self) -> Option<(Slot, sv_log::KeyForm)> {
+        if let Op::Column { slot, ty, .. } = &self.op { Some((*slot, ty.key_form()?)) } else { None }
+    }
+}

@@ -1,0 +1,159 @@
+//! The operators and functions that evaluate all of their arguments.
+
+use std::cmp::Ordering;
+
+use serde::Serialize;
+
+use crate::EvalError;
+use crate::value::arithmetic::{self, Arithmetic};
+use crate::value::array::Array;
+use crate::value::text::{self, Casing};
+use crate::value::{Evaluated, MISTYPED, Ty, Value, cast, json};
+
+/// Digests hold each variant's number, so add new ones at the end.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub enum Function {
+    Cast {
+        from: Ty,
+        to: Ty,
+    },
+    /// With the type of the result, which decides what overflows.
+    Arithmetic(Arithmetic, Ty),
+    Negate(Ty),
+    Absolute(Ty),
+    BitAnd,
+    BitOr,
+    BitXor,
+    Greatest,
+    Least,
+    /// An enum's place among these labels.
+    Rank(Vec<String>),
+    Lower(Casing),
+    Upper(Casing),
+    Length,
+    Concatenate,
+    StartsWith,
+    Like {
+        escape: Option<char>,
+    },
+    MakeArray,
+    Subscript,
+    Contains,
+    Overlaps,
+    ArrayConcatenate,
+    /// An array and an item.
+    ArrayWith {
+        in_front: bool,
+    },
+    Cardinality,
+    Dimensions,
+    ArrayLength,
+    /// `->` or `#>`, as the second argument is text, an integer or a path.
+    JsonGet,
+    JsonToText,
+    /// Text that is equal if the values are.
+    JsonKey,
+    JsonContains,
+    /// `?`, `?|` or `?&`.
+    JsonHas {
+        all: bool,
+    },
+}
+
+impl Function {
+    pub fn apply<'a>(&self, arguments: &mut [Value<'a>]) -> Evaluated<Value<'a>> {
+        let take = |value: &mut Value<'a>| std::mem::replace(value, Value::Null);
+        let array = |value: &mut Value<'a>| {
+            if let Value::Array(array) = take(value) { *array } else { Array::default() }
+        };
+        let extreme = |values: &[Value<'a>], side: Ordering| {
+            let known = values.iter().filter(|value| !value.is_null());
+            known.reduce(|best, next| if next.compare(best) == side { next } else { best }).cloned()
+        };
+        let array = match (self, arguments) {
+            (Function::Cast { from, to }, [value]) => return cast::apply(take(value), from, to),
+            (Function::Greatest, values) => {
+                return Ok(extreme(values, Ordering::Greater).unwrap_or(Value::Null));
+            }
+            (Function::Least, values) => return Ok(extreme(values, Ordering::Less).unwrap_or(Value::Null)),
+            (Function::MakeArray, items) => Array::list(1, items.iter_mut().map(take).collect()),
+            (Function::ArrayConcatenate, [Value::Null, Value::Null]) => return Ok(Value::Null),
+            (Function::ArrayConcatenate, [a, b]) => array(a).concatenate(array(b))?,
+            (Function::ArrayWith { in_front }, [list, item]) => array(list).with(take(item), *in_front)?,
+            (_, arguments) if arguments.iter().any(Value::is_null) => return Ok(Value::Null),
+            (_, arguments) => return self.apply_to_known(arguments),
+        };
+        Ok(Value::Array(Box::new(array)))
+    }
+
+    fn apply_to_known<'a>(&self, arguments: &[Value<'a>]) -> Evaluated<Value<'a>> {
+        use Value::{Bool, Int, Text};
+        let count = |count: Option<usize>| count.map_or(Value::Null, |count| Int(count as i64));
+        let text = |text: Option<String>| text.map_or(Value::Null, |text| Text(text.into()));
+        Ok(match (self, arguments) {
+            (Function::Arithmetic(operator, ty), [a, b]) => operator.apply(ty, a, b)?,
+            (Function::Negate(ty), [value]) => arithmetic::negate(ty, value)?,
+            (Function::Absolute(ty), [value]) => arithmetic::absolute(ty, value)?,
+            (Function::BitAnd, [Int(a), Int(b)]) => Int(a & b),
+            (Function::BitOr, [Int(a), Int(b)]) => Int(a | b),
+            (Function::BitXor, [Int(a), Int(b)]) => Int(a ^ b),
+            (Function::Rank(labels), [Text(label)]) => {
+                let rank = labels.iter().position(|other| other == label);
+                Int(rank.ok_or(EvalError("the enum has a label that the plan does not know"))? as i64)
+            }
+            (Function::Lower(casing), [Text(value)]) => Text(casing.lower(value)?.into()),
+            (Function::Upper(casing), [Text(value)]) => Text(casing.upper(value)?.into()),
+            (Function::Length, [Text(value)]) => count(Some(value.chars().count())),
+            (Function::Concatenate, [Text(a), Text(b)]) => Text(format!("{a}{b}").into()),
+            (Function::StartsWith, [Text(value), Text(prefix)]) => Bool(value.starts_with(&**prefix)),
+            (Function::Like { escape }, [Text(value), Text(pattern)]) => {
+                Bool(text::like(value, pattern, *escape)?)
+            }
+            (Function::Subscript, [Value::Array(array), subscripts @ ..]) => {
+                array.get(subscripts).cloned().unwrap_or(Value::Null)
+            }
+            (Function::Contains, [Value::Array(a), Value::Array(b)]) => {
+                Bool(b.items.iter().all(|item| a.has(item)))
+            }
+            (Function::Overlaps, [Value::Array(a), Value::Array(b)]) => {
+                Bool(b.items.iter().any(|item| a.has(item)))
+            }
+            (Function::Cardinality, [Value::Array(array)]) => count(Some(array.items.len())),
+            (Function::Dimensions, [Value::Array(array)]) => {
+                count(Some(array.dimensions.len()).filter(|it| *it > 0))
+            }
+            (Function::ArrayLength, [Value::Array(array), Int(number)]) => {
+                count((1..).zip(&array.dimensions).find(|(it, _)| it == number).map(|(_, it)| it.length))
+            }
+            (Function::JsonGet, [Text(value), place]) => text(json_get(value, place)?.map(String::from)),
+            (Function::JsonToText, [Text(value)]) => text(json::to_text(value)?),
+            (Function::JsonKey, [Text(value)]) => {
+                Text(json::normalise(value, json::Numbers::Trimmed)?.into())
+            }
+            (Function::JsonContains, [Text(whole), Text(part)]) => Bool(json::contains(whole, part)?),
+            (Function::JsonHas { .. }, [Text(value), Text(name)]) => Bool(json::has(value, name)?),
+            (Function::JsonHas { all }, [Text(value), Value::Array(names)]) => {
+                let names = names.items.iter().filter_map(|name| name.print(&Ty::Text));
+                Bool(
+                    names
+                        .map(|name| json::has(value, &name))
+                        .find(|has| *has != Ok(*all))
+                        .unwrap_or(Ok(*all))?,
+                )
+            }
+            _ => return Err(MISTYPED),
+        })
+    }
+}
+
+fn json_get<'a>(value: &'a str, place: &Value<'_>) -> Evaluated<Option<&'a str>> {
+    match place {
+        Value::Text(name) => json::field(value, name),
+        Value::Int(place) => json::item(value, *place),
+        Value::Array(path) => path.items.iter().try_fold(Some(value), |value, step| match (value, step) {
+            (Some(value), Value::Text(step)) => json::step(value, step),
+            _ => Ok(None),
+        }),
+        _ => Err(MISTYPED),
+    }
+}

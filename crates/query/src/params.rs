@@ -1,0 +1,58 @@
+//! The constants that were lifted out of a query.
+
+use sv_log::{Cell, Key};
+
+use crate::Digest;
+
+/// One subscription's constants. It is small, since there is one for each.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Params {
+    /// Each is ascending and distinct, so a NULL is first. A scalar is a single key.
+    constants: Box<[Box<[Key]>]>,
+}
+
+impl Params {
+    pub(crate) fn new(constants: Vec<Vec<Key>>) -> Params {
+        let sorted = |mut keys: Vec<Key>| {
+            keys.sort_unstable();
+            keys.dedup();
+            keys.into_boxed_slice()
+        };
+        Params { constants: constants.into_iter().map(sorted).collect() }
+    }
+
+    /// Ascending and distinct, and none has a NULL.
+    pub fn keys(&self, constant: usize) -> &[Key] {
+        match &*self.constants[constant] {
+            [first, rest @ ..] if first.has_null() => rest,
+            all => all,
+        }
+    }
+
+    /// With [`Plan::digest`](crate::Plan::digest), it names a subscription.
+    pub fn digest(&self) -> Digest {
+        let encoded = self.constants.iter().map(|keys| keys.iter().map(Key::encoded).collect());
+        crate::digest(&encoded.collect::<Vec<Vec<_>>>())
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        let spilled = |key: &Key| Some(key.encoded().len()).filter(|length| *length > 16).unwrap_or(0);
+        let keys = self.constants.iter().flatten().map(|key| size_of::<Key>() + spilled(key));
+        size_of::<Params>() + size_of_val(&*self.constants) + keys.sum::<usize>()
+    }
+
+    pub(crate) fn cell(&self, constant: usize) -> Cell<'_> {
+        self.constants[constant][0].cells().next().flatten()
+    }
+
+    /// `cell IN (constant)`
+    pub(crate) fn lists(&self, constant: usize, cell: Cell<'_>) -> Option<bool> {
+        let (text, keys) = (cell?, &self.constants[constant]);
+        let found = match &**keys {
+            [only] => only.cells().next() == Some(cell),
+            _ => keys.binary_search(&Key::new([Some(text)])).is_ok(),
+        };
+        (found || !keys.first().is_some_and(Key::has_null)).then_some(found)
+    }
+}

@@ -1,0 +1,197 @@
+//! From text to the small syntax tree of what we support. All else is refused here, by name.
+
+mod expression;
+mod subquery;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
+
+use sqlparser::ast::{self, Ident};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{Token, Tokenizer};
+use sv_log::TableName;
+
+use crate::QueryError;
+
+/// Of the filter, and again of its parameters, counted at each use.
+const MAX_BYTES: usize = 256 << 10;
+const MAX_DEPTH: usize = 64;
+/// The parser builds `a + b + c …` in a loop but frees it by recursion, so this bounds the stack.
+const MAX_OPERATORS: usize = 4000;
+const MAX_TABLE_MENTIONS: usize = 16;
+
+/// A result whose error says what the client should change.
+pub type Checked<T> = Result<T, String>;
+
+#[derive(Debug)]
+pub enum Node {
+    /// A name, after up to two qualifiers.
+    Column(Vec<String>),
+    Number(String),
+    /// A quoted constant, a parameter's value, or NULL.
+    Untyped(Option<String>),
+    Bool(bool),
+    And(Vec<Node>),
+    Or(Vec<Node>),
+    /// An operator or a function, by its name in Postgres. Keywords such as `IS NULL` are in capitals.
+    Call(String, Vec<Node>),
+    Cast(Box<Node>, String),
+    /// The operand, and then the list.
+    InList(Vec<Node>),
+    Quantified {
+        operator: String,
+        all: bool,
+        operands: Box<[Node; 2]>,
+    },
+    Row(Vec<Node>),
+    /// `IN (SELECT …)`, or `EXISTS` if there is no left side.
+    Subquery(Box<Subquery>),
+}
+
+#[derive(Debug)]
+pub struct Subquery {
+    pub left: Vec<Node>,
+    pub output: Vec<Node>,
+    /// Each table's place among the query's tables, and its alias.
+    pub from: Vec<(usize, Option<String>)>,
+    /// Those of `ON` and of `WHERE`, which for an inner join are the same thing.
+    pub conditions: Vec<Node>,
+}
+
+pub fn table(text: &str) -> Checked<TableName> {
+    table_name(names(text, &Token::Period)?)
+}
+
+pub fn columns(text: &str) -> Checked<BTreeSet<String>> {
+    Ok(names(text, &Token::Comma)?.into_iter().collect())
+}
+
+/// Adds the tables that the filter names to `tables`.
+pub fn filter(
+    text: &str,
+    params: &BTreeMap<u32, String>,
+    tables: &mut Vec<TableName>,
+) -> Result<Node, QueryError> {
+    let mut reader = Reader { params, tables, param_bytes: 0, mentions: 0, depth: 0, at_fault: "where" };
+    let node = syntax(text).and_then(|expr| reader.node(expr));
+    node.map_err(QueryError::about(reader.at_fault))
+}
+
+/// Turns the parser's tree into ours.
+struct Reader<'a> {
+    params: &'a BTreeMap<u32, String>,
+    tables: &'a mut Vec<TableName>,
+    param_bytes: usize,
+    mentions: usize,
+    depth: usize,
+    at_fault: &'static str,
+}
+
+impl Reader<'_> {
+    fn param(&mut self, placeholder: &str) -> Checked<Node> {
+        let number = placeholder.strip_prefix('$').and_then(|number| number.parse::<u32>().ok());
+        let number =
+            number.ok_or_else(|| format!("write parameters as $1, $2 and so on, not {placeholder}"))?;
+        self.param_bytes += self.params.get(&number).map_or(0, String::len);
+        let problem = match self.params.get(&number) {
+            None => format!("the filter uses ${number}: give params[{number}]"),
+            Some(value) if value.contains('\0') => format!("params[{number}] must not contain a zero byte"),
+            Some(_) if self.param_bytes > MAX_BYTES => {
+                format!("the parameters must be under {MAX_BYTES} bytes")
+            }
+            Some(value) => return Ok(Node::Untyped(Some(value.clone()))),
+        };
+        self.at_fault = "params";
+        Err(problem)
+    }
+}
+
+fn tokens(text: &str) -> Checked<Vec<Token>> {
+    if text.len() > MAX_BYTES || text.contains('\0') {
+        return Err(format!("it must be under {MAX_BYTES} bytes, none of them zero"));
+    }
+    let mut tokens =
+        Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().map_err(|error| error.to_string())?;
+    tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
+    Ok(tokens)
+}
+
+fn syntax(text: &str) -> Checked<ast::Expr> {
+    let tokens = tokens(text)?;
+    if operators(&tokens) > MAX_OPERATORS {
+        return Err(format!(
+            "the filter has over {MAX_OPERATORS} names and operators: use IN lists instead of OR"
+        ));
+    }
+    let mut parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_DEPTH).with_tokens(tokens);
+    let parsed = parser.parse_expr().and_then(|expr| parser.expect_token(&Token::EOF).map(|_| expr));
+    parsed.map_err(|error| match error {
+        ParserError::RecursionLimitExceeded => too_deep(),
+        ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
+            format!("syntax error: {message}")
+        }
+    })
+}
+
+/// Counts the tokens that can make the tree deeper. The items of a list such as `(-1, '2'::int)` cannot.
+fn operators(tokens: &[Token]) -> usize {
+    let is_constant = |token: &Token| {
+        matches!(token, Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_))
+    };
+    let is_free = |place: &usize| match &tokens[..=*place] {
+        [.., Token::Comma | Token::LParen | Token::RParen] | [.., Token::Comma, Token::Minus] => true,
+        [.., Token::Comma, item, Token::DoubleColon] if is_constant(item) => true,
+        [.., Token::Comma, item, Token::DoubleColon, Token::Word(ty)] if is_constant(item) => {
+            ty.keyword != Keyword::ARRAY
+        }
+        [.., last] => is_constant(last),
+        [] => true,
+    };
+    (0..tokens.len()).filter(|place| !is_free(place)).count()
+}
+
+fn names(text: &str, separator: &Token) -> Checked<Vec<String>> {
+    let tokens = tokens(text)?;
+    let name = |tokens: &[Token]| match tokens {
+        [Token::Word(word)] => Ok(identifier(&word.to_ident(sqlparser::tokenizer::Span::empty()))),
+        _ => Err(format!(
+            "expected names separated by \"{separator}\", in double quotes unless they are plain words"
+        )),
+    };
+    tokens.split(|token| token == separator).map(name).collect()
+}
+
+fn identifier(ident: &Ident) -> String {
+    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
+}
+
+fn qualified(name: &ast::ObjectName) -> Checked<Vec<String>> {
+    name.0.iter().map(|part| part.as_ident().map(identifier).ok_or_else(|| unsupported(name))).collect()
+}
+
+fn table_name(mut parts: Vec<String>) -> Checked<TableName> {
+    let is_valid = |part: &String| (1..64).contains(&part.len());
+    if parts.len() > 2 || !parts.iter().all(is_valid) {
+        return Err("name a table as `table` or `schema.table`, each of 1 to 63 bytes".into());
+    }
+    let name = parts.pop().unwrap_or_default();
+    // Postgres looks for an unqualified name in its own catalog first.
+    let schema =
+        parts.pop().unwrap_or_else(|| if name.starts_with("pg_") { "pg_catalog" } else { "public" }.into());
+    let table = TableName { schema, name };
+    if table.schema.starts_with("pg_") || ["information_schema", "sharedview"].contains(&&*table.schema) {
+        return Err(format!("{table} is in a system schema, and cannot be synced"));
+    }
+    Ok(table)
+}
+
+fn too_deep() -> String {
+    format!("the filter is nested over {MAX_DEPTH} deep")
+}
+
+fn unsupported(what: &impl Display) -> String {
+    let text: String = what.to_string().chars().take(100).collect();
+    format!("`{text}` is not supported in a filter")
+}

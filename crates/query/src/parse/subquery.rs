@@ -1,0 +1,93 @@
+//! `SELECT … FROM … WHERE …` inside a filter.
+
+use std::mem::take;
+
+use sqlparser::ast::{
+    Distinct, Expr, JoinConstraint, JoinOperator, Query, SelectItem, SetExpr, TableFactor, TableWithJoins,
+    Value,
+};
+
+use super::{
+    Checked, MAX_TABLE_MENTIONS, Node, Reader, Subquery, identifier, qualified, table_name, unsupported,
+};
+
+impl Reader<'_> {
+    /// `left IN (query)`, or `EXISTS (query)`.
+    pub fn subquery(&mut self, left: Option<Expr>, mut query: Query) -> Checked<Node> {
+        let SetExpr::Select(select) = &mut *query.body else {
+            return Err("a subquery must be one SELECT: write a UNION as OR".into());
+        };
+        let (projection, from, filter) =
+            (take(&mut select.projection), take(&mut select.from), select.selection.take());
+        // These change nothing about which values there are.
+        select.distinct.take_if(|distinct| !matches!(distinct, Distinct::On(_)));
+        // Whatever else the query has shows when it is printed, even a clause that the parser learns later.
+        let rest = query.to_string();
+        if rest != "SELECT" {
+            return Err(unsupported(&rest.replacen("SELECT", "", 1).trim()));
+        }
+        let is_exists = left.is_none();
+        let left = match left.map(|left| self.node(left)).transpose()? {
+            Some(Node::Row(items)) => items,
+            left => left.into_iter().collect(),
+        };
+        let mut subquery = Subquery { left, output: Vec::new(), from: Vec::new(), conditions: Vec::new() };
+        for item in projection {
+            match item {
+                SelectItem::Wildcard(_) if is_exists => {}
+                SelectItem::UnnamedExpr(Expr::Value(one))
+                    if is_exists && !matches!(one.value, Value::Placeholder(_)) => {}
+                SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
+                    subquery.output.push(self.node(expr)?)
+                }
+                other => return Err(format!("a subquery must name its columns, instead of `{other}`")),
+            }
+        }
+        if subquery.output.len() != subquery.left.len() && !is_exists || subquery.left.is_empty() != is_exists
+        {
+            return Err("a subquery must select as many columns as there are before IN".into());
+        }
+        for tables in from {
+            self.join(tables, &mut subquery)?;
+        }
+        subquery.conditions.extend(self.nodes(filter)?);
+        if subquery.from.is_empty() {
+            return Err("a subquery must have a FROM".into());
+        }
+        Ok(Node::Subquery(Box::new(subquery)))
+    }
+
+    fn join(&mut self, tables: TableWithJoins, subquery: &mut Subquery) -> Checked<()> {
+        subquery.from.push(self.relation(&tables.relation)?);
+        for join in tables.joins {
+            subquery.from.push(self.relation(&join.relation)?);
+            match join.join_operator {
+                JoinOperator::Join(JoinConstraint::On(on)) | JoinOperator::Inner(JoinConstraint::On(on)) => {
+                    subquery.conditions.push(self.node(on)?);
+                }
+                _ => return Err("the only join that is supported is [INNER] JOIN … ON".into()),
+            }
+        }
+        Ok(())
+    }
+
+    fn relation(&mut self, factor: &TableFactor) -> Checked<(usize, Option<String>)> {
+        let TableFactor::Table { name, alias, .. } = factor else { return Err(unsupported(factor)) };
+        let plain = alias.as_ref().map_or(name.to_string(), |alias| format!("{name} {alias}"));
+        if factor.to_string() != plain
+            || alias.as_ref().is_some_and(|it| !it.columns.is_empty() || it.at.is_some())
+        {
+            return Err(unsupported(factor));
+        }
+        self.mentions += 1;
+        if self.mentions > MAX_TABLE_MENTIONS {
+            return Err(format!("the filter has over {MAX_TABLE_MENTIONS} subqueries and joins"));
+        }
+        let table = table_name(qualified(name)?)?;
+        let place = self.tables.iter().position(|other| *other == table).unwrap_or_else(|| {
+            self.tables.push(table);
+            self.tables.len() - 1
+        });
+        Ok((place, alias.as_ref().map(|alias| identifier(&alias.name))))
+    }
+}

@@ -1,0 +1,162 @@
+//! From a typed filter to a plan: constants are lifted out, and each subquery becomes a select.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::Serialize;
+use sv_log::{Column, Key, KeySpec, Position, Slot, Table};
+
+use crate::expr::{Expr, Op};
+use crate::parse::Checked;
+use crate::paths::Chooser;
+use crate::value::Ty;
+use crate::{Index, Params, Path, Plan, Query, Replica, Select, SelectId, Term, digest};
+
+/// The parser allows fewer, but an operand that is repeated repeats its subqueries.
+const MAX_SELECTS: usize = 33;
+const MAX_PARAMS_BYTES: usize = 2 << 20;
+
+pub fn plan(
+    query: Query,
+    table: Arc<Table>,
+    columns: Vec<Slot>,
+    replica: Replica,
+    filter: Expr,
+) -> Checked<(Plan, Params)> {
+    let mut planner = Planner::default();
+    planner.select(&table, filter, KeySpec::default(), None);
+    let Planner { selects, tables, constants } = planner;
+    let params = Params::new(constants);
+    if selects.len() > MAX_SELECTS || params.bytes() > MAX_PARAMS_BYTES {
+        return Err("the filter is too large: use fewer subqueries or shorter lists".into());
+    }
+
+    let returned: Vec<&Column> = columns.iter().filter_map(|slot| table.column(*slot)).collect();
+    let mut since = returned.iter().map(|column| column.generation).fold(Position::default(), Position::max);
+    let mut parts = Vec::new();
+    for (select, table) in selects.iter().zip(&tables) {
+        let basis = Basis::of(table, select.reads.iter().copied().chain(slots(&select.output)));
+        since = basis
+            .columns
+            .iter()
+            .map(|(_, generation, _)| *generation)
+            .fold(since.max(table.generation), Position::max);
+        let paths: Vec<_> = select.paths.iter().map(|path| (&path.index.by, path.keys)).collect();
+        parts.push((basis, &select.fixed, &select.varying, &select.output, paths));
+    }
+    // Clients keep the first schema that they are sent, so all that it says must stay true.
+    let schema =
+        returned.iter().map(|it| (&it.name, it.not_null, &it.ty.name, it.ty.dimensions, it.ty.modifier));
+    let schema = (&table.name, Basis::of(&table, columns.iter().copied()), schema.collect::<Vec<_>>());
+    let digest = digest(&(schema, replica == Replica::Full, parts));
+    Ok((Plan { digest, since, table, columns, replica, selects, tables, query }, params))
+}
+
+/// What must stay as it is for rows of a table to mean the same in some columns.
+#[derive(Serialize)]
+struct Basis<'a> {
+    table: (u32, Position, &'a [Slot]),
+    columns: Vec<(Slot, Position, Ty)>,
+}
+
+impl Basis<'_> {
+    /// The primary key always counts, since it is what tells rows apart.
+    fn of(table: &Table, slots: impl Iterator<Item = Slot>) -> Basis<'_> {
+        let slots: BTreeSet<Slot> = slots.chain(table.primary_key.iter().copied()).collect();
+        let columns = slots.into_iter().filter_map(|slot| table.column(slot));
+        Basis {
+            table: (table.id.0, table.generation, &table.primary_key),
+            columns: columns.map(|column| (column.slot, column.generation, Ty::of(&column.ty))).collect(),
+        }
+    }
+}
+
+fn slots(spec: &KeySpec) -> impl Iterator<Item = Slot> {
+    spec.0.iter().map(|(slot, _)| *slot)
+}
+
+#[derive(Default)]
+struct Planner {
+    selects: Vec<Select>,
+    tables: Vec<Arc<Table>>,
+    constants: Vec<Vec<Key>>,
+}
+
+impl Planner {
+    fn select(
+        &mut self,
+        table: &Arc<Table>,
+        mut filter: Expr,
+        output: KeySpec,
+        term: Option<Term>,
+    ) -> SelectId {
+        let id = self.selects.len();
+        let reads: BTreeSet<Slot> = filter.columns().into_iter().map(|(_, slot)| slot).collect();
+        // It takes its number before its subqueries do, and its paths after.
+        self.tables.push(table.clone());
+        self.selects.push(Select {
+            table: table.id,
+            paths: Vec::new(),
+            keyed: false,
+            reads: reads.into_iter().collect(),
+            output,
+            term,
+            fixed: Expr::boolean(true),
+            varying: Expr::boolean(true),
+        });
+        self.lift(&mut filter, id, true);
+        let (fixed, varying): (Vec<_>, Vec<_>) =
+            Expr::all([filter]).split(&Op::And).into_iter().partition(is_fixed);
+        let (paths, keyed) = Chooser { table, selects: &self.selects, constants: &mut self.constants }
+            .choose(&fixed, &varying);
+
+        let select = &mut self.selects[id];
+        (select.keyed, select.fixed, select.varying) = (keyed, Expr::all(fixed), Expr::all(varying));
+        for (by, keys) in paths {
+            let kept = (!keyed).then_some(&select.reads);
+            let used = select.fixed.columns().into_iter().map(|(_, slot)| slot).chain(slots(&by));
+            let basis = Basis::of(
+                table,
+                used.chain(slots(&select.output)).chain(kept.into_iter().flatten().copied()),
+            );
+            let view = digest(&(basis, &by, &select.output, &select.fixed, kept));
+            select.paths.push(Path { index: Index::new(table.id, by), keys, view });
+        }
+        id
+    }
+
+    fn lift(&mut self, expr: &mut Expr, select: SelectId, positive: bool) {
+        let stays_positive = positive && matches!(expr.op, Op::And | Op::Or);
+        for argument in &mut expr.arguments {
+            self.lift(argument, select, stays_positive);
+        }
+        expr.op = match std::mem::replace(&mut expr.op, Op::And) {
+            Op::Literal(ty, Some(text)) if ty != Ty::Bool => {
+                self.constants.push(vec![Key::new([Some(text.as_bytes())])]);
+                Op::Constant(ty, self.constants.len() - 1)
+            }
+            Op::List(ty, keys) => {
+                self.constants.push(keys);
+                Op::Member(ty, self.constants.len() - 1)
+            }
+            Op::Subquery(subquery) => {
+                let index = subquery.left.map(|by| Index::new(self.selects[select].table, by));
+                let term = Term { parent: select, index, positive };
+                let select = self.select(&subquery.table, subquery.filter, subquery.output, Some(term));
+                Op::In { select, types: subquery.types, listed: subquery.listed }
+            }
+            other => other,
+        };
+    }
+}
+
+/// Whether a condition is the same for every subscriber, and cannot fail.
+fn is_fixed(condition: &Expr) -> bool {
+    use Op::{And, Coalesce, Column, Compare, IsDistinct, IsNull, Literal, Not, Or};
+    !condition.has(&|op| {
+        !matches!(
+            op,
+            Column { .. } | Literal(..) | And | Or | Not | IsNull | IsDistinct | Compare(_) | Coalesce
+        )
+    })
+}

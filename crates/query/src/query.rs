@@ -1,0 +1,120 @@
+//! A request, from the client's words to a plan.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use sv_log::{Catalog, Slot, Table, TableName};
+
+use crate::parse::{self, Node};
+use crate::{Params, Plan, bind, planner};
+
+/// A subset of a table, in the client's own words.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Shape {
+    pub table: String,
+    pub filter: Option<String>,
+    /// The values of `$1`, `$2` and so on.
+    pub params: BTreeMap<u32, String>,
+    /// The comma list as it was sent.
+    pub columns: Option<String>,
+    pub replica: Replica,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Replica {
+    /// Updates carry the key and the changed columns, and deletes the key.
+    #[default]
+    Default,
+    Full,
+}
+
+/// A shape that cannot be served. The message says what to change.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("{message}")]
+pub struct QueryError {
+    /// The request parameter at fault: `table`, `where`, `params` or `columns`.
+    pub parameter: &'static str,
+    pub message: String,
+}
+
+impl QueryError {
+    /// Makes a message into an error in one parameter.
+    pub(crate) fn about(parameter: &'static str) -> impl Fn(String) -> QueryError {
+        // It may quote the client, who must not be able to fill a log through it.
+        move |message| QueryError { parameter, message: message.chars().take(500).collect() }
+    }
+}
+
+/// A shape that has been parsed, but not yet checked against the catalog.
+#[derive(Clone, Debug)]
+pub struct Query(Arc<Parsed>);
+
+#[derive(Debug)]
+struct Parsed {
+    /// The outer table first.
+    tables: Vec<TableName>,
+    filter: Node,
+    columns: Option<BTreeSet<String>>,
+    replica: Replica,
+    hash: u64,
+}
+
+impl Query {
+    pub fn parse(shape: &Shape) -> Result<Query, QueryError> {
+        let table = parse::table(&shape.table).map_err(QueryError::about("table"))?;
+        let columns =
+            shape.columns.as_deref().map(parse::columns).transpose().map_err(QueryError::about("columns"))?;
+        let text = shape.filter.as_deref().map(str::trim_ascii).filter(|text| !text.is_empty());
+        let digest = crate::digest(&(&table, text, &shape.params, &columns, shape.replica == Replica::Full));
+        let hash = u64::from_le_bytes(*digest.first_chunk().expect("16 bytes"));
+        let mut tables = vec![table];
+        let filter = parse::filter(text.unwrap_or("true"), &shape.params, &mut tables)?;
+        Ok(Query(Arc::new(Parsed { tables, filter, columns, replica: shape.replica, hash })))
+    }
+
+    /// Every table that it names, the outer one first. They must join before it can be planned.
+    pub fn tables(&self) -> Vec<TableName> {
+        self.0.tables.clone()
+    }
+
+    /// Names the shape, parameters included, whatever the catalog says. It is the same on every node and
+    /// in every build, since handles carry it.
+    pub fn hash(&self) -> u64 {
+        self.0.hash
+    }
+
+    /// A pure function of the query and the catalog's tables.
+    pub fn plan(&self, catalog: &Catalog) -> Result<(Plan, Params), QueryError> {
+        let find = |(place, name): (usize, &TableName)| {
+            let missing = QueryError::about(if place == 0 { "table" } else { "where" });
+            catalog.table_named(name).cloned().ok_or_else(|| missing(format!("table {name} does not exist")))
+        };
+        let tables = self.0.tables.iter().enumerate().map(find).collect::<Result<Vec<_>, _>>()?;
+        let columns = self.returned(&tables[0]).map_err(QueryError::about("columns"))?;
+        let filter = bind::filter(&self.0.filter, &tables).map_err(QueryError::about("where"))?;
+        planner::plan(self.clone(), tables[0].clone(), columns, self.0.replica, filter)
+            .map_err(QueryError::about("where"))
+    }
+
+    fn returned(&self, table: &Table) -> Result<Vec<Slot>, String> {
+        let is_column = |name: &&String| table.columns.iter().any(|column| column.name == **name);
+        if let Some(name) = self.0.columns.iter().flatten().find(|name| !is_column(name)) {
+            return Err(format!("column \"{name}\" does not exist in {}", table.name));
+        }
+        let mut slots = Vec::new();
+        for column in &table.columns {
+            let name = &column.name;
+            if self.0.columns.as_ref().is_none_or(|wanted| wanted.contains(name)) {
+                if let Some(reason) = &column.unavailable {
+                    return Err(format!(
+                        "column \"{name}\" cannot be synced ({reason}): list `columns` without it"
+                    ));
+                }
+                slots.push(column.slot);
+            } else if table.primary_key.contains(&column.slot) {
+                return Err(format!("the columns must include the primary key: add \"{name}\""));
+            }
+        }
+        Ok(slots)
+    }
+}

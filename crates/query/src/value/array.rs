@@ -1,0 +1,194 @@
+//! Arrays of any number of dimensions.
+
+use std::cmp::Ordering;
+use std::fmt::Write;
+
+use super::time::Scanner;
+use super::{Evaluated, OUT_OF_RANGE, Ty, Value};
+use crate::EvalError;
+
+const MALFORMED: EvalError = EvalError("malformed array");
+const MAX_DIMENSIONS: usize = 6;
+
+#[derive(Clone, Debug, Default)]
+pub struct Array<'a> {
+    /// An empty array has none.
+    pub dimensions: Vec<Dimension>,
+    pub items: Vec<Value<'a>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Dimension {
+    pub first: i32,
+    pub length: usize,
+}
+
+impl<'a> Array<'a> {
+    /// One dimension, with subscripts from `first`.
+    pub fn list(first: i32, items: Vec<Value<'a>>) -> Array<'a> {
+        let dimension = (!items.is_empty()).then_some(Dimension { first, length: items.len() });
+        Array { dimensions: dimension.into_iter().collect(), items }
+    }
+
+    pub fn parse(text: &str, item: impl Fn(&str) -> Evaluated<Value<'a>>) -> Evaluated<Value<'a>> {
+        let mut scanner = Scanner(text.trim_ascii());
+        let declared = bounds(&mut scanner).ok_or(MALFORMED)?;
+        let mut array = Array::default();
+        let lengths = array.parse_braces(&mut scanner, 1, &item)?;
+        let found =
+            lengths.into_iter().filter(|length| *length > 0).map(|length| Dimension { first: 1, length });
+        array.dimensions = found.collect();
+        let agree = declared.iter().map(|it| it.length).eq(array.dimensions.iter().map(|it| it.length));
+        if !scanner.0.is_empty() || !(agree || declared.is_empty()) {
+            return Err(MALFORMED);
+        }
+        if agree {
+            array.dimensions = declared;
+        }
+        Ok(Value::Array(Box::new(array)))
+    }
+
+    /// Reads one pair of braces, and returns the length of each dimension in it.
+    fn parse_braces(
+        &mut self,
+        scanner: &mut Scanner<'_>,
+        depth: usize,
+        item: &impl Fn(&str) -> Evaluated<Value<'a>>,
+    ) -> Evaluated<Vec<usize>> {
+        if depth > MAX_DIMENSIONS || !scanner.eat("{") {
+            return Err(MALFORMED);
+        }
+        scanner.take_while(is_space);
+        if depth == 1 && scanner.eat("}") {
+            return Ok(vec![0]);
+        }
+        let (mut length, mut inner) = (0, Vec::new());
+        loop {
+            let lengths = if scanner.0.starts_with('{') {
+                self.parse_braces(scanner, depth + 1, item)?
+            } else {
+                self.items.push(parse_item(scanner, item)?);
+                Vec::new()
+            };
+            if length > 0 && lengths != inner {
+                return Err(MALFORMED);
+            }
+            (length, inner) = (length + 1, lengths);
+            scanner.take_while(is_space);
+            if !scanner.eat(",") {
+                inner.insert(0, length);
+                return scanner.eat("}").then_some(inner).ok_or(MALFORMED);
+            }
+            scanner.take_while(is_space);
+        }
+    }
+
+    pub fn print(&self, element: &Ty) -> String {
+        let mut items: Vec<String> = (self.items.iter())
+            .map(|item| match item.print(element) {
+                Some(text) => format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\"")),
+                None => "NULL".into(),
+            })
+            .collect();
+        for dimension in self.dimensions.iter().rev() {
+            items = items.chunks(dimension.length).map(|chunk| format!("{{{}}}", chunk.join(","))).collect();
+        }
+        let mut text = String::new();
+        for Dimension { first, length } in &self.dimensions {
+            let _ = write!(text, "[{first}:{}]", i64::from(*first) + *length as i64 - 1);
+        }
+        items.pop().map_or("{}".into(), |braces| format!("{text}={braces}"))
+    }
+
+    pub fn compare(&self, other: &Array<'_>) -> Ordering {
+        fn shape(array: &Array<'_>) -> (usize, usize, Vec<usize>, Vec<i32>) {
+            let (lengths, firsts) = array.dimensions.iter().map(|it| (it.length, it.first)).unzip();
+            (array.items.len(), array.dimensions.len(), lengths, firsts)
+        }
+        let mut orders = self.items.iter().zip(&other.items).map(|(a, b)| a.compare(b));
+        orders.find(|order| order.is_ne()).unwrap_or_else(|| shape(self).cmp(&shape(other)))
+    }
+
+    /// NULL is in no array.
+    pub fn has(&self, value: &Value<'_>) -> bool {
+        !value.is_null() && self.items.iter().any(|item| item.compare(value).is_eq())
+    }
+
+    pub fn get(&self, subscripts: &[Value<'_>]) -> Option<&Value<'a>> {
+        let mut place = 0;
+        for (dimension, subscript) in self.dimensions.iter().zip(subscripts) {
+            let Value::Int(subscript) = subscript else { return None };
+            let offset = usize::try_from(subscript.checked_sub(dimension.first.into())?).ok();
+            place = place * dimension.length + offset.filter(|offset| *offset < dimension.length)?;
+        }
+        self.items.get(place).filter(|_| subscripts.len() == self.dimensions.len())
+    }
+
+    /// Adds an item at one end of an array of at most one dimension.
+    pub fn with(mut self, item: Value<'a>, in_front: bool) -> Evaluated<Array<'a>> {
+        if self.dimensions.len() > 1 {
+            return Err(EvalError("the array must be empty or have one dimension"));
+        }
+        self.items.insert(if in_front { 0 } else { self.items.len() }, item);
+        Ok(Array::list(self.dimensions.first().map_or(1, |dimension| dimension.first), self.items))
+    }
+
+    /// One array may have a dimension fewer, and then becomes a single slice of the other.
+    pub fn concatenate(mut self, other: Array<'a>) -> Evaluated<Array<'a>> {
+        if self.items.is_empty() || other.items.is_empty() {
+            return Ok(if self.items.is_empty() { other } else { self });
+        }
+        let (a, b) = (&self.dimensions[..], &other.dimensions[..]);
+        let (mut dimensions, added) = match () {
+            () if a[1..] == b[1..] => (a.to_vec(), b[0].length),
+            () if a[1..] == *b => (a.to_vec(), 1),
+            () if *a == b[1..] => (b.to_vec(), 1),
+            () => return Err(EvalError("cannot concatenate incompatible arrays")),
+        };
+        dimensions[0].length += added;
+        i32::try_from(i64::from(dimensions[0].first) + dimensions[0].length as i64)
+            .map_err(|_| OUT_OF_RANGE)?;
+        self.items.extend(other.items);
+        Ok(Array { dimensions, items: self.items })
+    }
+}
+
+fn is_space(character: char) -> bool {
+    character.is_ascii_whitespace() || character == '\x0b'
+}
+
+/// An optional prefix such as `[0:2][1:1]=`.
+fn bounds(scanner: &mut Scanner<'_>) -> Option<Vec<Dimension>> {
+    let mut dimensions = Vec::new();
+    while scanner.eat("[") {
+        let (first, last) = scanner.take_while(|next| next != ']').split_once(':')?;
+        let (first, last) = (first.parse::<i32>().ok()?, last.parse::<i32>().ok()?);
+        let length = usize::try_from(i64::from(last) - i64::from(first) + 1).ok()?;
+        dimensions.push(Dimension { first, length });
+        scanner.eat("]");
+    }
+    (dimensions.is_empty() || scanner.eat("=")).then_some(dimensions)
+}
+
+fn parse_item<'a>(
+    scanner: &mut Scanner<'_>,
+    item: &impl Fn(&str) -> Evaluated<Value<'a>>,
+) -> Evaluated<Value<'a>> {
+    if !scanner.eat("\"") {
+        return match scanner.take_while(|next| !"{},\"\\".contains(next)).trim_end_matches(is_space) {
+            "" => Err(MALFORMED),
+            text if text.eq_ignore_ascii_case("null") => Ok(Value::Null),
+            text => item(text),
+        };
+    }
+    let (mut text, mut characters) = (String::new(), scanner.0.chars());
+    loop {
+        match characters.next().ok_or(MALFORMED)? {
+            '"' => break,
+            '\\' => text.push(characters.next().ok_or(MALFORMED)?),
+            other => text.push(other),
+        }
+    }
+    scanner.0 = characters.as_str();
+    item(&text)
+}

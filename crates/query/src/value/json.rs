@@ -1,0 +1,145 @@
+//! `jsonb`. Postgres prints it in one canonical way, so any part of a row's text is itself a value,
+//! and only the levels that an operator touches are ever parsed.
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use sv_log::KeyForm;
+
+use super::{Evaluated, numeric};
+use crate::EvalError;
+
+const MAX_DEPTH: usize = 64;
+const TOO_DEEP: EvalError = EvalError("comparing jsonb that is nested over 64 deep is not supported");
+const MALFORMED: EvalError = EvalError("malformed JSON");
+
+/// The top level of a value.
+enum Json<'a> {
+    Object(BTreeMap<String, &'a RawValue>),
+    Array(Vec<&'a RawValue>),
+    String(String),
+    Number(&'a str),
+    /// `true`, `false` or `null`.
+    Word(&'a str),
+}
+
+fn parse<'a, T: Deserialize<'a>>(text: &'a str) -> Evaluated<T> {
+    serde_json::from_str(text).map_err(|_| MALFORMED)
+}
+
+fn open(text: &str) -> Evaluated<Json<'_>> {
+    Ok(match text.as_bytes().first() {
+        Some(b'{') => Json::Object(parse(text)?),
+        Some(b'[') => Json::Array(parse(text)?),
+        Some(b'"') => Json::String(parse(text)?),
+        Some(b't' | b'f' | b'n') => Json::Word(text),
+        _ => Json::Number(text),
+    })
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Numbers {
+    AsWritten,
+    /// Without trailing zeros, so that equal values have equal text.
+    Trimmed,
+}
+
+/// The text that Postgres would print.
+pub fn normalise(text: &str, numbers: Numbers) -> Evaluated<String> {
+    normalise_at(parse::<&RawValue>(text)?.get(), numbers, 0)
+}
+
+fn normalise_at(text: &str, numbers: Numbers, depth: usize) -> Evaluated<String> {
+    if depth > MAX_DEPTH {
+        return Err(TOO_DEEP);
+    }
+    let inner = |value: &RawValue| normalise_at(value.get(), numbers, depth + 1);
+    let quote =
+        |text: &str| serde_json::to_string(text).ok().filter(|_| !text.contains('\0')).ok_or(MALFORMED);
+    Ok(match open(text)? {
+        Json::Object(fields) => {
+            let mut fields = Vec::from_iter(fields);
+            fields.sort_by_key(|(name, _)| name.len());
+            let fields =
+                fields.iter().map(|(name, value)| Ok(format!("{}: {}", quote(name)?, inner(value)?)));
+            format!("{{{}}}", fields.collect::<Evaluated<Vec<_>>>()?.join(", "))
+        }
+        Json::Array(items) => {
+            format!("[{}]", items.into_iter().map(inner).collect::<Evaluated<Vec<_>>>()?.join(", "))
+        }
+        Json::String(text) => quote(&text)?,
+        Json::Number(text) if numbers == Numbers::AsWritten => numeric::input(text)?,
+        Json::Number(text) => text[..KeyForm::Numeric.canonical(text.as_bytes()).len()].into(),
+        Json::Word(text) => text.into(),
+    })
+}
+
+/// `-> 'name'`
+pub fn field<'a>(text: &'a str, name: &str) -> Evaluated<Option<&'a str>> {
+    Ok(if let Json::Object(fields) = open(text)? { fields.get(name).map(|value| value.get()) } else { None })
+}
+
+/// `-> 2`, which counts from the end if negative. A scalar is stored as an array of one, and it shows.
+pub fn item(text: &str, place: i64) -> Evaluated<Option<&str>> {
+    Ok(match open(text)? {
+        Json::Object(_) => None,
+        Json::Array(items) => {
+            let place = if place < 0 { place + items.len() as i64 } else { place };
+            usize::try_from(place).ok().and_then(|place| items.get(place)).map(|value| value.get())
+        }
+        _ => matches!(place, 0 | -1).then_some(text),
+    })
+}
+
+/// One step of `#>`, which names a field or an item as the value requires.
+pub fn step<'a>(text: &'a str, step: &str) -> Evaluated<Option<&'a str>> {
+    match (text.starts_with('['), step.trim_ascii_start().parse()) {
+        (true, Ok(place)) => item(text, place),
+        _ => field(text, step),
+    }
+}
+
+/// What `->>` makes of what `->` gives.
+pub fn to_text(text: &str) -> Evaluated<Option<String>> {
+    if text.starts_with('"') { parse(text).map(Some) } else { Ok((text != "null").then(|| text.into())) }
+}
+
+/// `?`
+pub fn has(text: &str, name: &str) -> Evaluated<bool> {
+    let is_name = |text: &str| text.starts_with('"') && parse::<String>(text).is_ok_and(|text| text == name);
+    Ok(match open(text)? {
+        Json::Object(fields) => fields.contains_key(name),
+        Json::Array(items) => items.iter().any(|item| is_name(item.get())),
+        _ => is_name(text),
+    })
+}
+
+/// `@>`. Only at the top does an array contain a bare scalar.
+pub fn contains(whole: &str, part: &str) -> Evaluated<bool> {
+    if whole.starts_with('[') && !part.starts_with(['[', '{']) {
+        return contains_at(whole, &format!("[{part}]"), 0);
+    }
+    contains_at(whole, part, 0)
+}
+
+fn contains_at(whole: &str, part: &str, depth: usize) -> Evaluated<bool> {
+    if depth > MAX_DEPTH {
+        return Err(TOO_DEEP);
+    }
+    let in_any = |wholes: &[&RawValue], part: &RawValue| {
+        let mut results = wholes.iter().map(|whole| contains_at(whole.get(), part.get(), depth + 1));
+        results.find(|result| *result != Ok(false)).unwrap_or(Ok(false))
+    };
+    let failure = match (open(whole)?, open(part)?) {
+        (Json::Object(whole), Json::Object(part)) => (part.iter())
+            .map(|(name, part)| in_any(whole.get(name).copied().as_slice(), part))
+            .find(|result| *result != Ok(true)),
+        (Json::Array(whole), Json::Array(part)) => {
+            part.iter().map(|part| in_any(&whole, part)).find(|result| *result != Ok(true))
+        }
+        (Json::Number(a), Json::Number(b)) => return Ok(numeric::compare(a, b).is_eq()),
+        _ => return Ok(whole == part),
+    };
+    failure.unwrap_or(Ok(true))
+}

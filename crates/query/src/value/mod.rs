@@ -1,0 +1,184 @@
+//! Values: read from Postgres's text, compared as it compares them, and printed as it prints them.
+
+pub mod arithmetic;
+pub mod array;
+pub mod cast;
+pub mod interval;
+pub mod json;
+pub mod numeric;
+pub mod text;
+pub mod time;
+mod ty;
+
+use std::borrow::Cow;
+use std::cmp::Ordering;
+
+use array::Array;
+use interval::Interval;
+use sv_log::Key;
+pub use ty::Ty;
+
+use crate::EvalError;
+
+pub type Evaluated<T> = Result<T, EvalError>;
+
+pub const INVALID: EvalError = EvalError("invalid or unsupported input syntax");
+pub const OUT_OF_RANGE: EvalError = EvalError("value out of range");
+pub const DIVISION_BY_ZERO: EvalError = EvalError("division by zero");
+/// Planning rules this out. It is an error instead of a panic so that it could cost only one query.
+pub const MISTYPED: EvalError = EvalError("a value does not have the type that was planned");
+
+/// It borrows from the row where it can, so that comparing does not allocate.
+#[derive(Clone, Debug)]
+pub enum Value<'a> {
+    Null,
+    Bool(bool),
+    Int(i64),
+    Float(f64),
+    /// As Postgres prints it.
+    Numeric(Cow<'a, str>),
+    /// Also a uuid, an enum's label or jsonb, each as Postgres prints it, and `char(n)` without its padding.
+    Text(Cow<'a, str>),
+    /// Microseconds since 1970 in UTC for a date or timestamp, and since midnight for a time.
+    Micros(i128),
+    Interval(Interval),
+    Array(Box<Array<'a>>),
+}
+
+impl<'a> Value<'a> {
+    /// Reads what Postgres, or [`Value::print`], printed.
+    pub fn read(ty: &Ty, text: &'a str) -> Evaluated<Value<'a>> {
+        Ok(match ty {
+            Ty::Bool => Value::Bool(text == "t"),
+            Ty::Int2 | Ty::Int4 | Ty::Int8 => Value::Int(text.parse().map_err(|_| INVALID)?),
+            Ty::Numeric => Value::Numeric(text.into()),
+            Ty::Float4 => Value::Float(text.parse::<f32>().map_err(|_| INVALID)?.into()),
+            Ty::Float8 => Value::Float(text.parse().map_err(|_| INVALID)?),
+            Ty::Char => Value::Text(text.trim_end_matches(' ').into()),
+            Ty::Date | Ty::Timestamp | Ty::Timestamptz => Value::Micros(time::parse_instant(ty, text)?),
+            Ty::Time => Value::Micros(time::parse_time(text)?),
+            Ty::Interval => Value::Interval(Interval::parse(text)?),
+            Ty::Array(element) => Array::parse(text, |text| Value::read(element, text).map(Value::owned))?,
+            _ => Value::Text(text.into()),
+        })
+    }
+
+    /// Reads what a person wrote, as the type's input function does.
+    pub fn input(ty: &Ty, text: &str) -> Evaluated<Value<'static>> {
+        let trimmed = text.trim_ascii();
+        Ok(match ty {
+            Ty::Bool => Value::Bool(input_bool(trimmed)?),
+            Ty::Int2 | Ty::Int4 | Ty::Int8 => cast::integer(ty, trimmed.parse().map_err(|_| INVALID)?)?,
+            Ty::Numeric => Value::Numeric(numeric::input(trimmed)?.into()),
+            Ty::Float4 | Ty::Float8 => input_float(ty, trimmed)?,
+            Ty::Uuid => Value::Text(input_uuid(text).ok_or(INVALID)?.into()),
+            Ty::Jsonb => Value::Text(json::normalise(text, json::Numbers::AsWritten)?.into()),
+            Ty::Enum(ty) if !ty.labels.iter().any(|label| label == text) => {
+                return Err(EvalError("the enum has no such label"));
+            }
+            Ty::Array(element) => Array::parse(text, |text| Value::input(element, text))?,
+            Ty::Opaque(_) => return Err(EvalError("the type is not supported in filters")),
+            _ => Value::read(ty, text)?.owned(),
+        })
+    }
+
+    /// `None` for NULL. It is what Postgres prints if [`Ty::prints_exactly`], and can always be read back.
+    pub fn print(&self, ty: &Ty) -> Option<Cow<'_, str>> {
+        Some(match self {
+            Value::Null => return None,
+            Value::Bool(value) => if *value { "t" } else { "f" }.into(),
+            Value::Int(value) => value.to_string().into(),
+            Value::Float(value) => format!("{value:e}").into(),
+            Value::Numeric(text) | Value::Text(text) => Cow::Borrowed(&**text),
+            Value::Micros(micros) => time::print(ty, *micros).into(),
+            Value::Interval(interval) => interval.to_string().into(),
+            Value::Array(array) => array.print(ty.element()).into(),
+        })
+    }
+
+    /// The key of a column of this type that holds the value.
+    pub fn key(&self, ty: &Ty) -> Key {
+        let form = ty.key_form().unwrap_or(sv_log::KeyForm::Verbatim);
+        Key::new([self.print(ty).as_ref().map(|text| form.canonical(text.as_bytes()))])
+    }
+
+    pub fn is_null(&self) -> bool {
+        matches!(self, Value::Null)
+    }
+
+    /// `None` for NULL, which is SQL's unknown.
+    pub fn truth(&self) -> Option<bool> {
+        if let Value::Bool(value) = self { Some(*value) } else { None }
+    }
+
+    /// The order of two values of one type, with NULL last. Text is in the order of its bytes.
+    pub fn compare(&self, other: &Value<'_>) -> Ordering {
+        match (self, other) {
+            (Value::Bool(a), Value::Bool(b)) => a.cmp(b),
+            (Value::Int(a), Value::Int(b)) => a.cmp(b),
+            // NaN equals itself and is above every number.
+            (Value::Float(a), Value::Float(b)) => a.partial_cmp(b).unwrap_or(a.is_nan().cmp(&b.is_nan())),
+            (Value::Numeric(a), Value::Numeric(b)) => numeric::compare(a, b),
+            (Value::Text(a), Value::Text(b)) => a.cmp(b),
+            (Value::Micros(a), Value::Micros(b)) => a.cmp(b),
+            (Value::Interval(a), Value::Interval(b)) => a.span().cmp(&b.span()),
+            (Value::Array(a), Value::Array(b)) => a.compare(b),
+            _ => self.is_null().cmp(&other.is_null()),
+        }
+    }
+
+    pub fn owned(self) -> Value<'static> {
+        match self {
+            Value::Null => Value::Null,
+            Value::Bool(value) => Value::Bool(value),
+            Value::Int(value) => Value::Int(value),
+            Value::Float(value) => Value::Float(value),
+            Value::Numeric(text) => Value::Numeric(text.into_owned().into()),
+            Value::Text(text) => Value::Text(text.into_owned().into()),
+            Value::Micros(micros) => Value::Micros(micros),
+            Value::Interval(interval) => Value::Interval(interval),
+            Value::Array(array) => {
+                let items = array.items.into_iter().map(Value::owned).collect();
+                Value::Array(Box::new(Array { dimensions: array.dimensions, items }))
+            }
+        }
+    }
+}
+
+impl From<Option<bool>> for Value<'_> {
+    fn from(truth: Option<bool>) -> Self {
+        truth.map_or(Value::Null, Value::Bool)
+    }
+}
+
+fn input_bool(text: &str) -> Evaluated<bool> {
+    let text = text.to_ascii_lowercase();
+    let starts = |words: [&str; 4]| words.iter().any(|word| word.starts_with(&text));
+    match (starts(["true", "yes", "on", "1"]), starts(["false", "no", "off", "0"])) {
+        (yes, no) if yes != no => Ok(yes),
+        _ => Err(INVALID),
+    }
+}
+
+fn input_float(ty: &Ty, text: &str) -> Evaluated<Value<'static>> {
+    let Value::Float(value) = Value::read(ty, text)? else { return Err(MISTYPED) };
+    let digits = text.split(['e', 'E']).next().unwrap_or_default();
+    let is_nonzero_number = digits.bytes().any(|byte| matches!(byte, b'1'..=b'9'));
+    if is_nonzero_number && (value == 0.0 || value.is_infinite()) {
+        return Err(OUT_OF_RANGE);
+    }
+    Ok(Value::Float(value))
+}
+
+/// Braces are optional, and a hyphen may follow any group of four digits.
+fn input_uuid(text: &str) -> Option<String> {
+    let text = text.strip_prefix('{').and_then(|text| text.strip_suffix('}')).unwrap_or(text);
+    let is_group = |group: &str| {
+        !group.is_empty()
+            && group.len().is_multiple_of(4)
+            && group.bytes().all(|byte| byte.is_ascii_hexdigit())
+    };
+    let hex = text.replace('-', "").to_ascii_lowercase();
+    (hex.len() == 32 && text.split('-').all(is_group))
+        .then(|| [&hex[..8], &hex[8..12], &hex[12..16], &hex[16..20], &hex[20..]].join("-"))
+}

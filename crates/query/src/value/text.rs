@@ -1,0 +1,120 @@
+//! What depends on a collation, and `LIKE`.
+
+use serde::Serialize;
+use sv_log::Collation;
+
+use super::Evaluated;
+use crate::EvalError;
+
+fn is_c(locale: &str) -> bool {
+    matches!(locale, "C" | "POSIX")
+}
+
+fn is_utf8(locale: &str) -> bool {
+    locale.to_ascii_lowercase().replace('-', "").ends_with(".utf8")
+}
+
+/// Whether text sorts by code point, which in UTF-8 is by byte. Any other order is a library's secret.
+pub fn orders_by_bytes(collation: &Collation) -> bool {
+    let locale = &collation.order;
+    match collation.provider {
+        'b' => true,
+        'c' => is_c(locale) || (locale.starts_with("C.") && is_utf8(locale)),
+        _ => false,
+    }
+}
+
+/// What `lower` and `upper` do.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub enum Casing {
+    Ascii,
+    /// Unicode's one-to-one mapping, as libc has it.
+    Simple,
+    /// Unicode's full mapping, in which `ß` becomes `SS`.
+    Full,
+}
+
+impl Casing {
+    /// `None` for the languages that have rules of their own.
+    pub fn of(collation: &Collation) -> Option<Casing> {
+        let locale = collation.case.as_str();
+        let language = locale.split(['_', '-', '.', '@']).next().unwrap_or_default();
+        match collation.provider {
+            'b' | 'c' if is_c(locale) => Some(Casing::Ascii),
+            _ if ["tr", "az", "crh", "ku", "tt"].contains(&language) => None,
+            'b' if locale == "PG_UNICODE_FAST" => Some(Casing::Full),
+            'b' | 'c' if is_utf8(locale) => Some(Casing::Simple),
+            'i' if !["lt", "el", "hy"].contains(&language) => Some(Casing::Full),
+            _ => None,
+        }
+    }
+
+    pub fn lower(self, text: &str) -> Evaluated<String> {
+        match self {
+            _ if self == Casing::Ascii || text.is_ascii() => Ok(text.to_ascii_lowercase()),
+            Casing::Full => Ok(settled(text)?.to_lowercase()),
+            _ => Ok(settled(text)?.chars().filter_map(|letter| letter.to_lowercase().next()).collect()),
+        }
+    }
+
+    pub fn upper(self, text: &str) -> Evaluated<String> {
+        match self {
+            _ if self == Casing::Ascii || text.is_ascii() => Ok(text.to_ascii_uppercase()),
+            Casing::Full => Ok(settled(text)?.to_uppercase()),
+            _ => Ok(settled(text)?.chars().map(simple_upper).collect()),
+        }
+    }
+}
+
+/// Refuses the letters that gained a case after Unicode 11, since the source's library may not know them.
+fn settled(text: &str) -> Evaluated<&str> {
+    let is_recent = |letter: char| {
+        matches!(u32::from(letter), 0x19b | 0x264 | 0x282 | 0x1c89 | 0x1c8a | 0x1d8e | 0x2c2f | 0x2c5f | 0xa794
+            | 0xa7ba..=0xa7f6 | 0x10570..=0x105bc | 0x10d50..=0x10d85 | 0x16ea0..=0x16ed3)
+    };
+    match text.contains(is_recent) {
+        true => Err(EvalError("the case of a letter in the text depends on the source's version of Unicode")),
+        false => Ok(text),
+    }
+}
+
+fn simple_upper(letter: char) -> char {
+    let mut full = letter.to_uppercase();
+    let simple = match u32::from(letter) {
+        _ if full.len() == 1 => full.next(),
+        // Greek with a subscript iota is all that has both a longer mapping and a one-to-one mapping.
+        code @ (0x1f80..=0x1f87 | 0x1f90..=0x1f97 | 0x1fa0..=0x1fa7) => char::from_u32(code + 8),
+        code @ (0x1fb3 | 0x1fc3 | 0x1ff3) => char::from_u32(code + 9),
+        _ => None,
+    };
+    simple.unwrap_or(letter)
+}
+
+/// On a mismatch only the last `%` needs to take another character, so no pattern takes exponential time.
+pub fn like(text: &str, pattern: &str, escape: Option<char>) -> Evaluated<bool> {
+    let (mut text, mut pattern) = (text.chars(), pattern.chars());
+    let mut last_wildcard = None;
+    loop {
+        let matched = match pattern.next() {
+            None if text.as_str().is_empty() => return Ok(true),
+            None => false,
+            next if next == escape => match (text.next(), pattern.next()) {
+                (Some(_), None) => return Err(EvalError("LIKE pattern must not end with escape character")),
+                (found, wanted) => found.is_some() && found == wanted,
+            },
+            Some('%') => {
+                last_wildcard = Some((text.clone(), pattern.clone()));
+                true
+            }
+            Some('_') => text.next().is_some(),
+            wanted => text.next() == wanted,
+        };
+        if !matched {
+            let Some((taken, rest)) = &mut last_wildcard else { return Ok(false) };
+            if taken.next().is_none() {
+                return Ok(false);
+            }
+            (text, pattern) = (taken.clone(), rest.clone());
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Dates, times and timestamps. The time zone is always UTC, so all three kinds of instant share one scale.
+
+use std::fmt::Write;
+
+use super::interval::Interval;
+use super::{Evaluated, INVALID, OUT_OF_RANGE, Ty, Value};
+use crate::EvalError;
+
+pub const SECOND: i128 = 1_000_000;
+pub const DAY: i128 = 86_400 * SECOND;
+
+const EARLIEST: i128 = days_from(-4713, 11, 24) as i128 * DAY;
+const END_OF_TIMESTAMPS: i128 = days_from(294_277, 1, 1) as i128 * DAY;
+const END_OF_DATES: i128 = days_from(5_874_898, 1, 1) as i128 * DAY;
+const NOT_ISO: EvalError = EvalError("write it as in 2024-12-31 or 2024-12-31T23:59:59.5+01:00");
+
+pub fn is_infinite(micros: i128) -> bool {
+    micros == i128::MIN || micros == i128::MAX
+}
+
+/// Days since 1970 in the proleptic Gregorian calendar, in which year 0 is 1 BC.
+const fn days_from(year: i64, month: i64, day: i64) -> i64 {
+    // Counting from March puts the leap day last.
+    let (year, month) = if month > 2 { (year, month - 3) } else { (year - 1, month + 9) };
+    let leap_days = year.div_euclid(4) - year.div_euclid(100) + year.div_euclid(400);
+    year * 365 + leap_days + (153 * month + 2) / 5 + day - 719_469
+}
+
+fn days_in(year: i64, month: i64) -> i64 {
+    days_from(year + month / 12, month % 12 + 1, 1) - days_from(year, month, 1)
+}
+
+/// The year, month and day of a finite instant.
+fn calendar(micros: i128) -> (i64, i64, i64) {
+    let days = micros.div_euclid(DAY) as i64;
+    let mut year = 1971 + (days * 400).div_euclid(146_097);
+    while days_from(year, 1, 1) > days {
+        year -= 1;
+    }
+    let month = (2..=12).rev().find(|month| days_from(year, *month, 1) <= days).unwrap_or(1);
+    (year, month, days - days_from(year, month, 1) + 1)
+}
+
+/// Infinity stays as it is, and any other result must be in the range of `ty`.
+pub fn add(ty: &Ty, instant: i128, micros: i128) -> Evaluated<i128> {
+    if is_infinite(instant) {
+        return Ok(instant);
+    }
+    let end = if *ty == Ty::Date { END_OF_DATES } else { END_OF_TIMESTAMPS };
+    Some(instant + micros).filter(|sum| (EARLIEST..end).contains(sum)).ok_or(OUT_OF_RANGE)
+}
+
+/// Months come first, and stop at the month's last day.
+pub fn add_interval(instant: i128, interval: Interval) -> Evaluated<i128> {
+    let interval = interval.finite()?;
+    if is_infinite(instant) {
+        return Ok(instant);
+    }
+    let (year, month, day) = calendar(instant);
+    let months = year * 12 + month - 1 + i64::from(interval.months);
+    let (year, month) = (months.div_euclid(12), months.rem_euclid(12) + 1);
+    let date = i128::from(days_from(year, month, day.min(days_in(year, month)))) * DAY;
+    let steps = [instant.rem_euclid(DAY), i128::from(interval.days) * DAY, interval.micros.into()];
+    steps.into_iter().try_fold(date, |instant, step| add(&Ty::Timestamp, instant, step))
+}
+
+/// In days if `ty` is an integer, and otherwise as an interval.
+pub fn difference(ty: &Ty, a: i128, b: i128) -> Evaluated<Value<'static>> {
+    if is_infinite(a) || is_infinite(b) {
+        return Err(EvalError("cannot subtract infinite dates or timestamps"));
+    }
+    let (days, micros) = ((a - b) / DAY, (a - b) % DAY);
+    Ok(if ty.is_integer() {
+        Value::Int(days as i64)
+    } else {
+        Value::Interval(Interval::new(0, days, micros)?)
+    })
+}
+
+pub fn parse_instant(ty: &Ty, text: &str) -> Evaluated<i128> {
+    let text = text.trim_ascii();
+    let words = [("infinity", i128::MAX), ("-infinity", i128::MIN), ("epoch", 0)];
+    if let Some((_, instant)) = words.iter().find(|(word, _)| text.eq_ignore_ascii_case(word)) {
+        return Ok(*instant);
+    }
+    let before_christ = text.strip_suffix(" BC").or(text.strip_suffix(" bc"));
+    let mut scanner = Scanner(before_christ.unwrap_or(text));
+    let date = scanner.date(before_christ.is_some()).ok_or(NOT_ISO)?;
+    let has_time = scanner.eat("T") || scanner.eat(" ");
+    let (time, offset) = if has_time { scanner.time().zip(scanner.offset()).ok_or(NOT_ISO)? } else { (0, 0) };
+    match ty {
+        _ if !scanner.0.is_empty() => Err(NOT_ISO),
+        Ty::Date => add(ty, date, 0),
+        Ty::Timestamp => add(ty, date, time),
+        _ => add(ty, date, time - offset),
+    }
+}
+
+pub fn parse_time(text: &str) -> Evaluated<i128> {
+    let mut scanner = Scanner(text.trim_ascii());
+    let (time, _) = scanner.time().zip(scanner.offset()).ok_or(INVALID)?;
+    if scanner.0.is_empty() { Ok(time) } else { Err(INVALID) }
+}
+
+pub fn print(ty: &Ty, micros: i128) -> String {
+    if is_infinite(micros) {
+        return if micros < 0 { "-infinity" } else { "infinity" }.into();
+    }
+    if *ty == Ty::Time {
+        return print_time(micros);
+    }
+    let (year, month, day) = calendar(micros);
+    let mut text = format!("{:04}-{month:02}-{day:02}", if year > 0 { year } else { 1 - year });
+    if *ty != Ty::Date {
+        let zone = if *ty == Ty::Timestamptz { "+00" } else { "" };
+        let _ = write!(text, " {}{zone}", print_time(micros.rem_euclid(DAY)));
+    }
+    text + if year > 0 { "" } else { " BC" }
+}
+
+fn print_time(micros: i128) -> String {
+    let seconds = micros / SECOND;
+    let text =
+        format!("{:02}:{:02}:{:02}.{:06}", seconds / 3600, seconds / 60 % 60, seconds % 60, micros % SECOND);
+    text.trim_end_matches('0').trim_end_matches('.').into()
+}
+
+/// The text that is still to be read.
+pub struct Scanner<'a>(pub &'a str);
+
+impl<'a> Scanner<'a> {
+    pub fn eat(&mut self, prefix: &str) -> bool {
+        self.0.strip_prefix(prefix).map(|rest| self.0 = rest).is_some()
+    }
+
+    pub fn take_while(&mut self, test: impl Fn(char) -> bool) -> &'a str {
+        let (taken, rest) = self.0.split_at(self.0.find(|next| !test(next)).unwrap_or(self.0.len()));
+        self.0 = rest;
+        taken
+    }
+
+    pub fn number(&mut self, fewest_digits: usize, most_digits: usize) -> Option<i64> {
+        let digits = self.take_while(|next| next.is_ascii_digit());
+        (fewest_digits..=most_digits).contains(&digits.len()).then(|| digits.parse().ok())?
+    }
+
+    /// An optional fraction of a second, rounded to microseconds through a float as Postgres does.
+    pub fn fraction(&mut self) -> Option<i128> {
+        let start = self.0;
+        if !self.eat(".") {
+            return Some(0);
+        }
+        let digits = self.take_while(|next| next.is_ascii_digit()).len();
+        let fraction: f64 = start[..=digits].parse().ok().filter(|_| digits <= 30)?;
+        Some((fraction * 1e6).round_ties_even() as i128)
+    }
+
+    /// `:MM` and an optional `:SS.F`, in microseconds.
+    pub fn minutes_and_seconds(&mut self) -> Option<i128> {
+        let minutes = self.eat(":").then(|| self.number(1, 2))??;
+        let (seconds, fraction) = if self.eat(":") { (self.number(1, 2)?, self.fraction()?) } else { (0, 0) };
+        (minutes < 60 && seconds < 60).then(|| i128::from(minutes * 60 + seconds) * SECOND + fraction)
+    }
+
+    fn date(&mut self, before_christ: bool) -> Option<i128> {
+        let year = self.number(4, 7).filter(|year| *year > 0)?;
+        let year = if before_christ { 1 - year } else { year };
+        let month = self.eat("-").then(|| self.number(1, 2))?.filter(|month| (1..=12).contains(month))?;
+        let day = self.eat("-").then(|| self.number(1, 2))??;
+        (1..=days_in(year, month)).contains(&day).then(|| i128::from(days_from(year, month, day)) * DAY)
+    }
+
+    fn time(&mut self) -> Option<i128> {
+        let hours = i128::from(self.number(1, 2)?);
+        Some(hours * 3600 * SECOND + self.minutes_and_seconds()?).filter(|time| *time <= DAY)
+    }
+
+    /// An optional `Z`, `UTC`, `+HH`, `+HHMM` or `+HH:MM`.
+    fn offset(&mut self) -> Option<i128> {
+        self.eat(" ");
+        let sign = if self.eat("-") { -1 } else { i128::from(self.eat("+")) };
+        if sign == 0 {
+            let _ = self.eat("Z") || self.eat("UTC") || self.eat("GMT");
+            return Some(0);
+        }
+        let digits = self.take_while(|next| next.is_ascii_digit());
+        let (hours, minutes): (i128, i128) = match digits.len() {
+            1 | 2 => (digits.parse().ok()?, if self.eat(":") { self.number(2, 2)?.into() } else { 0 }),
+            4 => (digits[..2].parse().ok()?, digits[2..].parse().ok()?),
+            _ => return None,
+        };
+        (hours < 16 && minutes < 60).then_some(sign * (hours * 60 + minutes) * 60 * SECOND)
+    }
+}

@@ -1,0 +1,150 @@
+//! Which paths are chosen, what is shared, and what a migration disturbs.
+
+use sv_log::{Catalog, Position, TypeKind};
+use sv_query::{Keys, Params, Plan, Query, Shape};
+
+use crate::schema::{self, altered, kestrel, shape};
+
+const VISIBLE: &str = "project_id IN (SELECT project_id FROM team_projects WHERE team_id IN \
+                       (SELECT team_id FROM team_members WHERE user_id = $1))";
+const ACTIVE: &str = "project_id IN (SELECT id FROM projects WHERE org_id = 1 AND NOT archived)";
+
+fn plan(catalog: &Catalog, filter: &str) -> (Plan, Params) {
+    schema::plan(catalog, &shape("tasks", filter, &["7", "8"])).unwrap()
+}
+
+/// Each select's paths, with `!` if it is keyed.
+fn routes(catalog: &Catalog, filter: &str) -> String {
+    let (plan, params) = plan(catalog, filter);
+    let selects = plan.selects.iter().map(|select| {
+        let paths = select.paths.iter().map(|path| {
+            let column = |(slot, _): &(u16, _)| &*catalog.tables[&select.table].column(*slot).unwrap().name;
+            let by = path.index.by.0.iter().map(column).collect::<Vec<_>>().join(",");
+            match path.keys {
+                Keys::Constant(constant) => {
+                    format!("{by}={:?}", params.keys(constant)).replace(['"', '[', ']'], "")
+                }
+                Keys::Values(select) => format!("{by}=#{select}"),
+            }
+        });
+        paths.collect::<Vec<_>>().join(" | ") + if select.keyed { "!" } else { "" }
+    });
+    selects.collect::<Vec<_>>().join("; ")
+}
+
+#[test]
+fn filters_take_their_most_selective_path() {
+    let members = "assignee_id IN (SELECT user_id FROM team_members WHERE team_id = $1)";
+    for (filter, expected) in [
+        (VISIBLE, "project_id=#1!; team_id=#2!; user_id=7!"),
+        (&format!("assignee_id = $1 AND {ACTIVE}"), "assignee_id=7; org_id=1!"),
+        (&format!("{VISIBLE} AND assignee_id = $1"), "assignee_id=7; team_id=#2!; user_id=7!"),
+        (&format!("label_id = $2 AND {members}"), "label_id=8; team_id=7!"),
+        (&format!("done = false AND {ACTIVE}"), "project_id=#1!; org_id=1!"),
+        (&format!("mood = 'ok' AND {ACTIVE}"), "project_id=#1; org_id=1!"),
+        (&format!("assignee_id = 3 OR {ACTIVE}"), "assignee_id=3 | project_id=#1!; org_id=1!"),
+        (&format!("NOT {ACTIVE}"), "=; org_id=1!"),
+        ("label_id = 1 AND id = 2", "id=2"),
+        ("label_id = 2 OR label_id IN (1, 2.0, 2.5, NULL, 9999999999)", "label_id=1, 2!"),
+        ("(label_id = 1 AND done) OR (label_id = 2 AND id > 3)", "label_id=1, 2"),
+        ("label_id = 1 OR id > 3", "="),
+        ("label_id = 1 OR 1 = 0", "label_id=1!"),
+        ("label_id = ANY('{}')", "label_id=!"),
+        ("NOT done", "done=f!"),
+        ("title IS NULL", "=!"),
+    ] {
+        assert_eq!(routes(&kestrel(), filter), expected, "{filter}");
+    }
+    let (never, params) = plan(&kestrel(), "1 = 0");
+    assert!(matches!(never.selects[0].paths[0].keys, Keys::Constant(it) if params.keys(it).is_empty()));
+}
+
+#[test]
+fn hints_turn_a_filter_away_from_a_poor_column() {
+    let filter = format!("status = 'open' AND {ACTIVE}");
+    let few = altered(&kestrel(), 1, |tasks| {
+        (tasks.columns[5].distinct, tasks.columns[5].indexed) = (Some(4), true)
+    });
+    let unindexed = altered(&kestrel(), 1, |tasks| tasks.columns[1].indexed = true);
+    assert_eq!(routes(&kestrel(), &filter), "status=open; org_id=1!");
+    assert_eq!(routes(&few, &filter), "project_id=#1; org_id=1!");
+    assert_eq!(routes(&unindexed, &filter), "project_id=#1; org_id=1!");
+}
+
+#[test]
+fn exists_and_joins_use_the_views_of_the_nested_form() {
+    let views = |filter: &str| {
+        assert_eq!(routes(&kestrel(), filter), "project_id=#1!; team_id=#2!; user_id=7!");
+        plan(&kestrel(), filter).0.selects[1..].iter().map(|select| select.paths[0].view).collect::<Vec<_>>()
+    };
+    let join = "FROM team_members m JOIN team_projects p ON p.team_id = m.team_id WHERE m.user_id = $1";
+    assert_eq!(views(&format!("project_id IN (SELECT project_id {join})")), views(VISIBLE));
+    assert_eq!(
+        views(&format!("EXISTS (SELECT 1 {join} AND p.project_id = tasks.project_id)")),
+        views(VISIBLE)
+    );
+}
+
+#[test]
+fn constants_are_not_part_of_a_plan() {
+    let long =
+        format!("label_id IN ({})", (0..20_000).map(|it| it.to_string()).collect::<Vec<_>>().join(","));
+    let filters =
+        ["label_id = $1", "7 = label_id", "label_id = ANY('{1,2}')", "label_id = 1 OR label_id = 3", &long];
+    let plans = filters.map(|filter| plan(&kestrel(), filter));
+    assert!(plans.iter().all(|(plan, _)| plan.digest == plans[0].0.digest));
+    assert_eq!(plans[0].1.digest(), plans[1].1.digest());
+    assert_ne!(plans[0].1.digest(), plans[2].1.digest());
+    assert_ne!(plans[0].0.digest, plan(&kestrel(), "label_id <> 7").0.digest);
+    assert!(plan(&kestrel(), &format!("assignee_id = $1 AND {VISIBLE}")).1.bytes() <= 100);
+}
+
+#[test]
+fn only_a_migration_of_what_a_query_uses_disturbs_it() {
+    let before = kestrel();
+    let narrow = |filter: &str| Shape { columns: Some("id,\"title\"".into()), ..shape("tasks", filter, &[]) };
+    let (plan, _) = schema::plan(&before, &narrow(&format!("mood = 'ok' AND {ACTIVE}"))).unwrap();
+    let relabelled = altered(&before, 1, |tasks| {
+        tasks.columns[7].ty.kind = TypeKind::Enum(vec!["new".into(), "ok".into()]);
+    });
+    assert!(plan.holds_in(&before) && plan.holds_in(&relabelled));
+    assert!(plan.holds_in(&altered(&before, 1, |tasks| tasks.columns[3].generation = Position(9))));
+    assert!(plan.holds_in(&altered(&before, 1, |tasks| drop(tasks.columns.pop()))));
+    assert!(plan.holds_in(&altered(&before, 3, |other| other.generation = Position(9))));
+
+    assert!(!schema::plan(&before, &narrow("mood > 'ok'")).unwrap().0.holds_in(&relabelled));
+    assert!(!plan.holds_in(&altered(&before, 1, |tasks| tasks.columns[4].not_null = true)));
+    assert!(!plan.holds_in(&altered(&before, 1, |tasks| tasks.columns[4].generation = Position(9))));
+    assert!(!plan.holds_in(&altered(&before, 2, |projects| projects.generation = Position(9))));
+    assert!(!plan.holds_in(&altered(&before, 2, |projects| projects.name.name = "other".into())));
+    let rewritten = altered(&before, 2, |projects| projects.columns[2].generation = Position(9));
+    let (after, _) = schema::plan(&rewritten, &narrow(&format!("mood = 'ok' AND {ACTIVE}"))).unwrap();
+    assert!(!plan.holds_in(&rewritten));
+    assert_eq!((plan.since, after.since), (Position(1), Position(9)));
+    assert_ne!(plan.selects[1].paths[0].view, after.selects[1].paths[0].view);
+}
+
+/// Handles carry these, so a change here makes every client of an upgraded engine refetch.
+#[test]
+fn digests_are_the_same_in_every_build() {
+    let filter = format!("lower(title) LIKE 'a%' AND id + 1 > $2 AND title IS NOT NULL AND {VISIBLE}");
+    let (plan, params) = plan(&kestrel(), &filter);
+    let hash = Query::parse(&shape("tasks", &filter, &["7", "8"])).unwrap().hash();
+    let digests = [plan.digest, params.digest(), plan.selects[1].paths[0].view].map(u128::from_be_bytes);
+    assert_eq!(
+        format!("{hash:x} {digests:x?}"),
+        "6ca10f2e41cbdc3e [cadc8f073fa87ca0e8c8534253eb5046, 6c0b433714858c7a1509cbb1bcb6a455, 78f63ae4907fd079ad548938923775cd]"
+    );
+}
+
+#[test]
+fn a_plan_explains_itself() {
+    let catalog = altered(&kestrel(), 1, |tasks| tasks.columns[2].indexed = true);
+    let (plan, params) = plan(&catalog, &format!("assignee_id = $1 AND {ACTIVE}"));
+    let text = plan.explain(&params);
+    assert!(text.contains("by (\"assignee_id\") = 7") && text.contains("through view"), "{text}");
+    assert_eq!(
+        plan.missing_indexes(),
+        ["CREATE INDEX CONCURRENTLY ON \"public\".\"projects\" (\"org_id\");"]
+    );
+}

@@ -1,0 +1,85 @@
+//! Catalogs for tests, written by hand.
+
+use std::sync::Arc;
+
+use sv_log::{Catalog, Collation, Column, Position, Table, TableId, TableName, Type, TypeKind};
+use sv_query::{Params, Plan, Query, QueryError, Shape};
+
+pub const MOODS: [&str; 4] = ["sad", "ok", "Happy", "a b"];
+
+pub fn libc(locale: &str) -> Collation {
+    Collation { provider: 'c', order: locale.into(), case: locale.into(), deterministic: true }
+}
+
+/// Each column is `name type`, and the first is the primary key.
+pub fn table(id: u32, name: &str, columns: &[&str]) -> Table {
+    let column = |(slot, text): (u16, &&str)| {
+        let (name, ty) = text.split_once(' ').unwrap();
+        let element = ty.trim_end_matches("[]");
+        let kind = if element == "mood" {
+            TypeKind::Enum(MOODS.map(String::from).into())
+        } else {
+            TypeKind::Builtin
+        };
+        Column {
+            slot,
+            name: name.into(),
+            ty: Type { name: element.into(), oid: 0, kind, dimensions: (element != ty).into(), modifier: -1 },
+            not_null: false,
+            collation: libc("C.UTF-8"),
+            generation: Position(1),
+            unavailable: None,
+            indexed: false,
+            distinct: None,
+        }
+    };
+    Table {
+        id: TableId(id),
+        name: TableName { schema: "public".into(), name: name.into() },
+        generation: Position(1),
+        columns: (0..).zip(columns).map(column).collect(),
+        primary_key: vec![0],
+        deleted_shapes: Default::default(),
+    }
+}
+
+pub fn catalog(tables: impl IntoIterator<Item = Table>) -> Catalog {
+    let tables = tables.into_iter().map(|table| (table.id, Arc::new(table))).collect();
+    Catalog { tables, ..Catalog::default() }
+}
+
+pub fn kestrel() -> Catalog {
+    let tasks = [
+        "id int8",
+        "project_id int8",
+        "assignee_id int8",
+        "label_id int4",
+        "title text",
+        "status text",
+        "done bool",
+        "mood mood",
+        "place point",
+    ];
+    catalog([
+        table(1, "tasks", &tasks),
+        table(2, "projects", &["id int8", "org_id int4", "archived bool"]),
+        table(3, "team_projects", &["id int8", "team_id int4", "project_id int8"]),
+        table(4, "team_members", &["id int8", "team_id int4", "user_id int8"]),
+    ])
+}
+
+/// The catalog after a change to one table.
+pub fn altered(catalog: &Catalog, table: u32, change: impl FnOnce(&mut Table)) -> Catalog {
+    let mut catalog = catalog.clone();
+    change(Arc::make_mut(catalog.tables.get_mut(&TableId(table)).unwrap()));
+    catalog
+}
+
+pub fn shape(table: &str, filter: &str, params: &[&str]) -> Shape {
+    let params = (1..).zip(params).map(|(number, value)| (number, value.to_string())).collect();
+    Shape { table: table.into(), filter: Some(filter.into()), params, ..Shape::default() }
+}
+
+pub fn plan(catalog: &Catalog, shape: &Shape) -> Result<(Plan, Params), QueryError> {
+    Query::parse(shape)?.plan(catalog)
+}
