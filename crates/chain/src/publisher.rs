@@ -41,8 +41,9 @@ impl ChainPublisher {
             async move { appender.run(&backlog, &published, release).await }
         });
         if let Some(network) = &shared.network {
-            let (backlog, size) = (backlog.clone(), network.max_message_bytes());
-            tasks.spawn(network.answer(Box::new(move |asked| seal(&answer(&backlog, epoch, asked, size)))));
+            let (backlog, message_bytes) = (backlog.clone(), network.max_message_bytes());
+            let repairer = Mutex::new(Repairer { backlog, epoch, message_bytes, last: None });
+            tasks.spawn(network.answer(Box::new(move |question| seal(&repairer.lock().answer(question)))));
         }
         ChainPublisher {
             shared,
@@ -73,14 +74,26 @@ impl ChainPublisher {
     }
 }
 
-fn answer(backlog: &Mutex<Backlog>, epoch: Epoch, question: &[u8], message_bytes: usize) -> Option<Part> {
-    let question = unseal::<Question>(question).ok().filter(|question| question.epoch == epoch)?;
-    let (links, _) = backlog.lock().after(question.after, piece_bytes(message_bytes))?;
-    links[0]
-        .continues(question.after)
-        .then(|| split(&links, message_bytes))?
-        .get(question.index as usize)
-        .cloned()
+/// Answers readers that have a gap.
+struct Repairer {
+    backlog: Arc<Mutex<Backlog>>,
+    epoch: Epoch,
+    message_bytes: usize,
+    /// The last answer. A large one is asked for part by part, and many readers have the same gap.
+    last: Option<(Mark, Vec<Part>)>,
+}
+
+impl Repairer {
+    fn answer(&mut self, question: &[u8]) -> Option<Part> {
+        let Question { after, index, .. } =
+            unseal::<Question>(question).ok().filter(|it| it.epoch == self.epoch)?;
+        if self.last.as_ref().is_none_or(|(answered, _)| *answered != after) {
+            let found = self.backlog.lock().after(after, piece_bytes(self.message_bytes));
+            let (links, _) = found.filter(|(links, _)| links[0].continues(after))?;
+            self.last = Some((after, split(&links, self.message_bytes)));
+        }
+        self.last.as_ref()?.1.get(index as usize).cloned()
+    }
 }
 
 #[async_trait]

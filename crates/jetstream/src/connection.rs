@@ -1,0 +1,154 @@
+//! One process's connection to NATS.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use async_nats::{Client, ConnectErrorKind, ConnectOptions, Event, ReconnectToServer, Server, ServerAddr};
+use percent_encoding::percent_decode_str;
+use sv_chain::Chain;
+
+use crate::network::NatsNetwork;
+use crate::stream::StreamRecords;
+
+/// The third unanswered ping in a row moves the client to another server.
+const PING_INTERVAL: Duration = Duration::from_millis(400);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// It has no `Debug`, since the URLs may hold secrets.
+#[derive(Clone)]
+pub struct Options {
+    /// Separated by commas. A URL may carry `user:password@` or `token@`, and `tls://` demands TLS.
+    pub urls: String,
+    /// Starts every subject and names the stream, so that installations can share servers.
+    pub prefix: String,
+    /// A `.creds` file.
+    pub credentials: Option<PathBuf>,
+    /// The authorities to trust, if not the system's.
+    pub root_certificates: Option<PathBuf>,
+    /// A certificate and its key, for servers that ask for one.
+    pub client_certificate: Option<(PathBuf, PathBuf)>,
+    /// If no server is up yet, keep trying in the background instead of failing.
+    pub patient: bool,
+}
+
+impl Options {
+    pub fn new(urls: impl Into<String>) -> Options {
+        Options {
+            urls: urls.into(),
+            prefix: "sharedview".into(),
+            credentials: None,
+            root_certificates: None,
+            client_certificate: None,
+            patient: true,
+        }
+    }
+
+    async fn for_client(&self, servers: &[ServerAddr]) -> Result<ConnectOptions, ConnectError> {
+        // Take the servers in turn, so that one that has stopped answering is not tried again first.
+        let turn = AtomicUsize::new(rand::random::<u16>().into());
+        let next_server = move |servers: Vec<Server>, _| {
+            let index = turn.fetch_add(1, Ordering::Relaxed).checked_rem(servers.len());
+            std::future::ready(
+                index.map(|index| ReconnectToServer { addr: servers[index].addr.clone(), delay: None }),
+            )
+        };
+        let mut options = ConnectOptions::new()
+            .name(&self.prefix)
+            .ping_interval(PING_INTERVAL)
+            .connection_timeout(CONNECT_TIMEOUT)
+            .reconnect_to_server_callback(next_server)
+            .reconnect_delay_callback(|attempts| Duration::from_millis(10) * attempts.min(25) as u32)
+            .client_capacity(256)
+            .subscription_capacity(1024)
+            .event_callback(|event| async move { report(&event) });
+        let decode = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+        options = match servers.iter().find_map(|server| Some((server.username()?, server.password()))) {
+            Some((user, Some(password))) => options.user_and_password(decode(user), decode(password)),
+            Some((token, None)) => options.token(decode(token)),
+            None => options,
+        };
+        if let Some(path) = &self.credentials {
+            let unreadable = |error| ConnectError(format!("cannot read {}: {error}", path.display()));
+            options = options.credentials_file(path).await.map_err(unreadable)?;
+        }
+        if let Some(path) = &self.root_certificates {
+            options = options.add_root_certificates(path.clone()).require_tls(true);
+        }
+        if let Some((certificate, key)) = self.client_certificate.clone() {
+            options = options.add_client_certificate(certificate, key).require_tls(true);
+        }
+        Ok(options)
+    }
+}
+
+fn report(event: &Event) {
+    match event {
+        Event::Connected => tracing::info!("connected to NATS"),
+        Event::Disconnected => {
+            metrics::counter!("sharedview_nats_disconnections_total").increment(1);
+            tracing::warn!("lost the connection to NATS");
+        }
+        Event::ServerError(_) | Event::SlowConsumer(_) => tracing::warn!(%event, "trouble with NATS"),
+        _ => tracing::debug!(%event, "NATS"),
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct ConnectError(String);
+
+#[derive(Clone)]
+pub struct Nats {
+    client: Client,
+    prefix: String,
+}
+
+impl Nats {
+    pub async fn connect(options: Options) -> Result<Nats, ConnectError> {
+        let allowed = |character: char| character.is_ascii_alphanumeric() || "-_".contains(character);
+        if options.prefix.is_empty() || !options.prefix.chars().all(allowed) {
+            return Err(ConnectError("the NATS prefix must be letters, digits, '-' and '_'".into()));
+        }
+        let servers: Result<Vec<ServerAddr>, _> =
+            options.urls.split(',').map(|url| url.trim().parse()).collect();
+        // The parser's own message could quote a password.
+        let malformed = |_| ConnectError("NATS URLs look like nats://host:4222, with commas between".into());
+        let servers = servers.map_err(malformed)?;
+        let mut connected = options.for_client(&servers).await?.connect(&servers).await;
+        if let Err(error) = &connected
+            && matches!(
+                error.kind(),
+                ConnectErrorKind::Io | ConnectErrorKind::Dns | ConnectErrorKind::TimedOut
+            )
+            && options.patient
+        {
+            tracing::warn!(%error, "cannot reach NATS yet");
+            connected =
+                options.for_client(&servers).await?.retry_on_initial_connect().connect(&servers).await;
+        }
+        let client = connected.map_err(|error| ConnectError(format!("cannot connect to NATS: {error}")))?;
+        Ok(Nats { client, prefix: options.prefix })
+    }
+
+    pub fn client(&self) -> Client {
+        self.client.clone()
+    }
+
+    /// The log uses the subjects under `<prefix>.log`.
+    pub fn prefix(&self) -> &str {
+        &self.prefix
+    }
+
+    /// Call it once and share the result, since each subscribes anew.
+    pub fn log(&self, config: sv_chain::Config) -> Arc<Chain> {
+        let records = StreamRecords::new(self.client(), &self.prefix, config.max_bytes);
+        Chain::new(Arc::new(records), Some(Arc::new(NatsNetwork::new(self.client(), &self.prefix))), config)
+    }
+}
+
+/// Half the server's limit, because JetStream's own replies carry a message in base64.
+pub(crate) fn max_message_bytes(client: &Client) -> usize {
+    client.max_payload().min(1 << 20) / 2
+}

@@ -1,0 +1,178 @@
+//! The saved log as a JetStream stream of one subject.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use async_nats::Client;
+use async_nats::jetstream::context::{CreateStreamErrorKind, PublishErrorKind};
+use async_nats::jetstream::message::{PublishMessage, StreamMessage};
+use async_nats::jetstream::stream::{Config, DirectGetErrorKind, RawMessageErrorKind, Stream};
+use async_nats::jetstream::{self, Context, ErrorCode};
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use sv_chain::{Freshness, Records, Stored};
+use sv_ports::LogError;
+use tokio::time::{Instant, timeout};
+
+use crate::connection::max_message_bytes;
+
+/// A request that is sent during an election is never answered.
+const PATIENCE: Duration = Duration::from_secs(2);
+const CREATION_PATIENCE: Duration = Duration::from_secs(10);
+const REVIEW_INTERVAL: Duration = Duration::from_secs(10);
+const REPLICAS: usize = 3;
+
+pub struct StreamRecords {
+    client: Client,
+    context: Context,
+    config: Config,
+    subject: String,
+    next_review: Mutex<Instant>,
+}
+
+fn unavailable(error: impl Display) -> LogError {
+    LogError::Unavailable(format!("JetStream: {error}"))
+}
+
+async fn within<T>(
+    patience: Duration,
+    call: impl Future<Output = Result<T, LogError>>,
+) -> Result<T, LogError> {
+    let silent = |_| unavailable("no answer; check that most NATS servers are up, with JetStream enabled");
+    timeout(patience, call).await.map_err(silent)?
+}
+
+impl StreamRecords {
+    pub fn new(client: Client, prefix: &str, max_bytes: u64) -> StreamRecords {
+        let subject = format!("{prefix}.log.record");
+        // There is no age limit here: the writer trims by age, so that the end outlives a long stop.
+        let config = Config {
+            name: format!("{prefix}_log"),
+            subjects: vec![subject.clone()],
+            max_bytes: max_bytes.try_into().unwrap_or(i64::MAX),
+            num_replicas: REPLICAS,
+            allow_direct: true,
+            ..Config::default()
+        };
+        let mut context = jetstream::new(client.clone());
+        context.set_timeout(CREATION_PATIENCE);
+        StreamRecords { client, context, config, subject, next_review: Mutex::new(Instant::now()) }
+    }
+
+    /// With as many replicas as the servers can give now.
+    async fn create(&self) -> Result<(), LogError> {
+        let mut refusal = String::new();
+        for num_replicas in (1..=REPLICAS).rev() {
+            let created = self.context.create_stream(Config { num_replicas, ..self.config.clone() }).await;
+            let Err(error) = created else { return Ok(()) };
+            match error.kind() {
+                CreateStreamErrorKind::JetStream(error) => match error.error_code() {
+                    ErrorCode::STREAM_NAME_EXIST => return Ok(()),
+                    ErrorCode::CLUSTER_NOT_AVAILABLE => return Err(unavailable(error)),
+                    _ => refusal = error.to_string(),
+                },
+                _ => return Err(unavailable(error)),
+            }
+        }
+        let Config { name, max_bytes, .. } = &self.config;
+        Err(unavailable(format!(
+            "cannot create the stream {name}, which reserves {max_bytes} bytes: {refusal}"
+        )))
+    }
+
+    /// Now and then, gives the stream the replicas that it could not have at first, and today's size.
+    fn review(&self) {
+        let mut next_review = self.next_review.lock();
+        if Instant::now() < *next_review {
+            return;
+        }
+        *next_review = Instant::now() + REVIEW_INTERVAL;
+        let (context, wanted) = (self.context.clone(), self.config.clone());
+        let replicas = if self.client.server_info().cluster.is_some() { REPLICAS } else { 1 };
+        tokio::spawn(async move {
+            let Ok(stream) = context.get_stream(&wanted.name).await else { return };
+            let actual = &stream.cached_info().config;
+            let num_replicas = actual.num_replicas.max(replicas);
+            let wanted = Config { num_replicas, max_bytes: wanted.max_bytes, ..actual.clone() };
+            if wanted != *actual
+                && let Err(error) = context.update_stream(wanted).await
+            {
+                tracing::warn!(%error, replicas = actual.num_replicas, "cannot give the stream its replicas and size");
+            }
+        });
+    }
+
+    async fn stream(&self) -> Result<Stream<()>, LogError> {
+        self.context.get_stream_no_info(&self.config.name).await.map_err(unavailable)
+    }
+
+    /// The first record from a sequence on, or with `None` the last.
+    async fn get(&self, from: Option<u64>, freshness: Freshness) -> Result<Option<Stored>, LogError> {
+        let (stream, subject) = (self.stream().await?, self.subject.as_str());
+        let stored =
+            |message: StreamMessage| Some(Stored { sequence: message.sequence, bytes: message.payload });
+        if freshness == Freshness::Any {
+            let got = match from {
+                Some(sequence) => stream.direct_get_next_for_subject(subject, Some(sequence)).await,
+                None => stream.direct_get_last_for_subject(subject).await,
+            };
+            return got.map(stored).or_else(|error| match error.kind() {
+                DirectGetErrorKind::NotFound => Ok(None),
+                _ => Err(unavailable(error)),
+            });
+        }
+        let got = match from {
+            Some(sequence) => stream.get_first_raw_message_by_subject(subject, sequence).await,
+            None => stream.get_last_raw_message_by_subject(subject).await,
+        };
+        got.map(stored).or_else(|error| match error.kind() {
+            RawMessageErrorKind::NoMessageFound => Ok(None),
+            RawMessageErrorKind::JetStream(error) if error.error_code() == ErrorCode::STREAM_NOT_FOUND => {
+                Ok(None)
+            }
+            _ => Err(unavailable(error)),
+        })
+    }
+}
+
+#[async_trait]
+impl Records for StreamRecords {
+    fn max_record_bytes(&self) -> usize {
+        max_message_bytes(&self.client).min(self.config.max_bytes as usize / 32)
+    }
+
+    async fn append(&self, after: u64, record: Bytes) -> Result<u64, LogError> {
+        if after == 0 {
+            within(CREATION_PATIENCE, self.create()).await?;
+        }
+        let message = PublishMessage::build().payload(record).expected_last_subject_sequence(after);
+        let append = async {
+            let sent = self.context.send_publish(self.subject.clone(), message).await.map_err(unavailable)?;
+            sent.await.map_err(|error| match error.kind() {
+                PublishErrorKind::WrongLastSequence => {
+                    LogError::Superseded("another record was written first".into())
+                }
+                _ => unavailable(error),
+            })
+        };
+        let sequence = within(PATIENCE, append).await?.sequence;
+        self.review();
+        Ok(sequence)
+    }
+
+    async fn last(&self, freshness: Freshness) -> Result<Option<Stored>, LogError> {
+        within(PATIENCE, self.get(None, freshness)).await
+    }
+
+    async fn first_from(&self, sequence: u64, freshness: Freshness) -> Result<Option<Stored>, LogError> {
+        within(PATIENCE, self.get(Some(sequence), freshness)).await
+    }
+
+    async fn trim(&self, sequence: u64) -> Result<(), LogError> {
+        // To JetStream, a purge up to zero is a purge of everything.
+        let purge =
+            async { self.stream().await?.purge().sequence(sequence.max(1)).await.map_err(unavailable) };
+        within(PATIENCE, purge).await.map(drop)
+    }
+}
