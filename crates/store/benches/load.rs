@@ -1,0 +1,298 @@
+//! One store node on a real disk under Kestrel's writes: `cargo bench -p sv-store -- [seconds]`.
+//!
+//! 25,000 single-row updates a second fall on 100,000 Zipf-skewed projects of 100 tasks, in a table with four
+//! arrangements. Every tenth project and assignee is held. It measures the cost of following the log, then
+//! reads beside those writes, then paging through a transaction of a million rows. It needs Linux's `/proc`.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use rand::Rng;
+use sv_log::*;
+use sv_ports::*;
+use sv_store::{Config, DirectoryDisk, StoreNode};
+use tokio::sync::mpsc;
+
+const RATE: u64 = 25_000;
+const BATCHES_PER_SECOND: u64 = 100;
+const PROJECTS: u64 = 100_000;
+const TASKS: TableId = TableId(1);
+/// Slots.
+const PROJECT: Slot = 1;
+const ASSIGNEE: Slot = 2;
+
+fn arrangement(slot: Slot) -> Arrangement {
+    Arrangement { table: TASKS, by: KeySpec(vec![(slot, KeyForm::Verbatim)]) }
+}
+
+fn groups(slot: Slot, values: impl Iterator<Item = u64>) -> Vec<Group> {
+    let arrangement = arrangement(slot).id();
+    let group = |value: u64| Group { arrangement, key: Key::new([Some(value.to_string().as_bytes())]) };
+    values.map(group).collect::<std::collections::BTreeSet<_>>().into_iter().collect()
+}
+
+/// About 190 bytes, half of them incompressible.
+fn task(id: u64, version: u64) -> Row {
+    let noise = |salt: u64| xxhash_rust::xxh3::xxh3_64(&(id * 8 + salt).to_le_bytes());
+    let cells = [
+        id.to_string(),
+        (id / 100).to_string(),
+        (id % PROJECTS).to_string(),
+        (noise(0) % 1000).to_string(),
+        format!("Follow up on {:x} with {:x} before the review of {:x}", noise(1), noise(2), noise(3)),
+        ["open", "in progress", "done"][version as usize % 3].into(),
+        format!("2027-01-01 10:{:02}:{:02}.{:06}+00", version % 60, noise(4) % 60, version % 1_000_000),
+        format!("Notes are in document {:x}", noise(5)),
+    ];
+    Row::new(cells.iter().map(|cell| Some(cell.as_bytes())))
+}
+
+fn update(id: u64, version: u64) -> Change {
+    Change { table: TASKS, old: Some(task(id, version / 2)), new: Some(task(id, version)) }
+}
+
+struct Source {
+    events: Mutex<Option<mpsc::Receiver<LogEvent>>>,
+    sender: mpsc::Sender<LogEvent>,
+    head: AtomicU64,
+}
+
+#[async_trait]
+impl Log for Source {
+    fn follow(&self, _: Option<(Epoch, Mark)>) -> BoxStream<'static, LogEvent> {
+        let mut events = self.events.lock().unwrap().take().expect("the node follows once");
+        stream::poll_fn(move |context| events.poll_recv(context)).boxed()
+    }
+
+    async fn current_epoch(&self) -> Result<Option<Epoch>, LogError> {
+        Ok(Some(Epoch::default()))
+    }
+}
+
+#[async_trait]
+impl Ingest for Source {
+    async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError> {
+        let rows = move |key: Key| {
+            let value: u64 = str::from_utf8(key.cells().next().flatten().unwrap()).unwrap().parse().unwrap();
+            let id = |n| {
+                if request.arrangement.by.0[0].0 == PROJECT { value * 100 + n } else { n * PROJECTS + value }
+            };
+            Ok(FillPart::Rows((0..100).map(|n| task(id(n), 0)).collect()))
+        };
+        let end = FillPart::End { visible_through: self.position(), watermark: self.position() };
+        Ok(stream::iter(request.keys).map(rows).chain(stream::iter([Ok(end)])).boxed())
+    }
+
+    async fn join(&self, _: TableName) -> Result<Position, IngestError> {
+        Err(IngestError::NotLeader)
+    }
+
+    async fn arrange(&self, _: Vec<Arrangement>) -> Result<Position, IngestError> {
+        Err(IngestError::NotLeader)
+    }
+
+    async fn delete_shape(&self, _: TableId, _: Option<u64>) -> Result<Position, IngestError> {
+        Err(IngestError::NotLeader)
+    }
+
+    async fn head(&self) -> Result<Position, IngestError> {
+        Ok(self.position())
+    }
+}
+
+impl Source {
+    fn new() -> Arc<Source> {
+        let name = TableName { schema: "public".into(), name: "tasks".into() };
+        let (generation, deleted_shapes) = (Position(0), BTreeMap::new());
+        let table =
+            Table { id: TASKS, name, generation, columns: vec![], primary_key: vec![0], deleted_shapes };
+        let arrangements = (0..4).map(arrangement).map(|by| (by.id(), (by, Position(0)))).collect();
+        let catalog = Arc::new(Catalog { tables: [(TASKS, Arc::new(table))].into(), arrangements });
+        let (sender, events) = mpsc::channel(16);
+        sender
+            .try_send(LogEvent::Start(Checkpoint { epoch: Epoch::default(), position: Position(1), catalog }))
+            .unwrap();
+        Arc::new(Source { events: Mutex::new(Some(events)), sender, head: AtomicU64::new(1) })
+    }
+
+    fn position(&self) -> Position {
+        Position(self.head.load(Relaxed))
+    }
+
+    fn publish(&self, from: Mark, to: Mark, transactions: impl Iterator<Item = (u64, Vec<Change>)>) {
+        let transaction = |(position, changes)| Transaction {
+            position: Position(position),
+            xid: position as u32,
+            committed_at: 0,
+            catalog: None,
+            changes,
+        };
+        let batch = Batch {
+            epoch: Epoch::default(),
+            from,
+            to,
+            transactions: transactions.map(transaction).collect(),
+        };
+        self.sender.blocking_send(LogEvent::Batch(batch.into())).unwrap();
+        self.head.store(to.frontier().0, Relaxed);
+    }
+
+    /// Writes at the full rate for as long as it is told to. Returns the thread's own CPU seconds.
+    fn write(&self, go_on: impl Fn(Duration) -> bool) -> f64 {
+        let (began, mut due, mut random) = (Instant::now(), Duration::ZERO, rand::rng());
+        while go_on(due) {
+            std::thread::sleep(due.saturating_sub(began.elapsed()));
+            due += Duration::from_secs(1) / BATCHES_PER_SECOND as u32;
+            let (from, to) = (self.position().0, self.position().0 + RATE / BATCHES_PER_SECOND);
+            let transactions = (from + 1..=to).map(|position| {
+                let project = (PROJECTS as f64).powf(random.random()) as u64;
+                (position, vec![update(project * 100 + random.random_range(0..100), position)])
+            });
+            self.publish(Mark::whole(Position(from)), Mark::whole(Position(to)), transactions);
+        }
+        cpu_seconds("thread-self")
+    }
+
+    /// Updates the first million tasks, in scattered order, in one transaction.
+    fn write_million(&self) {
+        let (mut from, position) = (Mark::whole(self.position()), self.position().0 + 1);
+        for part in 1..=400 {
+            let to = Mark {
+                position: Position(position),
+                changes: if part < 400 { part * 2500 } else { u32::MAX },
+            };
+            let ids = (u64::from(part - 1) * 2500..u64::from(part) * 2500).map(|n| n * 7919 % 1_000_000);
+            self.publish(from, to, [(position, ids.map(|id| update(id, position)).collect())].into_iter());
+            from = to;
+        }
+    }
+}
+
+fn cpu_seconds(of: &str) -> f64 {
+    let stat = std::fs::read_to_string(format!("/proc/{of}/stat")).unwrap();
+    stat.rsplit(')')
+        .next()
+        .unwrap()
+        .split(' ')
+        .skip(12)
+        .take(2)
+        .map(|ticks| ticks.parse::<f64>().unwrap())
+        .sum::<f64>()
+        / 100.0
+}
+
+fn proc_number(file: &str, name: &str) -> f64 {
+    let text = std::fs::read_to_string(format!("/proc/self/{file}")).unwrap_or_default();
+    let line = text.lines().find_map(|line| line.strip_prefix(name));
+    line.and_then(|line| line.split_whitespace().next()?.parse().ok()).unwrap_or(f64::NAN)
+}
+
+fn disk_bytes(path: &Path) -> f64 {
+    use std::os::unix::fs::MetadataExt;
+    let own = path.metadata().map_or(0, |metadata| metadata.blocks() * 512) as f64;
+    own + path.read_dir().into_iter().flatten().flatten().map(|entry| disk_bytes(&entry.path())).sum::<f64>()
+}
+
+/// Reads every page, and counts the items.
+async fn read(node: &StoreNode, groups: Vec<Group>, want: Want) -> usize {
+    let epoch = Epoch::default();
+    let mut read = Read { epoch, groups, want, after: None, limit_bytes: 1 << 20, priority: Priority::Move };
+    let mut items = 0;
+    loop {
+        let page = node.read(read.clone()).await.unwrap();
+        items += page.items.len();
+        read.after = page.more;
+        if read.after.is_none() {
+            return items;
+        }
+    }
+}
+
+async fn time(
+    node: &StoreNode,
+    name: &str,
+    repeats: usize,
+    request: impl Fn(Position) -> (Vec<Group>, Want),
+) {
+    let (mut times, mut items) = (Vec::new(), 0);
+    for _ in 0..repeats {
+        let (groups, want) = request(node.status().frontier.unwrap().1);
+        let began = Instant::now();
+        items += read(node, groups, want).await;
+        times.push(began.elapsed());
+    }
+    times.sort();
+    let (p50, p99) = (times[repeats / 2], times[repeats * 99 / 100]);
+    println!("{name:<48} p50 {p50:>9.1?}  p99 {p99:>9.1?}  {:>8} items", items / repeats);
+}
+
+async fn time_reads(node: &StoreNode, seconds: u64) {
+    let any = |count, step| (0..count).map(move |_| rand::random_range(1..PROJECTS / step) * step);
+    let quiet = |count| any(count, 1).map(|project| project + 2 * PROJECTS);
+    let since =
+        |at: Position, seconds: u64| Want::Changes { after: Position(at.0 - seconds * RATE), through: at };
+    time(node, "move: 1 group", 5000, |at| (groups(PROJECT, any(1, 10)), Want::Untouched { at })).await;
+    time(node, "move: the hottest held group", 500, |at| (groups(PROJECT, 10..11), Want::Untouched { at }))
+        .await;
+    time(node, "first sync: 10 groups", 1000, |at| (groups(PROJECT, any(10, 10)), Want::Rows { at })).await;
+    for back in [5, seconds] {
+        for (count, repeats) in [(1, 5000), (100, 500), (50_000, 3)] {
+            let name = |kind| format!("catch-up over {back} s: {count} {kind} groups");
+            time(node, &name("quiet"), repeats, |at| (groups(PROJECT, quiet(count)), since(at, back))).await;
+            let lukewarm = || any(count, 1).filter(|project| *project > 1000);
+            time(node, &name("random"), repeats, |at| (groups(PROJECT, lukewarm()), since(at, back))).await;
+        }
+    }
+}
+
+#[tokio::main(worker_threads = 2)]
+async fn main() {
+    let seconds: u64 = std::env::args().find_map(|argument| argument.parse().ok()).unwrap_or(60);
+    let (folder, source) = (tempfile::tempdir().unwrap(), Source::new());
+    let disk = Arc::new(DirectoryDisk::new(folder.path()));
+    let config = Config { fill_timeout: Duration::from_secs(600), ..Config::default() };
+    let node =
+        StoreNode::start(config, disk, source.clone(), source.clone(), Arc::new(NoPeers)).await.unwrap();
+    let node = Arc::new(node);
+    for slot in [PROJECT, ASSIGNEE] {
+        let held = |at| (groups(slot, (0..PROJECTS).step_by(10)), Want::Rows { at });
+        read(&node, vec![], Want::Rows { at: Position(1) }).await;
+        time(&node, "fill and read 10,000 groups", 1, held).await;
+    }
+    tokio::time::sleep(Duration::from_secs(3)).await;
+
+    let measure = || [cpu_seconds("self"), proc_number("io", "wchar:"), disk_bytes(folder.path())];
+    let (before, began, writer) = (measure(), Instant::now(), source.clone());
+    let own = std::thread::spawn(move || writer.write(|due| due.as_secs() < seconds)).join().unwrap();
+    let (after, elapsed, changes) = (measure(), began.elapsed().as_secs_f64(), (seconds * RATE) as f64);
+    println!(
+        "following {:.0} changes/s: {:.3} cores, {:.0} bytes written and {:.0} kept per change, {:.0} MB resident",
+        changes / elapsed,
+        (after[0] - before[0] - own) / elapsed,
+        (after[1] - before[1]) / changes,
+        (after[2] - before[2]) / changes,
+        proc_number("status", "VmRSS:") / 1024.0,
+    );
+
+    let (done, writer) = (Arc::new(AtomicBool::new(false)), source.clone());
+    let (stop, reader) = (done.clone(), node.clone());
+    let writing = std::thread::spawn(move || writer.write(|_| !stop.load(Relaxed)));
+    tokio::spawn(async move { time_reads(&reader, seconds).await }).await.unwrap();
+    done.store(true, Relaxed);
+    writing.join().unwrap();
+
+    let (after, began, writer) = (source.position(), Instant::now(), source.clone());
+    std::thread::spawn(move || writer.write_million()).join().unwrap();
+    let whole = Want::Changes { after, through: source.position() };
+    read(&node, vec![], whole).await;
+    println!("a million-row transaction is applied in {:.1?}", began.elapsed());
+    time(&node, "paging through it in 10,000 groups", 1, |_| (groups(PROJECT, 0..10_000), whole)).await;
+    println!("peak memory {:.0} MB", proc_number("status", "VmHWM:") / 1024.0);
+    node.shutdown().await;
+}
