@@ -180,7 +180,7 @@ impl Api {
         } else {
             let shape = parameters.shape()?;
             let query = Query::parse(&shape)?;
-            let table = serve.subscribe(&shape).await?.plan().table.id;
+            let table = serve.catalog().table_named(&query.tables()[0]).ok_or_else(not_found)?.id;
             let whole_table = shape == Shape { table: shape.table.clone(), ..Shape::default() };
             (table, (!whole_table).then(|| query.hash()))
         };

@@ -70,7 +70,7 @@ pub fn events(
                 announce |= due(sent) <= now;
                 timer.as_mut().reset(due(if announce { now } else { sent }));
                 if announce {
-                    break Some(Box::pin(feed.now()).await);
+                    break Some(feed.now().await);
                 }
             };
             next = if inside {

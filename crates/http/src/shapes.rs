@@ -225,7 +225,7 @@ async fn first_news(
         patient = chunk.is_some();
         let chunk = match chunk {
             Some(chunk) => chunk,
-            None => Box::pin(feed.now()).await?,
+            None => feed.now().await?,
         };
         let end = match (chunk.events.last(), chunk.through) {
             (Some(last), through) => through.unwrap_or(last.candidate.position),
@@ -262,7 +262,7 @@ async fn changes_through(
             }
             let next = tokio::select! {
                 biased;
-                chunk = Box::pin(feed.next()) => chunk,
+                chunk = feed.next() => chunk,
                 _ = phase.wait_for(|phase| *phase == Phase::CutOff) => Err(Phase::cut_off()),
             };
             chunk = next?;
