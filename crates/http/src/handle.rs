@@ -28,9 +28,13 @@ impl Handle {
 
     /// This handle, salted to follow any of the same identity that the client has given up. Salts count
     /// up, so that clients with the same past share a cache and none goes round in a circle.
-    pub fn after(self, spent: impl IntoIterator<Item = Option<Handle>>) -> Handle {
-        let spent = spent.into_iter().flatten().filter(|spent| spent.identity == self.identity);
-        spent.map(|spent| spent.salt).max().map_or(self, |salt| Handle { salt: salt.wrapping_add(1), ..self })
+    pub fn after<const N: usize>(self, spent: [Option<Handle>; N]) -> Handle {
+        let same = spent.iter().flatten().filter(|spent| spent.identity == self.identity);
+        let mut next = Handle { salt: same.map(|spent| spent.salt).max().unwrap_or(self.salt), ..self };
+        while spent.contains(&Some(next)) {
+            next.salt = next.salt.wrapping_add(1);
+        }
+        next
     }
 
     pub fn parse(text: &str) -> Option<Handle> {

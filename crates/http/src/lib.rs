@@ -14,6 +14,8 @@ mod body;
 mod connection;
 mod events;
 mod framer;
+#[cfg(test)]
+mod fuzz;
 mod handle;
 mod message;
 mod offset;

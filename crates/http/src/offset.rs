@@ -31,7 +31,7 @@ pub struct Page {
 const CHECKSUM_BYTES: usize = 4;
 
 /// It catches accidents, such as an offset cut short. A forger could only confuse its own client.
-fn checksum(at: Position, page: &[u8]) -> [u8; CHECKSUM_BYTES] {
+pub fn checksum(at: Position, page: &[u8]) -> [u8; CHECKSUM_BYTES] {
     let hash = blake3::Hasher::new().update(&at.0.to_le_bytes()).update(page).finalize();
     *hash.as_bytes().first_chunk().expect("32 bytes")
 }
