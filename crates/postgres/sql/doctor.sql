@@ -1,0 +1,23 @@
+-- Each problem with the application's tables, and its fix. It must work before our schema exists.
+SELECT coalesce(json_agg(json_build_array(
+    format(problem, c.oid::regclass),
+    format(fix, c.oid::regclass, current_user, relnamespace::regnamespace)) ORDER BY nspname, relname, step), '[]')
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
+  LATERAL (SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p') AS has_key,
+    pg_has_role(relowner, 'USAGE') AS owns) t,
+  LATERAL (VALUES
+    (1, NOT has_key, '%s has no primary key, so it cannot be synced', '-- ALTER TABLE %s ADD PRIMARY KEY (<columns>);'),
+    (2, relpersistence = 'u', '%s is unlogged, so it cannot be synced', '-- ALTER TABLE %s SET LOGGED;'),
+    (3, NOT has_schema_privilege(n.oid, 'USAGE') OR NOT has_table_privilege(c.oid, 'SELECT'),
+      'the engine may not read %s', 'GRANT USAGE ON SCHEMA %3$s TO %2$I; GRANT SELECT ON %1$s TO %2$I;'),
+    (4, row_security_active(c.oid), 'row-level security hides rows of %s from the engine', 'ALTER ROLE %2$I BYPASSRLS;'),
+    (5, has_key AND NOT owns AND relreplident <> 'f',
+      'the engine may not set the replica identity of %s', 'ALTER TABLE %s REPLICA IDENTITY FULL;'),
+    (6, has_key AND relpersistence = 'p'
+        AND NOT (owns AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@' AND NOT pg_has_role(pubowner, 'USAGE')))
+        AND NOT EXISTS (SELECT FROM pg_publication p LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid
+          WHERE pubname = '@name@' AND (puballtables OR prrelid = c.oid)),
+      'the engine may not publish %s', 'ALTER PUBLICATION @name@ ADD TABLE %s;')
+  ) finding(step, applies, problem, fix)
+WHERE applies AND relkind IN ('r', 'p') AND NOT relispartition AND c.oid >= 16384
+  AND nspname NOT LIKE 'pg\_%' AND nspname NOT LIKE 'sharedview%'

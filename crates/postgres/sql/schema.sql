@@ -1,0 +1,199 @@
+-- The engine's own schema, and the functions that describe a table. `@name@` stands for the name of the
+-- schema and of the publication. Every script here can be run again.
+SET LOCAL search_path = pg_catalog, pg_temp;
+SET LOCAL client_min_messages = warning;
+
+DO $$ BEGIN
+  IF to_regnamespace('@name@') IS NULL THEN CREATE SCHEMA @name@; END IF;
+END $$;
+
+-- One row. Whoever can read the secret can write facts into the log.
+CREATE TABLE IF NOT EXISTS @name@.settings (secret text NOT NULL, version int NOT NULL);
+INSERT INTO @name@.settings SELECT gen_random_uuid()::text || gen_random_uuid(), 0
+  WHERE NOT EXISTS (SELECT FROM @name@.settings);
+UPDATE @name@.settings SET version = @version@;
+
+-- The tables that have joined, and each of their partitions. Only a root has a stamp.
+CREATE TABLE IF NOT EXISTS @name@.followed (member oid PRIMARY KEY, root oid NOT NULL, stamp text);
+CREATE INDEX IF NOT EXISTS followed_root ON @name@.followed (root);
+-- In case a publication FOR ALL TABLES takes it in.
+ALTER TABLE @name@.settings REPLICA IDENTITY FULL;
+
+-- Writes a message into the log, signed for this transaction alone.
+CREATE OR REPLACE FUNCTION @name@.emit(message json) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  body bytea := convert_to(message::text, 'UTF8');
+  salt bytea := (SELECT convert_to(secret || pg_current_xact_id()::xid::text, 'UTF8') FROM @name@.settings);
+BEGIN
+  PERFORM pg_logical_emit_message(true, '@name@', sha256(salt || sha256(body)) || body);
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.emit_fact(kind text, detail json) RETURNS void LANGUAGE sql AS $$
+  SELECT @name@.emit(json_build_object('Fact', json_build_object(kind, detail)))
+$$;
+
+-- A table and all its partitions or children. Unlike pg_partition_tree, it takes no locks.
+CREATE OR REPLACE FUNCTION @name@.members(root oid) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(
+    WITH RECURSIVE tree(member) AS (
+      SELECT root UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = member
+    ) SELECT member FROM tree ORDER BY member);
+END $$;
+
+-- Names the event triggers as they stand, or is NULL unless all of them fire.
+CREATE OR REPLACE FUNCTION @name@.watchers() RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT string_agg(xmin::text, ',' ORDER BY evtname) FROM pg_event_trigger
+    WHERE evtname IN ('@name@_altered', '@name@_dropped', '@name@_rewriting') AND evtenabled = 'A'
+      AND current_setting('event_triggers', true) IS DISTINCT FROM 'off'
+    HAVING count(*) = 3);
+END $$;
+
+-- Changes whenever the log may have missed something about the table, even if that was undone since.
+-- Without event triggers, that is any change to any of its columns.
+CREATE OR REPLACE FUNCTION @name@.stamp(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN concat_ws(' ',
+    (SELECT concat_ws(' ', p.xmin, r.oid) FROM pg_publication p
+      LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = root WHERE pubname = '@name@'),
+    coalesce(@name@.watchers(), (SELECT md5(string_agg(xmin::text, ',' ORDER BY attnum))
+      FROM pg_attribute WHERE attrelid = root AND attnum > 0)));
+END $$;
+
+-- A type as `sv_log::Type`, with domains and arrays resolved.
+CREATE OR REPLACE FUNCTION @name@.describe_type(type_oid oid, modifier int, dimensions int) RETURNS json
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  t pg_type;
+  is_array bool := false;
+BEGIN
+  LOOP
+    SELECT * INTO STRICT t FROM pg_type WHERE oid = type_oid;
+    IF t.typtype = 'd' THEN
+      type_oid := t.typbasetype;
+      modifier := greatest(modifier, t.typtypmod);
+      dimensions := greatest(dimensions, t.typndims);
+    ELSIF NOT is_array AND EXISTS (SELECT FROM pg_type WHERE oid = t.typelem AND typarray = t.oid) THEN
+      type_oid := t.typelem;
+      is_array := true;
+    ELSE
+      EXIT;
+    END IF;
+  END LOOP;
+  RETURN json_build_object(
+    'name', t.typname, 'oid', t.oid::int8, 'modifier', modifier,
+    'dimensions', CASE WHEN is_array THEN least(greatest(dimensions, 1), 255) ELSE 0 END,
+    'kind', CASE
+      WHEN t.typtype = 'e' THEN json_build_object('Enum',
+        ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder))
+      WHEN t.typnamespace = 'pg_catalog'::regnamespace AND t.typtype <> 'c' AND t.typcategory <> 'A'
+        THEN '"Builtin"'
+      ELSE '"Other"' END);
+END $$;
+
+-- A collation as `sv_log::Collation`. The rows are read as JSON because versions name their columns differently.
+CREATE OR REPLACE FUNCTION @name@.describe_collation(collation_oid oid) RETURNS json LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  c jsonb := (SELECT to_jsonb(c) FROM pg_collation c WHERE oid = collation_oid AND collprovider <> 'd');
+  prefix text := CASE WHEN c IS NULL THEN 'dat' ELSE 'coll' END;
+  locale text;
+BEGIN
+  c := coalesce(c, (SELECT to_jsonb(d) FROM pg_database d WHERE datname = current_database()));
+  locale := coalesce(c ->> (prefix || 'locale'), c ->> (prefix || 'iculocale'));
+  RETURN json_build_object(
+    'provider', coalesce(c ->> 'collprovider', c ->> 'datlocprovider'),
+    'order', coalesce(locale, c ->> (prefix || 'collate')),
+    'case', coalesce(locale, c ->> (prefix || 'ctype')),
+    'deterministic', coalesce((c ->> 'collisdeterministic')::bool, true));
+END $$;
+
+-- A table as `sv_log::Table`.
+CREATE OR REPLACE FUNCTION @name@.describe(root oid) RETURNS json LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  collations jsonb := (SELECT jsonb_object_agg(attcollation, @name@.describe_collation(attcollation))
+    FROM (SELECT DISTINCT attcollation FROM pg_attribute WHERE attrelid = root) used);
+BEGIN
+  RETURN (SELECT json_build_object(
+    'id', root::int8, 'name', json_build_object('schema', nspname, 'name', relname),
+    'generation', 0, 'deleted_shapes', '{}'::json,
+    'primary_key', ARRAY(SELECT attnum - 1 FROM pg_constraint, unnest(conkey) WITH ORDINALITY k(attnum, place)
+      WHERE conrelid = root AND contype = 'p' ORDER BY place),
+    'columns', ARRAY(SELECT json_build_object(
+        'slot', attnum - 1, 'name', attname, 'not_null', attnotnull, 'generation', 0,
+        'ty', @name@.describe_type(atttypid, atttypmod, attndims),
+        'collation', collations -> attcollation::text,
+        'unavailable', CASE WHEN attgenerated <> '' AND current_setting('server_version_num')::int < 180000
+          THEN 'generated columns are not streamed before Postgres 18' END,
+        'indexed', EXISTS (SELECT FROM pg_index
+          WHERE indrelid = root AND indkey[0] = attnum AND indisvalid AND indpred IS NULL),
+        'distinct', (SELECT max(CASE WHEN n_distinct > 0 THEN n_distinct
+            WHEN reltuples > 0 AND n_distinct < 0 THEN -n_distinct * reltuples END)::int8
+          FROM pg_stats s WHERE schemaname = nspname AND tablename = relname AND s.attname = a.attname))
+      FROM pg_attribute a WHERE attrelid = root AND attnum > 0 AND NOT attisdropped ORDER BY attnum))
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root);
+END $$;
+
+-- Why the table cannot be followed, whatever the engine does to it.
+CREATE OR REPLACE FUNCTION @name@.unfit(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  members oid[] := @name@.members(root);
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_class WHERE oid = root) THEN RETURN 'the table was dropped'; END IF;
+  RETURN (SELECT problem FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, format(CASE
+      WHEN c.oid < 16384 OR nspname = 'information_schema' OR nspname LIKE 'pg\_%'
+          OR nspname LIKE 'sharedview%' AND relname IN ('settings', 'followed')
+        THEN '%s is a system table, which cannot be synced'
+      WHEN relkind NOT IN ('r', 'p') THEN '%s is not an ordinary table: sync the tables that it reads instead'
+      WHEN relpersistence <> 'p' THEN '%1$s is unlogged, so its changes are never streamed. Fix: ALTER TABLE %1$s SET LOGGED'
+      WHEN c.oid = root AND relispartition THEN '%s is a partition: sync %s with a where clause instead'
+      WHEN c.oid <> root AND NOT relispartition THEN '%s inherits from %3$s, so that table has no one primary key: sync each child instead'
+      WHEN NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = root AND contype = 'p')
+        THEN '%1$s has no primary key. Fix: ALTER TABLE %1$s ADD PRIMARY KEY (<columns>)'
+      WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v' AND NOT attisdropped)
+        THEN '%s has a virtual generated column, and publishing whole rows would make its updates fail: make the column STORED'
+      WHEN current_setting('server_version_num')::int < 180000 AND EXISTS (SELECT FROM pg_constraint, pg_attribute
+          WHERE conrelid = c.oid AND contype = 'p' AND attrelid = c.oid AND attnum = ANY (conkey) AND attgenerated <> '')
+        THEN 'the primary key of %s has a generated column, and those are not streamed before Postgres 18'
+      WHEN EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND inhdetachpending)
+        THEN '%1$s is half detached. Fix: ALTER TABLE %2$s DETACH PARTITION %1$s FINALIZE'
+      WHEN relkind = 'p' AND @name@.watchers() IS NULL
+        THEN '%s is partitioned, which needs event triggers: `sharedview doctor` prints the SQL for a superuser'
+      END, c.oid::regclass, pg_partition_root(c.oid), root::regclass) AS problem
+    WHERE c.oid = ANY (members) AND problem IS NOT NULL ORDER BY c.oid <> root LIMIT 1);
+END $$;
+
+-- Why this role's reads would not give the rows that the stream does.
+CREATE OR REPLACE FUNCTION @name@.unreadable(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT format(CASE
+    WHEN NOT has_schema_privilege(relnamespace, 'USAGE') OR NOT has_table_privilege(root, 'SELECT')
+      THEN 'the engine may not read %1$s. Fix: GRANT USAGE ON SCHEMA %3$s TO %2$I; GRANT SELECT ON %1$s TO %2$I'
+    WHEN row_security_active(root)
+      THEN 'row-level security on %s would filter reads but not the stream. Fix: ALTER ROLE %I BYPASSRLS'
+    END, root::regclass, current_user, relnamespace::regnamespace) FROM pg_class WHERE oid = root);
+END $$;
+
+-- The statements that would make every change to the table reach the log, with whole rows.
+CREATE OR REPLACE FUNCTION @name@.preparations(root oid) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  members oid[] := @name@.members(root);
+BEGIN
+  RETURN ARRAY(SELECT format('ALTER TABLE %s REPLICA IDENTITY FULL', oid::regclass)
+      FROM pg_class WHERE oid = ANY (members) AND relreplident <> 'f' ORDER BY oid <> root, oid)
+    -- Truncating a partition streams nothing, and fires no event trigger.
+    || ARRAY(SELECT format(statement, c.oid::regclass) FROM pg_class c, unnest(ARRAY[
+        'CREATE OR REPLACE TRIGGER @name@_truncated AFTER TRUNCATE ON %s EXECUTE FUNCTION @name@.truncated()',
+        'ALTER TABLE %s ENABLE ALWAYS TRIGGER @name@_truncated']) WITH ORDINALITY s(statement, step)
+      WHERE c.oid = ANY (members) AND relispartition AND relkind = 'r' AND NOT EXISTS (SELECT FROM pg_trigger
+        WHERE tgrelid = c.oid AND tgname = '@name@_truncated' AND tgenabled = 'A' AND tgqual IS NULL
+          AND tgfoid = '@name@.truncated()'::regprocedure) ORDER BY c.oid, step)
+    || ARRAY(SELECT format(statement, root::regclass) FROM pg_publication p
+      LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = root,
+      LATERAL (SELECT prqual IS NOT NULL OR prattrs IS NOT NULL AS filtered) f, LATERAL (VALUES
+        (1, $s$ALTER PUBLICATION @name@ SET (@options@)$s$, NOT (pubinsert AND pubupdate AND pubdelete
+          AND pubtruncate AND pubviaroot AND coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's')),
+        (2, 'ALTER PUBLICATION @name@ DROP TABLE %s', filtered),
+        (3, 'ALTER PUBLICATION @name@ ADD TABLE %s', filtered OR r.oid IS NULL AND NOT puballtables)
+      ) s(step, statement, needed) WHERE pubname = '@name@' AND needed ORDER BY step);
+END $$;

@@ -1,0 +1,32 @@
+-- `setup::Server`: what can be learnt before anything of ours exists. $1 is the slot's name, or empty.
+SELECT json_build_object(
+  'version', current_setting('server_version_num')::int,
+  'role', quote_ident(current_user),
+  'is_standby', pg_is_in_recovery(),
+  'wal_level', current_setting('wal_level'),
+  'may_replicate', me.rolsuper OR me.rolreplication OR EXISTS (
+    SELECT FROM pg_roles WHERE rolname = 'rds_replication' AND pg_has_role(oid, 'USAGE')),
+  'may_create', has_database_privilege(db.oid, 'CREATE'),
+  'is_superuser', me.rolsuper,
+  'synchronous_standbys', current_setting('synchronous_standby_names'),
+  'slot_wal_is_limited', current_setting('max_slot_wal_keep_size') <> '-1',
+  'max_slots', current_setting('max_replication_slots')::int,
+  'free_slots', current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots),
+  'has_publication', EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@'),
+  'schema', (SELECT json_build_object(
+      -- We run its functions, so its owner can do whatever we can.
+      'is_trusted', nspowner = me.oid OR owner.rolsuper OR NOT me.rolsuper AND nspowner = db.datdba,
+      'is_ours', pg_has_role(nspowner, 'USAGE'),
+      'is_usable', has_schema_privilege(n.oid, 'USAGE'),
+      'is_filled', EXISTS (SELECT FROM pg_class WHERE relnamespace = n.oid AND relname = 'settings'))
+    FROM pg_namespace n JOIN pg_roles owner ON owner.oid = nspowner WHERE nspname = '@name@'),
+  'slot_name', wanted,
+  'slot', (SELECT json_build_object(
+      'is_ours', coalesce(datoid = db.oid AND plugin = 'pgoutput', false),
+      'holder', active_pid,
+      'confirmed', confirmed_flush_lsn - '0/0',
+      'is_lost', coalesce(wal_status = 'lost' OR to_jsonb(s) ->> 'invalidation_reason' IS NOT NULL, false),
+      'retained_bytes', CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_lsn() - restart_lsn END)
+    FROM pg_replication_slots s WHERE slot_name = wanted))
+FROM pg_roles me, pg_database db, coalesce(nullif($1, ''), '@name@_' || db.oid) wanted
+WHERE me.rolname = current_user AND db.datname = current_database()

@@ -1,0 +1,130 @@
+-- What the engine calls: joining a table, and checking that it can still be followed.
+
+-- Runs our own DDL with our event triggers switched off, by a word that no other role knows.
+CREATE OR REPLACE FUNCTION @name@.quietly(statements text[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  statement text;
+BEGIN
+  PERFORM set_config('@name@.quiet', md5(secret || pg_current_xact_id()), true) FROM @name@.settings;
+  FOREACH statement IN ARRAY statements LOOP EXECUTE statement; END LOOP;
+  PERFORM set_config('@name@.quiet', '', true);
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.refuse(problem text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF problem IS NOT NULL THEN RAISE USING ERRCODE = 'SV001', MESSAGE = problem; END IF;
+END $$;
+
+-- Whether every change has reached the log since the table was published.
+CREATE OR REPLACE FUNCTION @name@.is_intact(joined oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN @name@.unfit(joined) IS NULL AND @name@.preparations(joined) = '{}'
+    AND EXISTS (SELECT FROM @name@.followed WHERE member = joined AND stamp = @name@.stamp(joined))
+    AND @name@.members(joined) = ARRAY(SELECT member FROM @name@.followed WHERE root = joined ORDER BY 1);
+END $$;
+
+-- The first step of a join. Returns the table's oid. Its writers must end before the last step, because
+-- what they wrote before this commits will never be streamed.
+CREATE OR REPLACE FUNCTION @name@.publish(schema_name text, table_name text, patience text) RETURNS json
+LANGUAGE plpgsql AS $$
+DECLARE
+  joining oid := (SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE nspname = schema_name AND relname = table_name);
+  statements text[];
+BEGIN
+  IF joining IS NULL THEN
+    PERFORM @name@.refuse(format('the table %I.%I does not exist', schema_name, table_name));
+  END IF;
+  PERFORM @name@.refuse(coalesce(@name@.unfit(joining), @name@.unreadable(joining)));
+  PERFORM pg_advisory_xact_lock('@name@.followed'::regclass::oid::int, joining::int);
+  IF @name@.is_intact(joining) THEN RETURN to_json(joining::int8); END IF;
+
+  statements := @name@.preparations(joining);
+  IF statements <> '{}' THEN
+    BEGIN
+      -- This lock stops no reader or writer, so it can wait long enough for autovacuum to give way.
+      EXECUTE format('LOCK %s IN SHARE UPDATE EXCLUSIVE MODE', joining::regclass);
+      -- The application queues behind the next ones.
+      PERFORM set_config('lock_timeout', patience, true);
+      PERFORM @name@.quietly(@name@.preparations(joining));
+    EXCEPTION WHEN insufficient_privilege THEN
+      PERFORM @name@.refuse(format('the engine may not publish %s. Fix, as its owner: %s',
+        joining::regclass, array_to_string(statements, '; ')));
+    END;
+  END IF;
+  -- Whoever still follows it has missed something.
+  PERFORM @name@.emit_fact('Left', to_json(joining::int8)) FROM @name@.followed WHERE member = joining;
+  DELETE FROM @name@.followed WHERE root = joining OR member = ANY (@name@.members(joining));
+  INSERT INTO @name@.followed SELECT member, joining, CASE WHEN member = joining THEN @name@.stamp(joining) END
+    FROM unnest(@name@.members(joining)) member;
+  RETURN to_json(joining::int8);
+END $$;
+
+-- The transactions that may have written to the table, or altered it. A prepared one is named by its id.
+CREATE OR REPLACE FUNCTION @name@.writers(root oid) RETURNS text[] LANGUAGE sql AS $$
+  WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
+  SELECT ARRAY(SELECT DISTINCT own.transactionid::text FROM locks own JOIN locks held USING (virtualtransaction)
+    WHERE own.locktype = 'transactionid' AND held.relation = ANY (@name@.members(root))
+      AND held.database = (SELECT oid FROM pg_database WHERE datname = current_database())
+      AND held.mode NOT IN ('AccessShareLock', 'RowShareLock'))
+$$;
+
+-- Makes sure that no migration commits between our describing the table and our own commit.
+CREATE OR REPLACE FUNCTION @name@.hold_still(root oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM set_config('lock_timeout', '50ms', true);
+  IF EXISTS (SELECT FROM pg_class WHERE oid = root) AND @name@.unreadable(root) IS NULL THEN
+    EXECUTE format('LOCK %s IN ACCESS SHARE MODE', root::regclass);
+  END IF;
+  -- Altering a type or a schema locks no table, so the event trigger takes this lock instead.
+  LOCK @name@.settings IN SHARE MODE NOWAIT;
+END $$;
+
+-- The last step of a join. False if the table was disturbed since the first.
+CREATE OR REPLACE FUNCTION @name@.announce(root oid) RETURNS bool LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM @name@.hold_still(root);
+  IF NOT @name@.is_intact(root) THEN RETURN false; END IF;
+  PERFORM @name@.emit_fact('Joined', @name@.describe(root));
+  RETURN true;
+END $$;
+
+-- Cheap, and changes whenever `recheck` might have something new to say.
+CREATE OR REPLACE FUNCTION @name@.fingerprint(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN md5(concat_ws(' ', @name@.stamp(root), @name@.unreadable(root),
+    (SELECT concat_ws(' ', c.xmin, n.xmin) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root),
+    ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = root ORDER BY attnum),
+    ARRAY(SELECT oid FROM pg_constraint WHERE conrelid = root AND contype = 'p'),
+    ARRAY(SELECT xmin FROM pg_inherits WHERE inhparent IN (SELECT member FROM @name@.followed f
+      WHERE f.root = fingerprint.root) ORDER BY inhrelid)));
+END $$;
+
+-- Puts the table's state in the log, where it is compared with what the log has said so far.
+CREATE OR REPLACE FUNCTION @name@.recheck(root oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM @name@.hold_still(root);
+  IF @name@.is_intact(root) AND @name@.unreadable(root) IS NULL THEN
+    PERFORM @name@.emit(json_build_object('Checked', @name@.describe(root)));
+  ELSE
+    PERFORM @name@.emit_fact('Left', to_json(root::int8));
+  END IF;
+END $$;
+
+-- The places, counted from 0, of the keys that are not values of the type.
+CREATE OR REPLACE FUNCTION @name@.invalid_keys(keys bytea[], type_name regtype) RETURNS json LANGUAGE plpgsql AS $$
+DECLARE
+  invalid int[] := '{}';
+  place int := 0;
+  key bytea;
+BEGIN
+  FOREACH key IN ARRAY keys LOOP
+    BEGIN
+      EXECUTE format('SELECT $1::%s', format_type(type_name, -1)) USING convert_from(key, 'UTF8');
+    EXCEPTION WHEN data_exception OR syntax_error OR program_limit_exceeded THEN
+      invalid := invalid || place;
+    END;
+    place := place + 1;
+  END LOOP;
+  RETURN to_json(invalid);
+END $$;

@@ -1,0 +1,169 @@
+-- What the triggers do. They run inside the application's own transactions, with the rights of whoever
+-- installed them, so they trust no search path, wait for no lock for long, and let no error out.
+
+-- Stops following a table. Left in the publication, it could make the application's updates fail.
+CREATE OR REPLACE FUNCTION @name@.leave(leaving oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM @name@.emit_fact('Left', to_json(leaving::int8));
+  BEGIN
+    DELETE FROM @name@.followed WHERE root = leaving;
+    PERFORM @name@.quietly(ARRAY(SELECT format('ALTER PUBLICATION @name@ DROP TABLE %s', leaving::regclass)
+      FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = '@name@' AND prrelid = leaving));
+  EXCEPTION WHEN OTHERS THEN
+    NULL;
+  END;
+END $$;
+
+-- Takes in new partitions and forgets old ones. True if rows came or went with them.
+CREATE OR REPLACE FUNCTION @name@.repartition(parent oid) RETURNS bool LANGUAGE plpgsql AS $$
+DECLARE
+  members oid[] := @name@.members(parent);
+  added oid[] := ARRAY(SELECT unnest(members) EXCEPT SELECT member FROM @name@.followed WHERE root = parent);
+BEGIN
+  IF added <> '{}' THEN
+    PERFORM @name@.quietly(@name@.preparations(parent));
+    INSERT INTO @name@.followed SELECT unnest(added), parent
+      ON CONFLICT (member) DO UPDATE SET root = parent, stamp = NULL;
+  END IF;
+  DELETE FROM @name@.followed WHERE root = parent AND member <> ALL (members);
+  RETURN FOUND OR EXISTS (SELECT FROM unnest(added) member WHERE pg_relation_size(member) > 0);
+END $$;
+
+-- Puts a table's new definition in the log. `types` are the types that have just changed.
+CREATE OR REPLACE FUNCTION @name@.migrated(root oid, types oid[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  repartitioned bool;
+BEGIN
+  IF @name@.unfit(root) IS NULL THEN repartitioned := @name@.repartition(root); END IF;
+  IF NOT @name@.is_intact(root) THEN
+    PERFORM @name@.leave(root);
+    RETURN;
+  END IF;
+  PERFORM @name@.emit(json_build_object('Migrated', json_build_object(
+    'table', @name@.describe(root),
+    'repartitioned', repartitioned,
+    -- A definition shows an enum's labels, but not what is inside a composite or a range.
+    'rewritten', ARRAY(SELECT attnum - 1 FROM pg_attribute WHERE attrelid = root AND NOT attisdropped
+      AND CASE WHEN atttypid = ANY (types) THEN @name@.describe_type(atttypid, -1, 0) ->> 'kind' = 'Other' END),
+    'defaulted', ARRAY(SELECT attnum - 1 FROM pg_attribute WHERE attrelid = root AND attname IN (
+      SELECT attname FROM pg_attribute WHERE attrelid = ANY (@name@.members(root)) AND atthasmissing)))));
+EXCEPTION WHEN OTHERS THEN
+  PERFORM @name@.leave(root);
+END $$;
+
+-- These types, and every array, domain, range and composite that is made from them.
+CREATE OR REPLACE FUNCTION @name@.containing(types oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(WITH RECURSIVE containing(type_oid) AS (
+    SELECT unnest(types)
+    UNION SELECT CASE WHEN classid = 'pg_type'::regclass THEN objid ELSE (SELECT reltype FROM pg_class WHERE oid = objid) END
+      FROM containing JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = type_oid
+      WHERE classid IN ('pg_type'::regclass, 'pg_class'::regclass)
+  ) SELECT type_oid FROM containing WHERE type_oid <> 0);
+END $$;
+
+-- Finds the followed tables that a command may have changed. It describes no others: the command holds
+-- no lock on them, so their definitions could be stale by the time it commits.
+CREATE OR REPLACE FUNCTION @name@.affected(relations oid[], types oid[], schemas oid[], publication bool)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  affected oid;
+BEGIN
+  IF types <> '{}' OR schemas <> '{}' THEN
+    -- See hold_still.
+    LOCK @name@.settings IN ROW EXCLUSIVE MODE;
+  END IF;
+  -- A change to a parent reaches its children.
+  relations := ARRAY(SELECT unnest(@name@.members(relation)) FROM unnest(relations) relation);
+  types := @name@.containing(types || ARRAY(SELECT reltype FROM pg_class WHERE oid = ANY (relations)));
+  relations := relations
+    || ARRAY(SELECT inhparent FROM pg_inherits WHERE inhrelid = ANY (relations))
+    || ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types));
+  IF schemas <> '{}' THEN
+    relations := relations || ARRAY(SELECT oid FROM pg_class WHERE relnamespace = ANY (schemas));
+  END IF;
+  IF publication THEN
+    relations := relations || ARRAY(SELECT root FROM @name@.followed WHERE member = root AND stamp <> @name@.stamp(root));
+  END IF;
+  FOR affected IN SELECT DISTINCT root FROM @name@.followed WHERE member = ANY (relations) ORDER BY root LOOP
+    PERFORM @name@.migrated(affected, types);
+  END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.on_command() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  relations oid[];
+  types oid[];
+  schemas oid[];
+  publication bool;
+BEGIN
+  IF TG_EVENT = 'sql_drop' THEN
+    SELECT array_agg(CASE WHEN object_type IN ('trigger', 'table constraint')
+          THEN to_regclass(format('%I.%I', address_names[1], address_names[2]))::oid ELSE objid END)
+        FILTER (WHERE object_type IN ('table', 'table column', 'composite type column', 'trigger', 'table constraint')),
+        bool_or(object_type LIKE 'publication%')
+      INTO relations, publication FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary;
+  ELSE
+    SELECT array_agg(CASE WHEN object_type = 'trigger' THEN (SELECT tgrelid FROM pg_trigger WHERE oid = objid) ELSE objid END)
+        FILTER (WHERE classid = 'pg_class'::regclass AND object_type NOT IN ('index', 'sequence') OR object_type = 'trigger'),
+        array_agg(objid) FILTER (WHERE classid = 'pg_type'::regclass AND command_tag LIKE 'ALTER%'),
+        array_agg(objid) FILTER (WHERE classid = 'pg_namespace'::regclass AND command_tag LIKE 'ALTER%'),
+        bool_or(object_type LIKE 'publication%')
+      INTO relations, types, schemas, publication FROM pg_event_trigger_ddl_commands()
+      WHERE schema_name IS DISTINCT FROM 'pg_temp' AND command_tag <> 'COMMENT';
+  END IF;
+  IF coalesce(relations, types, schemas) IS NULL AND publication IS NOT TRUE THEN RETURN; END IF;
+  IF current_setting('@name@.quiet', true) = (SELECT md5(secret || pg_current_xact_id()) FROM @name@.settings) THEN
+    RETURN;
+  END IF;
+  PERFORM @name@.affected(coalesce(relations, '{}'), coalesce(types, '{}'), coalesce(schemas, '{}'), publication);
+EXCEPTION WHEN OTHERS THEN
+  PERFORM @name@.lost_track(SQLERRM);
+END $$;
+
+-- The columns that a rewrite may change are those whose catalog rows this transaction has written.
+-- Changing a column's type also removes its statistics, so one that still has some is not among them.
+CREATE OR REPLACE FUNCTION @name@.on_rewrite() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  rewritten oid := pg_event_trigger_table_rewrite_oid();
+  top oid := coalesce(pg_partition_root(rewritten)::oid, rewritten);
+  -- An older snapshot could miss the table's joining, or see statistics that are gone.
+  is_current bool := current_setting('transaction_isolation') = 'read committed';
+BEGIN
+  IF is_current AND NOT EXISTS (SELECT FROM @name@.followed WHERE member = top) THEN RETURN; END IF;
+  PERFORM @name@.emit(json_build_object('Rewriting', json_build_array(top::int8, ARRAY(
+    SELECT whole.attnum - 1 FROM pg_attribute part JOIN pg_attribute whole USING (attname),
+      pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE part.attrelid = rewritten AND whole.attrelid = top AND c.oid = rewritten AND part.attnum > 0
+      AND age(part.xmin) <= 0
+      AND NOT (is_current AND EXISTS (SELECT FROM pg_stats s
+        WHERE schemaname = nspname AND tablename = relname AND s.attname = part.attname))))));
+EXCEPTION WHEN OTHERS THEN
+  PERFORM @name@.lost_track(SQLERRM);
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.truncated() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM @name@.emit_fact('Truncated', to_json(pg_partition_root(TG_RELID)::oid::int8))
+    WHERE pg_partition_root(TG_RELID) IS NOT NULL;
+  RETURN NULL;
+EXCEPTION WHEN OTHERS THEN
+  PERFORM @name@.lost_track(SQLERRM);
+  RETURN NULL;
+END $$;
+
+-- The last resort: every client refetches, and the application's command still succeeds.
+CREATE OR REPLACE FUNCTION @name@.lost_track(reason text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE LOG '@name@ could not follow a command: %', reason;
+  PERFORM @name@.emit_fact('Left', to_json(root::int8)) FROM @name@.followed WHERE member = root;
+EXCEPTION WHEN OTHERS THEN
+  NULL;
+END $$;
+
+REVOKE ALL ON SCHEMA @name@ FROM PUBLIC;
+REVOKE ALL ON ALL TABLES IN SCHEMA @name@ FROM PUBLIC;
+REVOKE ALL ON ALL FUNCTIONS IN SCHEMA @name@ FROM PUBLIC;

@@ -1,0 +1,183 @@
+//! A small client of our own, because no library offers all three of: the replication protocol, results as
+//! text together with bound parameters, and a statement with its commit in one round trip.
+
+mod address;
+mod reader;
+mod startup;
+mod tls;
+
+use std::io;
+
+use bytes::{Buf, BufMut, BytesMut};
+use futures::FutureExt;
+use postgres_protocol::IsNull;
+use postgres_protocol::message::frontend;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+pub use self::address::Address;
+pub use self::reader::Reader;
+use crate::error::{Error, Result};
+
+const READ_BYTES: usize = 256 << 10;
+const HEADER_BYTES: usize = 5;
+
+pub trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for T {}
+
+pub struct Connection {
+    socket: Box<dyn Socket>,
+    input: BytesMut,
+    /// How much of `input` has been handed out.
+    taken: usize,
+    output: BytesMut,
+    /// Nothing is under way, and no transaction is open.
+    idle: bool,
+}
+
+impl Connection {
+    fn new(socket: Box<dyn Socket>) -> Connection {
+        Connection { socket, input: BytesMut::new(), taken: 0, output: BytesMut::new(), idle: false }
+    }
+
+    /// An idle server says nothing, unless it is to say goodbye.
+    pub fn is_reusable(&mut self) -> bool {
+        self.idle && self.read_more().now_or_never().is_none()
+    }
+
+    /// Runs several statements that have no parameters, as one transaction.
+    pub async fn script(&mut self, sql: &str) -> Result<()> {
+        self.send_command(sql).await?;
+        self.finish().await
+    }
+
+    pub async fn execute(&mut self, sql: &str, parameters: &[&str]) -> Result<()> {
+        self.send_statement(sql, parameters).await?;
+        self.finish().await
+    }
+
+    /// Runs a statement whose one value is JSON. No row, or a NULL, reads as JSON's `null`.
+    pub async fn json<T: DeserializeOwned>(&mut self, sql: &str, parameters: &[&str]) -> Result<T> {
+        self.send_statement(sql, parameters).await?;
+        let mut json = b"null".to_vec();
+        while let Some(mut row) = self.next_row().await? {
+            json = row.cell()?.unwrap_or(b"null").to_vec();
+        }
+        serde_json::from_slice(&json).map_err(|error| Error::Protocol(error.to_string()))
+    }
+
+    /// The simple protocol, which is the only one that replication commands can use.
+    pub async fn send_command(&mut self, sql: &str) -> Result<()> {
+        self.idle = false;
+        frontend::query(sql, &mut self.output)?;
+        self.flush().await
+    }
+
+    /// Parameters and results are text. The statement commits by itself.
+    pub async fn send_statement(&mut self, sql: &str, parameters: &[impl AsRef<str>]) -> Result<()> {
+        self.idle = false;
+        frontend::parse("", sql, None, &mut self.output)?;
+        let write = |parameter: &str, output: &mut BytesMut| {
+            output.put_slice(parameter.as_bytes());
+            Ok(IsNull::No)
+        };
+        frontend::bind("", "", None, parameters.iter().map(AsRef::as_ref), write, None, &mut self.output)
+            .map_err(|_| Error::Unavailable("a statement's parameters are too large".into()))?;
+        frontend::execute("", 0, &mut self.output)?;
+        frontend::sync(&mut self.output);
+        self.flush().await
+    }
+
+    pub async fn send_copy_data(&mut self, data: &[u8]) -> Result<()> {
+        frontend::CopyData::new(data)?.write(&mut self.output);
+        self.flush().await
+    }
+
+    /// The cells of the next row, or `None` once the statement has committed or has begun to stream.
+    pub async fn next_row(&mut self) -> Result<Option<Reader<'_>>> {
+        let mut failure = None;
+        loop {
+            match self.next_tag().await {
+                Ok(b'D') => break,
+                Ok(_) => {}
+                Err(error) => return Err(failure.unwrap_or(error)),
+            }
+            match self.buffered().expect("it has arrived") {
+                (b'E', body) => failure = Some(body.into_error()),
+                (b'W', _) => return Ok(None),
+                (b'Z', status) => {
+                    self.idle = status.0 == b"I";
+                    return failure.map_or(Ok(None), Err);
+                }
+                _ => {}
+            }
+        }
+        let (_, mut row) = self.buffered().expect("it has arrived");
+        let _cells = row.u16()?;
+        Ok(Some(row))
+    }
+
+    pub async fn finish(&mut self) -> Result<()> {
+        while self.next_row().await?.is_some() {}
+        Ok(())
+    }
+
+    /// The next message's tag and body, if all of it has arrived.
+    pub fn buffered(&mut self) -> Option<(u8, Reader<'_>)> {
+        let (tag, length) = self.peek()?;
+        let message = &self.input[self.taken..][..length];
+        self.taken += length;
+        Some((tag, Reader(&message[HEADER_BYTES..])))
+    }
+
+    /// Reads from the socket once, and says how much came. It is safe to cancel.
+    pub async fn read_more(&mut self) -> Result<usize> {
+        self.input.advance(std::mem::take(&mut self.taken));
+        // One huge row must not keep its buffer for ever.
+        if self.input.is_empty() && self.input.try_reclaim(16 * READ_BYTES) {
+            self.input = BytesMut::new();
+        }
+        self.input.reserve(READ_BYTES);
+        match self.socket.read_buf(&mut self.input).await? {
+            0 => Err(io::Error::from(io::ErrorKind::UnexpectedEof).into()),
+            count => Ok(count),
+        }
+    }
+
+    fn peek(&self) -> Option<(u8, usize)> {
+        let unread = &self.input[self.taken..];
+        let [tag, length @ ..] = *unread.first_chunk::<HEADER_BYTES>()?;
+        let length = (u32::from_be_bytes(length) as usize + 1).max(HEADER_BYTES);
+        (unread.len() >= length).then_some((tag, length))
+    }
+
+    async fn next_tag(&mut self) -> Result<u8> {
+        loop {
+            match self.peek() {
+                Some((tag, _)) => return Ok(tag),
+                None => self.read_more().await?,
+            };
+        }
+    }
+
+    async fn receive(&mut self) -> Result<(u8, Reader<'_>)> {
+        self.next_tag().await?;
+        Ok(self.buffered().expect("it has arrived"))
+    }
+
+    async fn flush(&mut self) -> Result<()> {
+        self.socket.write_all_buf(&mut self.output).await?;
+        Ok(self.socket.flush().await?)
+    }
+}
+
+pub fn quote(identifier: &str) -> String {
+    format!("\"{}\"", identifier.replace('"', "\"\""))
+}
+
+/// An array parameter.
+pub fn array(elements: impl IntoIterator<Item = impl AsRef<str>>) -> String {
+    let quoted = |element: &str| format!("\"{}\"", element.replace('\\', "\\\\").replace('"', "\\\""));
+    let elements: Vec<String> = elements.into_iter().map(|element| quoted(element.as_ref())).collect();
+    format!("{{{}}}", elements.join(","))
+}

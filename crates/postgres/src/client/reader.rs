@@ -1,0 +1,64 @@
+use sv_log::Cell;
+
+use crate::error::{Error, Result};
+
+/// Takes fields off the front of a message. One that is cut short is an error, never a panic.
+#[derive(Clone, Copy)]
+pub struct Reader<'a>(pub &'a [u8]);
+
+#[cold]
+fn cut_short() -> Error {
+    Error::Protocol("a message that is cut short".into())
+}
+
+impl<'a> Reader<'a> {
+    #[inline]
+    pub fn bytes(&mut self, length: usize) -> Result<&'a [u8]> {
+        self.0.split_off(..length).ok_or_else(cut_short)
+    }
+
+    #[inline]
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
+        Ok(self.bytes(N)?.try_into().expect("N bytes"))
+    }
+
+    pub fn u8(&mut self) -> Result<u8> {
+        self.array().map(u8::from_be_bytes)
+    }
+
+    pub fn u16(&mut self) -> Result<u16> {
+        self.array().map(u16::from_be_bytes)
+    }
+
+    pub fn u32(&mut self) -> Result<u32> {
+        self.array().map(u32::from_be_bytes)
+    }
+
+    pub fn u64(&mut self) -> Result<u64> {
+        self.array().map(u64::from_be_bytes)
+    }
+
+    /// Up to a zero byte.
+    pub fn string(&mut self) -> Result<&'a [u8]> {
+        let length = self.0.iter().position(|byte| *byte == 0).ok_or_else(cut_short)?;
+        Ok(&self.bytes(length + 1)?[..length])
+    }
+
+    /// A length, which is -1 for NULL, and then the value.
+    #[inline]
+    pub fn cell(&mut self) -> Result<Cell<'a>> {
+        match self.u32()? {
+            u32::MAX => Ok(None),
+            length => self.bytes(length as usize).map(Some),
+        }
+    }
+
+    /// Reads an ErrorResponse.
+    pub fn into_error(self) -> Error {
+        let field = |tag: u8| {
+            let text = self.0.split(|byte| *byte == 0).find_map(|field| field.strip_prefix(&[tag]));
+            String::from_utf8_lossy(text.unwrap_or_default()).into_owned()
+        };
+        Error::Server { code: field(b'C'), message: field(b'M') }
+    }
+}

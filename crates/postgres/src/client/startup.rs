@@ -1,0 +1,127 @@
+//! Opening a connection: the socket, the session's settings and authentication.
+
+use std::time::Duration;
+
+use postgres_protocol::authentication::{md5_hash, sasl};
+use postgres_protocol::message::frontend;
+use tokio::net::{TcpStream, UnixStream};
+
+use super::{Address, Connection, Reader, Socket};
+use crate::error::{Error, Result, code};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// These outrank whatever the role or the database sets.
+const SETTINGS: &[(&str, &str)] = &[
+    ("application_name", "sharedview"),
+    // The stream and reads must print every value alike, and as clients expect it.
+    ("client_encoding", "UTF8"),
+    ("bytea_output", "hex"),
+    ("DateStyle", "ISO, DMY"),
+    ("TimeZone", "UTC"),
+    ("extra_float_digits", "1"),
+    ("IntervalStyle", "iso_8601"),
+    ("search_path", "pg_catalog, pg_temp"),
+    ("standard_conforming_strings", "on"),
+    // A read that a policy would filter fails instead.
+    ("row_security", "off"),
+    // Our commits are flushed at once, so that they are streamed at once, and wait for no standby.
+    ("synchronous_commit", "local"),
+    ("default_transaction_isolation", "read committed"),
+    ("default_transaction_read_only", "off"),
+    ("statement_timeout", "0"),
+    ("lock_timeout", "2s"),
+    ("jit", "off"),
+    // An ingester that is paused or cut off must not keep the slot, or a lock, for long.
+    ("wal_sender_timeout", "15s"),
+    ("tcp_user_timeout", "60s"),
+    ("tcp_keepalives_idle", "30s"),
+    ("idle_in_transaction_session_timeout", "10s"),
+];
+
+impl Connection {
+    pub async fn open(address: &Address) -> Result<Connection> {
+        Connection::open_with(address, None).await
+    }
+
+    pub async fn open_for_replication(address: &Address) -> Result<Connection> {
+        Connection::open_with(address, Some(("replication", "database"))).await
+    }
+
+    async fn open_with(address: &Address, extra: Option<(&str, &str)>) -> Result<Connection> {
+        let open = async {
+            let (socket, binding) = open_socket(address).await?;
+            let mut connection = Connection::new(socket);
+            let login = [("user", &*address.user), ("database", &*address.database)];
+            let options = address.options.as_deref().map(|options| ("options", options));
+            let parameters = SETTINGS.iter().copied().chain(login).chain(options).chain(extra);
+            frontend::startup_message(parameters, &mut connection.output)?;
+            connection.authenticate(address, binding).await?;
+            connection.finish().await?;
+            Ok(connection)
+        };
+        let timed_out = |_| Error::Unavailable(format!("Postgres at {} did not answer", address.host));
+        tokio::time::timeout(CONNECT_TIMEOUT, open).await.map_err(timed_out)?.map_err(|error: Error| {
+            if error.is(code::INVALID_AUTHORIZATION) || error.is(code::NO_SUCH_DATABASE) {
+                return Error::Refused(format!("{error}: check the database URL and pg_hba.conf"));
+            }
+            error
+        })
+    }
+
+    async fn authenticate(&mut self, address: &Address, binding: Option<Vec<u8>>) -> Result<()> {
+        let password = address.password.as_bytes();
+        let (method, data) = self.challenge().await?;
+        match (method, binding.filter(|_| address.bind_channel)) {
+            (10, Some(binding)) => {
+                let binding = sasl::ChannelBinding::tls_server_end_point(binding);
+                self.scram(sasl::SCRAM_SHA_256_PLUS, password, binding).await?;
+            }
+            _ if address.bind_channel => {
+                return Err(Error::Refused("channel_binding=require needs TLS and SCRAM".into()));
+            }
+            (0, _) => return Ok(()),
+            (3, _) => frontend::password_message(password, &mut self.output)?,
+            (5, _) => {
+                let hash = md5_hash(address.user.as_bytes(), password, Reader(&data).array()?);
+                frontend::password_message(hash.as_bytes(), &mut self.output)?;
+            }
+            (10, _) => self.scram(sasl::SCRAM_SHA_256, password, sasl::ChannelBinding::unsupported()).await?,
+            _ => return Err(Error::Refused("use scram-sha-256 for this role in pg_hba.conf".into())),
+        }
+        match self.challenge().await? {
+            (0, _) => Ok(()),
+            _ => Err(Error::Protocol("a second request to authenticate".into())),
+        }
+    }
+
+    async fn scram(&mut self, mechanism: &str, password: &[u8], binding: sasl::ChannelBinding) -> Result<()> {
+        let mut scram = sasl::ScramSha256::new(password, binding);
+        frontend::sasl_initial_response(mechanism, scram.message(), &mut self.output)?;
+        scram.update(&self.challenge().await?.1)?;
+        frontend::sasl_response(scram.message(), &mut self.output)?;
+        Ok(scram.finish(&self.challenge().await?.1)?)
+    }
+
+    async fn challenge(&mut self) -> Result<(u32, Vec<u8>)> {
+        self.flush().await?;
+        match self.receive().await? {
+            (b'R', mut body) => Ok((body.u32()?, body.0.to_vec())),
+            (b'E', body) => Err(body.into_error()),
+            _ => Err(Error::Protocol("no request to authenticate".into())),
+        }
+    }
+}
+
+async fn open_socket(address: &Address) -> Result<(Box<dyn Socket>, Option<Vec<u8>>)> {
+    if address.host.starts_with('/') {
+        let socket = UnixStream::connect(format!("{}/.s.PGSQL.{}", address.host, address.port)).await?;
+        return Ok((Box::new(socket), None));
+    }
+    let socket = TcpStream::connect((&*address.host, address.port)).await?;
+    socket.set_nodelay(true)?;
+    match &address.tls {
+        Some(tls) => tls.negotiate(socket, &address.host).await,
+        None => Ok((Box::new(socket), None)),
+    }
+}

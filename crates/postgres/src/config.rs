@@ -1,0 +1,65 @@
+use crate::client::Address;
+use crate::error::{Error, Result};
+
+/// It has no `Debug`, since the URL holds a password.
+#[derive(Clone)]
+pub struct Config {
+    /// `postgres://user:password@host:port/database?sslmode=…&sslrootcert=…`
+    pub url: String,
+    /// Names the schema, publication and triggers, so that several engines can share one database.
+    /// It is prefixed with `sharedview_` unless it already starts with `sharedview`.
+    pub name: String,
+    /// By default the name and the database's oid, because all of a server's databases share slot names.
+    pub slot: Option<String>,
+    /// The size of the pool.
+    pub read_connections: usize,
+    /// How many of those are kept for moves.
+    pub move_connections: usize,
+    /// How many of those may scan a table at once.
+    pub scan_connections: usize,
+}
+
+impl Config {
+    pub fn new(url: impl Into<String>) -> Config {
+        Config {
+            url: url.into(),
+            name: "sharedview".into(),
+            slot: None,
+            read_connections: 8,
+            move_connections: 3,
+            scan_connections: 2,
+        }
+    }
+
+    pub(crate) fn validate(&self) -> Result<Target> {
+        let prefix = if self.name.starts_with("sharedview") { "" } else { "sharedview_" };
+        let name = format!("{prefix}{}", self.name);
+        for name in self.slot.iter().chain([&name]) {
+            let plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
+            if !plain || !(1..=48).contains(&name.len()) {
+                return Err(Error::Refused(format!("the name {name:?} must be 1 to 48 of a-z, 0-9 and _")));
+            }
+        }
+        if self.scan_connections == 0 || self.move_connections >= self.read_connections {
+            return Err(Error::Refused(
+                "the read pool needs a connection for scans, and more connections than it keeps for moves"
+                    .into(),
+            ));
+        }
+        Ok(Target { address: Address::parse(&self.url)?, name, slot: self.slot.clone() })
+    }
+}
+
+/// Where the database is, and what our things in it are called. The names are safe to write into SQL.
+pub struct Target {
+    pub address: Address,
+    pub name: String,
+    pub slot: Option<String>,
+}
+
+impl Target {
+    /// Our SQL writes `@name@` for the schema and the publication.
+    pub fn sql(&self, template: &str) -> String {
+        template.replace("@name@", &self.name)
+    }
+}

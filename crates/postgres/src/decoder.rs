@@ -1,0 +1,188 @@
+//! Turns `pgoutput` into changes and facts, with no I/O.
+//!
+//! Every ingester must get the same events from the same log, so the decoder keeps its own definitions and
+//! changes them only at messages in the log. It never asks the live catalog, which may be far ahead.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use sv_log::{Catalog, Cell, Change, Column, Row, Slot, Table, TableId, TypeKind};
+use sv_ports::{Anchor, Fact, SourceEvent};
+
+use crate::error::{Error, Result};
+use crate::message::{Message, Verifier, inherit};
+use crate::pgoutput::{Output, RawChange};
+
+pub struct Decoder {
+    verifier: Verifier,
+    relations: HashMap<TableId, Relation>,
+    transaction: Option<Anchor>,
+    /// Rewrites in this transaction whose new definition has yet to come.
+    rewriting: BTreeMap<TableId, Vec<Slot>>,
+    /// Tables that this transaction has already been told to leave for a change that could not be read.
+    unreadable: Vec<TableId>,
+}
+
+#[derive(Default)]
+struct Relation {
+    /// `None` unless it is followed.
+    table: Option<Table>,
+    /// Names and types, as the stream last announced them.
+    streamed: Vec<(Vec<u8>, u32)>,
+    /// `None` unless the two agree.
+    layout: Option<Layout>,
+}
+
+impl Relation {
+    fn compare(&mut self) {
+        let agrees = |(column, (name, type_oid)): (&Column, &(Vec<u8>, u32))| {
+            // A domain or an array is announced by an oid that the definition does not have.
+            const FIRST_DOMAIN_OID: u32 = 10_000;
+            let comparable = *type_oid < FIRST_DOMAIN_OID
+                && column.ty.kind == TypeKind::Builtin
+                && column.ty.dimensions == 0;
+            column.name.as_bytes() == name && (!comparable || column.ty.oid == *type_oid)
+        };
+        self.layout = self
+            .table
+            .as_ref()
+            .filter(|table| available(table).count() == self.streamed.len())
+            .filter(|table| available(table).zip(&self.streamed).all(agrees))
+            .map(Layout::of);
+    }
+}
+
+/// The columns that the stream and reads both give, in the order that both give them.
+pub fn available(table: &Table) -> impl Iterator<Item = &Column> {
+    table.columns.iter().filter(|column| column.unavailable.is_none())
+}
+
+/// For each slot, which of the available columns fills it.
+pub struct Layout(Vec<Option<usize>>);
+
+impl Layout {
+    pub fn of(table: &Table) -> Layout {
+        let mut layout = Vec::new();
+        for (index, column) in available(table).enumerate() {
+            layout.resize(column.slot.into(), None);
+            layout.push(Some(index));
+        }
+        Layout(layout)
+    }
+
+    pub fn row(&self, cells: &[Cell<'_>]) -> Row {
+        Row::new(self.0.iter().map(|index| *cells.get((*index)?)?))
+    }
+}
+
+impl Decoder {
+    /// The stream may start before the catalog's position. What is decoded up to there is then garbage,
+    /// which ingest drops, but the definitions end up right because each message states its table whole.
+    pub fn new(verifier: Verifier, catalog: &Catalog) -> Decoder {
+        let relation = |table: &Table| Relation { table: Some(table.clone()), ..Relation::default() };
+        let relations = catalog.tables.iter().map(|(id, table)| (*id, relation(table))).collect();
+        Decoder { verifier, relations, transaction: None, rewriting: BTreeMap::new(), unreadable: Vec::new() }
+    }
+
+    /// The transaction that has begun and not yet committed.
+    pub fn transaction(&self) -> Option<Anchor> {
+        self.transaction
+    }
+
+    pub fn decode(&mut self, output: Output<'_>, events: &mut Vec<SourceEvent>) -> Result<()> {
+        match output {
+            Output::Begin(anchor) => {
+                self.transaction = Some(anchor);
+                events.push(SourceEvent::Begin(anchor));
+            }
+            Output::Commit => {
+                while let Some((table, _)) = self.rewriting.pop_first() {
+                    self.state(Fact::Left(table), events);
+                }
+                self.transaction = None;
+                self.unreadable.clear();
+                events.push(SourceEvent::Commit);
+            }
+            Output::Relation(table, columns) => {
+                let relation = self.relations.entry(table).or_default();
+                relation.streamed = columns;
+                relation.compare();
+            }
+            Output::Change(table, change) => self.change(table, change, events)?,
+            Output::Truncate(tables) => {
+                tables.into_iter().for_each(|table| self.state(Fact::Truncated(table), events));
+            }
+            Output::Message { prefix, content } => {
+                let signed =
+                    self.transaction.and_then(|begun| self.verifier.verify(begun.xid, prefix, content));
+                if let Some(text) = signed {
+                    // Skipping a real fact would make answers wrong.
+                    let message = serde_json::from_slice(text).map_err(|error| {
+                        Error::Protocol(format!("a fact that this build cannot read, so upgrade it: {error}"))
+                    })?;
+                    self.message(message, events);
+                }
+            }
+            Output::Other => {}
+        }
+        Ok(())
+    }
+
+    fn change(&mut self, table: TableId, change: RawChange<'_>, events: &mut Vec<SourceEvent>) -> Result<()> {
+        let Some(relation) = self.relations.get(&table).filter(|relation| relation.table.is_some()) else {
+            return Ok(());
+        };
+        if let (Some(layout), Some(tuples)) = (&relation.layout, &change.tuples()?) {
+            let [old, new] = tuples.each_ref().map(|tuple| tuple.as_ref().map(|cells| layout.row(cells)));
+            events.push(SourceEvent::Change(Change { table, old, new }));
+        } else if !self.unreadable.contains(&table) {
+            // The definition stays: this may be a replay from before it, where leaving is only garbage.
+            self.unreadable.push(table);
+            events.push(SourceEvent::Fact(Fact::Left(table)));
+        }
+        Ok(())
+    }
+
+    fn message(&mut self, message: Message, events: &mut Vec<SourceEvent>) {
+        match message {
+            Message::Fact(fact) => self.state(fact, events),
+            Message::Rewriting(table, slots) => self.rewriting.entry(table).or_default().extend(slots),
+            Message::Migrated(mut migration) => {
+                migration.rewritten.extend(self.rewriting.remove(&migration.table.id).unwrap_or_default());
+                if let Some(before) = self.table(migration.table.id) {
+                    let rewritten = migration.rewritten_since(before);
+                    inherit(&mut migration.table, before);
+                    self.state(Fact::Altered(migration.table, rewritten), events);
+                }
+            }
+            Message::Checked(mut table) => {
+                if let Some(before) = self.table(table.id) {
+                    inherit(&mut table, before);
+                    if table != *before {
+                        events.push(SourceEvent::Fact(Fact::Left(table.id)));
+                    }
+                }
+            }
+        }
+    }
+
+    fn table(&self, id: TableId) -> Option<&Table> {
+        self.relations.get(&id)?.table.as_ref()
+    }
+
+    fn state(&mut self, fact: Fact, events: &mut Vec<SourceEvent>) {
+        match &fact {
+            Fact::Joined(table) | Fact::Altered(table, _) => self.define(table.id, Some(table.clone())),
+            Fact::Left(id) | Fact::Truncated(id) if self.table(*id).is_none() => return,
+            Fact::Left(id) => self.define(*id, None),
+            _ => {}
+        }
+        events.push(SourceEvent::Fact(fact));
+    }
+
+    fn define(&mut self, id: TableId, table: Option<Table>) {
+        let relation = self.relations.entry(id).or_default();
+        relation.table = table;
+        relation.compare();
+    }
+}

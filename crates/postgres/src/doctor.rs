@@ -1,0 +1,157 @@
+//! What is wrong with a database, and the SQL that fixes it.
+
+use sv_ports::IngestError;
+
+use crate::client::Connection;
+use crate::config::{Config, Target};
+use crate::error::Result;
+use crate::setup::{Installation, Server};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Severity {
+    /// The engine will not start.
+    Error,
+    Warning,
+}
+
+#[derive(Clone, Debug)]
+pub struct Finding {
+    pub severity: Severity,
+    pub problem: String,
+    /// SQL for a superuser to run. What is not SQL is in a comment.
+    pub fix: String,
+}
+
+/// Changes nothing. With no findings, the engine can do everything that it promises.
+pub async fn doctor(config: &Config) -> Result<Vec<Finding>, IngestError> {
+    let target = config.validate()?;
+    let mut connection = Connection::open(&target.address).await?;
+    let server = Server::inspect(&mut connection, &target).await?;
+    let installation = server.installation(&mut connection, &target).await?;
+    let mut findings = examine(&server, installation.as_ref(), &target);
+    findings.extend(examine_tables(&mut connection, &target).await?);
+    findings.sort_by_key(|finding| finding.severity);
+    Ok(findings)
+}
+
+/// Whether Postgres would take our walsender for a synchronous standby. Commits would then wait for our
+/// acknowledgement, while that waits for them to become visible.
+pub fn counts_us_as_standby(synchronous_standbys: &str) -> bool {
+    let mut names = synchronous_standbys.split([',', '(', ')', ' ', '"']);
+    names.any(|name| name == "*" || name.eq_ignore_ascii_case("sharedview"))
+}
+
+#[derive(Default)]
+struct Findings(Vec<Finding>);
+
+impl Findings {
+    fn error(&mut self, problem: impl Into<String>, fix: impl Into<String>) {
+        self.0.push(Finding { severity: Severity::Error, problem: problem.into(), fix: fix.into() });
+    }
+
+    fn warning(&mut self, problem: impl Into<String>, fix: impl Into<String>) {
+        self.0.push(Finding { severity: Severity::Warning, problem: problem.into(), fix: fix.into() });
+    }
+}
+
+pub fn examine(server: &Server, installation: Option<&Installation>, target: &Target) -> Vec<Finding> {
+    let mut findings = Findings::default();
+    examine_settings(server, &mut findings);
+    examine_slot(server, &mut findings);
+    examine_installation(server, installation, target, &mut findings);
+    findings.0
+}
+
+fn examine_settings(server: &Server, findings: &mut Findings) {
+    if server.version < 150_000 {
+        findings.error("Postgres is older than 15", "-- upgrade it");
+    }
+    if server.is_standby {
+        findings.error("this server is a standby", "-- point the database URL at the primary");
+    }
+    if server.wal_level != "logical" {
+        let problem = format!("wal_level is {}, not logical", server.wal_level);
+        findings.error(problem, "ALTER SYSTEM SET wal_level = logical; -- then restart Postgres");
+    }
+    if !server.may_replicate {
+        let role = &server.role;
+        findings
+            .error(format!("the role {role} may not replicate"), format!("ALTER ROLE {role} REPLICATION;"));
+    }
+    if counts_us_as_standby(&server.synchronous_standbys) {
+        findings.error(
+            "synchronous_standby_names would count the engine as a synchronous standby",
+            "-- list the real standbys by name in synchronous_standby_names, without *",
+        );
+    }
+}
+
+fn examine_slot(server: &Server, findings: &mut Findings) {
+    let name = &server.slot_name;
+    match &server.slot {
+        None if server.free_slots <= 0 => findings.error(
+            "every replication slot is in use",
+            format!(
+                "ALTER SYSTEM SET max_replication_slots = {}; -- then restart Postgres",
+                server.max_slots + 4
+            ),
+        ),
+        Some(slot) if !slot.is_ours => findings.error(
+            format!("the slot {name} belongs to another database or program"),
+            "-- give the engine another name for its slot",
+        ),
+        Some(slot) if slot.is_lost => findings.warning(
+            format!("the slot {name} was invalidated"),
+            "-- nothing: the engine makes a new one, and clients refetch",
+        ),
+        Some(slot) if slot.holder.is_none() && slot.retained_bytes > Some(1 << 30) => findings.warning(
+            format!("the slot {name} is idle, and retains over a gigabyte of WAL"),
+            format!("-- start the engine, or: SELECT pg_drop_replication_slot('{name}');"),
+        ),
+        _ => {}
+    }
+    if !server.slot_wal_is_limited {
+        findings.warning(
+            "max_slot_wal_keep_size is unset, so the slot can fill the disk while the engine is down",
+            "ALTER SYSTEM SET max_slot_wal_keep_size = '50GB'; -- or what the disk can spare\n\
+             SELECT pg_reload_conf();",
+        );
+    }
+}
+
+fn examine_installation(
+    server: &Server,
+    found: Option<&Installation>,
+    target: &Target,
+    findings: &mut Findings,
+) {
+    let (name, role) = (&target.name, &server.role);
+    let script = || server.administrator_script(target);
+    let may_install = server.schema.as_ref().map_or(server.may_create, |schema| schema.is_ours);
+    if server.schema.as_ref().is_some_and(|schema| !schema.is_trusted) {
+        findings
+            .error(format!("the schema {name} belongs to a role with fewer rights than {role}"), script());
+    } else if found.is_none_or(Installation::is_outdated) && !may_install {
+        findings.error(format!("the role {role} may not install the schema {name}"), script());
+    } else if found.is_none_or(|found| found.watchers.is_none()) && !server.is_superuser {
+        findings.warning(
+            "without event triggers, a migration is noticed up to a second late and makes clients refetch, \
+             and partitioned tables are refused",
+            script(),
+        );
+    }
+    if !server.has_publication && !server.may_create {
+        let fix = format!("{}\nALTER PUBLICATION {name} OWNER TO {role};", server.publication_script(target));
+        findings.error(format!("the role {role} may not create the publication {name}"), fix);
+    }
+}
+
+/// The tables that a query would be refused for.
+async fn examine_tables(connection: &mut Connection, target: &Target) -> Result<Vec<Finding>> {
+    let found: Vec<(String, String)> =
+        connection.json(&target.sql(include_str!("../sql/doctor.sql")), &[]).await?;
+    Ok(found
+        .into_iter()
+        .map(|(problem, fix)| Finding { severity: Severity::Warning, problem, fix })
+        .collect())
+}

@@ -1,0 +1,29 @@
+//! Postgres as the source: the slot, the catalog and reads. `docs/postgres.md` says what it promises.
+//!
+//! - `source` takes the slot, after `setup` has made whatever is missing.
+//! - `stream` reads the slot, `pgoutput` parses it, and `decoder` turns it into changes and facts.
+//! - `message` is how migrations, seen by the triggers in `sql/`, reach the decoder in log order.
+//! - `session` joins tables and commits facts, and `read` fills groups, both through `pool`.
+//! - `visibility` relates snapshots to positions, and `monitor` watches what the stream cannot show.
+//! - `client` speaks the wire protocol.
+
+mod client;
+mod config;
+mod decoder;
+mod doctor;
+mod error;
+mod message;
+mod monitor;
+mod pgoutput;
+mod pool;
+mod read;
+mod session;
+mod setup;
+mod source;
+mod stream;
+mod visibility;
+
+pub use config::Config;
+pub use doctor::{Finding, Severity, doctor};
+pub use setup::uninstall;
+pub use source::PostgresSource;

@@ -1,0 +1,100 @@
+//! One statement a second, for what the stream cannot show: which commits have become visible, how much
+//! WAL the slot retains, and changes that no trigger saw.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Deserialize;
+use sv_log::TableId;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::client::{Connection, array};
+use crate::doctor::counts_us_as_standby;
+use crate::error::{Error, Result};
+use crate::session::Shared;
+use crate::setup::{INSTALLATION, Installation};
+use crate::visibility::Snapshot;
+
+const INTERVAL: Duration = Duration::from_secs(1);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The answer to `sql/survey.sql`.
+#[derive(Deserialize)]
+struct Survey {
+    snapshot: Snapshot,
+    installation: Installation,
+    synchronous_standbys: String,
+    /// `None` if our walsender no longer holds the slot.
+    retained_bytes: Option<i64>,
+    walsender_is_busy: bool,
+    enums: String,
+    fingerprints: Vec<String>,
+}
+
+pub fn spawn(connection: Connection, session: Arc<Shared>) {
+    tokio::spawn(async move {
+        let mut monitor = Monitor { connection, session: &session, checked: HashMap::new() };
+        let Err(error) = session.during(monitor.run()).await;
+        session.end(error);
+    });
+}
+
+struct Monitor<'a> {
+    connection: Connection,
+    session: &'a Shared,
+    /// Each table's fingerprint when it was last put to the log.
+    checked: HashMap<TableId, String>,
+}
+
+impl Monitor<'_> {
+    async fn run(&mut self) -> Result<Infallible> {
+        let _ = self.session.catalog.subscribe().wait_for(Option::is_some).await;
+        loop {
+            // A server that is shutting down refuses this, and then waits for us to end the stream.
+            if !self.connection.is_reusable() {
+                self.connection = Connection::open(&self.session.target.address).await?;
+            }
+            for (table, fingerprint) in answered(self.survey()).await? {
+                let (sql, oid) = (self.session.target.sql("SELECT @name@.recheck($1)"), table.0.to_string());
+                match answered(self.connection.execute(&sql, &[&oid])).await {
+                    Ok(()) => drop(self.checked.insert(table, fingerprint)),
+                    Err(error) if error.is_contention() => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            sleep(INTERVAL).await;
+        }
+    }
+
+    /// Returns the tables that may have changed since they were checked.
+    async fn survey(&mut self) -> Result<Vec<(TableId, String)>> {
+        let Shared { target, held, catalog, .. } = self.session;
+        let tables: Vec<TableId> = catalog.borrow().iter().flat_map(|it| it.tables.keys().copied()).collect();
+        let sql = target.sql(&include_str!("../sql/survey.sql").replace("@installation@", INSTALLATION));
+        let oids = array(tables.iter().map(|table| table.0.to_string()));
+        let survey: Survey = self.connection.json(&sql, &[&held.slot, &held.walsender, &oids]).await?;
+
+        let retained_bytes =
+            survey.retained_bytes.ok_or(Error::Unavailable("the slot was taken away".into()))?;
+        metrics::gauge!("sharedview_slot_retained_bytes").set(retained_bytes as f64);
+        if survey.installation != held.installation || counts_us_as_standby(&survey.synchronous_standbys) {
+            return Err(Error::Unavailable("the engine's setup in the database has changed".into()));
+        }
+        self.session.doubts.lock().settle(&survey.snapshot);
+        // Decoding a huge transaction can keep it from answering for a long time.
+        if survey.walsender_is_busy {
+            *self.session.heard.lock() = Instant::now();
+        }
+
+        self.checked.retain(|table, _| tables.binary_search(table).is_ok());
+        let fingerprints = survey.fingerprints.into_iter().map(|fingerprint| fingerprint + &survey.enums);
+        let is_new = |(table, fingerprint): &(TableId, String)| self.checked.get(table) != Some(fingerprint);
+        Ok(tables.into_iter().zip(fingerprints).filter(is_new).collect())
+    }
+}
+
+async fn answered<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(ANSWER_TIMEOUT, work).await.map_err(|_| Error::Unavailable("Postgres did not answer".into()))?
+}

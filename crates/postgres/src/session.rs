@@ -1,0 +1,174 @@
+//! One tenure of the slot. When any part of it fails, all of it ends.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use sv_log::{Arrangement, Catalog, Key, Position, Table, TableName};
+use sv_ports::{Fact, Fill, IngestError, Priority, SourceSession};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::config::Target;
+use crate::error::{Error, Result};
+use crate::pool::{Lane, Pool};
+use crate::read;
+use crate::setup::Installation;
+use crate::visibility::Doubts;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the application may be queued behind one attempt to lock its table, in milliseconds. The longest
+/// is under Postgres's `deadlock_timeout`, so that in a deadlock it is the engine that gives way.
+const PATIENCE: [u64; 5] = [50, 100, 200, 400, 500];
+
+pub struct Held {
+    pub slot: String,
+    /// Its process id.
+    pub walsender: String,
+    pub identity: String,
+    pub start: Position,
+    pub installation: Installation,
+}
+
+/// What ingest holds.
+pub struct Session(pub Arc<Shared>);
+
+/// What the stream, the monitor and the reads of one session share.
+pub struct Shared {
+    pub target: Arc<Target>,
+    pub held: Held,
+    pub pool: Pool,
+    pub catalog: watch::Sender<Option<Arc<Catalog>>>,
+    /// The decoder starts from the first catalog, however soon another follows it.
+    pub first_catalog: OnceLock<Arc<Catalog>>,
+    pub acknowledged: AtomicU64,
+    pub decoded: watch::Sender<Position>,
+    pub doubts: Mutex<Doubts>,
+    /// When the walsender was last known to be alive.
+    pub heard: Mutex<Instant>,
+    ended: CancellationToken,
+    reason: OnceLock<IngestError>,
+}
+
+impl Shared {
+    pub fn new(target: Arc<Target>, pool: Pool, held: Held) -> Shared {
+        Shared {
+            target,
+            pool,
+            catalog: watch::Sender::new(None),
+            first_catalog: OnceLock::new(),
+            acknowledged: AtomicU64::new(held.start.0),
+            decoded: watch::Sender::new(held.start),
+            doubts: Mutex::new(Doubts::new(held.start)),
+            heard: Mutex::new(Instant::now()),
+            ended: CancellationToken::new(),
+            reason: OnceLock::new(),
+            held,
+        }
+    }
+
+    pub fn end(&self, reason: Error) {
+        self.reason.get_or_init(|| reason.into());
+        self.ended.cancel();
+    }
+
+    pub fn reason_ended(&self) -> IngestError {
+        self.reason.get().cloned().unwrap_or(IngestError::NotLeader)
+    }
+
+    /// Gives the work up if the session ends first.
+    pub async fn during<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let outcome = self.ended.run_until_cancelled(work).await;
+        outcome.unwrap_or_else(|| Err(Error::Unavailable("the connection to the source was lost".into())))
+    }
+
+    async fn call<T: DeserializeOwned>(&self, lane: Lane, sql: &str, parameters: &[&str]) -> Result<T> {
+        let call = async { self.pool.lease(lane).await?.json(&self.target.sql(sql), parameters).await };
+        let timed_out = |_| Error::Unavailable("Postgres did not answer in time".into());
+        self.during(async { timeout(CALL_TIMEOUT, call).await.map_err(timed_out)? }).await
+    }
+
+    /// False if the table was disturbed on the way.
+    async fn try_join(&self, table: &TableName, patience: u64) -> Result<bool> {
+        let parameters = [&*table.schema, &*table.name, &format!("{patience}ms")];
+        let oid: u32 = self.call(Lane::Ordinary, "SELECT @name@.publish($1, $2, $3)", &parameters).await?;
+        let oid = [&*oid.to_string()];
+        // Waiting by looking, rather than by locking, holds nobody up and needs no privilege.
+        let writers = || self.call::<Vec<String>>(Lane::Ordinary, "SELECT to_json(@name@.writers($1))", &oid);
+        let mut earlier = writers().await?;
+        let mut pause = Duration::from_millis(2);
+        while !earlier.is_empty() {
+            sleep(pause).await;
+            pause = (pause * 2).min(Duration::from_millis(200));
+            let now = writers().await?;
+            earlier.retain(|writer| now.contains(writer));
+        }
+        self.call(Lane::Ordinary, "SELECT to_json(@name@.announce($1))", &oid).await
+    }
+
+    async fn join(&self, table: &TableName) -> Result<()> {
+        for patience in PATIENCE.into_iter().chain(std::iter::repeat(PATIENCE[PATIENCE.len() - 1])) {
+            match self.try_join(table, patience).await {
+                Ok(true) => break,
+                Err(error) if !error.is_contention() => return Err(error),
+                _ => sleep(Duration::from_millis(2 * patience)).await,
+            }
+        }
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl SourceSession for Session {
+    fn follow(&self, catalog: Arc<Catalog>) {
+        self.0.first_catalog.get_or_init(|| catalog.clone());
+        self.0.catalog.send_replace(Some(catalog));
+    }
+
+    fn acknowledge(&self, position: Position) {
+        self.0.acknowledged.fetch_max(position.0, Ordering::Relaxed);
+    }
+
+    async fn join(&self, table: TableName) -> Result<(), IngestError> {
+        match timeout(JOIN_TIMEOUT, self.0.join(&table)).await {
+            // Such as a zero byte.
+            Ok(Err(error)) if error.is(crate::error::code::DATA_EXCEPTION) => {
+                Err(IngestError::Refused(format!("the table {table} does not exist")))
+            }
+            Ok(outcome) => Ok(outcome?),
+            Err(_) => Err(IngestError::Unavailable(format!(
+                "{table} cannot join until a long transaction on it ends"
+            ))),
+        }
+    }
+
+    async fn emit(&self, fact: Option<Fact>) -> Result<(), IngestError> {
+        let Some(fact) = fact else {
+            let sql = "SELECT NULL FROM pg_logical_emit_message(true, '@name@', '')";
+            return Ok(self.0.call(Lane::Urgent, sql, &[]).await?);
+        };
+        let message = serde_json::json!({ "Fact": fact }).to_string();
+        Ok(self.0.call(Lane::Urgent, "SELECT NULL FROM @name@.emit($1)", &[&message]).await?)
+    }
+
+    async fn head(&self) -> Result<Position, IngestError> {
+        // The next record starts there, and it may be a commit.
+        let end = self.0.call(Lane::Urgent, "SELECT pg_current_wal_flush_lsn() - '0/0'", &[]).await?;
+        Ok(Position(end).before())
+    }
+
+    async fn read(
+        &self,
+        table: Arc<Table>,
+        arrangement: Arrangement,
+        keys: Vec<Key>,
+        priority: Priority,
+    ) -> Result<Fill, IngestError> {
+        Ok(read::start(self.0.clone(), table, arrangement.by, keys, priority).await?)
+    }
+}

@@ -1,0 +1,150 @@
+//! Taking the slot.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use sv_log::Position;
+use sv_ports::{IngestError, Opened, Source};
+
+use crate::client::Connection;
+use crate::config::{Config, Target};
+use crate::doctor::{Finding, Severity, examine};
+use crate::error::{Error, Result, code};
+use crate::pool::Pool;
+use crate::session::{Held, Session, Shared};
+use crate::setup::{self, Installation, Server};
+use crate::{monitor, stream};
+
+/// For each step of opening, other than making the slot.
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct PostgresSource {
+    config: Config,
+    target: Arc<Target>,
+    /// A standby keeps one connection, to ask whether the slot is free.
+    waiting: Mutex<Option<Connection>>,
+    /// The slot has reached a stretch of the log that it can never decode.
+    slot_is_stuck: Arc<AtomicBool>,
+}
+
+impl PostgresSource {
+    /// Checks the configuration, but does not connect.
+    pub fn new(config: Config) -> Result<PostgresSource, IngestError> {
+        let target = Arc::new(config.validate()?);
+        Ok(PostgresSource { config, target, waiting: Mutex::default(), slot_is_stuck: Arc::default() })
+    }
+
+    async fn take_slot(&self, evict: bool) -> Result<Opened> {
+        let kept = self.waiting.lock().take().and_then(|mut kept| kept.is_reusable().then_some(kept));
+        let mut control = match kept {
+            Some(connection) => connection,
+            None => Connection::open(&self.target.address).await?,
+        };
+        let server = step(Server::inspect(&mut control, &self.target)).await?;
+        if let Some(slot) = server.slot.as_ref().filter(|slot| slot.is_ours)
+            && let Some(holder) = slot.holder
+        {
+            // Making a slot can take long, and evicting its maker would only start the wait again.
+            if !evict || slot.confirmed.is_none() {
+                *self.waiting.lock() = Some(control);
+                return Err(Error::SlotTaken);
+            }
+            tracing::warn!(holder, "ending the walsender that holds the slot");
+            step(setup::evict(&mut control, &server.slot_name, holder)).await?;
+        }
+        let installation = step(self.prepare(&mut control, &server)).await?;
+        if step(Server::inspect(&mut control, &self.target)).await?.slot.is_none() {
+            setup::create_slot(&mut control, &server.slot_name).await?;
+        }
+        let (replication, held) = step(self.start(&mut control, server.slot_name, installation)).await?;
+
+        let (identity, start) = (held.identity.clone(), held.start);
+        let session =
+            Arc::new(Shared::new(self.target.clone(), Pool::new(self.target.clone(), &self.config), held));
+        let events = stream::spawn(replication, session.clone(), self.slot_is_stuck.clone());
+        monitor::spawn(control, session.clone());
+        Ok(Opened { identity, start, events, session: Arc::new(Session(session)) })
+    }
+
+    async fn prepare(&self, control: &mut Connection, server: &Server) -> Result<Installation> {
+        let found = server.installation(control, &self.target).await?;
+        let findings = examine(server, found.as_ref(), &self.target);
+        let (errors, warnings): (Vec<_>, _) =
+            findings.iter().partition(|found| found.severity == Severity::Error);
+        if !errors.is_empty() {
+            return Err(Error::Refused(errors.into_iter().map(summary).collect::<Vec<_>>().join("\n")));
+        }
+        warnings.into_iter().for_each(|warning| tracing::warn!("{}", summary(warning)));
+        if server.slot.as_ref().is_some_and(|slot| slot.is_lost) || self.slot_is_stuck.load(Ordering::Relaxed)
+        {
+            tracing::warn!(slot = server.slot_name, "replacing a slot that cannot go on");
+            setup::drop_slot(control, &server.slot_name).await?;
+            self.slot_is_stuck.store(false, Ordering::Relaxed);
+        }
+        setup::install(control, &self.target).await
+    }
+
+    async fn start(
+        &self,
+        control: &mut Connection,
+        slot: String,
+        installation: Installation,
+    ) -> Result<(Connection, Held)> {
+        let mut replication = Connection::open_for_replication(&self.target.address).await?;
+        let [system, timeline] = first_row(&mut replication, "IDENTIFY_SYSTEM").await?;
+        // With another secret the facts in the log cannot be read, so that is another history too.
+        let about = "SELECT pg_backend_pid(), (SELECT oid FROM pg_database WHERE datname = current_database()), \
+            left(md5(secret), 16) FROM @name@.settings";
+        let [walsender, database, secret_hash] = first_row(&mut replication, &self.target.sql(about)).await?;
+        let options = self.target.sql("proto_version '1', publication_names '@name@', messages 'true'");
+        replication
+            .send_command(&format!("START_REPLICATION SLOT \"{slot}\" LOGICAL 0/0 ({options})"))
+            .await?;
+        replication.finish().await?;
+
+        // Only now can nobody else move the slot. It sends the commits at or after its confirmed position.
+        let taken = Server::inspect(control, &self.target).await?.slot;
+        let taken = taken.filter(|slot| slot.holder.is_some_and(|holder| holder.to_string() == walsender));
+        let start = Position(taken.and_then(|slot| slot.confirmed).ok_or(Error::SlotTaken)?).before();
+        let identity =
+            format!("system {system} timeline {timeline} database {database} schema {secret_hash}");
+        Ok((replication, Held { slot, walsender, identity, start, installation }))
+    }
+}
+
+#[async_trait]
+impl Source for PostgresSource {
+    async fn open(&self, evict: bool) -> Result<Opened, IngestError> {
+        self.take_slot(evict).await.map_err(|error| {
+            let lost_race = error.is(code::OBJECT_IN_USE) || error.is(code::DUPLICATE_OBJECT);
+            if lost_race { IngestError::NotLeader } else { error.into() }
+        })
+    }
+}
+
+async fn step<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::time::timeout(STEP_TIMEOUT, work)
+        .await
+        .map_err(|_| Error::Unavailable("Postgres did not answer".into()))?
+}
+
+fn summary(finding: &Finding) -> String {
+    let fix =
+        if finding.fix.lines().count() > 2 { "`sharedview doctor` prints the SQL" } else { &finding.fix };
+    format!("{}. Fix: {}", finding.problem, fix.trim_start_matches("-- ").replace('\n', " "))
+}
+
+async fn first_row<const N: usize>(connection: &mut Connection, command: &str) -> Result<[String; N]> {
+    connection.send_command(command).await?;
+    let mut row =
+        connection.next_row().await?.ok_or_else(|| Error::Protocol(format!("no row from {command}")))?;
+    let mut cells = [const { String::new() }; N];
+    for cell in &mut cells {
+        *cell = String::from_utf8_lossy(row.cell()?.unwrap_or_default()).into_owned();
+    }
+    connection.finish().await?;
+    Ok(cells)
+}

@@ -1,0 +1,160 @@
+//! The replication connection: reads the log, and tells Postgres how far it may forget.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use sv_log::{Position, Xid};
+use sv_ports::{IngestError, SourceEvent};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
+
+use crate::client::{Connection, Reader};
+use crate::decoder::Decoder;
+use crate::error::{Error, Result, code};
+use crate::message::Verifier;
+use crate::pgoutput::Output;
+use crate::session::Shared;
+
+/// Each status asks for a reply, which is how an idle source shows that it is alive.
+const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+const SILENCE_LIMIT: Duration = Duration::from_secs(5);
+/// Each is one read of the socket. When they are all waiting, the walsender waits too.
+const QUEUED_READS: usize = 16;
+/// 16 MB. It is reached only if the monitor is not answered, and reading then stops until it is.
+const MAX_DOUBTS: usize = 1 << 20;
+
+pub fn spawn(
+    connection: Connection,
+    session: Arc<Shared>,
+    slot_is_stuck: Arc<AtomicBool>,
+) -> BoxStream<'static, Result<Vec<SourceEvent>, IngestError>> {
+    let (sender, mut receiver) = mpsc::channel(QUEUED_READS);
+    let shared = session.clone();
+    tokio::spawn(async move {
+        let mut status = interval(STATUS_INTERVAL);
+        status.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut stream = Stream { connection, session: &shared, status, position: shared.held.start };
+        let error = tokio::select! {
+            Err(error) = shared.during(stream.run(&sender)) => error,
+            () = sender.closed() => Error::SlotTaken,
+        };
+        // The publication did not exist at some point in the log.
+        slot_is_stuck.store(error.is(code::UNDEFINED_OBJECT), Ordering::Relaxed);
+        shared.end(error);
+    });
+    let events = futures::stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok);
+    events.chain(futures::stream::once(async move { Err(session.reason_ended()) })).boxed()
+}
+
+struct Stream<'a> {
+    connection: Connection,
+    session: &'a Shared,
+    status: Interval,
+    /// Everything up to here has been decoded.
+    position: Position,
+}
+
+impl Stream<'_> {
+    async fn run(&mut self, sender: &mpsc::Sender<Vec<SourceEvent>>) -> Result<std::convert::Infallible> {
+        let session = self.session;
+        let mut catalog = session.catalog.subscribe();
+        self.keeping_alive(async { catalog.wait_for(Option::is_some).await.is_ok() }).await?;
+        let verifier = Verifier {
+            prefix: session.target.name.clone(),
+            secret: session.held.installation.secret.clone(),
+        };
+        let mut decoder = Decoder::new(verifier, session.first_catalog.get().expect("it has been followed"));
+        let mut commits = Vec::new();
+        loop {
+            let events = self.decode(&mut decoder, &mut commits)?;
+            session.doubts.lock().advance(self.position, commits.drain(..));
+            session.decoded.send_replace(self.position);
+            if !events.is_empty() {
+                let _ = self.keeping_alive(sender.send(events)).await?;
+            }
+            while session.doubts.lock().len() > MAX_DOUBTS {
+                self.keeping_alive(tokio::time::sleep(STATUS_INTERVAL)).await?;
+            }
+            self.read().await?;
+        }
+    }
+
+    /// Decodes all that has arrived.
+    fn decode(
+        &mut self,
+        decoder: &mut Decoder,
+        commits: &mut Vec<(Position, Xid)>,
+    ) -> Result<Vec<SourceEvent>> {
+        let mut events = Vec::new();
+        while let Some((tag, mut body)) = self.connection.buffered() {
+            match tag {
+                b'd' => {}
+                b'E' => return Err(body.into_error()),
+                b'c' | b'C' => return Err(Error::Unavailable("Postgres ended the stream".into())),
+                _ => continue,
+            }
+            match body.u8()? {
+                b'w' => {
+                    let _positions_and_time = body.bytes(24)?;
+                    let output = Output::parse(body)?;
+                    if let (Output::Commit, Some(begun)) = (&output, decoder.transaction()) {
+                        commits.push((begun.position, begun.xid));
+                        self.position = begun.position;
+                    }
+                    decoder.decode(output, &mut events)?;
+                }
+                b'k' if decoder.transaction().is_none() => {
+                    self.position = self.position.max(complete_at_keepalive(body)?);
+                    events.push(SourceEvent::Progress(self.position));
+                }
+                _ => {}
+            }
+        }
+        Ok(events)
+    }
+
+    async fn read(&mut self) -> Result<()> {
+        *self.session.heard.lock() = Instant::now();
+        loop {
+            tokio::select! {
+                biased;
+                _ = self.status.tick() => self.send_status().await?,
+                count = self.connection.read_more() => return count.map(drop),
+            }
+            if self.session.heard.lock().elapsed() > SILENCE_LIMIT {
+                return Err(Error::Unavailable("the replication connection has gone silent".into()));
+            }
+        }
+    }
+
+    /// Postgres ends a walsender that it does not hear from, even if that is only because ingest is busy.
+    async fn keeping_alive<T>(&mut self, wait: impl Future<Output = T>) -> Result<T> {
+        let mut wait = std::pin::pin!(wait);
+        loop {
+            tokio::select! {
+                biased;
+                outcome = &mut wait => return Ok(outcome),
+                _ = self.status.tick() => self.send_status().await?,
+            }
+        }
+    }
+
+    async fn send_status(&mut self) -> Result<()> {
+        let acknowledged = Position(self.session.acknowledged.load(Ordering::Relaxed));
+        let forgettable = acknowledged.min(self.session.doubts.lock().visible_through());
+        // Postgres names the first byte that is still wanted.
+        let [written, flushed] = [self.position, forgettable].map(|position| (position.0 + 1).to_be_bytes());
+        let (time, reply) = ([0; 8], [1]);
+        self.connection
+            .send_copy_data(&[b"r", &written[..], &flushed, &flushed, &time, &reply].concat())
+            .await
+    }
+}
+
+/// A keepalive names where the next record starts, and that record may be a commit.
+fn complete_at_keepalive(mut body: Reader<'_>) -> Result<Position> {
+    Ok(Position(body.u64()?).before())
+}

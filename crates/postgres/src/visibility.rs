@@ -1,0 +1,91 @@
+//! Which streamed commits a snapshot can see.
+//!
+//! A commit is streamed once it is flushed, but becomes visible later: much later, if it waits for a
+//! synchronous standby. So each streamed commit is in doubt until some snapshot has seen it. The slot is
+//! never acknowledged past a doubt, so the next leader inherits every doubt by streaming it again.
+
+use serde::Deserialize;
+use sv_log::{Position, Xid};
+
+#[derive(Clone)]
+pub struct Doubts {
+    /// Everything up to here has been decoded.
+    streamed: Position,
+    /// In log order.
+    commits: Vec<(Position, Xid)>,
+}
+
+impl Doubts {
+    pub fn new(start: Position) -> Doubts {
+        Doubts { streamed: start, commits: Vec::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.commits.len()
+    }
+
+    pub fn advance(&mut self, streamed: Position, commits: impl Iterator<Item = (Position, Xid)>) {
+        self.streamed = streamed;
+        self.commits.extend(commits);
+    }
+
+    /// Every snapshot from now on sees every commit up to here.
+    pub fn visible_through(&self) -> Position {
+        self.commits.first().map_or(self.streamed, |(position, _)| position.before())
+    }
+
+    /// Drops the doubts that the snapshot settles. A commit that one snapshot sees, all later ones see.
+    pub fn settle(&mut self, snapshot: &Snapshot) {
+        self.commits.retain(|(_, xid)| !snapshot.sees(*xid));
+    }
+}
+
+/// A `pg_snapshot`, cut down to the 32 bits that the stream's ids have.
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+pub struct Snapshot {
+    next: Xid,
+    /// Sorted.
+    running: Vec<Xid>,
+}
+
+impl Snapshot {
+    /// Whether it sees a transaction that has committed. The slot keeps streamed ids within 2³¹ of now.
+    fn sees(&self, xid: Xid) -> bool {
+        self.next.wrapping_sub(xid) as i32 > 0 && self.running.binary_search(&xid).is_err()
+    }
+}
+
+impl TryFrom<String> for Snapshot {
+    type Error = std::num::ParseIntError;
+
+    fn try_from(text: String) -> Result<Snapshot, Self::Error> {
+        let mut ids = text.split([':', ',']).skip(1);
+        let narrow = |id: &str| id.parse::<u64>().map(|id| id as Xid);
+        let next = narrow(ids.next().unwrap_or_default())?;
+        let mut running = ids.filter(|id| !id.is_empty()).map(narrow).collect::<Result<Vec<_>, _>>()?;
+        running.sort_unstable();
+        Ok(Snapshot { next, running })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn doubts_are_settled_across_the_wraparound_of_ids() {
+        let wrap = 3u64 << 32;
+        let snapshot = |next: u64, running: &str| Snapshot::try_from(format!("1:{next}:{running}")).unwrap();
+        let mut doubts = Doubts::new(Position(5));
+        let commits = [(10, u32::MAX - 1), (20, u32::MAX), (30, 4), (40, 5)];
+        doubts.advance(Position(50), commits.into_iter().map(|(position, xid)| (Position(position), xid)));
+        assert_eq!(doubts.visible_through(), Position(9));
+        doubts.settle(&snapshot(wrap + 5, &format!("{},{}", wrap - 1, wrap + 3)));
+        assert_eq!(doubts.visible_through(), Position(19));
+        doubts.settle(&snapshot(wrap + 5, ""));
+        assert_eq!(doubts.visible_through(), Position(39));
+        doubts.settle(&snapshot(wrap + 6, ""));
+        assert_eq!(doubts.visible_through(), Position(50));
+    }
+}

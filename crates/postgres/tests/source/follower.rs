@@ -1,0 +1,237 @@
+//! The least that ingest does: it follows a session, and keeps its catalog.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::StreamExt;
+use sv_log::{Arrangement, Catalog, Change, Key, KeyForm, KeySpec, Position, Row, Table, TableName};
+use sv_ports::{Anchor, Fact, FillPart, IngestError, Opened, Priority, Source, SourceEvent};
+use sv_postgres::{Config, PostgresSource};
+use sv_testbed::{Postgres, PostgresOptions, eventually};
+
+/// For what must happen, on a machine that may be very busy.
+pub const LIMIT: Duration = Duration::from_secs(60);
+
+pub fn versions() -> Vec<u32> {
+    let versions = std::env::var("SV_POSTGRES_VERSIONS").unwrap_or("15,18".into());
+    versions.split(',').map(|version| version.parse().unwrap()).collect()
+}
+
+pub fn name(table: &str) -> TableName {
+    let (schema, name) = table.split_once('.').unwrap_or(("public", table));
+    TableName { schema: schema.into(), name: name.into() }
+}
+
+pub fn url_as(postgres: &Postgres, role: &str) -> String {
+    postgres.url().replace("//postgres:", &format!("//{role}:"))
+}
+
+/// Cells joined by `|`, with `~` for NULL.
+pub fn show(row: &Row) -> String {
+    row.cells().map(|cell| cell.map_or("~".into(), String::from_utf8_lossy)).collect::<Vec<_>>().join("|")
+}
+
+pub fn show_change(change: &Change) -> String {
+    let [old, new] = [&change.old, &change.new].map(|row| row.as_ref().map(show).unwrap_or_default());
+    format!("{old} > {new}").trim().into()
+}
+
+pub fn refusal<T>(outcome: Result<T, IngestError>) -> String {
+    match outcome {
+        Err(IngestError::Refused(message)) => message,
+        other => panic!("expected a refusal, and got {:?}", other.map(drop)),
+    }
+}
+
+pub async fn start(options: PostgresOptions, schema: &str) -> Result<(Postgres, Follower)> {
+    let postgres = Postgres::start_with(options).await?;
+    postgres.execute(schema).await?;
+    let follower = Follower::open(&postgres.url(), Catalog::default()).await?;
+    Ok((postgres, follower))
+}
+
+/// Waits until the query, which gives one boolean, gives true.
+pub async fn until(postgres: &Postgres, query: &str) -> Result<()> {
+    let client = postgres.connect().await?;
+    eventually(query, LIMIT, async || {
+        ensure!(client.query_one(query, &[]).await?.try_get::<_, bool>(0)?);
+        Ok(())
+    })
+    .await
+}
+
+pub struct Filled {
+    pub rows: Vec<Row>,
+    pub parts: usize,
+    pub visible_through: Position,
+    pub watermark: Position,
+}
+
+impl Filled {
+    pub fn shown(&self) -> Vec<String> {
+        let mut rows: Vec<String> = self.rows.iter().map(show).collect();
+        rows.sort();
+        rows
+    }
+}
+
+pub struct Follower {
+    pub opened: Opened,
+    pub catalog: Catalog,
+    pub position: Position,
+    /// Every change so far, and its transaction.
+    pub changes: Vec<(Anchor, Change)>,
+    begun: Option<Anchor>,
+    /// The changes and facts since they were last taken, as text.
+    news: Vec<String>,
+}
+
+impl Follower {
+    /// Waits for the slot to be free.
+    pub async fn open(url: &str, catalog: Catalog) -> Result<Follower> {
+        Follower::take(&PostgresSource::new(Config::new(url))?, catalog).await
+    }
+
+    pub async fn take(source: &PostgresSource, catalog: Catalog) -> Result<Follower> {
+        let opened = eventually("the slot", LIMIT, async || match source.open(false).await {
+            Err(error @ (IngestError::NotLeader | IngestError::Unavailable(_))) => Err(error.into()),
+            settled => Ok(settled),
+        });
+        Ok(Follower::of(opened.await??, catalog))
+    }
+
+    pub fn of(opened: Opened, catalog: Catalog) -> Follower {
+        opened.session.follow(Arc::new(catalog.clone()));
+        Follower {
+            position: opened.start,
+            opened,
+            catalog,
+            changes: Vec::new(),
+            begun: None,
+            news: Vec::new(),
+        }
+    }
+
+    pub fn table(&self, table: &str) -> Arc<Table> {
+        self.catalog.table_named(&name(table)).unwrap_or_else(|| panic!("{table} is not followed")).clone()
+    }
+
+    pub async fn join(&mut self, table: &str) -> Result<()> {
+        self.opened.session.join(name(table)).await?;
+        let news = self.news().await?;
+        ensure!(news.last().is_some_and(|last| last.starts_with("joined")), "{news:?}");
+        Ok(())
+    }
+
+    /// Everything that has been committed since the last call.
+    pub async fn news(&mut self) -> Result<Vec<String>> {
+        self.opened.session.emit(None).await?;
+        self.reach(self.opened.session.head().await?).await?;
+        Ok(std::mem::take(&mut self.news))
+    }
+
+    /// Waits until there is some.
+    pub async fn next_news(&mut self) -> Result<Vec<String>> {
+        let wait = async {
+            while self.news.is_empty() {
+                self.step().await?;
+            }
+            self.news().await
+        };
+        tokio::time::timeout(LIMIT, wait).await.context("nothing happened")?
+    }
+
+    pub async fn reach(&mut self, position: Position) -> Result<()> {
+        while self.position < position {
+            self.step().await?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the session to fail.
+    pub async fn end(&mut self) -> Result<String> {
+        let wait = async {
+            loop {
+                if let Err(error) = self.step().await {
+                    return error.to_string();
+                }
+            }
+        };
+        tokio::time::timeout(LIMIT, wait).await.context("the session went on")
+    }
+
+    pub async fn step(&mut self) -> Result<()> {
+        for event in self.opened.events.next().await.context("the stream ended")?? {
+            match event {
+                SourceEvent::Begin(anchor) => {
+                    assert!(anchor.position > self.position, "a commit came at a position that was complete");
+                    self.begun = Some(anchor);
+                }
+                SourceEvent::Commit => self.position = self.begun.take().unwrap().position,
+                SourceEvent::Progress(position) => {
+                    assert!(position >= self.position && self.begun.is_none());
+                    self.position = position;
+                }
+                SourceEvent::Change(change) => {
+                    self.news.push(show_change(&change));
+                    self.changes.push((self.begun.unwrap(), change));
+                }
+                SourceEvent::Fact(fact) => self.apply(fact),
+            }
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, fact: Fact) {
+        let tables = &mut self.catalog.tables;
+        let news = match fact {
+            Fact::Joined(table) => {
+                tables.insert(table.id, Arc::new(table));
+                Some("joined".into())
+            }
+            Fact::Altered(table, rewritten) => tables.get_mut(&table.id).map(|known| {
+                *known = Arc::new(table);
+                format!("{rewritten:?}")
+            }),
+            Fact::Truncated(id) => tables.get(&id).map(|_| "truncated".into()),
+            Fact::Left(id) => tables.remove(&id).map(|_| "left".into()),
+            other => Some(format!("{other:?}")),
+        };
+        self.news.extend(news);
+        self.opened.session.follow(Arc::new(self.catalog.clone()));
+    }
+
+    /// The cells of each key are joined by `|`.
+    pub async fn read(&mut self, table: &str, by: &[u16], keys: &[&str]) -> Result<Filled> {
+        let by = KeySpec(by.iter().map(|slot| (*slot, KeyForm::Verbatim)).collect());
+        let key = |text: &&str| Key::new(text.split('|').take(by.0.len()).map(|cell| Some(cell.as_bytes())));
+        let keys = keys.iter().map(key).collect();
+        self.read_keys(self.table(table), by, keys).await
+    }
+
+    pub async fn scan(&mut self, table: &str) -> Result<Vec<String>> {
+        Ok(self.read(table, &[], &[""]).await?.shown())
+    }
+
+    pub async fn read_keys(&mut self, table: Arc<Table>, by: KeySpec, keys: Vec<Key>) -> Result<Filled> {
+        let arrangement = Arrangement { table: table.id, by };
+        let mut fill = self.opened.session.read(table, arrangement, keys, Priority::Move).await?;
+        let (mut rows, mut parts) = (Vec::new(), 0);
+        loop {
+            tokio::select! {
+                stepped = self.step() => stepped?,
+                part = fill.next() => match part.transpose()? {
+                    Some(FillPart::Rows(part)) => {
+                        rows.extend(part);
+                        parts += 1;
+                    }
+                    Some(FillPart::End { visible_through, watermark }) => {
+                        return Ok(Filled { rows, parts, visible_through, watermark });
+                    }
+                    None => bail!("the fill has no end"),
+                },
+            }
+        }
+    }
+}

@@ -1,0 +1,21 @@
+//! The source against real servers. Every test runs on Postgres 15 and 18, or on the versions in
+//! `SV_POSTGRES_VERSIONS`, such as `15,16,17,18`.
+
+/// Makes a test for each function, which is given each version in turn.
+macro_rules! on_each_version {
+    ($($test:ident),* $(,)?) => {
+        mod each_version {
+            $(#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn $test() {
+                for version in crate::follower::versions() {
+                    println!("on Postgres {version}");
+                    let options = sv_testbed::PostgresOptions { version, ..Default::default() };
+                    super::$test(options).await.unwrap();
+                }
+            })*
+        }
+    };
+}
+
+mod follower;
+mod rows;

@@ -1,0 +1,130 @@
+//! What changes look like, and that reads print the same.
+
+use anyhow::Result;
+use sv_log::{ArrangementId, TypeKind};
+use sv_ports::Fact;
+use sv_testbed::PostgresOptions;
+
+use crate::follower::{show, start};
+
+on_each_version!(
+    changes_carry_whole_rows,
+    reads_and_the_stream_print_alike,
+    generated_columns,
+    forged_messages_are_ignored
+);
+
+async fn changes_carry_whole_rows(options: PostgresOptions) -> Result<()> {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY DEFERRABLE INITIALLY DEFERRED, gone int, a text);
+        ALTER TABLE t DROP gone, ALTER a SET STORAGE EXTERNAL; CREATE TABLE other (id int PRIMARY KEY)";
+    let (postgres, mut follower) = start(options, schema).await?;
+    follower.join("t").await?;
+    let long = "x".repeat(100_000);
+    for (sql, news) in [
+        (
+            "INSERT INTO t VALUES (1, 'a'), (2, NULL); INSERT INTO other VALUES (1)",
+            vec!["> 1|~|a", "> 2|~|~"],
+        ),
+        // Both halves of a swap are there for ingest to net.
+        ("UPDATE t SET id = 3 - id", vec!["1|~|a > 2|~|a", "2|~|~ > 1|~|~"]),
+        (
+            "BEGIN; SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; DELETE FROM t WHERE id = 2; COMMIT",
+            vec!["2|~|a >"],
+        ),
+        ("UPDATE t SET a = repeat('x', 100000)", vec![&format!("1|~|~ > 1|~|{long}")]),
+        // The TOASTed value is unchanged, so the new row has only a marker.
+        ("UPDATE t SET id = 9", vec![&format!("1|~|{long} > 9|~|{long}")]),
+        ("TRUNCATE t, other", vec!["truncated"]),
+    ] {
+        postgres.execute(sql).await?;
+        assert!(follower.news().await? == news, "{sql}");
+    }
+    follower.opened.session.emit(Some(Fact::Abandoned(vec![ArrangementId(u64::MAX)]))).await?;
+    assert_eq!(follower.news().await?, [format!("Abandoned([ArrangementId({})])", u64::MAX)]);
+    Ok(())
+}
+
+async fn reads_and_the_stream_print_alike(mut options: PostgresOptions) -> Result<()> {
+    options.initdb_arguments.push("--encoding=LATIN1".into());
+    let schema = r#"ALTER DATABASE postgres SET bytea_output = escape; ALTER DATABASE postgres SET DateStyle = German;
+        ALTER ROLE postgres SET TimeZone = 'Asia/Tokyo'; ALTER ROLE postgres SET extra_float_digits = -5;
+        CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE TYPE pair AS (x int, y text); CREATE DOMAIN short AS varchar(5);
+        CREATE TABLE "é""t" (id int PRIMARY KEY, b bool, y bytea, z timestamptz, d date, i interval, f float8,
+            n numeric(6, 2), c char(3), m mood[], p pair, "ü" short COLLATE "POSIX", j jsonb)"#;
+    let (postgres, mut follower) = start(options, schema).await?;
+    follower.join("é\"t").await?;
+    let values = r#"1, true, 'a', '2020-01-02 03:04+00', '2020-01-02', '1 day 2 hours', 0.1::float8 + 0.2, 1.5, 'a',
+        '{ok}', (1, 'a b'), 'ß', '{"a":1}'"#;
+    postgres.execute(&format!(r#"INSERT INTO "é""t" VALUES ({values})"#)).await?;
+    follower.news().await?;
+    let streamed = follower.changes[0].1.new.clone().unwrap();
+    let expected = r#"1|t|\x61|2020-01-02 03:04:00+00|2020-01-02|P1DT2H|0.30000000000000004|1.50|a  |{ok}|(1,"a b")|ß|{"a": 1}"#;
+    assert_eq!(show(&streamed), expected);
+    // The second key cannot even be written in the database's encoding.
+    assert_eq!(follower.read("é\"t", &[11], &["ß", "☃"]).await?.rows, [streamed]);
+
+    let table = follower.table("é\"t");
+    let [.., moods, pair, short, _] = &table.columns[..] else { panic!() };
+    assert_eq!((&moods.ty.kind, moods.ty.dimensions), (&TypeKind::Enum(vec!["sad".into(), "ok".into()]), 1));
+    assert_eq!(pair.ty.kind, TypeKind::Other);
+    assert_eq!((&*short.ty.name, short.ty.modifier, &*short.collation.order), ("varchar", 9, "POSIX"));
+    assert_eq!((&*pair.collation.order, table.columns[0].indexed, pair.indexed), ("C", true, false));
+    Ok(())
+}
+
+async fn generated_columns(options: PostgresOptions) -> Result<()> {
+    let streamed = options.version >= 18;
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (id * 2) STORED, a text)";
+    let (postgres, mut follower) = start(options, schema).await?;
+    follower.join("t").await?;
+    assert_eq!(follower.table("t").columns[1].unavailable.is_none(), streamed);
+    postgres.execute("INSERT INTO t (id) VALUES (1); UPDATE t SET a = 'a'").await?;
+    let row = if streamed { "1|2|a" } else { "1|~|a" };
+    assert!(follower.news().await?[1].ends_with(row));
+    assert_eq!(follower.scan("t").await?, [row]);
+
+    postgres.execute("ALTER TABLE t ALTER twice DROP EXPRESSION").await?;
+    assert_eq!(follower.news().await?, [if streamed { "Columns([])" } else { "Columns([1])" }]);
+    if streamed {
+        // Postgres would fail this update if the table stayed in the publication.
+        postgres
+            .execute("ALTER TABLE t ADD v int GENERATED ALWAYS AS (id) VIRTUAL; UPDATE t SET a = 'b'")
+            .await?;
+        assert_eq!(follower.news().await?, ["left"]);
+        assert!(follower.join("t").await.unwrap_err().to_string().contains("STORED"));
+    }
+    Ok(())
+}
+
+async fn forged_messages_are_ignored(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) =
+        start(options, "CREATE TABLE t (id int PRIMARY KEY); CREATE ROLE mallory").await?;
+    follower.join("t").await?;
+    let left = format!(r#"'{{"Fact":{{"Left":{}}}}}'::bytea"#, follower.table("t").id.0);
+    let signed = |xid: &str| {
+        format!(
+            "(SELECT sha256((secret || {xid})::bytea || sha256({left})) || {left} FROM sharedview.settings)"
+        )
+    };
+    let emit = |content: &str| format!("SELECT pg_logical_emit_message(true, 'sharedview', {content})");
+    // The last is a real message, copied from another transaction.
+    for content in [
+        &left,
+        "''",
+        r"'\xff00'::bytea",
+        "repeat('{', 3000000)",
+        &format!("sha256('') || {left}"),
+        &signed("'5'"),
+    ] {
+        postgres.execute(&emit(content)).await?;
+        postgres.execute(&emit(content).replace("true", "false")).await?;
+    }
+    for sql in ["SELECT * FROM sharedview.settings", "SELECT sharedview.emit('{}')"] {
+        assert!(postgres.execute(&format!("SET ROLE mallory; {sql}")).await.is_err());
+    }
+    postgres.execute("INSERT INTO t VALUES (1)").await?;
+    assert_eq!(follower.news().await?, ["> 1"]);
+    postgres.execute(&emit(&signed("pg_current_xact_id()"))).await?;
+    assert_eq!(follower.news().await?, ["left"]);
+    Ok(())
+}
