@@ -1,0 +1,198 @@
+//! The command line. `docs/configuration.md` lists the same flags, and a test keeps the two in step.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::builder::{BoolishValueParser, NonEmptyStringValueParser};
+use clap::{Args, Parser, Subcommand, ValueEnum};
+use humantime::parse_duration;
+
+/// Keeps live, filtered subsets of Postgres rows flowing to Electric clients.
+#[derive(Parser)]
+#[command(version)]
+pub struct Arguments {
+    #[command(subcommand)]
+    pub command: Command,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run a node.
+    Serve(Box<ServeArguments>),
+    /// Check a database, and print the SQL that fixes it.
+    Doctor(SourceArguments),
+    /// Remove the engine's slot, publication and triggers from a database.
+    Uninstall(SourceArguments),
+}
+
+/// None of these is `Debug`, so that no secret can be logged by accident.
+#[derive(Args)]
+pub struct ServeArguments {
+    /// Where to answer clients, health checks and /metrics.
+    #[arg(long, env = "SHAREDVIEW_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:3000")]
+    pub listen: String,
+    /// Where to keep rows and history. All of it can be rebuilt, at the price of a refetch.
+    #[arg(long, env = "SHAREDVIEW_DATA_DIR", value_name = "DIR", default_value = "sharedview-data")]
+    pub data_dir: PathBuf,
+    /// Worker threads [default: the cores, up to 4].
+    #[arg(long, env = "SHAREDVIEW_THREADS", value_name = "N")]
+    pub threads: Option<std::num::NonZeroUsize>,
+    /// What to log: a level, or directives such as `info,sv_store=debug`.
+    #[arg(long, env = "SHAREDVIEW_LOG", value_name = "FILTER", default_value = "info")]
+    pub log: String,
+    /// How to log.
+    #[arg(long, env = "SHAREDVIEW_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    pub log_format: LogFormat,
+    #[command(flatten)]
+    pub source: SourceArguments,
+    #[command(flatten)]
+    pub access: AccessArguments,
+    #[command(flatten)]
+    pub http: HttpArguments,
+    #[command(flatten)]
+    pub limits: LimitArguments,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Source")]
+pub struct SourceArguments {
+    /// The Postgres to follow. Only nodes that ingest need it.
+    #[arg(long, env = "SHAREDVIEW_DATABASE_URL", value_name = "URL", hide_env_values = true)]
+    pub database_url: Option<String>,
+    /// Names the engine's schema, publication and slot, so that several can follow one database.
+    #[arg(long, env = "SHAREDVIEW_NAME", default_value = "sharedview")]
+    pub name: String,
+    /// The connections for reading rows, however large the cluster is.
+    #[arg(long, env = "SHAREDVIEW_READ_CONNECTIONS", value_name = "N", default_value = "8")]
+    #[arg(value_parser = clap::value_parser!(u16).range(3..))]
+    pub read_connections: u16,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Access")]
+pub struct AccessArguments {
+    /// What requests to /v1/shape must send as `secret`.
+    #[arg(long, env = "SHAREDVIEW_SECRET", hide_env_values = true, value_parser = NonEmptyStringValueParser::new())]
+    pub secret: Option<String>,
+    /// Let anyone who can connect sync any table.
+    #[arg(long, env = "SHAREDVIEW_INSECURE", value_parser = BoolishValueParser::new())]
+    pub insecure: bool,
+    /// Refuse every table but these, in subqueries too.
+    #[arg(long, env = "SHAREDVIEW_ALLOW_TABLE", value_name = "TABLE,...", value_delimiter = ',')]
+    pub allow_table: Vec<String>,
+    /// Answer DELETE /v1/shape, which makes a shape's clients refetch.
+    #[arg(long, env = "SHAREDVIEW_ALLOW_SHAPE_DELETION", value_parser = BoolishValueParser::new())]
+    pub allow_shape_deletion: bool,
+    /// A TOML file of named shapes, which are open to the holders of tokens.
+    #[arg(long, env = "SHAREDVIEW_SHAPES", value_name = "FILE", requires = "keys")]
+    pub shapes: Option<PathBuf>,
+    /// The key that signs tokens, for HS256, HS384 or HS512.
+    #[arg(long, env = "SHAREDVIEW_JWT_SECRET", value_name = "SECRET", hide_env_values = true)]
+    #[arg(group = "keys", requires = "shapes")]
+    pub jwt_secret: Option<String>,
+    /// Where the issuer of tokens publishes its public keys.
+    #[arg(long, env = "SHAREDVIEW_JWKS_URL", value_name = "URL", group = "keys", requires = "shapes")]
+    pub jwks_url: Option<String>,
+    /// The `iss` that tokens must have.
+    #[arg(long, env = "SHAREDVIEW_JWT_ISSUER", value_name = "ISSUER")]
+    pub jwt_issuer: Option<String>,
+    /// The `aud` that tokens must have. Without it, tokens that have one are refused.
+    #[arg(long, env = "SHAREDVIEW_JWT_AUDIENCE", value_name = "AUDIENCE")]
+    pub jwt_audience: Option<String>,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "HTTP")]
+pub struct HttpArguments {
+    /// A PEM certificate chain. With it the listener speaks only TLS.
+    #[arg(long, env = "SHAREDVIEW_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_key")]
+    pub tls_certificate: Option<PathBuf>,
+    /// The certificate's private key, in PEM.
+    #[arg(long, env = "SHAREDVIEW_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
+    pub tls_key: Option<PathBuf>,
+    /// The longest that an idle client goes without an `up-to-date`.
+    #[arg(long, env = "SHAREDVIEW_HEARTBEAT", value_name = "TIME", default_value = "20s", value_parser = period)]
+    pub heartbeat: Duration,
+    /// How long a client may go without reading before it is disconnected.
+    #[arg(long, env = "SHAREDVIEW_LEASE", value_name = "TIME", default_value = "20s", value_parser = period)]
+    pub lease: Duration,
+    /// How long a connection may take to send a request, its first or its next.
+    #[arg(long, env = "SHAREDVIEW_REQUEST_TIMEOUT", value_name = "TIME", default_value = "30s")]
+    #[arg(value_parser = period)]
+    pub request_timeout: Duration,
+    /// How long after SIGTERM only the health check fails, before clients are let go.
+    #[arg(long, env = "SHAREDVIEW_DRAIN_NOTICE", value_name = "TIME", default_value = "1s")]
+    #[arg(value_parser = parse_duration)]
+    pub drain_notice: Duration,
+    /// How long caches may keep a page that does not end in `up-to-date`.
+    #[arg(long, env = "SHAREDVIEW_CACHE_MAX_AGE", value_name = "TIME", default_value = "60s")]
+    #[arg(value_parser = parse_duration)]
+    pub cache_max_age: Duration,
+    /// Never gzip, as when a proxy does it.
+    #[arg(long, env = "SHAREDVIEW_NO_COMPRESSION", value_parser = BoolishValueParser::new())]
+    pub no_compression: bool,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Limits")]
+pub struct LimitArguments {
+    /// How long a client can stay away and still resume.
+    #[arg(long, env = "SHAREDVIEW_RETENTION", value_name = "TIME", default_value = "24h", value_parser = period)]
+    pub retention: Duration,
+    /// Disk for history. Beyond it the oldest goes, however young.
+    #[arg(long, env = "SHAREDVIEW_HISTORY_BYTES", value_name = "SIZE", default_value = "8GiB", value_parser = size)]
+    pub history_bytes: usize,
+    /// How much of the log is kept for nodes that fall behind. One that misses more rebuilds itself.
+    #[arg(long, env = "SHAREDVIEW_REPLAY_AGE", value_name = "TIME", default_value = "1h", value_parser = period)]
+    pub replay_age: Duration,
+    /// The same bound, by size.
+    #[arg(long, env = "SHAREDVIEW_REPLAY_BYTES", value_name = "SIZE", default_value = "2GiB", value_parser = size)]
+    pub replay_bytes: usize,
+    /// Disk for rows. Beyond it the groups that were read longest ago go.
+    #[arg(long, env = "SHAREDVIEW_HELD_BYTES", value_name = "SIZE", default_value = "8GiB", value_parser = size)]
+    pub held_bytes: usize,
+    /// The most rows of one key, or of one scan. A query that needs more is refused.
+    #[arg(long, env = "SHAREDVIEW_GROUP_BYTES", value_name = "SIZE", default_value = "2GiB", value_parser = size)]
+    pub group_bytes: usize,
+    /// Memory for the results of subqueries. At the bound, new subscriptions get a 503.
+    #[arg(long, env = "SHAREDVIEW_VIEW_BYTES", value_name = "SIZE", default_value = "2GiB", value_parser = size)]
+    pub view_bytes: usize,
+    /// Memory for recent changes. Beyond it, clients that are behind read them from the store.
+    #[arg(long, env = "SHAREDVIEW_BUFFER_BYTES", value_name = "SIZE", default_value = "64MiB", value_parser = size)]
+    pub buffer_bytes: usize,
+    /// The least time between batches of the log. A longer one trades latency for fewer writes to sockets.
+    #[arg(long, env = "SHAREDVIEW_BATCH_INTERVAL", value_name = "TIME", default_value = "10ms", value_parser = period)]
+    pub batch_interval: Duration,
+    /// The rows in one page of a first sync or a catch-up.
+    #[arg(long, env = "SHAREDVIEW_PAGE_BYTES", value_name = "SIZE", default_value = "1MiB", value_parser = size)]
+    pub page_bytes: usize,
+    /// Memory for the pages of first syncs. At the bound others wait, and then get a 503.
+    #[arg(long, env = "SHAREDVIEW_FIRST_SYNC_BYTES", value_name = "SIZE", default_value = "256MiB")]
+    #[arg(value_parser = size)]
+    pub first_sync_bytes: usize,
+    /// Different queries on this node. At the bound, new ones get a 503.
+    #[arg(long, env = "SHAREDVIEW_MAX_SUBSCRIPTIONS", value_name = "N", default_value = "1000000")]
+    pub max_subscriptions: usize,
+    /// Beyond this many, clients get a 503 [default: what the open-file limit leaves].
+    #[arg(long, env = "SHAREDVIEW_MAX_CONNECTIONS", value_name = "N")]
+    pub max_connections: Option<usize>,
+    /// How long a subscription outlives its last client.
+    #[arg(long, env = "SHAREDVIEW_LINGER", value_name = "TIME", default_value = "60s", value_parser = period)]
+    pub linger: Duration,
+}
+
+fn period(text: &str) -> Result<Duration, String> {
+    let period = parse_duration(text).map_err(|error| error.to_string())?;
+    Some(period).filter(|period| !period.is_zero()).ok_or("it must be more than zero".into())
+}
+
+fn size(text: &str) -> Result<usize, String> {
+    let bytes = usize::try_from(text.parse::<bytesize::ByteSize>()?.as_u64()).ok();
+    bytes.filter(|bytes| *bytes > 0).ok_or("it must be more than zero".into())
+}

@@ -1,0 +1,38 @@
+//! The commands that work on the source alone.
+
+use anyhow::{Context, Result, ensure};
+use sv_postgres::{Config, Finding, Severity};
+
+use crate::arguments::SourceArguments;
+
+impl SourceArguments {
+    pub fn config(&self) -> Result<Config> {
+        let url =
+            self.database_url.as_ref().context("give --database-url, such as postgres://user@host/db")?;
+        let read_connections = usize::from(self.read_connections);
+        Ok(Config {
+            name: self.name.clone(),
+            read_connections,
+            move_connections: read_connections * 3 / 8,
+            scan_connections: (read_connections / 4).max(1),
+            ..Config::new(url)
+        })
+    }
+}
+
+/// What it prints can be run as SQL.
+#[tokio::main(flavor = "current_thread")]
+pub async fn doctor(source: &SourceArguments) -> Result<()> {
+    let findings = sv_postgres::doctor(&source.config()?).await?;
+    for Finding { severity, problem, fix } in &findings {
+        println!("-- {severity:?}: {}\n{fix}\n", problem.replace(['\n', '\r'], "\n-- "));
+    }
+    ensure!(findings.iter().all(|finding| finding.severity != Severity::Error), "this database is not ready");
+    println!("-- This database is ready.");
+    Ok(())
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn uninstall(source: &SourceArguments) -> Result<()> {
+    Ok(sv_postgres::uninstall(&source.config()?).await?)
+}

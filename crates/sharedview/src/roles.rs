@@ -1,0 +1,122 @@
+//! Starts ingest, store and serve, and joins them by the log and by their ports.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use sv_chain::Chain;
+use sv_ingest::{Ingester, Status};
+use sv_ports::{Ingest, Log, LogWriter, NoPeers, Peers, ShardSet, Store, StoreCopy};
+use sv_postgres::PostgresSource;
+use sv_serve::Serve;
+use sv_store::{DirectoryDisk, StoreNode};
+
+use crate::arguments::ServeArguments;
+
+/// The roles that this process runs.
+pub struct Roles {
+    pub ingester: Option<Arc<Ingester>>,
+    pub store: Option<Arc<StoreNode>>,
+    /// With its way to the leading ingester, for deleting shapes.
+    pub serve: Option<(Serve, Arc<dyn Ingest>)>,
+}
+
+impl Roles {
+    /// All three, around a log on this process's own disk.
+    pub async fn start(arguments: &ServeArguments) -> Result<Roles> {
+        let log = Chain::on_disk(arguments.data_dir.join("log"), log_config(arguments));
+        let log = log.context("cannot open the log in --data-dir")?;
+        let ingester = start_ingest(arguments, log.clone())?;
+        let shards = Some(ShardSet::ALL);
+        let store = start_store(arguments, shards, log.clone(), ingester.clone(), Arc::new(NoPeers)).await?;
+        let serve = start_serve(arguments, log, store.clone(), ingester.clone());
+        Ok(Roles { serve: Some((serve, ingester.clone())), ingester: Some(ingester), store: Some(store) })
+    }
+
+    /// A node that can serve is healthy, whatever its other roles are doing, since load balancers are the
+    /// ones who ask. When it cannot, the source's complaint is the likeliest cause, and has the fix.
+    pub fn health(&self) -> Result<(), String> {
+        let ingest = self.ingester.as_ref().map(|ingester| ingester.status());
+        let serve = self.serve.as_ref().map(|(serve, _)| serve.health());
+        match (serve, ingest) {
+            (Some(Ok(())), _) => Ok(()),
+            (_, Some(Status::Failing(reason))) => Err(reason),
+            (Some(Err(refusal)), _) => Err(refusal.to_string()),
+            (None, Some(Status::Starting)) => Err("ingest is starting".into()),
+            _ if self.store.as_ref().is_some_and(|store| store.status().frontier.is_none()) => {
+                Err("the store has not found its place in the log yet".into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub async fn stop(&self) {
+        if let Some(store) = &self.store {
+            store.shutdown().await;
+        }
+    }
+}
+
+pub fn log_config(ServeArguments { limits, .. }: &ServeArguments) -> sv_chain::Config {
+    sv_chain::Config {
+        max_age: limits.replay_age,
+        max_bytes: limits.replay_bytes as u64,
+        ..Default::default()
+    }
+}
+
+pub fn start_ingest(arguments: &ServeArguments, log: Arc<dyn LogWriter>) -> Result<Arc<Ingester>> {
+    let source = arguments.source.config()?;
+    let spill_directory = arguments.data_dir.join("spill");
+    std::fs::create_dir_all(&spill_directory).context("cannot write to --data-dir")?;
+    let config = sv_ingest::Config {
+        retention: arguments.limits.retention,
+        batch_interval: arguments.limits.batch_interval,
+        spill_directory,
+        move_reads: source.move_connections,
+        first_sync_reads: (source.read_connections - source.move_connections - source.scan_connections)
+            .max(1),
+        scan_reads: source.scan_connections,
+        ..sv_ingest::Config::default()
+    };
+    Ok(Ingester::start(config, Arc::new(PostgresSource::new(source)?), log))
+}
+
+pub async fn start_store(
+    ServeArguments { data_dir, limits, .. }: &ServeArguments,
+    shards: Option<ShardSet>,
+    log: Arc<dyn Log>,
+    ingest: Arc<dyn Ingest>,
+    peers: Arc<dyn Peers>,
+) -> Result<Arc<StoreNode>> {
+    let config = sv_store::Config {
+        shards,
+        retention: limits.retention,
+        max_history_bytes: limits.history_bytes as u64,
+        max_held_bytes: limits.held_bytes as u64,
+        max_group_bytes: limits.group_bytes as u64,
+        ..sv_store::Config::default()
+    };
+    let disk = Arc::new(DirectoryDisk::new(data_dir.join("store")));
+    let store = StoreNode::start(config, disk, log, ingest, peers).await;
+    Ok(Arc::new(store.context("cannot open the store in --data-dir")?))
+}
+
+pub fn start_serve(
+    ServeArguments { limits, http, .. }: &ServeArguments,
+    log: Arc<dyn Log>,
+    store: Arc<dyn Store>,
+    ingest: Arc<dyn Ingest>,
+) -> Serve {
+    let config = sv_serve::Config {
+        page_bytes: limits.page_bytes,
+        view_bytes: limits.view_bytes,
+        buffer_bytes: limits.buffer_bytes,
+        max_subscriptions: limits.max_subscriptions,
+        linger: limits.linger,
+        // A client that is about to be cut off should be, before its history is taken from under it.
+        lease: http.lease * 3 / 2,
+        retention: limits.retention,
+        ..sv_serve::Config::default()
+    };
+    Serve::start(config, log, store, ingest)
+}

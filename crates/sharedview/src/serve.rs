@@ -1,0 +1,107 @@
+//! `sharedview serve`: starts the roles, and listens until it is told to stop.
+
+use std::net::ToSocketAddrs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use metrics_exporter_prometheus::PrometheusHandle;
+use sv_http::{Access, Keys, Server, Tls, Tokens};
+use sv_ports::Ingest;
+use sv_serve::Serve;
+
+use crate::arguments::{AccessArguments, ServeArguments};
+use crate::roles::Roles;
+use crate::{process, telemetry};
+
+/// Idle workers spin and steal, which costs more than they give back: `journal/fan-out.md`.
+const DEFAULT_THREADS: usize = 4;
+
+pub fn run(arguments: &ServeArguments) -> Result<()> {
+    telemetry::start_logs(&arguments.log, arguments.log_format)?;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = arguments.threads.map_or(cores.min(DEFAULT_THREADS), usize::from);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let _lock = process::lock(&arguments.data_dir)?;
+    let outcome = runtime.block_on(serve(arguments));
+    runtime.shutdown_timeout(Duration::from_secs(1));
+    outcome
+}
+
+async fn serve(arguments: &ServeArguments) -> Result<()> {
+    let ServeArguments { listen, http, .. } = arguments;
+    let access = access(&arguments.access)?;
+    let tls = http.tls_certificate.as_ref().zip(http.tls_key.as_ref());
+    let tls = tls.map(|(certificate, key)| Tls::load(certificate, key)).transpose()?;
+    let address = listen.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
+    let address = address.context("--listen must be HOST:PORT, such as 0.0.0.0:3000")?;
+    let config = http_config(arguments)?;
+    let metrics = telemetry::start_metrics()?;
+
+    let node = Arc::new(Node { roles: Roles::start(arguments).await?, metrics });
+    let server = Server::bind(address, tls, config, access, node.clone());
+    let server = server.with_context(|| format!("cannot listen on {listen}"))?;
+    tracing::info!(address = %server.address()?, version = env!("CARGO_PKG_VERSION"), "listening");
+    server.run(process::stop_signal(http.drain_notice)?).await;
+    node.roles.stop().await;
+    Ok(())
+}
+
+fn http_config(ServeArguments { http, limits, access, .. }: &ServeArguments) -> Result<sv_http::Config> {
+    let room = process::room_for_connections()?;
+    Ok(sv_http::Config {
+        heartbeat: http.heartbeat,
+        lease: http.lease,
+        request_timeout: http.request_timeout,
+        max_connections: limits.max_connections.map_or(room, |wanted| wanted.min(room)),
+        first_sync_bytes: limits.first_sync_bytes,
+        page_bytes: limits.page_bytes,
+        // A page that outlived the history behind it would only earn its reader a refetch.
+        cache_max_age: http.cache_max_age.min(limits.retention / 2),
+        compress: !http.no_compression,
+        allow_delete: access.allow_shape_deletion,
+    })
+}
+
+fn access(arguments: &AccessArguments) -> Result<Access> {
+    let mut access = match (&arguments.secret, arguments.insecure) {
+        (None, false) => bail!("give --secret, or --insecure to let anyone who can connect sync any table"),
+        (Some(_), true) => bail!("give --secret or --insecure, not both"),
+        (None, true) if arguments.shapes.is_some() => {
+            bail!("--shapes needs --secret, or tokens would guard nothing")
+        }
+        (secret, _) => Access::new(secret.as_deref()),
+    };
+    if !arguments.allow_table.is_empty() {
+        access = access.only_tables(&arguments.allow_table).context("cannot read --allow-table")?;
+    }
+    let Some(path) = &arguments.shapes else { return Ok(access) };
+    let keys = match &arguments.jwks_url {
+        Some(url) => Keys::jwks(url)?,
+        None => Keys::secret(arguments.jwt_secret.as_deref().unwrap_or_default())?,
+    };
+    let tokens =
+        Tokens { keys, issuer: arguments.jwt_issuer.clone(), audience: arguments.jwt_audience.clone() };
+    let unreadable = || format!("cannot read the shapes in {}", path.display());
+    let file = std::fs::read_to_string(path).with_context(unreadable)?;
+    access.with_named_shapes(&file, tokens).with_context(unreadable)
+}
+
+struct Node {
+    roles: Roles,
+    metrics: PrometheusHandle,
+}
+
+impl sv_http::Node for Node {
+    fn serving(&self) -> Option<(Serve, Arc<dyn Ingest>)> {
+        self.roles.serve.clone()
+    }
+
+    fn health(&self) -> Result<(), String> {
+        self.roles.health()
+    }
+
+    fn metrics(&self) -> String {
+        self.metrics.render()
+    }
+}
