@@ -193,8 +193,13 @@ async fn an_outage_of_nats_moves_no_shard_and_stops_no_read() {
     world.network.lock().nats_is_down = true;
     sleep(10 * PATIENCE).await;
     assert_eq!(world.time(&cluster).await, Duration::ZERO);
+    // One node reconnects two seconds before the others.
+    world.pause(&[1, 2, 3]);
     world.network.lock().nats_is_down = false;
-    for _ in 0..50 {
+    for step in 0..80 {
+        if step == 40 {
+            world.pause(&[]);
+        }
         assert_eq!(copies_of_each_shard(&copies), [2]);
         sleep(SECOND / 20).await;
     }
