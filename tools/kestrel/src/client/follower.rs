@@ -1,0 +1,371 @@
+//! One client: the protocol's state machine, and a load balancer's choice of node.
+
+use std::cell::RefCell;
+use std::hash::BuildHasher;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::http::{Connection, Head, Piece, escape};
+use super::ledger::Ledger;
+use super::message::{Message, Splitter};
+use super::records::{Assignment, Count, FirstSync, Outcome, Progress, Receipt, Recovery};
+use crate::model::crowd::{Habit, Subscription};
+use crate::model::profile::SECOND;
+use crate::model::random::Random;
+use crate::now;
+
+const STALLED_BUFFER_BYTES: u32 = 4 << 10;
+const SAMPLE_EVERY: i64 = 5 * SECOND;
+
+/// What all of a worker's clients share.
+pub struct Shared {
+    pub assignment: Assignment,
+    pub clock_offset: i64,
+    pub random: RefCell<Random>,
+    pub progress: RefCell<Progress>,
+    pub outcome: RefCell<Outcome>,
+    pub receipts: RefCell<Vec<Receipt>>,
+}
+
+impl Shared {
+    pub fn new(assignment: Assignment, clock_offset: i64) -> Rc<Shared> {
+        let random = Random::new(assignment.seed, 1_000 + assignment.index as u64).into();
+        let (progress, outcome, receipts) = Default::default();
+        Rc::new(Shared { assignment, clock_offset, random, progress, outcome, receipts })
+    }
+
+    fn now(&self) -> i64 {
+        now() + self.clock_offset
+    }
+
+    pub fn count(&self, count: Count) {
+        self.progress.borrow_mut().add(count, 1);
+    }
+
+    fn complain(&self, count: Count, mut complaint: String) {
+        self.count(count);
+        complaint.truncate(complaint.floor_char_boundary(160));
+        let complaints = &mut self.progress.borrow_mut().complaints;
+        if complaints.len() < 50 || complaints.contains_key(&complaint) {
+            *complaints.entry(complaint).or_default() += 1;
+        }
+    }
+}
+
+/// Why a client is not current.
+#[derive(Clone, Copy, PartialEq)]
+enum Behind {
+    Syncing {
+        since: i64,
+    },
+    /// It left of its own accord, so what it missed is not late.
+    Resuming,
+    CutOff {
+        node: u16,
+        since: i64,
+    },
+}
+
+pub struct Follower {
+    shared: Rc<Shared>,
+    subscription: Subscription,
+    habit: Habit,
+    long_polls: bool,
+    /// Decides the order in which it tries the nodes.
+    preference: Random,
+    node: usize,
+    handle: Option<String>,
+    offset: String,
+    cursor: String,
+    ledger: Ledger,
+    behind: Option<Behind>,
+    next_sample: i64,
+    /// Held until the first up-to-date.
+    pub permit: Option<OwnedSemaphorePermit>,
+}
+
+/// What a response has brought so far.
+#[derive(Default)]
+struct Exchange {
+    head: Head,
+    splitter: Splitter,
+    ends_up_to_date: bool,
+    must_refetch: bool,
+    error: Vec<u8>,
+}
+
+impl Follower {
+    pub fn new(shared: &Rc<Shared>, subscription: Subscription, habit: Habit) -> Follower {
+        let mut random = shared.random.borrow_mut();
+        let shared_choice = foldhash::quality::FixedState::default().hash_one(subscription);
+        let mut preference =
+            Random::new(if shared.assignment.affinity { shared_choice } else { random.bits() }, 0);
+        Follower {
+            shared: shared.clone(),
+            subscription,
+            habit,
+            long_polls: habit != Habit::Stalls && random.chance(0.1),
+            node: preference.below(shared.assignment.nodes.len()),
+            preference,
+            handle: None,
+            offset: "-1".into(),
+            cursor: String::new(),
+            ledger: Ledger::new(random.chance(0.01)),
+            behind: Some(Behind::Syncing { since: shared.now() }),
+            next_sample: 0,
+            permit: None,
+        }
+    }
+
+    /// Call it before [`Follower::follow`], and [`Follower::leave`] once that has been dropped.
+    pub fn arrive(&self) {
+        self.shared.progress.borrow_mut().behind += 1;
+    }
+
+    pub fn leave(&mut self) {
+        let mut progress = self.shared.progress.borrow_mut();
+        *if self.behind.is_some() { &mut progress.behind } else { &mut progress.current } -= 1;
+        self.behind = Some(Behind::Resuming);
+        self.ledger.drop_unkept();
+    }
+
+    pub fn claim(&self, complete: bool) {
+        self.shared.outcome.borrow_mut().claims.extend(self.ledger.claim(self.subscription, complete));
+    }
+
+    /// Never returns. A failure is retried at once, then on other nodes, and then with a backoff.
+    pub async fn follow(&mut self) {
+        let mut failures = 0;
+        loop {
+            let Err(error) = self.converse(&mut failures).await else { continue };
+            self.shared.complain(Count::Retries, format!("{error:#}"));
+            self.ledger.drop_unkept();
+            self.fall_behind(Behind::CutOff { node: self.node as u16, since: self.shared.now() });
+            failures += 1;
+            let nodes = self.shared.assignment.nodes.len();
+            if failures > 1 && nodes > 1 {
+                self.node = (self.node + 1 + self.preference.below(nodes - 1)) % nodes;
+            }
+            if failures > 2 {
+                let backoff = 0.1 * f64::from(failures.min(10)) * self.shared.random.borrow_mut().unit();
+                tokio::time::sleep(Duration::from_secs_f64(backoff)).await;
+            }
+        }
+    }
+
+    async fn connect(&self, receive_buffer: Option<u32>) -> Result<Connection> {
+        let source = 1 + self.shared.random.borrow_mut().below(64) as u8;
+        Connection::open(self.shared.assignment.nodes[self.node], source, receive_buffer).await
+    }
+
+    /// Opens an event stream with a small buffer, to be held and never read again.
+    pub async fn open_and_stall(&mut self) -> Result<Connection> {
+        self.behind = None;
+        let mut connection = self.connect(Some(STALLED_BUFFER_BYTES)).await?;
+        let mut response = connection.get(&self.target()).await?;
+        let mut status = 0;
+        while status == 0 {
+            let note_status = |piece: Piece| {
+                if let Piece::Head(head) = piece {
+                    status = head.status;
+                }
+                Ok(())
+            };
+            connection.read(&mut response, note_status).await?;
+        }
+        ensure!(status == 200, "status {status}");
+        Ok(connection)
+    }
+
+    /// Makes requests on one connection, until the server says that it will close it.
+    async fn converse(&mut self, failures: &mut u32) -> Result<()> {
+        let mut connection = self.connect(None).await?;
+        loop {
+            let streams = self.behind.is_none() && !self.long_polls;
+            let mut response = connection.get(&self.target()).await?;
+            let mut exchange = Exchange::default();
+            while !response.is_complete() {
+                connection.read(&mut response, |piece| self.take(piece, streams, &mut exchange)).await?;
+            }
+            let closes = exchange.head.closes;
+            self.conclude(exchange, streams)?;
+            *failures = 0;
+            if closes {
+                return Ok(());
+            }
+        }
+    }
+
+    fn target(&self) -> String {
+        let (clause, parameters) = self.subscription.query();
+        let mut target = format!("/v1/shape?table=tasks&log=full&where={}", escape(&clause));
+        (1..).zip(parameters).for_each(|(number, value)| target += &format!("&params%5B{number}%5D={value}"));
+        target += &format!("&offset={}", escape(&self.offset));
+        for (name, value) in [("handle", &self.handle), ("secret", &self.shared.assignment.secret)] {
+            target.extend(value.iter().map(|value| format!("&{name}={}", escape(value))));
+        }
+        if self.behind.is_none() {
+            target += &format!("&live=true&cursor={}", escape(&self.cursor));
+            target += if self.long_polls { "" } else { "&live_sse=true&experimental_live_sse=true" };
+        }
+        target
+    }
+
+    fn take(&mut self, piece: Piece, streams: bool, exchange: &mut Exchange) -> Result<()> {
+        match piece {
+            Piece::Head(head) => {
+                // The real client adopts it at once, so one that is ahead would skip rows after a cut.
+                if streams && head.status == 200 {
+                    self.offset = head.offset.clone().context("no electric-offset")?;
+                }
+                exchange.head = head;
+            }
+            Piece::Body(bytes) if exchange.head.status != 200 => exchange.error.extend(bytes),
+            Piece::Body(bytes) => {
+                self.shared.progress.borrow_mut().add(Count::Bytes, bytes.len() as u64);
+                exchange.splitter.feed(bytes, |message| {
+                    exchange.ends_up_to_date = message.up_to_date;
+                    exchange.must_refetch |= message.must_refetch;
+                    self.receive(&message, streams);
+                });
+                if exchange.must_refetch {
+                    self.refetch(None, "in a stream");
+                    bail!("must refetch");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn receive(&mut self, message: &Message, streams: bool) {
+        let received = self.ledger.receive(message);
+        self.check(received);
+        let mut progress = self.shared.progress.borrow_mut();
+        progress.add(Count::Rows, message.operation.is_some().into());
+        if let (Some(due), None) = (message.due, self.behind) {
+            progress.lag.record(self.shared.now() - due);
+        }
+        drop(progress);
+        if let (true, true, Some(position)) = (streams, message.up_to_date, message.position) {
+            self.offset = format!("{position}_0");
+            self.keep(true);
+        }
+    }
+
+    fn check(&self, outcome: Result<(), &str>) {
+        if let Err(rule) = outcome {
+            self.shared.complain(Count::Violations, rule.into());
+        }
+    }
+
+    fn conclude(&mut self, exchange: Exchange, streams: bool) -> Result<()> {
+        let Exchange { head, error, ends_up_to_date, .. } = exchange;
+        match head.status {
+            200 => {}
+            409 => {
+                self.refetch(head.handle, "409");
+                return Ok(());
+            }
+            status => bail!("status {status}: {}", String::from_utf8_lossy(&error)),
+        }
+        self.handle = Some(head.handle.context("no electric-handle")?);
+        self.cursor = head.cursor.unwrap_or_default();
+        if streams {
+            self.ledger.drop_unkept();
+        } else {
+            self.offset = head.offset.context("no electric-offset")?;
+            self.keep(ends_up_to_date);
+        }
+        Ok(())
+    }
+
+    fn refetch(&mut self, handle: Option<String>, how: &str) {
+        let count = match (self.habit, self.behind) {
+            (Habit::Sleeps, _) => Count::SleeperRefetches,
+            (_, Some(Behind::CutOff { .. })) => Count::FailoverRefetches,
+            _ => Count::Refetches,
+        };
+        self.shared.complain(count, format!("must refetch: {how}"));
+        self.shared.outcome.borrow_mut().refetched_at.push(self.shared.now());
+        self.claim(false);
+        self.fall_behind(Behind::Resuming);
+        (self.handle, self.offset) = (handle, "-1".into());
+        self.ledger = Ledger::new(self.ledger.keeps_rows());
+    }
+
+    fn fall_behind(&mut self, why: Behind) {
+        if self.behind.is_none() {
+            self.behind = Some(why);
+            let mut progress = self.shared.progress.borrow_mut();
+            progress.current -= 1;
+            progress.behind += 1;
+        }
+    }
+
+    /// A transaction is received when an application would be shown it.
+    fn keep(&mut self, up_to_date: bool) {
+        let (shared, at) = (&self.shared, self.shared.now());
+        let (is_delivery, lost_node) = match self.behind {
+            Some(Behind::CutOff { node, .. }) => (true, Some(node)),
+            behind => (behind.is_none(), None),
+        };
+        let kept = self.ledger.keep(up_to_date, |position| {
+            if is_delivery {
+                shared.receipts.borrow_mut().push(Receipt { position, at, lost_node });
+                shared.count(Count::Deliveries);
+            }
+        });
+        self.check(kept);
+        if !up_to_date {
+            return;
+        }
+        if at >= self.next_sample {
+            self.next_sample = at + SAMPLE_EVERY;
+            self.shared.outcome.borrow_mut().samples.extend(self.ledger.sample(self.subscription));
+        }
+        if let Some(behind) = self.behind.take() {
+            self.catch_up(behind, at);
+        }
+    }
+
+    fn catch_up(&mut self, behind: Behind, at: i64) {
+        self.permit = None;
+        let (mut progress, mut outcome) =
+            (self.shared.progress.borrow_mut(), self.shared.outcome.borrow_mut());
+        progress.behind -= 1;
+        progress.current += 1;
+        match behind {
+            Behind::Syncing { since } => {
+                let rows = self.ledger.claim(self.subscription, false).map_or(0, |claim| claim.rows.count);
+                outcome.first_syncs.push(FirstSync { began: since, took: at - since, rows });
+            }
+            Behind::CutOff { node, since } => {
+                outcome.recoveries.push(Recovery { node, lost_at: since, current_at: at })
+            }
+            Behind::Resuming => progress.add(Count::Woke, (self.habit == Habit::Sleeps).into()),
+        }
+    }
+}
+
+/// Syncs a subscription, and returns what opens one more idle event stream on it each time it is called.
+pub async fn idle_connection(
+    node: SocketAddr,
+    secret: Option<String>,
+    subscription: Subscription,
+) -> Result<impl AsyncFnMut() -> Result<Box<dyn Send>>> {
+    let shared = Shared::new(Assignment { nodes: vec![node], secret, ..Assignment::default() }, 0);
+    let mut follower = Follower::new(&shared, subscription, Habit::Stalls);
+    follower.arrive();
+    let current = || {
+        let progress = shared.progress.borrow();
+        let is_current = (progress.current > 0).then_some(());
+        std::future::ready(is_current.with_context(|| format!("{:?}", progress.complaints)))
+    };
+    let current = sv_testbed::eventually("the first client", Duration::from_secs(60), current);
+    tokio::select! { () = follower.follow() => {}, current = current => current? }
+    Ok(async move || Ok(Box::new(follower.open_and_stall().await?) as _))
+}

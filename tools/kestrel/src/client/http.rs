@@ -1,0 +1,207 @@
+//! Just enough HTTP/1.1, with no buffer of its own for each connection.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::pin::Pin;
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use nix::sys::socket::{setsockopt, sockopt};
+use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
+use tokio::net::{TcpSocket, TcpStream};
+
+/// As long as the real client waits.
+const SILENCE: Duration = Duration::from_secs(45);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+thread_local! {
+    static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; 64 << 10]);
+}
+
+#[derive(Debug, Default)]
+pub struct Head {
+    pub status: u16,
+    pub handle: Option<String>,
+    pub offset: Option<String>,
+    pub cursor: Option<String>,
+    pub closes: bool,
+}
+
+pub enum Piece<'a> {
+    Head(Head),
+    Body(&'a [u8]),
+}
+
+pub struct Connection(TcpStream);
+
+impl Connection {
+    /// On loopback, `source` picks one of many addresses, so that ports do not run out.
+    pub async fn open(node: SocketAddr, source: u8, receive_buffer: Option<u32>) -> Result<Connection> {
+        let socket = if node.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        if node.is_ipv4() && node.ip().is_loopback() {
+            setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
+            socket.bind((Ipv4Addr::new(127, 0, 1, source), 0).into())?;
+        }
+        receive_buffer.map(|bytes| socket.set_recv_buffer_size(bytes)).transpose()?;
+        let stream = tokio::time::timeout(CONNECT_TIMEOUT, socket.connect(node)).await??;
+        stream.set_nodelay(true)?;
+        Ok(Connection(stream))
+    }
+
+    pub async fn get(&mut self, target: &str) -> Result<Response> {
+        self.0.write_all(format!("GET {target} HTTP/1.1\r\nhost: kestrel\r\n\r\n").as_bytes()).await?;
+        Ok(Response::default())
+    }
+
+    /// Hands on whatever arrives next.
+    pub async fn read(
+        &mut self,
+        response: &mut Response,
+        mut take: impl FnMut(Piece) -> Result<()>,
+    ) -> Result<()> {
+        let read = poll_fn(|context| {
+            BUFFER.with_borrow_mut(|buffer| {
+                let mut buffer = ReadBuf::new(buffer);
+                ready!(Pin::new(&mut self.0).poll_read(context, &mut buffer))?;
+                let bytes = buffer.filled();
+                Poll::Ready(response.feed(bytes, &mut take).map(|()| bytes.len()))
+            })
+        });
+        let length = tokio::time::timeout(SILENCE, read).await.context("silence")??;
+        if length > 16 << 10 {
+            // A first sync must not hold up the clients beside it.
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Expecting {
+    #[default]
+    Head,
+    Body(usize),
+    ChunkSize,
+    Chunk(usize),
+    ChunkEnd,
+    Trailer,
+    Nothing,
+}
+
+#[derive(Default)]
+pub struct Response {
+    expecting: Expecting,
+    line: Vec<u8>,
+}
+
+impl Response {
+    pub fn is_complete(&self) -> bool {
+        self.expecting == Expecting::Nothing
+    }
+
+    fn feed(&mut self, mut bytes: &[u8], take: &mut impl FnMut(Piece) -> Result<()>) -> Result<()> {
+        ensure!(!bytes.is_empty(), "closed");
+        while !bytes.is_empty() {
+            let used = match self.expecting {
+                Expecting::Nothing => anyhow::bail!("bytes after the response"),
+                Expecting::Head => self.head(bytes, take)?,
+                Expecting::Body(left) | Expecting::Chunk(left) => {
+                    let used = left.min(bytes.len());
+                    take(Piece::Body(&bytes[..used]))?;
+                    self.expecting = match (self.expecting, left - used) {
+                        (Expecting::Body(_), 0) => Expecting::Nothing,
+                        (Expecting::Body(_), left) => Expecting::Body(left),
+                        (_, 0) => Expecting::ChunkEnd,
+                        (_, left) => Expecting::Chunk(left),
+                    };
+                    used
+                }
+                _ => self.framing(bytes)?,
+            };
+            bytes = &bytes[used..];
+        }
+        Ok(())
+    }
+
+    fn framing(&mut self, bytes: &[u8]) -> Result<usize> {
+        let Some(end) = bytes.iter().position(|byte| *byte == b'\n') else {
+            self.line.extend(bytes);
+            return Ok(bytes.len());
+        };
+        self.line.extend(&bytes[..end]);
+        self.expecting = match self.expecting {
+            Expecting::ChunkEnd => Expecting::ChunkSize,
+            Expecting::Trailer => Expecting::Nothing,
+            _ => match usize::from_str_radix(str::from_utf8(&self.line)?.trim(), 16)? {
+                0 => Expecting::Trailer,
+                size => Expecting::Chunk(size),
+            },
+        };
+        self.line.clear();
+        Ok(end + 1)
+    }
+
+    fn head(&mut self, bytes: &[u8], take: &mut impl FnMut(Piece) -> Result<()>) -> Result<usize> {
+        let before = self.line.len();
+        let bytes = &bytes[..bytes.len().min(2 << 10)];
+        self.line.extend(bytes);
+        let mut headers = [httparse::EMPTY_HEADER; 32];
+        let mut parsed = httparse::Response::new(&mut headers);
+        let httparse::Status::Complete(length) = parsed.parse(&self.line)? else { return Ok(bytes.len()) };
+        let header = |name: &str| {
+            let header = parsed.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name))?;
+            Some(String::from_utf8_lossy(header.value).into_owned())
+        };
+        self.expecting = match header("content-length").map(|length| length.parse()).transpose()? {
+            None if header("transfer-encoding").is_some() => Expecting::ChunkSize,
+            None | Some(0) => Expecting::Nothing,
+            Some(length) => Expecting::Body(length),
+        };
+        take(Piece::Head(Head {
+            status: parsed.code.unwrap_or_default(),
+            handle: header("electric-handle"),
+            offset: header("electric-offset"),
+            cursor: header("electric-cursor"),
+            closes: header("connection").is_some_and(|value| value.eq_ignore_ascii_case("close")),
+        }))?;
+        self.line = Vec::new();
+        Ok(length - before)
+    }
+}
+
+pub fn escape(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for byte in text.bytes() {
+        match byte {
+            b' ' => escaped.push('+'),
+            _ if byte.is_ascii_alphanumeric() || b"-_.".contains(&byte) => escaped.push(byte.into()),
+            _ => escaped += &format!("%{byte:02X}"),
+        }
+    }
+    escaped
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_chunked_response_may_be_cut_anywhere() {
+        let wire =
+            b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\nA\r\n0123456789\r\n0\r\n\r\n";
+        for size in 1..wire.len() {
+            let (mut response, mut body) = (Response::default(), Vec::<u8>::new());
+            let mut take = |piece: Piece| {
+                if let Piece::Body(bytes) = piece {
+                    body.extend(bytes);
+                }
+                Ok(())
+            };
+            wire.chunks(size).for_each(|bytes| response.feed(bytes, &mut take).unwrap());
+            assert!(response.is_complete());
+            assert_eq!(body, b"ab0123456789");
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! What one client has received, boiled down to a [`Claim`] for the oracle.
+
+use foldhash::HashMap;
+
+use super::message::Message;
+use crate::model::crowd::Subscription;
+use crate::model::oracle::Claim;
+use crate::model::task::{Cells, Digest, Operation};
+
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    rows: Digest,
+    /// A position at which `rows` was the query's answer. The protocol does not name the first sync's own,
+    /// but any from there to just before the first change will do.
+    from: Option<u64>,
+    changes: Digest,
+    last_change: u64,
+    /// The last position that the client was told that it had everything up to.
+    told: u64,
+}
+
+/// The rows of a client that keeps them, as an application would.
+#[derive(Default)]
+struct Replica {
+    rows: HashMap<u64, Cells>,
+    pending: Vec<(Operation, Cells)>,
+}
+
+/// Messages count for nothing until they are kept: a client drops what a broken response left it.
+#[derive(Default)]
+pub struct Ledger {
+    received: Tally,
+    kept: Tally,
+    current: Option<Tally>,
+    replica: Option<Box<Replica>>,
+    /// The transactions that have been received and not kept.
+    transactions: Vec<u64>,
+}
+
+impl Ledger {
+    pub fn new(keeps_rows: bool) -> Ledger {
+        Ledger { replica: keeps_rows.then(Box::default), ..Ledger::default() }
+    }
+
+    pub fn keeps_rows(&self) -> bool {
+        self.replica.is_some()
+    }
+
+    /// The error names a rule of the protocol that the message breaks.
+    pub fn receive(&mut self, message: &Message) -> Result<(), &'static str> {
+        let tally = &mut self.received;
+        if message.up_to_date {
+            let position = message.position.ok_or("an up-to-date without a position")?;
+            let went_back = position < tally.told.max(tally.last_change);
+            tally.from.get_or_insert(position);
+            tally.told = position.max(tally.told);
+            return if went_back { Err("an up-to-date behind what was sent") } else { Ok(()) };
+        }
+        let Some(operation) = message.operation else { return Ok(()) };
+        self.replica.iter_mut().for_each(|replica| replica.pending.push((operation, message.cells)));
+        match message.position {
+            _ if message.malformed => Err("a malformed row"),
+            None if operation != Operation::Insert || tally.from.is_some() => {
+                Err("a change without a position")
+            }
+            None => {
+                tally.rows.add(message.cells.row_hash());
+                Ok(())
+            }
+            Some(position) => {
+                let out_of_order = position <= tally.told || position < tally.last_change;
+                tally.from.get_or_insert(position.saturating_sub(1));
+                tally.changes.add(message.cells.change_hash(operation, position));
+                if std::mem::replace(&mut tally.last_change, position) != position {
+                    self.transactions.push(position);
+                }
+                if out_of_order { Err("a change out of order") } else { Ok(()) }
+            }
+        }
+    }
+
+    /// Keeps what has been received, and calls `delivered` with each of its transactions.
+    pub fn keep(&mut self, up_to_date: bool, delivered: impl FnMut(u64)) -> Result<(), &'static str> {
+        self.kept = self.received;
+        if up_to_date {
+            self.current = Some(self.kept);
+        }
+        self.transactions.drain(..).for_each(delivered);
+        let Some(replica) = &mut self.replica else { return Ok(()) };
+        let mut outcome = Ok(());
+        for (operation, cells) in std::mem::take(&mut replica.pending) {
+            let possible = match operation {
+                Operation::Insert => replica.rows.insert(cells.key(), cells).is_none(),
+                Operation::Update => {
+                    replica.rows.get_mut(&cells.key()).map(|row| row.update(&cells)).is_some()
+                }
+                Operation::Delete => replica.rows.remove(&cells.key()).is_some(),
+            };
+            if !possible {
+                outcome = Err("an insert of a row that is held, or a change to one that is not");
+            }
+        }
+        outcome
+    }
+
+    pub fn drop_unkept(&mut self) {
+        self.received = self.kept;
+        self.transactions.clear();
+        self.replica.iter_mut().for_each(|replica| replica.pending.clear());
+    }
+
+    /// Everything up to the last up-to-date, if there has been one.
+    pub fn claim(&self, subscription: Subscription, complete: bool) -> Option<Claim> {
+        let Tally { rows, from, changes, told, .. } = self.current?;
+        Some(Claim { subscription, from: from?, rows, to: told, changes, complete })
+    }
+
+    /// The rows themselves, if it keeps them. Call it just after an up-to-date.
+    pub fn sample(&self, subscription: Subscription) -> Option<Claim> {
+        let rows = Digest::of_rows(self.replica.as_ref()?.rows.values().copied());
+        Some(Claim::state(subscription, self.current?.told, rows))
+    }
+}

@@ -1,0 +1,155 @@
+//! Reads messages out of a JSON array or an event stream as it arrives, hashing cells instead of keeping them.
+
+use crate::model::task::{COLUMNS, Cells, Operation, UPDATED_AT, parse_number, parse_time};
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Message {
+    pub operation: Option<Operation>,
+    pub cells: Cells,
+    /// `lsn` on a change, and `global_last_seen_lsn` on an up-to-date.
+    pub position: Option<u64>,
+    pub up_to_date: bool,
+    pub must_refetch: bool,
+    /// Of an update: when its write was due.
+    pub due: Option<i64>,
+    /// It has a column that the table lacks, or a key that is not its row's.
+    pub malformed: bool,
+}
+
+#[derive(Default)]
+pub struct Splitter {
+    unfinished: Vec<u8>,
+}
+
+impl Splitter {
+    pub fn feed(&mut self, bytes: &[u8], take: impl FnMut(Message)) {
+        if self.unfinished.is_empty() {
+            self.unfinished = split(bytes, take).to_vec();
+        } else {
+            self.unfinished.extend(bytes);
+            self.unfinished = split(&self.unfinished, take).to_vec();
+        }
+    }
+}
+
+/// Returns the start of a message that is not all there. What lies between messages is punctuation.
+fn split(mut bytes: &[u8], mut take: impl FnMut(Message)) -> &[u8] {
+    while let Some(start) = bytes.iter().position(|byte| *byte == b'{') {
+        let mut reader = Reader(&bytes[start..]);
+        let Some(message) = reader.message() else { return &bytes[start..] };
+        take(message);
+        bytes = reader.0;
+    }
+    &[]
+}
+
+/// Every method returns `None` when the input runs out.
+struct Reader<'a>(&'a [u8]);
+
+impl<'a> Reader<'a> {
+    fn message(&mut self) -> Option<Message> {
+        let mut message = Message::default();
+        let (mut key, mut id, mut updated_at): (&[u8], &[u8], &[u8]) = Default::default();
+        self.object(|reader, name| match name {
+            b"key" => reader.value().map(|text| key = text),
+            b"headers" => {
+                reader.object(|reader, name| reader.value().map(|text| header(&mut message, name, text)))
+            }
+            b"value" => reader.object(|reader, name| {
+                let text = reader.value()?;
+                let column = COLUMNS.iter().position(|column| column.as_bytes() == name);
+                column.inspect(|column| message.cells.set(*column, text));
+                match column {
+                    None => message.malformed = true,
+                    Some(0) => id = text,
+                    Some(UPDATED_AT) => updated_at = text,
+                    Some(_) => {}
+                }
+                Some(())
+            }),
+            _ => reader.value().map(drop),
+        })?;
+        let keyed =
+            key.strip_prefix(br#"\"public\".\"tasks\"/\""#).and_then(|key| key.strip_suffix(br#"\""#));
+        message.malformed |= message.operation.is_some() && keyed != Some(id);
+        if message.operation == Some(Operation::Update) {
+            message.due = parse_time(updated_at);
+        }
+        Some(message)
+    }
+
+    fn peek(&mut self) -> Option<u8> {
+        while matches!(self.0.first()?, b' ' | b',' | b':' | b'\n' | b'\r' | b'\t') {
+            self.0 = &self.0[1..];
+        }
+        self.0.first().copied()
+    }
+
+    fn object(&mut self, mut field: impl FnMut(&mut Self, &'a [u8]) -> Option<()>) -> Option<()> {
+        self.peek()?;
+        self.0 = &self.0[1..];
+        while !matches!(self.peek()?, b'}' | b']') {
+            let name = self.value()?;
+            field(self, name)?;
+        }
+        self.0 = &self.0[1..];
+        Some(())
+    }
+
+    /// A string's text, still escaped, or a number or a word. Arrays and objects are skipped.
+    fn value(&mut self) -> Option<&'a [u8]> {
+        match self.peek()? {
+            b'"' => {
+                let mut end = 1;
+                loop {
+                    end += memchr::memchr2(b'"', b'\\', self.0.get(end..)?)?;
+                    if self.0[end] == b'"' {
+                        return self.0.split_off(..=end).map(|quoted| &quoted[1..end]);
+                    }
+                    end += 2;
+                }
+            }
+            b'{' | b'[' => self.object(|_, _| Some(())).map(|()| &[][..]),
+            _ => {
+                let length = self.0.iter().position(|byte| matches!(byte, b',' | b'}' | b']' | b' '))?;
+                self.0.split_off(..length.max(1))
+            }
+        }
+    }
+}
+
+fn header(message: &mut Message, name: &[u8], text: &[u8]) {
+    match (name, text) {
+        (b"operation", b"insert") => message.operation = Some(Operation::Insert),
+        (b"operation", b"update") => message.operation = Some(Operation::Update),
+        (b"operation", b"delete") => message.operation = Some(Operation::Delete),
+        (b"control", b"up-to-date") => message.up_to_date = true,
+        (b"control", b"must-refetch") => message.must_refetch = true,
+        (b"lsn" | b"global_last_seen_lsn", _) => message.position = parse_number(text),
+        _ => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_may_be_cut_anywhere() {
+        let wire = br#": ping
+data: {"key":"\"public\".\"tasks\"/\"7\"","value":{"id":"7"},"headers":{"relation":["public","tasks"],"txids":[5],"last":true,"operation":"delete","lsn":"12"}}
+
+data: {"headers": {"control": "up-to-date", "global_last_seen_lsn": "13"}}"#;
+        let mut cells = Cells::default();
+        cells.set(0, b"7");
+        let expected = [
+            Message { operation: Some(Operation::Delete), cells, position: Some(12), ..Message::default() },
+            Message { up_to_date: true, position: Some(13), ..Message::default() },
+        ];
+        for size in 1..wire.len() {
+            let (mut splitter, mut messages) = (Splitter::default(), Vec::new());
+            wire.chunks(size).for_each(|bytes| splitter.feed(bytes, |message| messages.push(message)));
+            assert_eq!(messages, expected);
+        }
+    }
+}

@@ -1,0 +1,11 @@
+//! Light clients that speak Electric's protocol over real sockets, and the process that holds them.
+
+mod follower;
+mod http;
+pub mod ledger;
+pub mod message;
+pub mod real;
+pub mod records;
+pub mod worker;
+
+pub use follower::idle_connection;

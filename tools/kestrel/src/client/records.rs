@@ -1,0 +1,202 @@
+//! What a worker is told, and what it writes down.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::histogram::Histogram;
+use crate::model::crowd::{Habit, Subscription};
+use crate::model::oracle::Claim;
+use crate::model::profile::SECOND;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Assignment {
+    pub index: usize,
+    pub seed: u64,
+    pub nodes: Vec<SocketAddr>,
+    /// Whether all clients of a subscription prefer one node.
+    pub affinity: bool,
+    pub secret: Option<String>,
+    pub clients: Vec<(Subscription, Habit)>,
+    pub unread: Vec<Subscription>,
+    pub churn_per_second: f64,
+    /// How many first syncs are in flight while the crowd gathers.
+    pub arrivals_at_once: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Answered with [`Progress`], as are the next two.
+    Progress,
+    /// Sleepers leave, stalled readers stop, and churn starts.
+    Begin,
+    /// Churn stops, and sleepers come back.
+    End,
+    /// Answered with an [`Outcome`].
+    Finish,
+    /// Answered with [`Timings`].
+    Time(Timetable),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Count {
+    Bytes,
+    Rows,
+    Deliveries,
+    Left,
+    Resumed,
+    Arrived,
+    ArrivedOnUnread,
+    Stalled,
+    Slept,
+    Woke,
+    Refetches,
+    SleeperRefetches,
+    FailoverRefetches,
+    Retries,
+    Violations,
+}
+
+const COUNTS: usize = Count::Violations as usize + 1;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Progress {
+    counts: [u64; COUNTS],
+    /// Clients that have been told that they are up to date, and still have their connection.
+    pub current: u64,
+    /// Clients that want to be, and are not.
+    pub behind: u64,
+    /// Since the last report, from when a write was due. It is only for watching the run.
+    pub lag: Histogram,
+    /// Errors and broken rules, and how often each was seen.
+    pub complaints: BTreeMap<String, u64>,
+}
+
+impl Progress {
+    pub fn add(&mut self, count: Count, amount: u64) {
+        self.counts[count as usize] += amount;
+    }
+
+    pub fn get(&self, count: Count) -> u64 {
+        self.counts[count as usize]
+    }
+
+    pub fn merged(parts: &[Progress]) -> Progress {
+        let mut whole = Progress::default();
+        for part in parts {
+            whole.counts.iter_mut().zip(part.counts).for_each(|(sum, count)| *sum += count);
+            whole.current += part.current;
+            whole.behind += part.behind;
+            whole.lag.merge(&part.lag);
+            for (complaint, count) in &part.complaints {
+                *whole.complaints.entry(complaint.clone()).or_default() += count;
+            }
+        }
+        whole
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct FirstSync {
+    pub began: i64,
+    pub took: i64,
+    pub rows: u64,
+}
+
+/// A client lost its connection to a node, and was later told that it was up to date.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Recovery {
+    pub node: u16,
+    pub lost_at: i64,
+    pub current_at: i64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Outcome {
+    pub claims: Vec<Claim>,
+    pub samples: Vec<Claim>,
+    pub first_syncs: Vec<FirstSync>,
+    pub recoveries: Vec<Recovery>,
+    pub refetched_at: Vec<i64>,
+    /// The transactions that it needs a [`Timetable`] for, in order.
+    pub positions: Vec<u64>,
+}
+
+pub struct Receipt {
+    pub position: u64,
+    pub at: i64,
+    /// The node that the client had lost, if it was catching up after that.
+    pub lost_node: Option<u16>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Committed {
+    pub at: i64,
+    /// When the source had sent it to the engine.
+    pub sent_at: Option<i64>,
+    pub is_storm: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Timetable {
+    pub start: i64,
+    /// One for each of [`Outcome::positions`]. `None` is a position at which nothing was committed.
+    pub commits: Vec<Option<Committed>>,
+    /// The clients of these nodes answer to the failover gate until they are current again.
+    pub killed_nodes: Vec<u16>,
+}
+
+/// From commit to receipt, once for each transaction and client.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Timings {
+    /// Ordinary changes, by the second of the run in which they were committed.
+    pub seconds: BTreeMap<i64, Histogram>,
+    /// The same deliveries, before and after the source sent them.
+    pub in_source: Histogram,
+    pub in_engine: Histogram,
+    /// By position.
+    pub storms: BTreeMap<u64, Histogram>,
+}
+
+impl Timings {
+    pub fn new(receipts: &[Receipt], positions: &[u64], timetable: &Timetable) -> Timings {
+        let mut timings = Timings::default();
+        for receipt in receipts {
+            let commit = positions.binary_search(&receipt.position).ok().and_then(|at| timetable.commits[at]);
+            let failed_over = receipt.lost_node.is_some_and(|node| timetable.killed_nodes.contains(&node));
+            let Some(commit) = commit.filter(|commit| commit.at >= timetable.start && !failed_over) else {
+                continue;
+            };
+            if commit.is_storm {
+                timings.storms.entry(receipt.position).or_default().record(receipt.at - commit.at);
+                continue;
+            }
+            timings
+                .seconds
+                .entry((commit.at - timetable.start) / SECOND)
+                .or_default()
+                .record(receipt.at - commit.at);
+            if let Some(sent_at) = commit.sent_at.map(|sent_at| sent_at.min(receipt.at)) {
+                timings.in_source.record(sent_at - commit.at);
+                timings.in_engine.record(receipt.at - sent_at);
+            }
+        }
+        timings
+    }
+
+    pub fn merge(&mut self, other: &Timings) {
+        other.seconds.iter().for_each(|(second, part)| self.seconds.entry(*second).or_default().merge(part));
+        other
+            .storms
+            .iter()
+            .for_each(|(position, part)| self.storms.entry(*position).or_default().merge(part));
+        self.in_source.merge(&other.in_source);
+        self.in_engine.merge(&other.in_engine);
+    }
+
+    /// The ordinary changes that were committed in some seconds of the run.
+    pub fn during(&self, seconds: std::ops::Range<i64>) -> Histogram {
+        Histogram::merged(self.seconds.range(seconds).map(|(_, histogram)| histogram))
+    }
+}

@@ -1,0 +1,159 @@
+//! A process of up to 15,000 clients on one thread.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::task::{JoinHandle, LocalSet, spawn_local};
+
+use super::follower::{Follower, Shared};
+use super::records::{Assignment, Count, Outcome, Request, Timings};
+use crate::control::{Part, Peer};
+use crate::model::crowd::{Habit, Subscription};
+
+pub const MOST_SOCKETS: usize = 15_000;
+/// The share of new clients that ask for data which nobody has read.
+const UNREAD_SHARE: f64 = 0.25;
+
+struct Running {
+    stop: oneshot::Sender<()>,
+    task: JoinHandle<Follower>,
+}
+
+impl Running {
+    fn start(mut follower: Follower) -> Running {
+        let (stop, stopped) = oneshot::channel();
+        follower.arrive();
+        let task = spawn_local(async move {
+            tokio::select! { biased; _ = stopped => {}, () = follower.follow() => {} }
+            follower.leave();
+            follower
+        });
+        Running { stop, task }
+    }
+
+    async fn stop(self) -> Follower {
+        drop(self.stop);
+        self.task.await.expect("clients do not panic")
+    }
+}
+
+#[derive(Default)]
+struct Clients {
+    ordinary: Vec<Running>,
+    stalling: Vec<Running>,
+    sleepy: Vec<Running>,
+    away: Vec<Follower>,
+    asleep: Vec<Follower>,
+}
+
+pub async fn run(coordinator: &str) -> Result<()> {
+    let mut peer = Peer::join(coordinator, Part::Worker).await?;
+    let assignment: Assignment = peer.receive().await?;
+    let shared = Shared::new(assignment, peer.clock_offset);
+    LocalSet::new().run_until(obey(peer, shared)).await
+}
+
+/// The clients are owned by one phase after another, each a task that waits for the one before it.
+async fn obey(mut peer: Peer, shared: Rc<Shared>) -> Result<()> {
+    let mut phase = spawn_local(gather(shared.clone()));
+    let mut end_churn = None;
+    let mut positions = Vec::new();
+    loop {
+        match peer.receive().await? {
+            Request::Progress => {}
+            Request::Begin => {
+                let (end, ended) = oneshot::channel::<()>();
+                (phase, end_churn) = (spawn_local(churn(shared.clone(), phase.await?, ended)), Some(end));
+            }
+            Request::End => drop(end_churn.take()),
+            Request::Finish => {
+                let outcome = finish(&shared, (&mut phase).await?).await;
+                peer.send(&outcome).await?;
+                positions = outcome.positions;
+                continue;
+            }
+            Request::Time(timetable) => {
+                let timings = Timings::new(&shared.receipts.borrow(), &positions, &timetable);
+                return peer.send(&timings).await;
+            }
+        }
+        let progress = shared.progress.borrow().clone();
+        shared.progress.borrow_mut().lag = Default::default();
+        peer.send(&progress).await?;
+    }
+}
+
+async fn gather(shared: Rc<Shared>) -> Clients {
+    let permits = Arc::new(Semaphore::new(shared.assignment.arrivals_at_once));
+    let mut clients = Clients::default();
+    for &(subscription, habit) in &shared.assignment.clients {
+        let permit = permits.clone().acquire_owned().await.ok();
+        let mut follower = Follower::new(&shared, subscription, habit);
+        follower.permit = permit;
+        match habit {
+            Habit::Ordinary => &mut clients.ordinary,
+            Habit::Stalls => &mut clients.stalling,
+            Habit::Sleeps => &mut clients.sleepy,
+        }
+        .push(Running::start(follower));
+    }
+    clients
+}
+
+async fn churn(shared: Rc<Shared>, mut clients: Clients, mut ended: oneshot::Receiver<()>) -> Clients {
+    for running in std::mem::take(&mut clients.sleepy) {
+        clients.asleep.push(running.stop().await);
+        shared.count(Count::Slept);
+    }
+    for running in std::mem::take(&mut clients.stalling) {
+        spawn_local(stall(shared.clone(), running.stop().await));
+    }
+    let mut ticks = tokio::time::interval(Duration::from_secs_f64(1.0 / shared.assignment.churn_per_second));
+    let mut unread = shared.assignment.unread.iter().copied();
+    for resumes in [false, true].into_iter().cycle() {
+        tokio::select! { _ = ticks.tick() => {}, _ = &mut ended => break }
+        let pick = |count| shared.random.borrow_mut().below(count);
+        let leaving = clients.ordinary.swap_remove(pick(clients.ordinary.len()));
+        let arriving = if resumes {
+            shared.count(Count::Resumed);
+            clients.away.swap_remove(pick(clients.away.len()))
+        } else {
+            shared.count(Count::Arrived);
+            Follower::new(&shared, newcomer(&shared, &mut unread), Habit::Ordinary)
+        };
+        clients.ordinary.push(Running::start(arriving));
+        clients.away.push(leaving.stop().await);
+        shared.count(Count::Left);
+    }
+    clients.sleepy = clients.asleep.drain(..).map(Running::start).collect();
+    clients
+}
+
+fn newcomer(shared: &Shared, unread: &mut impl Iterator<Item = Subscription>) -> Subscription {
+    let mut random = shared.random.borrow_mut();
+    let known = &shared.assignment.clients;
+    let fresh = random.chance(UNREAD_SHARE).then(|| unread.next()).flatten();
+    fresh.inspect(|_| shared.count(Count::ArrivedOnUnread)).unwrap_or(known[random.below(known.len())].0)
+}
+
+async fn stall(shared: Rc<Shared>, mut follower: Follower) {
+    follower.claim(false);
+    if let Ok(_held) = follower.open_and_stall().await {
+        shared.count(Count::Stalled);
+        std::future::pending().await
+    }
+}
+
+async fn finish(shared: &Shared, clients: Clients) -> Outcome {
+    for running in clients.ordinary.into_iter().chain(clients.sleepy) {
+        running.stop().await.claim(true);
+    }
+    clients.away.iter().for_each(|follower| follower.claim(false));
+    let mut positions: Vec<_> = shared.receipts.borrow().iter().map(|receipt| receipt.position).collect();
+    positions.sort_unstable();
+    positions.dedup();
+    Outcome { positions, ..shared.outcome.take() }
+}

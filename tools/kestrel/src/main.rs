@@ -1,0 +1,58 @@
+//! `kestrel`: see `docs/kestrel.md`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::str::FromStr;
+
+use anyhow::Result;
+use clap::Parser;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+
+#[derive(Parser)]
+#[command(about = "Puts a sync engine under the Kestrel load, and holds it to the gates")]
+enum Command {
+    /// Conducts a run. It exits with 0 if every gate passes, 2 if one does not, and 1 if it could not run.
+    Run(Box<kestrel::run::options::Options>),
+    /// Holds up to 15,000 of a run's clients.
+    Worker {
+        #[arg(long, value_name = "HOST:PORT")]
+        coordinator: String,
+    },
+    /// Reports the CPU, memory and disk of the engine's processes on this machine.
+    Meter {
+        #[arg(long, value_name = "HOST:PORT")]
+        coordinator: String,
+        /// The role is `serve`, `store`, `ingest`, `nats` or `producer`.
+        #[arg(long, value_name = "ROLE=PID", value_parser = with_role::<u32>)]
+        process: Vec<(String, u32)>,
+        #[arg(long, value_name = "ROLE=PATH", value_parser = with_role::<PathBuf>)]
+        folder: Vec<(String, PathBuf)>,
+    },
+}
+
+fn with_role<T: FromStr>(text: &str) -> Result<(String, T), &'static str> {
+    let parsed = text.split_once('=').and_then(|(role, value)| Some((role.to_owned(), value.parse().ok()?)));
+    parsed.ok_or("expected ROLE=VALUE")
+}
+
+fn main() -> Result<ExitCode> {
+    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
+    let one_thread = || tokio::runtime::Builder::new_current_thread().enable_all().build();
+    match Command::parse() {
+        Command::Run(options) => {
+            let runtime =
+                tokio::runtime::Builder::new_multi_thread().worker_threads(3).enable_all().build()?;
+            if !runtime.block_on(kestrel::run::run(*options))?.report()? {
+                return Ok(ExitCode::from(2));
+            }
+        }
+        Command::Worker { coordinator } => {
+            one_thread()?.block_on(kestrel::client::worker::run(&coordinator))?
+        }
+        Command::Meter { coordinator, process, folder } => {
+            one_thread()?.block_on(kestrel::meter::serve(&coordinator, &process, &folder))?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,102 @@
+//! CPU, memory and disk, as the kernel counts them.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use nix::unistd::{SysconfVar, sysconf};
+use serde::{Deserialize, Serialize};
+
+use crate::control::{Part, Peer};
+
+/// Processes in these roles are measured, but are not the engine's.
+pub const OUTSIDE_ENGINE: [&str; 4] = ["postgres", "walsender", "clients", "writers"];
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub user_seconds: f64,
+    /// Mostly the network.
+    pub system_seconds: f64,
+    pub resident_bytes: u64,
+    pub disk_bytes: u64,
+    pub free_disk_bytes: u64,
+}
+
+pub type Reading = BTreeMap<String, Usage>;
+
+pub fn add(reading: &mut Reading, role: &str, usage: Usage) {
+    let total = reading.entry(role.to_owned()).or_default();
+    total.user_seconds += usage.user_seconds;
+    total.system_seconds += usage.system_seconds;
+    total.resident_bytes += usage.resident_bytes;
+    total.disk_bytes += usage.disk_bytes;
+    total.free_disk_bytes += usage.free_disk_bytes;
+}
+
+/// Remembers the CPU time of processes that have ended, so that a role's total never falls.
+#[derive(Default)]
+pub struct Meter {
+    processes: BTreeMap<u32, (String, Usage)>,
+}
+
+impl Meter {
+    pub fn read(&mut self, processes: &[(String, u32)], folders: &[(String, PathBuf)]) -> Reading {
+        self.processes.values_mut().for_each(|(_, usage)| usage.resident_bytes = 0);
+        for (role, pid) in processes {
+            if let Some(usage) = usage_of(*pid) {
+                self.processes.insert(*pid, (role.clone(), usage));
+            }
+        }
+        let mut reading = Reading::new();
+        self.processes.values().for_each(|(role, usage)| add(&mut reading, role, *usage));
+        for (role, folder) in folders {
+            add(&mut reading, role, Usage { disk_bytes: disk_bytes(folder), ..Usage::default() });
+        }
+        // All of one machine's folders are taken to share a disk.
+        if let Some((role, folder)) = folders.iter().find(|(_, folder)| folder.exists()) {
+            let free =
+                nix::sys::statvfs::statvfs(folder).map(|disk| disk.blocks_available() * disk.fragment_size());
+            add(&mut reading, role, Usage { free_disk_bytes: free.unwrap_or(0), ..Usage::default() });
+        }
+        reading
+    }
+}
+
+pub fn usage_of(pid: u32) -> Option<Usage> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+    // Numbered as in proc(5).
+    let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
+    let ticks = sysconf(SysconfVar::CLK_TCK).ok()?? as f64;
+    Some(Usage {
+        user_seconds: field(14)? as f64 / ticks,
+        system_seconds: field(15)? as f64 / ticks,
+        resident_bytes: field(24)? * sysconf(SysconfVar::PAGE_SIZE).ok()?? as u64,
+        ..Usage::default()
+    })
+}
+
+fn disk_bytes(folder: &Path) -> u64 {
+    let bytes = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => disk_bytes(&entry.path()),
+        Ok(metadata) => metadata.blocks() * 512,
+        Err(_) => 0,
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().map(bytes).sum()
+}
+
+/// Reports on another machine's processes until the run ends.
+pub async fn serve(
+    coordinator: &str,
+    processes: &[(String, u32)],
+    folders: &[(String, PathBuf)],
+) -> Result<()> {
+    let mut peer = Peer::join(coordinator, Part::Meter).await?;
+    let mut meter = Meter::default();
+    while peer.receive::<()>().await.is_ok() {
+        peer.send(&meter.read(processes, folders)).await?;
+    }
+    Ok(())
+}

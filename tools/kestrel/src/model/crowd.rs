@@ -1,0 +1,135 @@
+//! Who subscribes to what.
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+
+use super::profile::Profile;
+use super::random::Random;
+use super::task::Task;
+use super::world::{GIANT_TEAM, LARGE_TEAM, ORGANISATION, World, spread};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Subscription {
+    /// The tasks in the projects of a user's teams.
+    Visible(u32),
+    /// A user's tasks in the organisation's open projects.
+    InOrganisation(u32),
+    /// A user's tasks in the projects of their teams.
+    Assigned(u32),
+    /// The giant team's members' tasks with a label.
+    Labelled(u32),
+}
+
+impl Subscription {
+    /// The where clause and its parameters.
+    pub fn query(self) -> (String, Vec<u32>) {
+        const VISIBLE: &str = "project_id IN (SELECT project_id FROM team_projects WHERE team_id IN \
+            (SELECT team_id FROM team_members WHERE user_id = $1))";
+        match self {
+            Subscription::Visible(user) => (VISIBLE.into(), vec![user]),
+            Subscription::InOrganisation(user) => {
+                let open = format!("SELECT id FROM projects WHERE org_id = {ORGANISATION} AND NOT archived");
+                (format!("assignee_id = $1 AND project_id IN ({open})"), vec![user])
+            }
+            Subscription::Assigned(user) => (format!("assignee_id = $1 AND {VISIBLE}"), vec![user]),
+            Subscription::Labelled(label) => {
+                let members = "SELECT user_id FROM team_members WHERE team_id = $1";
+                (format!("label_id = $2 AND assignee_id IN ({members})"), vec![GIANT_TEAM, label])
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Habit {
+    /// Stays until churn picks it.
+    Ordinary,
+    /// Stops reading when the run begins.
+    Stalls,
+    /// Leaves when the run begins and resumes at its end. These come on top of the profile's clients.
+    Sleeps,
+}
+
+pub struct Crowd {
+    pub subscriptions: Vec<Subscription>,
+    pub clients: Vec<(Subscription, Habit)>,
+    /// For new clients on data that nobody has read.
+    pub unread: Vec<Subscription>,
+    readers: HashMap<Subscription, u32>,
+    readers_of_team: HashMap<u32, u32>,
+}
+
+impl Crowd {
+    pub fn new(profile: &Profile, world: &World) -> Crowd {
+        let mut random = Random::new(world.seed, 2);
+        let users = &world.users;
+        let pool = profile.subscribed(100_000);
+        let subscriptions: Vec<_> = (users.viewers.clone().map(Subscription::Visible))
+            .chain(spread(users.organisation.clone(), pool).map(Subscription::InOrganisation))
+            .chain(spread(users.large_team.clone(), pool).map(Subscription::Assigned))
+            .chain(world.subscribed_labels.iter().copied().map(Subscription::Labelled))
+            .collect();
+        let all = 0..subscriptions.len() as u32;
+        let popular = |random: &mut Random| subscriptions[random.popular(&all, 0.5) as usize];
+
+        let one_percent = profile.clients.div_ceil(100) as usize;
+        let mut clients: Vec<_> = subscriptions.iter().map(|one| (*one, Habit::Ordinary)).collect();
+        while clients.len() + one_percent < profile.clients as usize {
+            clients.push((popular(&mut random), Habit::Ordinary));
+        }
+        let (mut readers, mut readers_of_team) = (HashMap::default(), HashMap::default());
+        for (subscription, _) in &clients {
+            *readers.entry(*subscription).or_default() += 1;
+            if let Subscription::Visible(user) = subscription {
+                let teams = world.teams_of_user.get(*user);
+                teams.iter().for_each(|team| *readers_of_team.entry(*team).or_default() += 1);
+            }
+        }
+        let busiest = busiest(world);
+        for index in 0..one_percent {
+            let stalls =
+                if index % 4 == 0 { busiest[index / 4 % busiest.len()] } else { popular(&mut random) };
+            clients.extend([(stalls, Habit::Stalls), (popular(&mut random), Habit::Sleeps)]);
+        }
+        (1..clients.len()).for_each(|index| clients.swap(index, random.below(index + 1)));
+
+        let outside_giant_team = |user: &u32| !world.teams_of_user.get(*user).contains(&GIANT_TEAM);
+        // Spaced out, since neighbours share teams.
+        let cold = spread(users.cold.clone(), (users.cold.len() as u32).div_ceil(20));
+        let unread = cold.filter(outside_giant_team).map(Subscription::Visible).collect();
+        Crowd { subscriptions, clients, unread, readers, readers_of_team }
+    }
+
+    /// About how many reading clients a write to this task reaches, going by the data at the start.
+    pub fn reach(&self, world: &World, task: &Task) -> u32 {
+        let readers = |subscription| self.readers.get(&subscription).copied().unwrap_or(0);
+        let team = world.owner(task.project);
+        let mut reach = self.readers_of_team.get(&team).copied().unwrap_or(0);
+        if team == LARGE_TEAM {
+            reach += readers(Subscription::Assigned(task.assignee));
+        }
+        if world.organisation(task.project) == ORGANISATION && !world.archived(task.project) {
+            reach += readers(Subscription::InOrganisation(task.assignee));
+        }
+        if reach == 0 && world.teams_of_user.get(task.assignee).contains(&GIANT_TEAM) {
+            reach += readers(Subscription::Labelled(task.label));
+        }
+        reach
+    }
+}
+
+/// The viewers of the projects that are written to most.
+fn busiest(world: &World) -> Vec<Subscription> {
+    let mut random = Random::new(world.seed, 3);
+    let mut writes = HashMap::<u32, u32>::default();
+    for _ in 0..100_000 {
+        let project = random.popular(&world.projects.viewers, super::traffic::SKEW);
+        *writes.entry(world.owner(project)).or_default() += 1;
+    }
+    let traffic =
+        |user: &u32| world.teams_of_user.get(*user).iter().filter_map(|t| writes.get(t)).sum::<u32>();
+    let mut viewers: Vec<u32> = world.users.viewers.clone().collect();
+    viewers.sort_by_cached_key(|user| std::cmp::Reverse(traffic(user)));
+    viewers.truncate(viewers.len().div_ceil(200));
+    viewers.into_iter().map(Subscription::Visible).collect()
+}

@@ -1,0 +1,271 @@
+//! Replays the source's log, and holds what every client received against what it should have.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+
+use super::crowd::Subscription;
+use super::state::{By, Change, Commit, Index, Link, State};
+use super::task::{Digest, Operation, Task};
+use super::traffic::Storm;
+use super::world::{GIANT_TEAM, World};
+
+/// What one client says that it received. A sampled state is a claim with `from == to`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    pub subscription: Subscription,
+    pub from: u64,
+    /// Its rows at `from`.
+    pub rows: Digest,
+    pub to: u64,
+    /// Every change in `(from, to]`, each with its position.
+    pub changes: Digest,
+    /// It was still connected well after the last write, so nothing may be left for it after `to`.
+    pub complete: bool,
+}
+
+impl Claim {
+    pub fn state(subscription: Subscription, position: u64, rows: Digest) -> Claim {
+        Claim {
+            subscription,
+            from: position,
+            rows,
+            to: position,
+            changes: Digest::default(),
+            complete: false,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Flaw {
+    WrongState,
+    Gap,
+    Duplicate,
+    WrongChange,
+    MissingDelivery,
+}
+
+#[derive(Default)]
+pub struct Verdict {
+    /// Each with a sentence about it.
+    pub flaws: Vec<(Flaw, String)>,
+    /// How many subscriptions gained or lost rows in each storm, by position.
+    pub storm_subscriptions: BTreeMap<u64, usize>,
+}
+
+/// `commits` is the whole log since the start, in order.
+pub fn judge(world: &World, commits: &[Commit], claims: &[Claim]) -> Verdict {
+    let index = Index::new(world);
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(16)) as u64;
+    let hasher = foldhash::fast::FixedState::default();
+    let judge_share = |share| {
+        let mine = claims.iter().filter(|claim| hasher.hash_one(claim.subscription) % threads == share);
+        Replay::new(State::new(world, &index)).judge(commits, mine.collect())
+    };
+    let mut verdict = Verdict::default();
+    std::thread::scope(|scope| {
+        let shares: Vec<_> = (0..threads).map(|share| scope.spawn(move || judge_share(share))).collect();
+        for share in shares {
+            let share = share.join().expect("the oracle does not panic");
+            verdict.flaws.extend(share.flaws);
+            for (position, count) in share.storm_subscriptions {
+                *verdict.storm_subscriptions.entry(position).or_default() += count;
+            }
+        }
+    });
+    verdict
+}
+
+#[derive(Default)]
+struct Stream {
+    /// Every change since the start.
+    changes: Digest,
+    last_change: u64,
+    /// The query's rows, if it has been evaluated since its last change.
+    rows: Option<Digest>,
+}
+
+struct Replay<'a> {
+    state: State<'a>,
+    streams: HashMap<Subscription, Stream>,
+    /// The subscribed users who have ever been in each team.
+    viewers: HashMap<u32, Vec<u32>>,
+    verdict: Verdict,
+}
+
+/// A task before and after a transaction, and every subscription that might hear of it.
+struct Candidate {
+    old: Option<Task>,
+    new: Option<Task>,
+    subscriptions: Vec<Subscription>,
+}
+
+impl<'a> Replay<'a> {
+    fn new(state: State<'a>) -> Self {
+        Replay {
+            state,
+            streams: HashMap::default(),
+            viewers: HashMap::default(),
+            verdict: Verdict::default(),
+        }
+    }
+
+    fn judge(mut self, commits: &[Commit], claims: Vec<&Claim>) -> Verdict {
+        claims.iter().for_each(|claim| self.watch(claim.subscription));
+        let ends = |(index, claim): (usize, &&Claim)| [(claim.from, false, index), (claim.to, true, index)];
+        let mut stops: Vec<_> = claims.iter().enumerate().flat_map(ends).collect();
+        stops.sort_unstable();
+        let mut at_start = vec![Digest::default(); claims.len()];
+        let mut commits = commits.iter().peekable();
+        for (position, is_end, index) in stops {
+            while let Some(commit) = commits.next_if(|commit| commit.position <= position) {
+                self.commit(commit);
+            }
+            if is_end {
+                self.check_changes(claims[index], at_start[index]);
+            } else {
+                self.check_rows(claims[index]);
+                at_start[index] = self.streams[&claims[index].subscription].changes;
+            }
+        }
+        commits.for_each(|commit| self.commit(commit));
+        for claim in claims.into_iter().filter(|claim| claim.complete) {
+            let last = self.streams[&claim.subscription].last_change;
+            if last > claim.to {
+                self.flaw(Flaw::MissingDelivery, claim, format!("its last change is at {last}"));
+            }
+        }
+        self.verdict
+    }
+
+    fn watch(&mut self, subscription: Subscription) {
+        if let (None, Subscription::Visible(user)) =
+            (self.streams.insert(subscription, Stream::default()), subscription)
+        {
+            let teams = self.state.teams_of_user.get(user);
+            teams.iter().for_each(|team| self.viewers.entry(*team).or_default().push(user));
+        }
+    }
+
+    fn flaw(&mut self, flaw: Flaw, claim: &Claim, detail: String) {
+        let Claim { subscription, from, to, .. } = claim;
+        self.verdict.flaws.push((flaw, format!("{subscription:?} from {from} to {to}: {detail}")));
+    }
+
+    fn check_rows(&mut self, claim: &Claim) {
+        let stream = self.streams.get_mut(&claim.subscription).expect("every claim is watched");
+        let evaluate = || Digest::of_rows(self.state.evaluate(claim.subscription).iter().map(Task::cells));
+        let expected = *stream.rows.get_or_insert_with(evaluate);
+        if expected != claim.rows {
+            let detail = format!("it has {} rows, and the query {}", claim.rows.count, expected.count);
+            self.flaw(Flaw::WrongState, claim, detail);
+        }
+    }
+
+    fn check_changes(&mut self, claim: &Claim, at_start: Digest) {
+        let expected = self.streams[&claim.subscription].changes.since(at_start);
+        if expected != claim.changes {
+            let flaw = match claim.changes.count.cmp(&expected.count) {
+                std::cmp::Ordering::Less => Flaw::Gap,
+                std::cmp::Ordering::Greater => Flaw::Duplicate,
+                std::cmp::Ordering::Equal => Flaw::WrongChange,
+            };
+            self.flaw(flaw, claim, format!("it got {} changes of {}", claim.changes.count, expected.count));
+        }
+    }
+
+    fn commit(&mut self, commit: &Commit) {
+        let mut candidates: Vec<_> =
+            commit.changes.iter().flat_map(|change| self.candidates(*change)).collect();
+        for candidate in &mut candidates {
+            candidate.subscriptions.retain(|subscription| self.streams.contains_key(subscription));
+            candidate.subscriptions.sort_unstable();
+            candidate.subscriptions.dedup();
+        }
+        candidates.retain(|candidate| !candidate.subscriptions.is_empty());
+        let admitted = |state: &State, task: Option<Task>, subscription| {
+            task.is_some_and(|task| state.admits(subscription, &task))
+        };
+        let was = candidates.iter().flat_map(|candidate| {
+            candidate
+                .subscriptions
+                .iter()
+                .map(|subscription| admitted(&self.state, candidate.old, *subscription))
+        });
+        let mut was = was.collect::<Vec<_>>().into_iter();
+        commit.changes.iter().for_each(|change| self.state.apply(*change));
+
+        let mut reached = 0;
+        for Candidate { old, new, subscriptions } in candidates {
+            let [before, after] = [old, new].map(|task| task.map(|task| task.cells()).unwrap_or_default());
+            for (subscription, was) in subscriptions.into_iter().zip(&mut was) {
+                let (operation, cells) = match (was, admitted(&self.state, new, subscription)) {
+                    (false, true) => (Operation::Insert, after),
+                    (true, false) => (Operation::Delete, before.key_only()),
+                    (true, true) if old != new => (Operation::Update, after.changed_from(&before)),
+                    _ => continue,
+                };
+                let stream = self.streams.get_mut(&subscription).expect("others were dropped above");
+                stream.changes.add(cells.change_hash(operation, commit.position));
+                reached += usize::from(stream.last_change != commit.position);
+                (stream.last_change, stream.rows) = (commit.position, None);
+            }
+        }
+        if Storm::of(commit).is_some() {
+            self.verdict.storm_subscriptions.insert(commit.position, reached);
+        }
+    }
+
+    /// Changes are taken one by one, since the load never mixes a link with anything else in a transaction.
+    fn candidates(&mut self, change: Change) -> Vec<Candidate> {
+        let (old, new) = match change {
+            Change::Put(task) => (self.state.task(task.id), Some(task)),
+            Change::Remove(id) => (self.state.task(id), None),
+            Change::Set(link, _) => return self.moved(link),
+        };
+        let mut subscriptions = Vec::new();
+        for task in old.iter().chain(&new) {
+            subscriptions.extend(by_own_columns(task));
+            let teams = self.state.teams_of_project.get(task.project);
+            subscriptions.extend(teams.iter().flat_map(|team| self.viewers_of(*team)));
+        }
+        vec![Candidate { old, new, subscriptions }]
+    }
+
+    fn viewers_of(&self, team: u32) -> impl Iterator<Item = Subscription> {
+        self.viewers.get(&team).into_iter().flatten().copied().map(Subscription::Visible)
+    }
+
+    fn moved(&mut self, link: Link) -> Vec<Candidate> {
+        let unchanged = |task, subscriptions| Candidate { old: Some(task), new: Some(task), subscriptions };
+        let tasks = |by, key| self.state.tasks(by, key).into_iter();
+        let own = |task| unchanged(task, by_own_columns(&task).to_vec());
+        match link {
+            Link::Archived { project } => tasks(By::Project, project).map(own).collect(),
+            Link::Shared { team, project } => tasks(By::Project, project)
+                .map(|task| unchanged(task, self.viewers_of(team).chain(by_own_columns(&task)).collect()))
+                .collect(),
+            Link::Member { team, user } => {
+                let mut candidates = Vec::new();
+                if team == GIANT_TEAM || self.streams.contains_key(&Subscription::Assigned(user)) {
+                    candidates.extend(tasks(By::Assignee, user).map(own));
+                }
+                if self.streams.contains_key(&Subscription::Visible(user)) {
+                    let projects = self.state.projects_of_team.get(team).iter();
+                    let visible = projects.flat_map(|project| tasks(By::Project, *project));
+                    candidates.extend(visible.map(|task| unchanged(task, vec![Subscription::Visible(user)])));
+                    self.viewers.entry(team).or_default().push(user);
+                }
+                candidates
+            }
+        }
+    }
+}
+
+fn by_own_columns(task: &Task) -> [Subscription; 3] {
+    let user = task.assignee;
+    [Subscription::InOrganisation(user), Subscription::Assigned(user), Subscription::Labelled(task.label)]
+}

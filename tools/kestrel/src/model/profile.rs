@@ -1,0 +1,91 @@
+//! How big a run is.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Size {
+    Smoke,
+    Machine,
+    Fleet,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Profile {
+    pub size: Size,
+    pub subscriptions: u32,
+    pub clients: u32,
+    pub rows: u64,
+    pub commits_per_second: u32,
+    /// The share of writes that concern anybody.
+    pub concerned: f64,
+    /// The size of the big views, where 1 is 50,000 values.
+    pub views: f64,
+    pub seconds: u32,
+    pub engine_cores: Option<f64>,
+    pub engine_gib: Option<f64>,
+}
+
+/// How many clients a write that concerns anybody reaches, on average.
+pub const MEAN_REACH: f64 = 40.0;
+pub const SECOND: i64 = 1_000_000;
+
+impl Profile {
+    pub fn of(size: Size) -> Profile {
+        let fleet = Profile {
+            size,
+            subscriptions: 400_000,
+            clients: 1_500_000,
+            rows: 300_000_000,
+            commits_per_second: 25_000,
+            concerned: 1.0,
+            views: 1.0,
+            seconds: 180,
+            engine_cores: Some(128.0),
+            engine_gib: Some(120.0),
+        };
+        match size {
+            Size::Fleet => fleet,
+            Size::Machine => Profile {
+                subscriptions: 40_000,
+                clients: 150_000,
+                rows: 30_000_000,
+                concerned: 0.1,
+                engine_cores: Some(13.0),
+                engine_gib: Some(12.0),
+                ..fleet
+            },
+            Size::Smoke => Profile {
+                size,
+                subscriptions: 400,
+                clients: 1_500,
+                rows: 300_000,
+                commits_per_second: 500,
+                concerned: 0.05,
+                views: 0.01,
+                seconds: 24,
+                engine_cores: None,
+                engine_gib: None,
+            },
+        }
+    }
+
+    /// A count of subscriptions in the fleet, at this size.
+    pub fn subscribed(&self, in_fleet: u32) -> u32 {
+        (u64::from(in_fleet) * u64::from(self.subscriptions)).div_ceil(400_000) as u32
+    }
+
+    /// A count of values in one of the fleet's views, at this size.
+    pub fn viewed(&self, in_fleet: u32) -> u32 {
+        (f64::from(in_fleet) * self.views).ceil() as u32
+    }
+
+    pub fn deliveries_per_second(&self) -> f64 {
+        f64::from(self.commits_per_second) * self.concerned * MEAN_REACH
+    }
+
+    /// How many clients leave each second, and how many arrive.
+    pub fn churn_per_second(&self) -> f64 {
+        f64::from(self.clients) * 800.0 / 1_500_000.0
+    }
+}

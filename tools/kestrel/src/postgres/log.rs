@@ -1,0 +1,109 @@
+//! The truth: a slot of the checker's own, read after the run so that it costs nothing during it.
+
+use anyhow::{Context, Result, bail};
+use foldhash::HashMap;
+use futures::TryStreamExt;
+use tokio_postgres::Client;
+
+use crate::model::state::{Change, Commit, Link};
+use crate::model::task::{Task, UPDATED_AT, parse_number, parse_time};
+
+/// Postgres counts microseconds from the year 2000.
+const YEAR_2000: i64 = 946_684_800_000_000;
+
+pub async fn start_recording(client: &Client) -> Result<()> {
+    client
+        .batch_execute("CREATE PUBLICATION kestrel FOR TABLE tasks, projects, team_projects, team_members")
+        .await?;
+    Ok(client.batch_execute("SELECT pg_create_logical_replication_slot('kestrel', 'pgoutput')").await?)
+}
+
+pub async fn read_recording(client: &Client) -> Result<Vec<Commit>> {
+    client.batch_execute("SET work_mem = '1GB'").await?;
+    let changes = "SELECT data FROM pg_logical_slot_get_binary_changes('kestrel', NULL, 4000000, \
+        'proto_version', '1', 'publication_names', 'kestrel')";
+    let mut decoder = Decoder::default();
+    loop {
+        let before = decoder.commits.len();
+        let mut rows = std::pin::pin!(client.query_raw(changes, [0; 0]).await?);
+        while let Some(row) = rows.try_next().await? {
+            decoder.message(row.get(0)).context("decoding the source's log")?;
+        }
+        if decoder.commits.len() == before {
+            decoder.commits.retain(|commit| !commit.changes.is_empty());
+            return Ok(decoder.commits);
+        }
+    }
+}
+
+/// Reads pgoutput.
+#[derive(Default)]
+struct Decoder {
+    tables: HashMap<u32, String>,
+    commits: Vec<Commit>,
+}
+
+fn take<const N: usize>(bytes: &mut &[u8]) -> Result<[u8; N]> {
+    Ok(bytes.split_off(..N).context("a short message")?.try_into()?)
+}
+
+fn tuple<'a>(bytes: &mut &'a [u8]) -> Result<Vec<&'a [u8]>> {
+    let [_kind] = take(bytes)?;
+    let count = u16::from_be_bytes(take(bytes)?);
+    let cell = |_| match take(bytes)? {
+        [b't'] => {
+            let length = u32::from_be_bytes(take(bytes)?) as usize;
+            bytes.split_off(..length).context("a short cell")
+        }
+        _ => Ok(&[][..]),
+    };
+    (0..count).map(cell).collect()
+}
+
+impl Decoder {
+    fn message(&mut self, mut bytes: &[u8]) -> Result<()> {
+        let bytes = &mut bytes;
+        match take(bytes)? {
+            [b'B'] => {
+                let position = u64::from_be_bytes(take(bytes)?);
+                let at = i64::from_be_bytes(take(bytes)?) + YEAR_2000;
+                self.commits.push(Commit { position, at, changes: Vec::with_capacity(1) });
+            }
+            [b'R'] => {
+                let table = u32::from_be_bytes(take(bytes)?);
+                let name = bytes.split(|byte| *byte == 0).nth(1).unwrap_or_default();
+                self.tables.insert(table, String::from_utf8_lossy(name).into_owned());
+            }
+            [kind @ (b'I' | b'U' | b'D')] => {
+                let table = self.tables.get(&u32::from_be_bytes(take(bytes)?)).context("an unknown table")?;
+                let mut row = tuple(bytes)?;
+                if !bytes.is_empty() {
+                    row = tuple(bytes)?;
+                }
+                let change = change(table, &row, kind != b'D')?;
+                self.commits.last_mut().context("no transaction")?.changes.push(change);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+fn change(table: &str, row: &[&[u8]], present: bool) -> Result<Change> {
+    let number =
+        |column: usize| parse_number(row[column]).map(|number| number as u32).context("not a number");
+    Ok(match table {
+        "tasks" if !present => Change::Remove(number(0)?),
+        "tasks" => Change::Put(Task {
+            id: number(0)?,
+            project: number(1)?,
+            assignee: number(2)?,
+            label: number(3)?,
+            updated_at: parse_time(row[UPDATED_AT]).context("not a time")?,
+        }),
+        "projects" => Change::Set(Link::Archived { project: number(0)? }, row[2] == b"t"),
+        "team_projects" => Change::Set(Link::Shared { team: number(0)?, project: number(1)? }, present),
+        "team_members" => Change::Set(Link::Member { team: number(0)?, user: number(1)? }, present),
+        _ => bail!("a change to {table}"),
+    })
+}

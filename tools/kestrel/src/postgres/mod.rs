@@ -1,0 +1,183 @@
+//! Postgres as the source: loading it, writing to it, and reading back what it did.
+
+mod load;
+mod log;
+mod reads;
+mod writer;
+
+use std::io::Write;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use sv_testbed::{Postgres, PostgresOptions};
+
+use crate::model::crowd::Subscription;
+use crate::model::oracle::Claim;
+use crate::model::task::{COLUMNS, Cells, Digest};
+use crate::model::world::World;
+use crate::run::Load;
+use crate::source::{History, SourceRead};
+
+/// The roles of the engine's ingesters, whose statements are logged.
+pub const ENGINE_ROLES: [&str; 2] = ["engine0", "engine1"];
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The engine reaches Postgres through TLS.
+    #[arg(long)]
+    pub tls: bool,
+    /// Where Postgres listens as well as on loopback, for an ingester on another machine.
+    #[arg(long, value_name = "HOST:PORT")]
+    pub postgres_listen: Option<SocketAddr>,
+    #[arg(long, value_name = "NAME=VALUE")]
+    pub postgres_setting: Vec<String>,
+    /// The writers' connections.
+    #[arg(long, default_value_t = 64)]
+    pub writers: usize,
+}
+
+pub struct Database {
+    server: Postgres,
+    options: Options,
+}
+
+impl Database {
+    pub async fn load(world: &Arc<World>, options: &Options) -> Result<Database> {
+        let buffers_mib = (world.row_count() * 300 / (1 << 20)).clamp(128, 16 << 10);
+        let port = options.postgres_listen.map(|address| address.port());
+        let for_loading = PostgresOptions { tls: options.tls, port, ..PostgresOptions::default() }
+            .set("shared_buffers", format!("{buffers_mib}MB"))
+            .set("wal_level", "minimal")
+            .set("max_wal_senders", 0)
+            .set("max_wal_size", "4GB")
+            .set("full_page_writes", "off")
+            .set("max_connections", options.writers + 100)
+            .set("max_worker_processes", 32)
+            .set("max_parallel_workers", 32)
+            .set("log_line_prefix", "%n %u ");
+        let mut server = Postgres::start_with(for_loading).await?;
+        load::load(&server.url(), world).await?;
+
+        let for_running =
+            "wal_level=logical max_wal_senders=16 fsync=on checkpoint_timeout=30min max_wal_size=16GB";
+        let settings = for_running.split(' ').chain(options.postgres_setting.iter().map(String::as_str));
+        settings
+            .filter_map(|setting| setting.split_once('='))
+            .for_each(|(name, value)| server.set(name, value));
+        if let Some(address) = options.postgres_listen {
+            server.set("listen_addresses", format!("127.0.0.1,{}", address.ip()));
+            let mut rules =
+                std::fs::File::options().append(true).open(server.data_dir().join("pg_hba.conf"))?;
+            writeln!(rules, "host all,replication {} all scram-sha-256", ENGINE_ROLES.join(","))?;
+        }
+        server.stop().await;
+        // Otherwise the run's first fsync would wait for the whole load.
+        nix::unistd::syncfs(std::fs::File::open(server.data_dir())?)?;
+        server.restart().await?;
+        for role in ENGINE_ROLES {
+            let create = format!("CREATE ROLE {role} SUPERUSER LOGIN PASSWORD 'password'");
+            server.execute(&format!("{create}; ALTER ROLE {role} SET log_statement = 'all'")).await?;
+        }
+        log::start_recording(&server.connect().await?).await?;
+        Ok(Database { server, options: options.clone() })
+    }
+
+    pub fn engine_url(&self, ingester: usize) -> String {
+        let address = self.options.postgres_listen.unwrap_or(([127, 0, 0, 1], self.server.port()).into());
+        let mode = if self.options.tls { "require" } else { "disable" };
+        format!("postgres://{}:password@{address}/postgres?sslmode={mode}", ENGINE_ROLES[ingester])
+    }
+
+    /// Commits the load's writes. The history lacks its commits, which [`Database::complete`] adds.
+    pub fn write(
+        &self,
+        load: Arc<Load>,
+        from: i64,
+        until: i64,
+    ) -> impl Future<Output = Result<History>> + use<> {
+        let (url, connections) = (self.server.url(), self.options.writers);
+        async move {
+            let writing = writer::write(&url, connections, load, from, until);
+            let (lateness, sent) = tokio::try_join!(writing, watch_walsender(&url, until))?;
+            Ok(History { lateness, sent, ..History::default() })
+        }
+    }
+
+    pub async fn complete(&self, history: &mut History) -> Result<()> {
+        history.commits = log::read_recording(&self.server.connect().await?).await?;
+        history.reads = Some(self.reads()).filter(|reads| !reads.is_empty());
+        Ok(())
+    }
+
+    fn reads(&self) -> Vec<SourceRead> {
+        reads::parse(&self.server.log())
+    }
+
+    /// Postgres's own answer to a subscription's query, once the writes have ended at `position`.
+    pub async fn answers(&self, subscriptions: &[Subscription], position: u64) -> Result<Vec<Claim>> {
+        let client = self.server.connect().await?;
+        let mut claims = Vec::new();
+        for subscription in subscriptions {
+            let (clause, parameters) = subscription.query();
+            let bind = |clause: String, (number, value): (u32, &u32)| {
+                clause.replace(&format!("${number}"), &value.to_string())
+            };
+            let clause = (1..).zip(&parameters).fold(clause, bind);
+            let mut rows = Digest::default();
+            for message in client.simple_query(&format!("SELECT * FROM tasks WHERE {clause}")).await? {
+                let tokio_postgres::SimpleQueryMessage::Row(row) = message else { continue };
+                let mut cells = Cells::default();
+                (0..COLUMNS.len())
+                    .for_each(|column| cells.set(column, row.get(column).unwrap_or_default().as_bytes()));
+                rows.add(cells.row_hash());
+            }
+            claims.push(Claim::state(*subscription, position, rows));
+        }
+        Ok(claims)
+    }
+
+    /// The number of the ingester that is streaming.
+    pub async fn leading_ingester(&self) -> Result<usize> {
+        let row = self
+            .server
+            .connect()
+            .await?
+            .query_one("SELECT usename::text FROM pg_stat_replication LIMIT 1", &[])
+            .await?;
+        Ok(ENGINE_ROLES.iter().position(|role| *role == row.get::<_, &str>(0)).unwrap_or(0))
+    }
+
+    pub async fn engine_connections(&self) -> Result<i64> {
+        let count = "SELECT count(*) FROM pg_stat_activity WHERE usename LIKE 'engine%'";
+        Ok(self.server.connect().await?.query_one(count, &[]).await?.get(0))
+    }
+
+    /// Every backend, with walsenders in a role of their own.
+    pub fn processes(&self) -> Vec<(String, u32)> {
+        let read = |path: String| std::fs::read_to_string(path).unwrap_or_default();
+        let Some(postmaster) = self.server.pid() else { return Vec::new() };
+        let children = read(format!("/proc/{postmaster}/task/{postmaster}/children"));
+        let with_role = |pid: u32| {
+            let sends = read(format!("/proc/{pid}/cmdline")).contains("walsender");
+            (if sends { "walsender" } else { "postgres" }.to_owned(), pid)
+        };
+        children.split_whitespace().filter_map(|pid| pid.parse().ok()).map(with_role).collect()
+    }
+}
+
+/// Samples how far the engine's own walsender has got, which costs far less than a second walsender would.
+async fn watch_walsender(url: &str, until: i64) -> Result<Vec<(i64, u64)>> {
+    let client = sv_testbed::connect(url).await?;
+    let progress =
+        client.prepare("SELECT (max(sent_lsn) - '0/0')::int8 FROM pg_stat_get_wal_senders()").await?;
+    let mut sent = Vec::new();
+    while crate::now() < until + crate::model::profile::SECOND {
+        let position: Option<i64> = client.query_one(&progress, &[]).await?.get(0);
+        let highest = sent.last().map_or(0, |(_, position)| *position);
+        sent.extend(position.map(|position| (crate::now(), highest.max(position as u64))));
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+    Ok(sent)
+}

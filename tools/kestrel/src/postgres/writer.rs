@@ -1,0 +1,122 @@
+//! Open-loop writers: each write is one prepared statement and one transaction, sent when it is due.
+
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use futures::channel::mpsc;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
+use tokio_postgres::types::ToSql;
+use tokio_postgres::{Client, Statement};
+
+use crate::histogram::Histogram;
+use crate::model::state::Link;
+use crate::model::task::content;
+use crate::model::traffic::{Traffic, Write};
+use crate::now;
+use crate::run::Load;
+
+/// Consecutive writes share a connection, so that its backend wakes once for all of them.
+const RUN: usize = 4;
+const PIPELINE: usize = 256;
+
+const STATEMENTS: [&str; 11] = [
+    "UPDATE tasks SET updated_at = $1, title = $2, status = $3, priority = $4 WHERE id = $5",
+    "UPDATE tasks SET updated_at = $1, title = $2, status = $3, priority = $4 WHERE id >= $5 AND id < $6",
+    "UPDATE tasks SET updated_at = $1, title = $2, status = $3, priority = $4, assignee_id = $6 WHERE id = $5",
+    "UPDATE tasks SET updated_at = $1, title = $2, status = $3, priority = $4, project_id = $6 WHERE id = $5",
+    "INSERT INTO tasks VALUES ($5, $6, $7, $8, $2, $3, $4, $1)",
+    "DELETE FROM tasks WHERE id = $1",
+    "INSERT INTO team_members VALUES ($1, $2) ON CONFLICT DO NOTHING",
+    "DELETE FROM team_members WHERE team_id = $1 AND user_id = $2",
+    "INSERT INTO team_projects VALUES ($1, $2) ON CONFLICT DO NOTHING",
+    "DELETE FROM team_projects WHERE team_id = $1 AND project_id = $2",
+    "UPDATE projects SET archived = $2 WHERE id = $1",
+];
+
+/// Returns how long after it was due each write was confirmed.
+pub async fn write(
+    url: &str,
+    connections: usize,
+    load: Arc<Load>,
+    from: i64,
+    until: i64,
+) -> Result<Histogram> {
+    let writers = try_join_all((0..connections).map(|_| Writer::connect(url))).await?;
+    let (lanes, tasks): (Vec<_>, Vec<_>) = (writers.into_iter())
+        .map(|writer| {
+            let (lane, writes) = mpsc::unbounded();
+            (lane, tokio::spawn(writer.run(writes)))
+        })
+        .unzip();
+    std::thread::spawn(move || {
+        let traffic = Traffic::new(&load.profile, &load.world, &load.crowd, from);
+        for (count, (due, write)) in traffic.take_while(|(due, _)| *due < until).enumerate() {
+            while due > now() {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            if lanes[count / RUN % lanes.len()].unbounded_send((due, write)).is_err() {
+                return;
+            }
+        }
+    });
+    let parts: Result<Vec<_>> = try_join_all(tasks).await?.into_iter().collect();
+    Ok(Histogram::merged(&parts?))
+}
+
+struct Writer {
+    client: Client,
+    statements: Vec<Statement>,
+}
+
+impl Writer {
+    async fn connect(url: &str) -> Result<Writer> {
+        let client = sv_testbed::connect(url).await?;
+        // Rows are then locked in the order of their ids, so writers cannot deadlock.
+        let settings = "SET enable_bitmapscan = off; SET enable_seqscan = off; SET jit = off";
+        client.batch_execute(&format!("{settings}; SET plan_cache_mode = force_generic_plan")).await?;
+        let statements = try_join_all(STATEMENTS.map(|sql| client.prepare(sql))).await?;
+        Ok(Writer { client, statements })
+    }
+
+    async fn run(self, writes: mpsc::UnboundedReceiver<(i64, Write)>) -> Result<Histogram> {
+        let mut lateness = Histogram::default();
+        let mut confirmed = writes.map(|(due, write)| self.commit(due, write)).buffer_unordered(PIPELINE);
+        while let Some(due) = confirmed.try_next().await? {
+            lateness.record(now() - due);
+        }
+        Ok(lateness)
+    }
+
+    async fn commit(&self, due: i64, write: Write) -> Result<i64> {
+        type Value = Box<dyn ToSql + Send + Sync>;
+        let int4 = |number: u32| Box::new(number as i32) as Value;
+        let int8 = |number: u32| Box::new(i64::from(number)) as Value;
+        let stamped = |rest: Vec<Value>| {
+            let (title, status, priority) = content(due);
+            let time = UNIX_EPOCH + Duration::from_micros(due as u64);
+            let stamp: [Value; 4] = [Box::new(time), Box::new(title), Box::new(status), Box::new(priority)];
+            stamp.into_iter().chain(rest).collect()
+        };
+        let (statement, values): (usize, Vec<Value>) = match write {
+            Write::Edit(ids) if ids.len() == 1 => (0, stamped(vec![int8(ids.start)])),
+            Write::Edit(ids) => (1, stamped(vec![int8(ids.start), int8(ids.end)])),
+            Write::Reassign { id, assignee } => (2, stamped(vec![int8(id), int4(assignee)])),
+            Write::Move { id, project } => (3, stamped(vec![int8(id), int4(project)])),
+            Write::Insert(task) => {
+                (4, stamped(vec![int8(task.id), int4(task.project), int4(task.assignee), int4(task.label)]))
+            }
+            Write::Delete(id) => (5, vec![int8(id)]),
+            Write::Set(Link::Member { team, user }, set) => {
+                (if set { 6 } else { 7 }, vec![int4(team), int4(user)])
+            }
+            Write::Set(Link::Shared { team, project }, set) => {
+                (if set { 8 } else { 9 }, vec![int4(team), int4(project)])
+            }
+            Write::Set(Link::Archived { project }, set) => (10, vec![int4(project), Box::new(set)]),
+        };
+        self.client.execute_raw(&self.statements[statement], values).await?;
+        Ok(due)
+    }
+}

@@ -1,0 +1,172 @@
+//! What explains the gates: where the time and the CPU went, and what each fault did.
+
+use serde_json::{Map, Value, json};
+
+use super::gates::{failovers, first_syncs};
+use super::storms::{StormReport, group_reads};
+use super::{Results, engine_total};
+use crate::client::records::Count;
+use crate::meter::OUTSIDE_ENGINE;
+use crate::model::profile::SECOND;
+use crate::run::faults::{Fault, Injected};
+
+const MIB: f64 = (1 << 20) as f64;
+
+fn round(value: f64) -> f64 {
+    (value * 100.0).round() / 100.0
+}
+
+pub fn details(results: &Results, storms: &[StormReport]) -> Value {
+    let (options, last, reads) = (&results.options, &results.last, &results.history.reads);
+    let faults = results.injected.iter().filter(|_| !options.faults().is_empty());
+    let flaws = results.verdict.flaws.iter().take(10).map(|(flaw, text)| format!("{flaw:?}: {text}"));
+    json!({
+        "setting": {
+            "source": if results.source_connections.is_some() { "postgres" } else { "log producer" },
+            "tls": options.postgres.tls,
+            "postgres_settings": options.postgres.postgres_setting,
+            "serve_nodes": results.serve_nodes,
+            "store_nodes": results.store_nodes,
+            "balancer_prefers_a_node": !options.no_affinity,
+            "clock_error_ms": results.clock_error as f64 / 1e3,
+            "seconds_to_sync_all": round(results.gathered_seconds),
+            "cold_start": options.cold_start,
+        },
+        "checked": {
+            "clients": results.clients_checked,
+            "states": results.states_checked,
+            "states_of_real_clients": results.real.claims.len(),
+            "rows": last.get(Count::Rows),
+            "bytes_per_row": last.get(Count::Bytes) / last.get(Count::Rows).max(1),
+            "arrivals_on_unread_data": last.get(Count::ArrivedOnUnread),
+        },
+        "times": [
+            named("commit to receipt", results.timings.during(0..i64::MAX).summary()),
+            named("of which in the walsender", results.timings.in_source.summary()),
+            named("of which in the engine", results.timings.in_engine.summary()),
+            named("write due to confirmed", results.history.lateness.summary()),
+            named("first sync", first_syncs(results).summary()),
+            named("failover", failovers(results).summary()),
+        ],
+        "source": {
+            "connections": results.source_connections,
+            "queries": reads.as_ref().map(Vec::len),
+            "groups_read": reads.as_ref().map(|reads| group_reads(reads).count()),
+            "groups_read_again": reads.as_ref().map(|reads| group_reads(reads).filter(|read| read.1 > 1).count()),
+        },
+        "disk": disk(results),
+        "roles": roles(results),
+        "storms": storms,
+        "faults": faults.map(|injected| fault(results, injected)).collect::<Vec<_>>(),
+        "complaints": last.complaints,
+        "flaws": flaws.collect::<Vec<_>>(),
+    })
+}
+
+fn named(name: &str, fields: Value) -> Value {
+    let fields = fields.as_object().cloned().unwrap_or_default();
+    Value::Object([("name".to_owned(), json!(name))].into_iter().chain(fields).collect())
+}
+
+fn roles(results: &Results) -> Vec<Value> {
+    let [first, .., last] = results.measured() else { return Vec::new() };
+    let seconds = (last.at - first.at) as f64 / 1e6;
+    let role = |(role, usage): (&String, &crate::meter::Usage)| {
+        let before = first.usage.get(role).copied().unwrap_or_default();
+        // Postgres's backends would each count its shared memory.
+        let is_engine = !OUTSIDE_ENGINE.contains(&role.as_str());
+        json!({
+            "role": role,
+            "is_engine": is_engine,
+            "user_cores": round((usage.user_seconds - before.user_seconds) / seconds),
+            "system_cores": round((usage.system_seconds - before.system_seconds) / seconds),
+            "memory_mib": is_engine.then(|| (usage.resident_bytes as f64 / MIB).round()),
+            "disk_mib": is_engine.then(|| (usage.disk_bytes as f64 / MIB).round()),
+        })
+    };
+    last.usage.iter().map(role).collect()
+}
+
+/// How long a history the disks would hold, if they went on filling as they did and nothing were trimmed.
+fn disk(results: &Results) -> Value {
+    let [first, .., last] = results.measured() else { return Value::Null };
+    let used = |sample| engine_total(sample, |usage| usage.disk_bytes as f64).unwrap_or(0.0);
+    let growth = (used(last) - used(first)) * 1e6 / (last.at - first.at) as f64;
+    let free = engine_total(last, |usage| usage.free_disk_bytes as f64).unwrap_or(0.0);
+    json!({
+        "growth_mib_per_second": round(growth / MIB),
+        "free_gib": round(free / MIB / 1024.0),
+        "resume_window_hours": (growth > 0.0).then(|| round(free / growth / 3_600.0)),
+    })
+}
+
+fn fault(results: &Results, injected: &Injected) -> Value {
+    let from = injected.at - i64::from(Fault::STRIKES_AT) * SECOND;
+    let during = from..from + i64::from(Fault::SECONDS) * SECOND;
+    let first_second = (from - results.start) / SECOND;
+    let mut deliveries = results.timings.during(first_second..first_second + i64::from(Fault::SECONDS));
+    let commits = results.history.commits.iter().filter(|commit| during.contains(&commit.at));
+    commits
+        .filter_map(|commit| results.timings.storms.get(&commit.position))
+        .for_each(|storm| deliveries.merge(storm));
+    let recoveries = results.recoveries.iter().filter(|recovery| during.contains(&recovery.lost_at));
+    let recovered_ms =
+        recoveries.clone().map(|recovery| (recovery.current_at - injected.at) as f64 / 1e3).reduce(f64::max);
+    let refetches = results.refetched_at.iter().filter(|at| during.contains(at)).count();
+    let read_again =
+        |reads| group_reads(reads).filter(|(at, count)| *count > 1 && during.contains(at)).count();
+    let groups_read_again = results.history.reads.as_deref().map(read_again);
+
+    let judged_ms = if injected.fault == Fault::KillServe { recovered_ms } else { deliveries.quantile(1.0) };
+    let in_time =
+        judged_ms.is_some_and(|ms| injected.fault.limit().is_none_or(|seconds| ms <= seconds * 1e3));
+    let hit_a_store = matches!(injected.fault, Fault::KillStore | Fault::PauseStore | Fault::WipeStore);
+    let exact =
+        results.verdict.flaws.is_empty() && results.last.get(Count::Violations) + results.last.behind == 0;
+    json!({
+        "fault": injected.fault,
+        "p99_ms": deliveries.quantile(0.99),
+        "slowest_ms": deliveries.quantile(1.0),
+        "clients_cut_off": recoveries.count(),
+        "last_current_ms": recovered_ms,
+        "refetches": refetches,
+        "groups_read_again": groups_read_again,
+        "limit_seconds": injected.fault.limit(),
+        "pass": exact && in_time && refetches == 0 && (!hit_a_store || groups_read_again == Some(0)),
+    })
+}
+
+/// A list of objects is a table, and anything else is a line for each of its parts.
+pub fn print(details: &Value) {
+    let text = |value: &Value| match value {
+        Value::String(text) => text.clone(),
+        Value::Null => "-".into(),
+        _ => value.as_f64().map_or_else(|| value.to_string(), |number| round(number).to_string()),
+    };
+    for (section, value) in details.as_object().into_iter().flatten() {
+        let rows: Vec<&Map<_, _>> =
+            value.as_array().into_iter().flatten().filter_map(Value::as_object).collect();
+        let lines: Vec<String> = match (value, rows.first()) {
+            (_, Some(first)) => {
+                let mut names: Vec<_> = first.keys().collect();
+                names.sort_by_key(|name| !first[*name].is_string());
+                let width = |name: &String| {
+                    rows.iter().map(|row| text(&row[name]).len()).fold(name.len(), usize::max)
+                };
+                let line = |cell: &dyn Fn(&String) -> String| {
+                    names.iter().map(|name| format!("{:>1$}  ", cell(name), width(name))).collect::<String>()
+                };
+                let body = rows.iter().map(|row| line(&|name| text(&row[name])));
+                std::iter::once(line(&String::clone)).chain(body).collect()
+            }
+            (Value::Object(fields), _) => {
+                fields.iter().map(|(name, value)| format!("{name}: {}", text(value))).collect()
+            }
+            (list, _) => list.as_array().into_iter().flatten().map(text).collect(),
+        };
+        if !lines.is_empty() {
+            println!("\n{section}");
+            lines.iter().for_each(|line| println!("  {}", line.trim_end()));
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Each storm of a run, and what it cost the source.
+
+use foldhash::{HashMap, HashSet};
+use serde::Serialize;
+
+use super::Results;
+use crate::model::profile::SECOND;
+use crate::model::traffic::Storm;
+use crate::model::world::GIANT_TEAM;
+use crate::source::{KeyKind, SourceRead};
+
+#[derive(Serialize)]
+pub struct StormReport {
+    pub second: f64,
+    pub kind: &'static str,
+    /// Whether an earlier storm moved the same group.
+    pub held: bool,
+    pub subscriptions: usize,
+    pub clients: u64,
+    pub last_client_ms: Option<f64>,
+    pub source_queries: Option<usize>,
+}
+
+pub const MEMBER: &str = "member";
+
+pub fn storms(results: &Results) -> Vec<StormReport> {
+    let mut moved = HashSet::default();
+    let storms = results.history.commits.iter().filter_map(|commit| Some((commit, Storm::of(commit)?)));
+    let report = |(commit, storm): (&crate::model::state::Commit, Storm)| {
+        let timings = results.timings.storms.get(&commit.position).cloned().unwrap_or_default();
+        let last_client_ms = timings.quantile(1.0);
+        // The log's times are in milliseconds, rounded down.
+        let during =
+            commit.at - 1_000..commit.at + ((last_client_ms.unwrap_or(0.0) * 1e3) as i64).max(2 * SECOND);
+        let caused = |read: &&SourceRead| during.contains(&read.at) && concerns(results, storm, read);
+        StormReport {
+            second: (commit.at - results.start) as f64 / 1e6,
+            kind: match storm {
+                Storm::Member(_) => MEMBER,
+                Storm::Project(project) if results.load.world.projects.one_task.contains(&project) => {
+                    "1 task"
+                }
+                Storm::Project(_) => "100 tasks",
+            },
+            held: !moved.insert(storm),
+            subscriptions: results.verdict.storm_subscriptions.get(&commit.position).copied().unwrap_or(0),
+            clients: timings.count(),
+            last_client_ms,
+            source_queries: results.history.reads.as_ref().map(|reads| reads.iter().filter(caused).count()),
+        }
+    };
+    storms.map(report).collect()
+}
+
+/// New clients and ordinary moves read the source all the time. A read is put down to a storm if it is a
+/// scan, or names what the storm moved, the giant team, one of its subscribed members, or a subscribed label.
+fn concerns(results: &Results, storm: Storm, read: &SourceRead) -> bool {
+    let world = &results.load.world;
+    let names = |key: &u32| match KeyKind::of(&read.table, &read.column) {
+        KeyKind::Project => storm == Storm::Project(*key) || world.projects.giant_team.contains(key),
+        KeyKind::User => {
+            storm == Storm::Member(*key)
+                || world.users.viewers.contains(key) && world.teams_of_user.get(*key).contains(&GIANT_TEAM)
+        }
+        KeyKind::Team => *key == GIANT_TEAM,
+        KeyKind::Label => world.subscribed_labels.binary_search(key).is_ok(),
+        KeyKind::Other => true,
+    };
+    read.keys.is_empty() || read.keys.iter().any(names)
+}
+
+/// For every read of a group, when it was, and how many reads of that group there had then been.
+pub fn group_reads(reads: &[SourceRead]) -> impl Iterator<Item = (i64, u32)> {
+    let mut counts = HashMap::<_, u32>::default();
+    let groups = reads.iter().flat_map(|read| {
+        let keys = read.keys.iter().copied().map(Some).chain(read.keys.is_empty().then_some(None));
+        keys.map(move |key| (read.at, (&read.table, &read.column, key)))
+    });
+    groups.map(move |(at, group)| {
+        let count = counts.entry(group).or_default();
+        *count += 1;
+        (at, *count)
+    })
+}

@@ -1,0 +1,170 @@
+//! The run itself, second by second.
+
+use anyhow::{Context, Result};
+use tokio::task::JoinHandle;
+
+use super::Stage;
+use super::faults::{Fault, Injected};
+use crate::client::real::{RealClients, RealOutcome};
+use crate::client::records::{Count, Progress, Request};
+use crate::control::{Peer, ask_all};
+use crate::meter::{self, Reading};
+use crate::model::crowd::Subscription;
+use crate::model::profile::SECOND;
+use crate::model::traffic::WARM_UP;
+use crate::report::{Sample, engine_bytes, engine_cores};
+use crate::source::{History, ProducerRequest};
+use crate::{now, sleep_until};
+
+/// How long the load goes on after the measured run, for the serve node that is killed then.
+const FAILOVER_SECONDS: u32 = 8;
+/// Clients have this long without a delivery, after the last write, before what they lack is missing.
+const QUIET: i64 = 5 * SECOND / 2;
+const LONGEST_DRAIN: i64 = 90 * SECOND;
+
+pub struct Conducted {
+    pub start: i64,
+    pub samples: Vec<Sample>,
+    pub injected: Vec<Injected>,
+    pub history: History,
+    pub last: Progress,
+    pub evictions: Option<f64>,
+    pub source_connections: Option<i64>,
+    pub real: RealOutcome,
+}
+
+type Writing = JoinHandle<Result<(History, Option<Peer>)>>;
+
+impl Stage {
+    pub(super) async fn tell_workers(&mut self, request: &Request) -> Result<Progress> {
+        self.deployment.check_alive()?;
+        let log = || std::fs::read_to_string(self.scratch.join("log")).unwrap_or_default();
+        Ok(Progress::merged(&ask_all(&mut self.workers, request).await.with_context(log)?))
+    }
+
+    pub(super) async fn read_meters(&mut self) -> Result<Reading> {
+        let mut processes = self.deployment.processes();
+        processes.extend(self.database.iter().flat_map(|database| database.processes()));
+        processes.extend(self.children.iter().map(|(role, child)| (role.to_string(), child.pid())));
+        processes.push(("writers".into(), std::process::id()));
+        let mut reading = self.meter.read(&processes, &self.deployment.folders());
+        // A meter that has lost its machine reports nothing more.
+        let remote =
+            futures::future::join_all(self.meters.iter_mut().map(|meter| {
+                tokio::time::timeout(std::time::Duration::from_secs(2), meter.ask::<Reading>(&()))
+            }));
+        let remote: Vec<_> = remote.await.into_iter().map(|answer| answer.ok()?.ok()).collect();
+        remote.iter().flatten().flatten().for_each(|(role, usage)| meter::add(&mut reading, role, *usage));
+        let mut answered = remote.iter().map(Option::is_some);
+        self.meters.retain(|_| answered.next().unwrap_or(false));
+        Ok(reading)
+    }
+
+    /// Subscriptions of all four kinds, in turn.
+    pub(super) fn some_subscriptions(&self, count: usize) -> Vec<Subscription> {
+        let all = &self.load.crowd.subscriptions;
+        let kinds: Vec<_> =
+            all.chunk_by(|a, b| std::mem::discriminant(a) == std::mem::discriminant(b)).collect();
+        let pick = |(index, kind): (usize, &&[Subscription])| kind[index * kind.len() / count];
+        kinds.iter().cycle().take(count).enumerate().map(pick).collect()
+    }
+
+    fn start_writing(&mut self, from: i64, until: i64) -> Result<Writing> {
+        if let Some(database) = &self.database {
+            let writing = database.write(self.load.clone(), from, until);
+            return Ok(tokio::spawn(async { Ok((writing.await?, None)) }));
+        }
+        let mut producer = self.producer.take().context("no source")?;
+        Ok(tokio::spawn(async move {
+            Ok((producer.ask(&ProducerRequest::Write { from, until }).await?, Some(producer)))
+        }))
+    }
+
+    /// The seconds of the run at which faults strike, and how many seconds it has in all.
+    fn plan_faults(&self) -> (Vec<(u32, Fault)>, u32) {
+        let (seconds, faults) = (self.load.profile.seconds, self.options.faults());
+        if faults.is_empty() && self.deployment.serve.len() > 1 {
+            return (vec![(seconds, Fault::KillServe)], seconds + FAILOVER_SECONDS);
+        }
+        ((Fault::STRIKES_AT..).step_by(Fault::SECONDS as usize).zip(faults).collect(), seconds)
+    }
+
+    pub(super) async fn conduct(&mut self) -> Result<Conducted> {
+        let subscriptions = self.some_subscriptions(self.options.real_clients);
+        let secret = self.options.hosts.secret.as_deref();
+        let start_real = || RealClients::start(self.deployment.nodes[0], secret, subscriptions);
+        let real = (self.options.real_clients > 0).then(start_real).transpose()?;
+        let (faults, seconds) = self.plan_faults();
+        let start = now() + WARM_UP + SECOND / 2;
+        let writing = self.start_writing(start - WARM_UP, start + i64::from(seconds) * SECOND)?;
+        let (mut samples, mut injected) = (Vec::new(), Vec::<Injected>::new());
+        let (mut evictions, mut source_connections) = (None, None);
+        for second in 0..=seconds {
+            sleep_until(start + i64::from(second) * SECOND).await;
+            let progress =
+                self.tell_workers(if second == 0 { &Request::Begin } else { &Request::Progress }).await?;
+            samples.push(Sample { at: now(), usage: self.read_meters().await?, progress });
+            self.show(second, &samples);
+            if second == self.load.profile.seconds {
+                evictions =
+                    self.deployment.evictions().await.into_iter().flatten().reduce(|sum, count| sum + count);
+                if let Some(database) = &self.database {
+                    source_connections = database.engine_connections().await.ok();
+                }
+            }
+            if let Some((_, fault)) = faults.iter().find(|(at, _)| *at == second) {
+                self.say(format!("{fault:?}"));
+                injected.push(fault.inject(&mut self.deployment, self.database.as_ref()).await?);
+            }
+            if let Some(index) =
+                faults.iter().position(|(at, _)| at + Fault::HEALS_AT - Fault::STRIKES_AT == second)
+            {
+                injected[index].heal(&mut self.deployment).await?;
+            }
+            // It can only have ended this early by failing.
+            if second + 1 < seconds && writing.is_finished() && now() < start + i64::from(seconds) * SECOND {
+                break;
+            }
+        }
+        self.tell_workers(&Request::End).await?;
+        let (history, producer) = writing.await??;
+        self.producer = producer;
+        let last = self.drain().await?;
+        let real = match real {
+            Some(real) => real.finish().await?,
+            None => RealOutcome::default(),
+        };
+        Ok(Conducted { start, samples, injected, history, last, evictions, source_connections, real })
+    }
+
+    async fn drain(&mut self) -> Result<Progress> {
+        let began = now();
+        let mut changed = (0, began);
+        loop {
+            sleep_until(now() + SECOND / 10).await;
+            let progress = self.tell_workers(&Request::Progress).await?;
+            if progress.behind > 0 || progress.get(Count::Rows) != changed.0 {
+                changed = (progress.get(Count::Rows), now());
+            }
+            if now() - changed.1 > QUIET || now() - began > LONGEST_DRAIN {
+                return Ok(progress);
+            }
+        }
+    }
+
+    fn show(&self, second: u32, samples: &[Sample]) {
+        let window = &samples[samples.len().saturating_sub(6)..];
+        let ([first, .., last], 0) = (window, second % 5) else { return };
+        let deliveries = last.progress.get(Count::Deliveries) - first.progress.get(Count::Deliveries);
+        let lag = crate::histogram::Histogram::merged(window[1..].iter().map(|sample| &sample.progress.lag));
+        self.say(format!(
+            "second {second}: {} current, {} behind, {:.0} deliveries/s, p99 {:.0} ms after due, {:.1} cores, {:.2} GiB",
+            last.progress.current,
+            last.progress.behind,
+            deliveries as f64 * 1e6 / (last.at - first.at) as f64,
+            lag.quantile(0.99).unwrap_or(f64::NAN),
+            engine_cores(first, last).unwrap_or(f64::NAN),
+            engine_bytes(last).unwrap_or(f64::NAN) / f64::from(1 << 30),
+        ));
+    }
+}

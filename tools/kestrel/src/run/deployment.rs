@@ -1,0 +1,156 @@
+//! The engine's processes: one, or a cluster, started through the flags that every build has.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use sv_testbed::{Engine, Nats, engine_binary, eventually, free_port};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::options::Options;
+use crate::client::worker::MOST_SOCKETS;
+
+#[derive(Default)]
+pub struct Deployment {
+    /// Where clients connect.
+    pub nodes: Vec<SocketAddr>,
+    /// In the order of `nodes`. These are all empty if somebody else started the engine.
+    pub serve: Vec<Engine>,
+    pub store: Vec<Engine>,
+    pub ingest: Vec<Engine>,
+    pub nats: Option<Nats>,
+}
+
+/// How many processes it takes to hold some sockets, when they are not spread quite evenly.
+pub fn processes_for(sockets: usize) -> usize {
+    sockets.div_ceil(MOST_SOCKETS * 14 / 15)
+}
+
+impl Deployment {
+    /// With no database, the caller starts a producer on [`Deployment::nats`]. Nothing is healthy yet.
+    pub async fn start(options: &Options, sockets: usize, database_urls: &[String]) -> Result<Deployment> {
+        if !options.hosts.nodes.is_empty() {
+            return Ok(Deployment { nodes: options.hosts.nodes.clone(), ..Deployment::default() });
+        }
+        let wanted = &options.engine;
+        let binary = wanted.engine.clone().map_or_else(engine_binary, Ok)?;
+        let help = Command::new(&binary).args(["serve", "--help"]).output().context("running the engine")?;
+        let has_cluster = String::from_utf8_lossy(&help.stdout).contains("--nats");
+        let needs_cluster =
+            sockets > MOST_SOCKETS || database_urls.is_empty() || !options.faults().is_empty();
+        ensure!(
+            has_cluster || !needs_cluster,
+            "this build has no cluster, so it takes {MOST_SOCKETS} clients at most"
+        );
+        let base = sv_testbed::EngineOptions {
+            binary: Some(binary),
+            arguments: wanted.engine_argument.clone(),
+            ..Default::default()
+        };
+        let mut deployment = Deployment::default();
+        if has_cluster && (needs_cluster || wanted.serve_nodes.is_some()) {
+            let nats = Nats::start(wanted.nats_servers).await?;
+            let node = |role: &str, options: sv_testbed::EngineOptions| {
+                let peer = format!("127.0.0.1:{}", free_port()?);
+                Engine::spawn(
+                    options.flag("--nats", nats.url()).flag("--peer-listen", peer).flag("--roles", role),
+                )
+            };
+            let nodes = |role, count| (0..count).map(|_| node(role, base.clone())).collect::<Result<_>>();
+            let ingester = |url| node("ingest", base.clone().flag("--database-url", url));
+            deployment.ingest = database_urls.iter().map(ingester).collect::<Result<_>>()?;
+            deployment.store = nodes("store", wanted.store_nodes)?;
+            // One more than the clients need, since one is killed.
+            deployment.serve = nodes("serve", wanted.serve_nodes.unwrap_or(processes_for(sockets) + 1))?;
+            deployment.nats = Some(nats);
+        } else {
+            deployment.serve = vec![Engine::spawn(base.flag("--database-url", &database_urls[0]))?];
+        }
+        deployment.nodes = deployment.serve.iter().map(|node| ([127, 0, 0, 1], node.port()).into()).collect();
+        Ok(deployment)
+    }
+
+    pub async fn wait_until_healthy(&mut self) -> Result<()> {
+        for engine in self.serve.iter_mut().chain(&mut self.store) {
+            engine.wait_until_healthy().await?;
+        }
+        for node in &self.nodes {
+            eventually(&format!("{node}"), Duration::from_secs(900), || get(*node, "/v1/health")).await?;
+        }
+        Ok(())
+    }
+
+    fn engines(&self) -> impl Iterator<Item = (&'static str, &Engine)> {
+        let serve = if self.nats.is_some() { "serve" } else { "engine" };
+        let roles = [(serve, &self.serve), ("store", &self.store), ("ingest", &self.ingest)];
+        roles.into_iter().flat_map(|(role, engines)| engines.iter().map(move |engine| (role, engine)))
+    }
+
+    fn nats_servers(&self) -> impl Iterator<Item = (&Nats, usize)> {
+        self.nats.iter().flat_map(|nats| (0..nats.server_count()).map(move |index| (nats, index)))
+    }
+
+    pub fn processes(&self) -> Vec<(String, u32)> {
+        let engines = self.engines().filter_map(|(role, engine)| Some((role.into(), engine.pid()?)));
+        let nats =
+            self.nats_servers().filter_map(|(nats, index)| Some(("nats".into(), nats.process(index)?.pid())));
+        engines.chain(nats).collect()
+    }
+
+    pub fn folders(&self) -> Vec<(String, PathBuf)> {
+        let engines = self.engines().map(|(role, engine)| (role.into(), engine.data_dir()));
+        engines
+            .chain(self.nats_servers().map(|(nats, index)| ("nats".into(), nats.data_dir(index))))
+            .collect()
+    }
+
+    /// Fails if a process has ended that the run did not kill.
+    pub fn check_alive(&mut self) -> Result<()> {
+        for engine in self.serve.iter_mut().chain(&mut self.store).chain(&mut self.ingest) {
+            if let Some(status) = engine.exit_status() {
+                let log = engine.log();
+                let lines: Vec<_> = log.lines().collect();
+                anyhow::bail!(
+                    "an engine process ended, {status}:\n{}",
+                    lines[lines.len().saturating_sub(30)..].join("\n")
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Each serve node's count of stalled readers that it cut loose, or `None` if it does not answer.
+    pub async fn evictions(&self) -> Vec<Option<f64>> {
+        let count = |text: String| {
+            let stalled =
+                |line: &&str| line.starts_with("sharedview_evictions_total") && line.contains("stalled");
+            text.lines().filter(stalled).filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum()
+        };
+        join_all(self.nodes.iter().map(async |node| get(*node, "/metrics").await.ok().map(count))).await
+    }
+
+    /// The nodes that nothing listens at any more.
+    pub async fn dead_nodes(&self) -> Vec<u16> {
+        let listens = async |node: &SocketAddr| {
+            matches!(tokio::time::timeout(Duration::from_secs(3), TcpStream::connect(node)).await, Ok(Ok(_)))
+        };
+        let listening = join_all(self.nodes.iter().map(listens)).await;
+        (0..).zip(listening).filter(|(_, listens)| !listens).map(|(node, _)| node).collect()
+    }
+}
+
+async fn get(node: SocketAddr, path: &str) -> Result<String> {
+    let mut response = String::new();
+    let exchange = async {
+        let mut stream = TcpStream::connect(node).await?;
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await?;
+        stream.read_to_string(&mut response).await
+    };
+    tokio::time::timeout(Duration::from_secs(3), exchange).await??;
+    ensure!(response.split(' ').nth(1) == Some("200"), "{response}");
+    Ok(response)
+}

@@ -1,0 +1,118 @@
+//! Failures that a run can inject into a cluster that it started.
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+
+use super::deployment::Deployment;
+use crate::postgres::Database;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fault {
+    KillServe,
+    KillStore,
+    PauseStore,
+    WipeStore,
+    KillJetstreamLeader,
+    KillIngest,
+    PauseIngest,
+    /// Every engine process and NATS server at once. They are restarted straight away.
+    KillEverything,
+    All,
+}
+
+/// A fault that has happened.
+#[derive(Clone, Copy)]
+pub struct Injected {
+    pub fault: Fault,
+    pub at: i64,
+    /// The number of the process among those of its role.
+    pub victim: usize,
+}
+
+impl Fault {
+    pub const EVERY: [Fault; 8] = [
+        Fault::KillServe,
+        Fault::KillStore,
+        Fault::PauseStore,
+        Fault::WipeStore,
+        Fault::KillJetstreamLeader,
+        Fault::KillIngest,
+        Fault::PauseIngest,
+        Fault::KillEverything,
+    ];
+    /// Each fault has this many seconds of the run to itself.
+    pub const SECONDS: u32 = 30;
+    pub const STRIKES_AT: u32 = 3;
+    pub const HEALS_AT: u32 = 15;
+
+    /// In seconds: the longest that a delivery may take, or for a serve node that its clients may.
+    pub fn limit(self) -> Option<f64> {
+        match self {
+            Fault::KillEverything | Fault::All => None,
+            Fault::KillServe | Fault::PauseIngest => Some(5.0),
+            _ => Some(2.0),
+        }
+    }
+
+    pub async fn inject(self, deployment: &mut Deployment, database: Option<&Database>) -> Result<Injected> {
+        let nats = deployment.nats.as_mut().context("faults need a cluster that the run started")?;
+        let victim = match self {
+            Fault::KillServe => deployment.serve.len() - 1,
+            Fault::KillJetstreamLeader => nats.stream_leader().await?,
+            Fault::KillIngest | Fault::PauseIngest => {
+                database.context("a producer has no standby")?.leading_ingester().await?
+            }
+            // Not the one that was paused, so that each store has to carry the load alone.
+            Fault::WipeStore => deployment.store.len() - 1,
+            _ => 0,
+        };
+        let at = crate::now();
+        tokio::task::block_in_place(|| {
+            match self {
+                Fault::KillServe => deployment.serve[victim].kill(),
+                Fault::KillStore => deployment.store[victim].kill(),
+                Fault::PauseStore => deployment.store[victim].pause(),
+                Fault::WipeStore => deployment.store[victim].wipe()?,
+                Fault::KillJetstreamLeader => nats.kill(victim),
+                Fault::KillIngest => deployment.ingest[victim].kill(),
+                Fault::PauseIngest => deployment.ingest[victim].pause(),
+                Fault::KillEverything | Fault::All => {}
+            }
+            anyhow::Ok(())
+        })?;
+        if self == Fault::KillEverything {
+            kill_and_restart_everything(deployment).await?;
+        }
+        Ok(Injected { fault: self, at, victim })
+    }
+}
+
+async fn kill_and_restart_everything(deployment: &mut Deployment) -> Result<()> {
+    let Deployment { serve, store, ingest, nats: Some(nats), .. } = deployment else { return Ok(()) };
+    let mut engines: Vec<_> = ingest.iter_mut().chain(store).chain(serve).collect();
+    // Killing waits for each, so all are frozen first.
+    engines.iter().for_each(|engine| engine.pause());
+    (0..nats.server_count()).filter_map(|index| nats.process(index)).for_each(sv_testbed::Process::pause);
+    (0..nats.server_count()).for_each(|index| nats.kill(index));
+    engines.iter_mut().for_each(|engine| engine.kill());
+    for index in 0..nats.server_count() {
+        nats.restart(index).await?;
+    }
+    engines.iter_mut().try_for_each(|engine| engine.respawn())
+}
+
+impl Injected {
+    pub async fn heal(self, deployment: &mut Deployment) -> Result<()> {
+        match (self.fault, &mut deployment.nats) {
+            (Fault::KillServe, _) => deployment.serve[self.victim].respawn()?,
+            (Fault::KillStore | Fault::WipeStore, _) => deployment.store[self.victim].respawn()?,
+            (Fault::PauseStore, _) => deployment.store[self.victim].resume(),
+            (Fault::KillJetstreamLeader, Some(nats)) => nats.restart(self.victim).await?,
+            (Fault::KillIngest, _) => deployment.ingest[self.victim].respawn()?,
+            (Fault::PauseIngest, _) => deployment.ingest[self.victim].resume(),
+            _ => {}
+        }
+        Ok(())
+    }
+}

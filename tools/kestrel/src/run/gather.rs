@@ -1,0 +1,96 @@
+//! After the run: the source's log meets the clients' records.
+
+use anyhow::Result;
+use foldhash::HashSet;
+
+use super::Stage;
+use super::conduct::Conducted;
+use super::faults::Fault;
+use crate::client::records::{Committed, Outcome, Request, Timetable, Timings};
+use crate::control::ask_all;
+use crate::model::oracle::judge;
+use crate::model::traffic::Storm;
+use crate::report::Results;
+use crate::source::{History, ProducerRequest};
+
+/// How many subscriptions Postgres is asked about at the end, which checks the oracle itself.
+const ASKED_OF_POSTGRES: usize = 100;
+
+impl Stage {
+    pub(super) async fn gather_results(mut self, conducted: Conducted) -> Result<Results> {
+        let Conducted { start, samples, injected, mut history, last, evictions, source_connections, real } =
+            conducted;
+        let mut killed_nodes = self.deployment.dead_nodes().await;
+        killed_nodes
+            .extend(injected.iter().filter(|one| one.fault == Fault::KillServe).map(|one| one.victim as u16));
+        let outcomes: Vec<Outcome> = ask_all(&mut self.workers, &Request::Finish).await?;
+        let (serve_nodes, store_nodes) = (self.deployment.nodes.len(), self.deployment.store.len());
+        self.deployment = Default::default();
+
+        self.say("reading the source's log".into());
+        let mut states: Vec<_> = outcomes.iter().flat_map(|outcome| outcome.samples.clone()).collect();
+        if let Some(database) = &self.database {
+            database.complete(&mut history).await?;
+            let end = history.commits.last().map_or(0, |commit| commit.position);
+            states.extend(database.answers(&self.some_subscriptions(ASKED_OF_POSTGRES), end).await?);
+        }
+        if let Some(producer) = &mut self.producer {
+            history.reads = Some(producer.ask(&ProducerRequest::Reads).await?);
+        }
+        let mut timings = Timings::default();
+        for (worker, outcome) in self.workers.iter_mut().zip(&outcomes) {
+            let commits = outcome.positions.iter().map(|position| committed(&history, *position)).collect();
+            worker
+                .send(&Request::Time(Timetable { start, commits, killed_nodes: killed_nodes.clone() }))
+                .await?;
+        }
+        for worker in &mut self.workers {
+            timings.merge(&worker.receive().await?);
+        }
+
+        let mut claims: Vec<_> = outcomes.iter().flat_map(|outcome| outcome.claims.clone()).collect();
+        let connected = claims.iter().filter(|claim| claim.complete).map(|claim| claim.subscription);
+        let subscriptions = connected.collect::<HashSet<_>>().len();
+        let (clients_checked, states_checked) = (claims.len(), states.len());
+        self.say(format!("checking {clients_checked} clients and {states_checked} states"));
+        claims.extend(states.into_iter().chain(real.claims.clone()));
+        let verdict = judge(&self.load.world, &history.commits, &claims);
+        let peers = self.workers.iter().chain(&self.producer);
+        Ok(Results {
+            clock_error: peers.map(|peer| peer.clock_error).max().unwrap_or(0),
+            first_syncs: outcomes.iter().flat_map(|outcome| outcome.first_syncs.clone()).collect(),
+            recoveries: outcomes.iter().flat_map(|outcome| outcome.recoveries.clone()).collect(),
+            refetched_at: outcomes.iter().flat_map(|outcome| outcome.refetched_at.clone()).collect(),
+            options: self.options,
+            load: self.load,
+            idle_connection_bytes: None,
+            gathered_seconds: 0.0,
+            start,
+            samples,
+            injected,
+            killed_nodes,
+            history,
+            last,
+            timings,
+            verdict,
+            real,
+            evictions,
+            source_connections,
+            subscriptions,
+            clients_checked,
+            states_checked,
+            serve_nodes,
+            store_nodes,
+        })
+    }
+}
+
+fn committed(history: &History, position: u64) -> Option<Committed> {
+    let commit =
+        &history.commits[history.commits.binary_search_by_key(&position, |commit| commit.position).ok()?];
+    // It was sent between two samples. The earlier is used, so that the source is not blamed for the engine.
+    let first_after = history.sent.partition_point(|(_, sent)| *sent <= position);
+    let sent_at =
+        history.sent.get(first_after).map(|_| history.sent[first_after.saturating_sub(1)].0.max(commit.at));
+    Some(Committed { at: commit.at, sent_at, is_storm: Storm::of(commit).is_some() })
+}

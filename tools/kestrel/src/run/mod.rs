@@ -1,0 +1,214 @@
+//! The coordinator: it sets a run up, conducts it, and gathers what happened.
+
+mod conduct;
+mod deployment;
+pub mod faults;
+mod gather;
+pub mod options;
+
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use sv_testbed::{Process, Scratch};
+use tokio::net::TcpListener;
+
+use self::deployment::{Deployment, processes_for};
+use self::options::Options;
+use crate::client::idle_connection;
+use crate::client::records::Assignment;
+use crate::control::{Part, Peer};
+use crate::meter::{Meter, usage_of};
+use crate::model::crowd::{Crowd, Subscription};
+use crate::model::profile::Profile;
+use crate::model::world::World;
+use crate::postgres::{Database, ENGINE_ROLES};
+use crate::report::Results;
+use crate::source::ProducerRequest;
+
+const IDLE_CONNECTIONS: u64 = 3_000;
+const ARRIVALS_AT_ONCE: usize = 32;
+
+/// All that follows from a profile and a seed.
+pub struct Load {
+    pub profile: Profile,
+    pub world: Arc<World>,
+    pub crowd: Crowd,
+}
+
+impl Load {
+    pub fn new(profile: Profile, seed: u64) -> Load {
+        let world = Arc::new(World::new(&profile, seed));
+        Load { crowd: Crowd::new(&profile, &world), profile, world }
+    }
+}
+
+/// Everything that takes part in a run. Fields are dropped in order: clients first, and the source last.
+struct Stage {
+    options: Options,
+    load: Arc<Load>,
+    began: i64,
+    children: Vec<(&'static str, Process)>,
+    workers: Vec<Peer>,
+    meters: Vec<Peer>,
+    producer: Option<Peer>,
+    deployment: Deployment,
+    database: Option<Database>,
+    meter: Meter,
+    scratch: Scratch,
+}
+
+pub async fn run(options: Options) -> Result<Results> {
+    let mut stage = Stage::set(options).await?;
+    let idle_connection_bytes = stage.weigh_idle_connections().await?;
+    let gathered_seconds = stage.gather_crowd().await?;
+    let conducted = stage.conduct().await?;
+    Ok(Results { idle_connection_bytes, gathered_seconds, ..stage.gather_results(conducted).await? })
+}
+
+impl Stage {
+    async fn set(options: Options) -> Result<Stage> {
+        let began = crate::now();
+        let seed = options.seed.unwrap_or(began as u64 % 1_000_000_000);
+        let listener = TcpListener::bind(&options.hosts.listen).await?;
+        let mut stage = Stage {
+            load: Arc::new(Load::new(options.profile(), seed)),
+            options,
+            began,
+            children: Vec::new(),
+            workers: Vec::new(),
+            meters: Vec::new(),
+            producer: None,
+            deployment: Deployment::default(),
+            database: None,
+            meter: Meter::default(),
+            scratch: Scratch::new("kestrel")?,
+        };
+        stage.say(format!("seed {seed}: loading {} rows", stage.load.world.row_count()));
+        let mut urls = Vec::new();
+        if stage.options.engine.producer.is_none() && !stage.options.hosts.remote_producer {
+            let database = Database::load(&stage.load.world, &stage.options.postgres).await?;
+            urls.extend((0..ENGINE_ROLES.len()).map(|ingester| database.engine_url(ingester)));
+            stage.database = Some(database);
+            stage.say(format!("Postgres is ready at {}", urls[0]));
+        }
+        stage.deployment = Deployment::start(&stage.options, stage.load.crowd.clients.len(), &urls).await?;
+        stage.admit_peers(&listener).await?;
+        if let Some(producer) = &mut stage.producer {
+            producer.ask::<()>(&ProducerRequest::Load { profile: stage.load.profile.clone(), seed }).await?;
+        }
+        stage.deployment.wait_until_healthy().await?;
+        stage.say(format!("{} serve nodes are healthy", stage.deployment.nodes.len()));
+        Ok(stage)
+    }
+
+    fn say(&self, line: String) {
+        eprintln!("[{:5.1}] {line}", (crate::now() - self.began) as f64 / 1e6);
+    }
+
+    fn spawn(&mut self, role: &'static str, program: &Path, arguments: &[&str]) -> Result<()> {
+        let process = Process::spawn(Command::new(program).args(arguments), &self.scratch.join("log"))?;
+        self.children.push((role, process));
+        Ok(())
+    }
+
+    async fn admit_peers(&mut self, listener: &TcpListener) -> Result<()> {
+        let address = listener.local_addr()?.to_string();
+        let remote = self.options.hosts.remote_workers;
+        let workers = remote.unwrap_or(processes_for(self.load.crowd.clients.len()).max(2));
+        ensure!(workers >= processes_for(self.load.crowd.clients.len()), "too few workers for these clients");
+        for _ in 0..if remote.is_none() { workers } else { 0 } {
+            self.spawn("clients", &std::env::current_exe()?, &["worker", "--coordinator", &address])?;
+        }
+        if let Some(program) = self.options.engine.producer.clone() {
+            let nats = self.deployment.nats.as_ref().context("with --nodes, use --remote-producer")?.url();
+            let peer = format!("127.0.0.1:{}", sv_testbed::free_port()?);
+            let arguments =
+                ["--coordinator", &address, "--nats", &nats, "--peer-listen", &peer, "--insecure"];
+            self.spawn("producer", &program, &arguments)?;
+        }
+        let expected = workers + self.options.hosts.remote_meters + usize::from(self.database.is_none());
+        for joined in 0..expected {
+            let admitted = tokio::time::timeout(Duration::from_secs(900), Peer::admit(listener)).await;
+            match admitted.with_context(|| format!("only {joined} of {expected} processes joined"))?? {
+                (Part::Worker, peer) => self.workers.push(peer),
+                (Part::Meter, peer) => self.meters.push(peer),
+                (Part::Producer, peer) => self.producer = Some(peer),
+            }
+        }
+        Ok(())
+    }
+
+    /// Measured before the crowd arrives, while no node has freed memory that it could use again.
+    async fn weigh_idle_connections(&mut self) -> Result<Option<f64>> {
+        let nobody = Subscription::Visible(self.load.world.users.cold.end);
+        let mut connect =
+            idle_connection(self.deployment.nodes[0], self.options.hosts.secret.clone(), nobody).await?;
+        let before = self.serve_bytes().await?;
+        let mut held = Vec::new();
+        for _ in 0..IDLE_CONNECTIONS {
+            held.push(connect().await?);
+        }
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        let after = self.serve_bytes().await?;
+        Ok(before
+            .zip(after)
+            .map(|(before, after)| after.saturating_sub(before) as f64 / IDLE_CONNECTIONS as f64))
+    }
+
+    async fn serve_bytes(&mut self) -> Result<Option<u64>> {
+        let usage = match self.deployment.serve.first() {
+            Some(node) => node.pid().and_then(usage_of),
+            None => self.read_meters().await?.remove("serve"),
+        };
+        Ok(usage.map(|usage| usage.resident_bytes))
+    }
+
+    /// Returns how many seconds it took until every client was current.
+    async fn gather_crowd(&mut self) -> Result<f64> {
+        let (crowd, workers) = (&self.load.crowd, self.workers.len());
+        for (index, worker) in self.workers.iter_mut().enumerate() {
+            let assignment = Assignment {
+                index,
+                seed: self.load.world.seed,
+                nodes: self.deployment.nodes.clone(),
+                affinity: !self.options.no_affinity,
+                secret: self.options.hosts.secret.clone(),
+                clients: crowd.clients.iter().copied().skip(index).step_by(workers).collect(),
+                unread: crowd.unread.iter().copied().skip(index).step_by(workers).collect(),
+                churn_per_second: self.load.profile.churn_per_second() / workers as f64,
+                arrivals_at_once: if self.options.cold_start {
+                    crowd.clients.len()
+                } else {
+                    ARRIVALS_AT_ONCE
+                },
+            };
+            worker.send(&assignment).await?;
+        }
+        let (began, everybody) = (crate::now(), crowd.clients.len() as u64);
+        let mut best = (0, began);
+        for poll in 1.. {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            let progress = self.tell_workers(&crate::client::records::Request::Progress).await?;
+            if progress.current == everybody {
+                break;
+            }
+            if poll % 25 == 0 {
+                self.say(format!("{} of {everybody} clients are current", progress.current));
+            }
+            if progress.current > best.0 {
+                best = (progress.current, crate::now());
+            }
+            let stuck = crate::now() - best.1 > 60 * crate::model::profile::SECOND;
+            ensure!(
+                !stuck,
+                "stuck at {} of {everybody} clients: {:?}",
+                progress.current,
+                progress.complaints
+            );
+        }
+        Ok((crate::now() - began) as f64 / 1e6)
+    }
+}

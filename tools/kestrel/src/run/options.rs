@@ -1,0 +1,140 @@
+//! The command line of a run.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+
+use super::faults::Fault;
+use crate::model::profile::{Profile, Size};
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    #[arg(long, value_enum, default_value = "smoke")]
+    pub profile: Size,
+    /// The default is a fresh one.
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Where to write the results.
+    #[arg(long, value_name = "FILE")]
+    pub json: Option<PathBuf>,
+    /// Where to plot latency and memory. The default is beside the JSON.
+    #[arg(long, value_name = "FILE")]
+    pub svg: Option<PathBuf>,
+    /// The output of `cargo bench -p sv-serve`, for the costs that cannot be seen from outside.
+    #[arg(long, value_name = "FILE")]
+    pub inside: Option<PathBuf>,
+    /// Send each client to any node, instead of all of a subscription's to one.
+    #[arg(long)]
+    pub no_affinity: bool,
+    /// All clients arrive at once, instead of a few hundred at a time.
+    #[arg(long)]
+    pub cold_start: bool,
+    #[arg(long, default_value_t = 8)]
+    pub real_clients: usize,
+    #[command(flatten, next_help_heading = "The engine, when the run starts it")]
+    pub engine: EngineOptions,
+    #[command(flatten, next_help_heading = "Postgres")]
+    pub postgres: crate::postgres::Options,
+    #[command(flatten, next_help_heading = "On many machines")]
+    pub hosts: Hosts,
+    #[command(flatten, next_help_heading = "Experiments, which the results are marked with")]
+    pub changes: Changes,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct EngineOptions {
+    /// The default is the `sharedview` beside this program.
+    #[arg(long, value_name = "PATH")]
+    pub engine: Option<PathBuf>,
+    /// One more argument for every engine process.
+    #[arg(long, allow_hyphen_values = true)]
+    pub engine_argument: Vec<String>,
+    /// Run a cluster with this many. The default is a single process if the clients fit in one.
+    #[arg(long)]
+    pub serve_nodes: Option<usize>,
+    #[arg(long, default_value_t = 2)]
+    pub store_nodes: usize,
+    #[arg(long, default_value_t = 3)]
+    pub nats_servers: usize,
+    /// Write with the log producer at this path instead of Postgres.
+    #[arg(long, value_name = "PATH")]
+    pub producer: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Hosts {
+    /// Where workers, meters and a producer join the run.
+    #[arg(long, default_value = "127.0.0.1:0", value_name = "HOST:PORT")]
+    pub listen: String,
+    /// Serve nodes that you have started. The run then starts no engine.
+    #[arg(long, value_delimiter = ',', value_parser = resolve, value_name = "HOST:PORT,…")]
+    pub nodes: Vec<SocketAddr>,
+    /// The secret of those nodes.
+    #[arg(long, env = "KESTREL_SECRET", hide_env_values = true)]
+    pub secret: Option<String>,
+    /// How many `kestrel worker`s to wait for. The default is to start them here.
+    #[arg(long)]
+    pub remote_workers: Option<usize>,
+    /// How many `kestrel meter`s to wait for.
+    #[arg(long, default_value_t = 0)]
+    pub remote_meters: usize,
+    /// Wait for a `kestrel-producer`, instead of starting Postgres.
+    #[arg(long)]
+    pub remote_producer: bool,
+}
+
+fn resolve(address: &str) -> std::io::Result<SocketAddr> {
+    address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).ok_or(std::io::ErrorKind::NotFound.into())
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Changes {
+    #[arg(long)]
+    pub subscriptions: Option<u32>,
+    #[arg(long)]
+    pub clients: Option<u32>,
+    #[arg(long)]
+    pub rows: Option<u64>,
+    #[arg(long)]
+    pub commits_per_second: Option<u32>,
+    /// The share of writes that concern anybody.
+    #[arg(long)]
+    pub concerned: Option<f64>,
+    /// The size of the big views, where 1 is 50,000 values.
+    #[arg(long)]
+    pub views: Option<f64>,
+    #[arg(long)]
+    pub seconds: Option<u32>,
+    /// Inject these one after another, and report each. `all` is every one.
+    #[arg(long, value_enum, value_delimiter = ',')]
+    pub faults: Vec<Fault>,
+}
+
+impl Options {
+    pub fn faults(&self) -> Vec<Fault> {
+        if self.changes.faults.contains(&Fault::All) {
+            Fault::EVERY.to_vec()
+        } else {
+            self.changes.faults.clone()
+        }
+    }
+
+    pub fn profile(&self) -> Profile {
+        let (standard, changes) = (Profile::of(self.profile), &self.changes);
+        let for_faults = Some(self.faults().len() as u32 * Fault::SECONDS).filter(|seconds| *seconds > 0);
+        Profile {
+            subscriptions: changes.subscriptions.unwrap_or(standard.subscriptions),
+            clients: changes.clients.unwrap_or(standard.clients),
+            rows: changes.rows.unwrap_or(standard.rows),
+            commits_per_second: changes.commits_per_second.unwrap_or(standard.commits_per_second),
+            concerned: changes.concerned.unwrap_or(standard.concerned),
+            views: changes.views.unwrap_or(standard.views),
+            seconds: changes.seconds.or(for_faults).unwrap_or(standard.seconds),
+            ..standard
+        }
+    }
+
+    /// Whether the run is anything other than its profile.
+    pub fn is_experiment(&self) -> bool {
+        self.profile() != Profile::of(self.profile) || !self.changes.faults.is_empty()
+    }
+}

@@ -1,0 +1,62 @@
+//! What a run needs to know from its source, whether that is Postgres or the log producer.
+
+use serde::{Deserialize, Serialize};
+
+use crate::histogram::Histogram;
+use crate::model::profile::Profile;
+use crate::model::state::Commit;
+
+/// The columns by which a group can be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum KeyKind {
+    Project,
+    User,
+    Team,
+    Label,
+    Other,
+}
+
+impl KeyKind {
+    pub fn of(table: &str, column: &str) -> KeyKind {
+        match (table, column) {
+            (_, "project_id") | ("projects", "id") => KeyKind::Project,
+            (_, "assignee_id" | "user_id") => KeyKind::User,
+            (_, "team_id") => KeyKind::Team,
+            (_, "label_id") => KeyKind::Label,
+            _ => KeyKind::Other,
+        }
+    }
+}
+
+/// One query that the engine put to the source.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SourceRead {
+    pub at: i64,
+    pub table: String,
+    /// Empty for a scan.
+    pub column: String,
+    pub keys: Vec<u32>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct History {
+    /// Everything that was committed, in order.
+    pub commits: Vec<Commit>,
+    /// From when each write was due to when it was confirmed.
+    pub lateness: Histogram,
+    /// `None` if they could not be seen.
+    pub reads: Option<Vec<SourceRead>>,
+    /// Times, and how far the source had sent its log to the engine by then.
+    pub sent: Vec<(i64, u64)>,
+}
+
+/// What the coordinator tells a log producer. Times are by the coordinator's clock.
+#[derive(Serialize, Deserialize)]
+pub enum ProducerRequest {
+    /// Answered with `()`, once reads can be served.
+    Load { profile: Profile, seed: u64 },
+    /// Answered with the [`History`], once the last write is committed.
+    Write { from: i64, until: i64 },
+    /// Answered with every [`SourceRead`].
+    Reads,
+}
