@@ -90,7 +90,7 @@ pub(crate) struct Progress {
 pub struct Client {
     nodes: Nodes,
     name: String,
-    query: Query,
+    pub(crate) query: Query,
     transport: Transport,
     place: Place,
     events: usize,

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::client::Progress;
-use crate::{Client, Event, Position, now};
+use crate::{Client, Event, Position, Query, now};
 
 #[derive(Clone, Copy, Default)]
 enum Order {
@@ -23,7 +23,7 @@ enum Order {
 #[derive(Default)]
 pub struct Crowd {
     tasks: JoinSet<Client>,
-    progress: Vec<Arc<Progress>>,
+    progress: Vec<(Query, Arc<Progress>)>,
     orders: watch::Sender<Order>,
 }
 
@@ -32,18 +32,21 @@ impl Crowd {
         self.add_later(client, Duration::ZERO);
     }
 
-    /// The client makes its first request after `delay`, or when the crowd finishes.
-    pub fn add_later(&mut self, client: Client, delay: Duration) {
+    /// The client makes its next request after `delay`, or when the crowd finishes.
+    pub fn add_later(&mut self, mut client: Client, delay: Duration) {
         if delay.is_zero() {
-            self.progress.push(client.progress.clone());
+            self.progress.push((client.query.clone(), client.progress.clone()));
+        } else {
+            client.record(Event::Away { until: now() + delay.as_micros() as u64 });
         }
         self.tasks.spawn(obey(client, delay, self.orders.subscribe()));
     }
 
-    /// The share that is up to date at `position` or later, of the clients that started without a delay.
-    pub fn share_at(&self, position: Position) -> f64 {
-        let there = self.progress.iter().filter(|progress| progress.position.load(Relaxed) >= position);
-        there.count() as f64 / self.progress.len() as f64
+    /// Of the clients with such a query and no delay, the share that is up to date at `position` or later.
+    pub fn share_at(&self, position: Position, such: impl Fn(&Query) -> bool) -> f64 {
+        let chosen = self.progress.iter().filter(|(query, _)| such(query));
+        let there = chosen.clone().filter(|(_, progress)| progress.position.load(Relaxed) >= position);
+        there.count() as f64 / chosen.count() as f64
     }
 
     /// One client in `one_in` stops reading for a while, leaving its connection open.
@@ -52,7 +55,7 @@ impl Crowd {
         self.progress
             .iter()
             .step_by(one_in)
-            .for_each(|progress| progress.stalled_until.store(until, Relaxed));
+            .for_each(|(_, progress)| progress.stalled_until.store(until, Relaxed));
     }
 
     /// Every client drops its connection, and all come back together.

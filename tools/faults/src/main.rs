@@ -1,0 +1,169 @@
+//! Runs a real cluster under load and seeded faults, and has the checker judge what its clients saw.
+
+mod machine;
+mod plan;
+mod round;
+mod workload;
+mod world;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::{Args, Parser};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use sv_checker::{Capture, Entry, Limits, Nodes, Recorder};
+
+use crate::workload::Workload;
+
+/// `run` does it all on this machine. The other commands are its parts, for a cluster that runs elsewhere.
+#[derive(Parser)]
+enum Command {
+    /// Rounds of faults, each on a fresh cluster.
+    Run(Campaign),
+    /// Creates the workload's tables.
+    Populate {
+        database_url: String,
+        #[command(flatten)]
+        workload: Workload,
+    },
+    /// Writes to the tables, and records their history. Start it before the clients.
+    Write {
+        database_url: String,
+        #[command(flatten)]
+        part: Part,
+    },
+    /// Runs the clients, and records what they see. Let it run for longer than the writes.
+    Read {
+        /// Such as http://127.0.0.1:3000. Each request goes to one of them at random.
+        #[arg(required = true)]
+        nodes: Vec<String>,
+        #[command(flatten)]
+        part: Part,
+    },
+    /// Judges the record in a folder. docs/guarantees.md says how to note faults in it.
+    Judge {
+        record: PathBuf,
+        #[command(flatten)]
+        latency: Latency,
+    },
+}
+
+#[derive(Args)]
+struct Part {
+    #[arg(long)]
+    record: PathBuf,
+    #[arg(long)]
+    seconds: u64,
+    #[command(flatten)]
+    workload: Workload,
+}
+
+#[derive(Args)]
+struct Latency {
+    /// The longest that a change may take while nothing is wrong.
+    #[arg(long, default_value_t = 2000)]
+    latency_ms: u64,
+}
+
+impl Latency {
+    fn limits(&self) -> Limits {
+        Limits { latency: Duration::from_millis(self.latency_ms) }
+    }
+}
+
+#[derive(Args)]
+struct Campaign {
+    /// Of the first round. Each further round has the next.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[arg(long, default_value_t = 1)]
+    rounds: u64,
+    /// In each round.
+    #[arg(long, default_value_t = 20)]
+    faults: usize,
+    /// The most faults at one time.
+    #[arg(long, default_value_t = 4)]
+    overlap: usize,
+    /// Only kinds of fault that contain one of these, such as `Disk,Kill Store`.
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<String>,
+    /// Counts a round even if the machine could not keep up its commits.
+    #[arg(long)]
+    any_load: bool,
+    /// Where the record and logs of a failed round are kept.
+    #[arg(long, default_value = "target/faults")]
+    out: PathBuf,
+    #[command(flatten)]
+    workload: Workload,
+    #[command(flatten)]
+    latency: Latency,
+}
+
+impl Campaign {
+    async fn run(&self) -> Result<()> {
+        let (mut counts, mut failed) = (BTreeMap::<String, usize>::new(), Vec::new());
+        for seed in self.seed..self.seed + self.rounds {
+            println!("--- seed {seed}");
+            match self.round(seed).await {
+                Ok(faults) => faults.iter().for_each(|fault| *counts.entry(fault.kind()).or_default() += 1),
+                Err(error) => {
+                    println!("seed {seed} FAILED: {error:#}");
+                    failed.push(seed);
+                }
+            }
+        }
+        println!("{} faults in rounds that passed: {counts:?}", counts.values().sum::<usize>());
+        ensure!(failed.is_empty(), "seeds {failed:?} failed; see {}", self.out.display());
+        Ok(())
+    }
+
+    async fn round(&self, seed: u64) -> Result<Vec<plan::Fault>> {
+        let folder = self.out.join(format!("seed-{seed}"));
+        let _ = std::fs::remove_dir_all(&folder);
+        let episodes = plan::draw(seed, self.faults, self.overlap, &self.only);
+        let round::Outcome { report, faults, commits_per_second } =
+            round::run(self.workload, &episodes, seed, self.latency.limits(), &folder).await?;
+        for (what, slowest) in &report.slowest_during {
+            println!("slowest delivery {:>6} ms during {what}", slowest / 1000);
+        }
+        println!("{} faults at {commits_per_second:.0} commits/s\n{report}", faults.len());
+        ensure!(report.violations.is_empty(), "a promise was broken");
+        ensure!(
+            self.any_load || commits_per_second >= self.workload.commits.into(),
+            "the load was too light"
+        );
+        std::fs::remove_dir_all(folder)?;
+        Ok(faults)
+    }
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let files = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+    match Command::parse() {
+        Command::Run(campaign) => campaign.run().await,
+        Command::Populate { database_url, workload } => workload.populate(&database_url).await,
+        Command::Write { database_url, part } => {
+            let (recorder, capture) = (Recorder::create(&part.record)?, Capture::begin(&database_url).await?);
+            let writers = part.workload.write(&database_url, rand::random());
+            tokio::time::sleep(Duration::from_secs(part.seconds)).await;
+            let _paused = writers.pause().await;
+            recorder.write(&Entry::History(capture.finish(&database_url).await?));
+            recorder.flush()
+        }
+        Command::Read { nodes, part } => {
+            let (recorder, span) = (Recorder::create(&part.record)?, Duration::from_secs(part.seconds));
+            let crowd = part.workload.subscribe(&Nodes::new(nodes, recorder.clone())?, span).await;
+            tokio::time::sleep(span).await;
+            crowd.finish(0, Duration::from_secs(60)).await?;
+            recorder.flush()
+        }
+        Command::Judge { record, latency } => {
+            println!("{}", round::judge_folder(&record, latency.limits()).await?.into_result()?);
+            Ok(())
+        }
+    }
+}

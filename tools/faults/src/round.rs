@@ -1,0 +1,184 @@
+//! One round: a fresh cluster, load, episodes of faults with calm between them, and the judgement.
+
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use sv_checker::{Disturbance, Entry, Kind, Limits, Nodes, Record, Recorder, Report, Violation, judge, now};
+use sv_testbed::Postgres;
+use tokio::time::{sleep, timeout};
+
+use crate::plan::{Episode, Fault, NODES};
+use crate::workload::Workload;
+use crate::world::World;
+
+/// From the healing of the faults until every node is healthy, every shard has its copies, and clients are current.
+const RECOVERY: Duration = Duration::from_secs(60);
+/// Longer than the 2 s in which a change must arrive, so that a client left behind is noticed.
+const CALM: Duration = Duration::from_secs(3);
+/// In this time nearly every busy subscription has a change.
+const PULSE: Duration = Duration::from_millis(1500);
+
+pub struct Outcome {
+    pub report: Report,
+    /// Those that were done: a round ends early if the cluster does not recover.
+    pub faults: Vec<Fault>,
+    pub commits_per_second: f64,
+}
+
+struct Round {
+    world: World,
+    violations: Vec<Violation>,
+}
+
+/// Leaves the record and every log in `folder`.
+pub async fn run(
+    workload: Workload,
+    episodes: &[Episode],
+    seed: u64,
+    limits: Limits,
+    folder: &Path,
+) -> Result<Outcome> {
+    let recorder = Recorder::create(folder)?;
+    let world = World::start(workload, recorder.clone(), seed).await?;
+    let mut round = Round { world, violations: Vec::new() };
+    let played = round.play(workload, episodes, seed).await;
+    round.keep_logs(folder)?;
+    let (Round { world, violations }, (faults, loaded_for)) = (round, played?);
+    drop(world);
+    recorder.flush()?;
+
+    let judging = Instant::now();
+    let mut report = judge_folder(folder, limits).await?;
+    println!("judged in {:.0?}", judging.elapsed());
+    report.violations.extend(violations);
+    let commits_per_second = report.transactions as f64 / loaded_for.as_secs_f64();
+    Ok(Outcome { report, faults, commits_per_second })
+}
+
+pub async fn judge_folder(folder: &Path, limits: Limits) -> Result<Report> {
+    let oracle = Postgres::start().await?;
+    judge(&Record::read(folder)?, &oracle.url(), limits).await
+}
+
+impl Round {
+    async fn play(
+        &mut self,
+        workload: Workload,
+        episodes: &[Episode],
+        seed: u64,
+    ) -> Result<(Vec<Fault>, Duration)> {
+        let (started, from) = (Instant::now(), now());
+        self.world.writers = workload.write(&self.world.postgres.url(), seed);
+        let nodes = Nodes::new(self.world.cluster.serve_urls(), self.world.recorder.clone())?;
+        let span = episodes.iter().map(|episode| episode.duration + CALM * 2).sum::<Duration>() + CALM;
+        self.world.crowd = workload.subscribe(&nodes, span).await;
+        let mut recovered =
+            self.recover(&Episode { faults: Vec::new(), duration: Duration::ZERO }, from).await;
+        let mut done = Vec::new();
+        for episode in episodes {
+            if recovered {
+                recovered = self.disturb(episode).await?;
+                done.extend(&episode.faults);
+            }
+        }
+        let (_paused, loaded_for) = (self.world.writers.pause().await, started.elapsed());
+        let end = self.world.finish_history().await?;
+        sleep(CALM).await;
+        std::mem::take(&mut self.world.crowd).finish(end, if recovered { RECOVERY } else { CALM }).await?;
+        self.restart_the_dead(&[])?;
+        Ok((done, loaded_for))
+    }
+
+    async fn disturb(&mut self, episode: &Episode) -> Result<bool> {
+        self.restart_the_dead(&[])?;
+        let from = now();
+        for &fault in &episode.faults {
+            self.world.inject(fault, episode.duration).await.with_context(|| format!("doing {fault:?}"))?;
+            sleep(episode.duration / 10).await;
+        }
+        sleep(episode.duration).await;
+        for &fault in episode.faults.iter().rev() {
+            self.world.heal(fault).await.with_context(|| format!("healing {fault:?}"))?;
+        }
+        Ok(self.recover(episode, from).await)
+    }
+
+    /// Waits for recovery, records the disturbance as lasting until then, and leaves a calm after it.
+    async fn recover(&mut self, episode: &Episode, from: u64) -> bool {
+        let (healed, mut reason) = (Instant::now(), None);
+        let waiting = async {
+            while let Err(error) = self.ensure_recovered(&episode.faults).await {
+                reason = Some(error);
+                sleep(Duration::from_millis(200)).await;
+            }
+        };
+        let recovered = timeout(RECOVERY, waiting).await.is_ok();
+        let what = format!("{:?} for {:?}", episode.faults, episode.duration);
+        println!("at {from}: {what}, recovered: {recovered} after {:.1?}", healed.elapsed());
+        if !recovered {
+            let reason = reason.map_or("shards lack copies".to_owned(), |error| format!("{error:#}"));
+            self.violations.push(Violation {
+                kind: Kind::NoRecovery,
+                at: now(),
+                detail: format!("{what}: {reason}"),
+            });
+        }
+        let until = if recovered { now() } else { u64::MAX };
+        self.world.recorder.write(&Entry::Disturbance(Disturbance {
+            what,
+            from,
+            until,
+            refetches: episode.refetches(),
+        }));
+        sleep(CALM).await;
+        recovered
+    }
+
+    async fn ensure_recovered(&mut self, faults: &[Fault]) -> Result<()> {
+        self.restart_the_dead(faults)?;
+        for node in NODES {
+            let (status, body) =
+                self.world.node(node).get("/v1/health").await.with_context(|| format!("{node:?}"))?;
+            ensure!(status == 200, "{node:?}: {body}");
+        }
+        self.world.cluster.nats.wait_until_ready().await?;
+        self.world.cluster.wait_until_placed(3).await?;
+        let source = self.world.postgres.connect().await?;
+        let head: i64 = source.query_one("SELECT (pg_current_wal_lsn() - '0/0')::int8", &[]).await?.get(0);
+        sleep(PULSE).await;
+        let share = self.world.crowd.share_at(head as u64, Workload::is_busy);
+        ensure!(share >= 0.97, "only {:.0}% of the busy clients are current", share * 100.0);
+        Ok(())
+    }
+
+    /// Does as a supervisor would. Only a node whose disk has failed may have ended by itself.
+    fn restart_the_dead(&mut self, faults: &[Fault]) -> Result<()> {
+        for node in NODES {
+            let Some(status) = self.world.node(node).exit_status() else { continue };
+            if !faults.contains(&Fault::FullDisk(node)) && !faults.contains(&Fault::CorruptDisk(node)) {
+                let log = self.world.node(node).log();
+                let detail = format!(
+                    "{node:?} ended with {status}: {:?}",
+                    log.lines().rev().take(4).collect::<Vec<_>>()
+                );
+                self.violations.push(Violation { kind: Kind::Crash, at: now(), detail });
+            }
+            self.world.node(node).respawn()?;
+        }
+        Ok(())
+    }
+
+    fn keep_logs(&mut self, folder: &Path) -> Result<()> {
+        for node in NODES {
+            let name = format!("{node:?}").to_lowercase().replace('(', "-").replace(')', "");
+            let node = self.world.node(node);
+            fs::copy(node.log_path(), folder.join(format!("{name}-port-{}.log", node.port())))?;
+        }
+        for server in 0..3 {
+            fs::copy(self.world.cluster.nats.log_path(server), folder.join(format!("nats-{server}.log")))?;
+        }
+        Ok(fs::write(folder.join("postgres.log"), self.world.postgres.log())?)
+    }
+}

@@ -1,0 +1,274 @@
+//! Everything that runs in a round, and how each fault is done to it and undone.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use sv_checker::{Capture, Crowd, Entry, Position, Recorder, migrate};
+use sv_testbed::{Cluster, ClusterOptions, Link, NatsOptions, Postgres, PostgresOptions, Proxy, eventually};
+use tokio::task::block_in_place;
+
+use crate::machine::{Machine, corrupt};
+use crate::plan::{Fault, NODES, Node, Trouble, Wire};
+use crate::workload::{Workload, Writers};
+
+pub struct World {
+    pub crowd: Crowd,
+    pub writers: Writers,
+    pub cluster: Cluster,
+    pub postgres: Postgres,
+    pub recorder: Recorder,
+    /// Takes over in a failover. It follows the primary only when told to, so it is always behind.
+    replica: Option<Postgres>,
+    capture: Option<Capture>,
+    /// One for each ingest node.
+    postgres_proxies: Vec<Proxy>,
+    /// In the order of [`NODES`].
+    machines: Vec<Machine>,
+    random: StdRng,
+}
+
+impl World {
+    /// A healthy cluster on fresh data, with no clients and no writes yet.
+    pub async fn start(workload: Workload, recorder: Recorder, seed: u64) -> Result<Self> {
+        let postgres = Postgres::start_with(PostgresOptions::default().set("wal_keep_size", "2GB")).await?;
+        workload.populate(&postgres.url()).await?;
+        let capture = Some(Capture::begin(&postgres.url()).await?);
+        let nats = NatsOptions { proxy_routes: true, ..NatsOptions::default() };
+        let options =
+            ClusterOptions { ingest: 0, store: 0, serve: 0, nats, proxied: true, ..Default::default() };
+        let mut cluster = Cluster::start(&postgres.url(), options).await?;
+        let (mut machines, mut postgres_proxies) = (Vec::new(), Vec::new());
+        for node in NODES {
+            let (machine, options) = Machine::new()?;
+            machines.push(machine);
+            match node {
+                Node::Store(_) => cluster.store.push(cluster.spawn_with("store", options)?),
+                Node::Serve(_) => cluster.serve.push(cluster.spawn_with("serve", options)?),
+                Node::Ingest(_) => {
+                    let proxy = Proxy::start(postgres.port())?;
+                    let mut ingest = cluster.spawn_with("ingest", options)?;
+                    for url in
+                        ingest.options.arguments.iter_mut().filter(|text| text.starts_with("postgres:"))
+                    {
+                        *url = url.replace(&format!(":{}/", postgres.port()), &format!(":{}/", proxy.port()));
+                    }
+                    ingest.respawn()?;
+                    cluster.ingest.push(ingest);
+                    postgres_proxies.push(proxy);
+                }
+            }
+        }
+        cluster.wait_until_healthy().await?;
+        cluster.wait_until_placed(3).await?;
+        let (crowd, writers, random) = (Crowd::default(), Writers::default(), StdRng::seed_from_u64(seed));
+        Ok(Self {
+            crowd,
+            writers,
+            cluster,
+            postgres,
+            recorder,
+            replica: None,
+            capture,
+            postgres_proxies,
+            machines,
+            random,
+        })
+    }
+
+    /// Records the history so far, and returns its last position. The writers must be paused.
+    pub async fn finish_history(&mut self) -> Result<Position> {
+        let history =
+            self.capture.take().context("no history has begun")?.finish(&self.postgres.url()).await?;
+        let end = history.end();
+        self.recorder.write(&Entry::History(history));
+        Ok(end)
+    }
+
+    pub fn node(&mut self, node: Node) -> &mut sv_testbed::Node {
+        match node {
+            Node::Ingest(index) => &mut self.cluster.ingest[index],
+            Node::Store(index) => &mut self.cluster.store[index],
+            Node::Serve(index) => &mut self.cluster.serve[index],
+        }
+    }
+
+    fn machine(&self, node: Node) -> &Machine {
+        &self.machines[NODES.iter().position(|&other| other == node).expect("every node is listed")]
+    }
+
+    fn proxies(&mut self, wire: Wire) -> Vec<&Proxy> {
+        match wire {
+            Wire::ToNats(node) => self.node(node).nats_proxies.iter().collect(),
+            Wire::FromPeers(node) => self.node(node).peer_proxy.iter().collect(),
+            Wire::Around(node) => {
+                let node = self.node(node);
+                node.nats_proxies.iter().chain(&node.peer_proxy).collect()
+            }
+            Wire::ToPostgres { ingest } => vec![&self.postgres_proxies[ingest]],
+            Wire::BetweenNats(server) => self.cluster.nats.route_proxy(server).into_iter().collect(),
+        }
+    }
+
+    pub async fn inject(&mut self, fault: Fault, duration: Duration) -> Result<()> {
+        match fault {
+            Fault::Kill(node) | Fault::CorruptDisk(node) => self.node(node).kill(),
+            Fault::Pause(node) => self.node(node).pause(),
+            Fault::Restart(node) => drop(self.node(node).stop().await.context("SIGTERM")?),
+            Fault::KillNats(server) => self.cluster.nats.kill(server),
+            Fault::PauseNats(server) => {
+                self.cluster.nats.process(server).iter().for_each(|server| server.pause())
+            }
+            Fault::WipeNats(server) => self.cluster.nats.wipe(server)?,
+            Fault::KillEverything => {
+                self.cluster.nodes().for_each(|node| node.kill());
+                (0..3).for_each(|server| self.cluster.nats.kill(server));
+            }
+            Fault::CrashPostgres => self.postgres.crash(),
+            Fault::PausePostgres => self.postgres.pause(),
+            Fault::RestartPostgres => self.postgres.stop().await,
+            Fault::Network(wire, trouble) => {
+                self.proxies(wire).iter().for_each(|proxy| proxy.set(link(trouble)))
+            }
+            Fault::OldDisk(node) => self.back_up(node)?,
+            Fault::EmptyDisk(node) => self.node(node).wipe()?,
+            Fault::FullDisk(node) => self.machine(node).set_disk_full(true)?,
+            Fault::PassingStore => self.cluster.store.push(self.cluster.spawn("store")?),
+            Fault::DropSlot => self.drop_slots().await?,
+            Fault::Failover => self.leave_a_replica_behind().await?,
+            Fault::HarmlessMigration => self.migrate_harmlessly().await?,
+            Fault::RewritingMigration(table) => {
+                let change = if table == "tasks" {
+                    "priority TYPE int USING 10 - priority"
+                } else {
+                    "org_id TYPE int USING 1 - org_id"
+                };
+                self.migrate(&format!("ALTER TABLE {table} ALTER {change}")).await?;
+            }
+            Fault::ClockJump(node, seconds) => self.machine(node).set_clock_offset(seconds)?,
+            Fault::StallClients => self.crowd.stall(10, duration),
+            Fault::ReconnectWave => self.crowd.disconnect(duration),
+        }
+        Ok(())
+    }
+
+    pub async fn heal(&mut self, fault: Fault) -> Result<()> {
+        match fault {
+            Fault::Kill(node) | Fault::Restart(node) | Fault::EmptyDisk(node) => self.node(node).respawn()?,
+            Fault::Pause(node) => self.node(node).resume(),
+            Fault::KillNats(server) | Fault::WipeNats(server) => self.cluster.nats.restart(server).await?,
+            Fault::PauseNats(server) => {
+                self.cluster.nats.process(server).iter().for_each(|server| server.resume())
+            }
+            Fault::KillEverything => {
+                self.cluster.nodes().try_for_each(|node| node.respawn())?;
+                for server in 0..3 {
+                    self.cluster.nats.restart(server).await?;
+                }
+            }
+            Fault::CrashPostgres | Fault::RestartPostgres => self.postgres.restart().await?,
+            Fault::PausePostgres => self.postgres.resume(),
+            Fault::Network(wire, trouble) => {
+                for proxy in self.proxies(wire) {
+                    if trouble == Trouble::Reset {
+                        proxy.reset();
+                    }
+                    proxy.set(Link::default());
+                }
+            }
+            Fault::OldDisk(node) | Fault::CorruptDisk(node) => {
+                self.node(node).kill();
+                let data_dir = self.node(node).data_dir();
+                block_in_place(|| match fault {
+                    Fault::OldDisk(_) => self.machine(node).restore(&data_dir),
+                    _ => corrupt(&data_dir, &mut self.random),
+                })?;
+                self.node(node).respawn()?;
+            }
+            Fault::FullDisk(node) => self.machine(node).set_disk_full(false)?,
+            Fault::PassingStore => drop(self.cluster.store.pop()),
+            Fault::Failover => self.fail_over().await?,
+            Fault::ClockJump(node, _) => self.machine(node).set_clock_offset(0)?,
+            Fault::DropSlot
+            | Fault::HarmlessMigration
+            | Fault::RewritingMigration(_)
+            | Fault::StallClients
+            | Fault::ReconnectWave => {}
+        }
+        Ok(())
+    }
+
+    /// Copies the disk of a frozen node. Half the time an earlier copy is kept instead.
+    fn back_up(&mut self, node: Node) -> Result<()> {
+        if self.random.random() && self.machine(node).has_backup() {
+            return Ok(());
+        }
+        self.node(node).pause();
+        let data_dir = self.node(node).data_dir();
+        block_in_place(|| self.machine(node).back_up(&data_dir))?;
+        self.node(node).resume();
+        Ok(())
+    }
+
+    async fn drop_slots(&self) -> Result<()> {
+        let theirs = format!(
+            "FROM pg_replication_slots WHERE slot_type = 'logical' AND slot_name <> '{}'",
+            Capture::SLOT
+        );
+        let sql = format!(
+            "DO $$ BEGIN
+               PERFORM pg_terminate_backend(active_pid) {theirs};
+               FOR attempt IN 1..1000 LOOP
+                 EXIT WHEN NOT EXISTS (SELECT {theirs} AND active);
+                 PERFORM pg_sleep(0.001);
+               END LOOP;
+               PERFORM pg_drop_replication_slot(slot_name) {theirs};
+             END $$"
+        );
+        eventually("the slot to be free", Duration::from_secs(30), || self.postgres.execute(&sql)).await
+    }
+
+    async fn migrate(&self, sql: &str) -> Result<()> {
+        // It can lose a deadlock to a writer.
+        let attempt = || async { migrate(&self.postgres.connect().await?, sql).await };
+        eventually("a migration", Duration::from_secs(30), attempt).await
+    }
+
+    /// No subscription is sent the columns of these tables.
+    async fn migrate_harmlessly(&mut self) -> Result<()> {
+        let name = format!("extra_{}", self.random.random::<u32>());
+        let choices = [
+            format!("ALTER TABLE projects ADD {name} int DEFAULT 7"),
+            format!("ALTER TABLE team_projects ADD {name} text"),
+            format!("CREATE INDEX {name} ON tasks (priority)"),
+        ];
+        let sql = &choices[self.random.random_range(0..choices.len())];
+        self.migrate(sql).await
+    }
+
+    async fn leave_a_replica_behind(&mut self) -> Result<()> {
+        let mut replica = self.postgres.replica().await?;
+        replica.stop().await;
+        self.replica = Some(replica);
+        Ok(())
+    }
+
+    /// The new primary lacks all that was committed, and delivered, during the fault.
+    async fn fail_over(&mut self) -> Result<()> {
+        let _paused = self.writers.pause().await;
+        self.finish_history().await?;
+        self.postgres.fail_over_to(self.replica.take().context("no replica")?).await?;
+        self.capture = Some(Capture::begin(&self.postgres.url()).await?);
+        Ok(())
+    }
+}
+
+fn link(trouble: Trouble) -> Link {
+    match trouble {
+        Trouble::Cut | Trouble::Reset => Link::CUT,
+        Trouble::CutOutward => Link { block_to_server: true, ..Link::default() },
+        Trouble::CutInward => Link { block_to_client: true, ..Link::default() },
+        Trouble::Delay => Link { delay: Duration::from_millis(300), ..Link::default() },
+        Trouble::Loss => Link { loss_percent: 20, ..Link::default() },
+    }
+}
