@@ -51,6 +51,7 @@ impl Nodes {
             transport,
             place: Place::start(None),
             events: 0,
+            rejected: false,
             places: None,
             progress: Arc::default(),
         };
@@ -94,6 +95,8 @@ pub struct Client {
     transport: Transport,
     place: Place,
     events: usize,
+    /// It got a status after which Electric's client does not ask again.
+    rejected: bool,
     /// Each place that it has been at, and how many events it had by then.
     places: Option<Vec<(Place, usize)>>,
     pub(crate) progress: Arc<Progress>,
@@ -161,14 +164,15 @@ impl Client {
     }
 
     pub async fn follow(&mut self) -> std::convert::Infallible {
-        loop {
+        while !self.rejected {
             self.request().await;
         }
+        std::future::pending().await
     }
 
     /// Asks without `live` until it is up to date at `position` or later.
     pub async fn catch_up(&mut self, position: Position) {
-        loop {
+        while !self.rejected {
             self.place.live = false;
             self.request().await;
             if self.place.live {
@@ -248,6 +252,7 @@ impl Client {
 
     fn refused(&mut self, status: u16, handle: Option<String>) -> Result<()> {
         if status != 409 {
+            self.rejected = status < 500 && status != 429;
             bail!("status {status}");
         }
         self.record(Event::Refetch);

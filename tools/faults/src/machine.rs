@@ -1,7 +1,6 @@
 //! A node's clock and disk. Linux only.
 
 use std::fs::{self, File};
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -9,8 +8,6 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use rand::{Rng, seq::IndexedRandom};
 use sv_testbed::{EngineOptions, Scratch, install};
-
-const SOURCE: &str = include_str!("machine.c");
 
 pub struct Machine {
     controls: File,
@@ -51,25 +48,14 @@ impl Machine {
 }
 
 fn library() -> Result<PathBuf> {
-    let mut hasher = DefaultHasher::new();
-    SOURCE.hash(&mut hasher);
-    let folder = install::cached(&format!("machine-{:x}", hasher.finish()), |folder| {
-        fs::write(folder.join("machine.c"), SOURCE)?;
-        run(Command::new("cc")
-            .args("-shared -fPIC -O2 -o machine.so machine.c -ldl".split(' '))
-            .current_dir(folder))
-    })?;
-    Ok(folder.join("machine.so"))
-}
-
-fn run(command: &mut Command) -> Result<()> {
-    ensure!(command.status()?.success(), "{command:?} failed");
-    Ok(())
+    let source = [("machine.c", include_str!("machine.c"))];
+    Ok(install::built(&source, "cc -shared -fPIC -O2 -o machine.so machine.c -ldl")?.join("machine.so"))
 }
 
 fn copy(from: &Path, to: &Path) -> Result<()> {
     let _ = fs::remove_dir_all(to);
-    run(Command::new("cp").arg("-a").arg(from).arg(to))
+    ensure!(Command::new("cp").arg("-a").arg(from).arg(to).status()?.success(), "copying {from:?} failed");
+    Ok(())
 }
 
 /// Damages up to three files: flips bits, zeroes a block, or cuts the end off.

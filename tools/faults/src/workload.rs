@@ -84,7 +84,7 @@ impl Workload {
                 Query { full_replica: true, ..tasks(&format!("assignee_id = $1 OR project_id IN {visible}")) }
             }
             17 => tasks(&format!("assignee_id = $1 AND project_id NOT IN {visible}")),
-            _ if user % 10 == 0 => tasks("priority > 8 AND id % 50 < $1 % 3 + 1"),
+            _ if user.is_multiple_of(10) => tasks("priority > 8 AND id % 50 < $1 % 3 + 1"),
             _ => Query::new("team_members", &format!("team_id > 0 AND team_id IN ({TEAMS_OF_USER})"))
                 .param(user),
         }

@@ -1,6 +1,7 @@
 //! Fetches the programs that tests need, once per machine and user.
 
 use std::fs::{self, File};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -38,6 +39,15 @@ pub fn cached(name: &str, fill: impl FnOnce(&Path) -> Result<()>) -> Result<Path
         fs::rename(&partial, &folder)?;
     }
     Ok(folder)
+}
+
+/// A cached folder with these files, in which `command` has been run. A change to a file makes a new one.
+pub fn built(files: &[(&str, &str)], command: &str) -> Result<PathBuf> {
+    let digest = BuildHasherDefault::<DefaultHasher>::new().hash_one((files, command));
+    cached(&format!("built-{digest:x}"), |folder| {
+        files.iter().try_for_each(|(name, text)| fs::write(folder.join(name), text))?;
+        run(Command::new("sh").args(["-c", command]).current_dir(folder)).map(drop)
+    })
 }
 
 /// The folder with `postgres` and `initdb` of a major version, from npm.
