@@ -1,0 +1,4 @@
+mod predicate;
+mod random;
+mod stories;
+mod world;
