@@ -11,8 +11,6 @@ use crate::held::{Held, SLICE, Stop, persist};
 use crate::node::turn;
 use crate::{Candidate, Event, Refusal, Subscription};
 
-/// Each transaction that moves rows costs a read, so a page ends after this many.
-const MOVES_PER_PAGE: usize = 64;
 /// With more touches than this, one read of a subscription's own groups pays for itself.
 const FEW_TOUCHES: usize = 2;
 
@@ -98,7 +96,7 @@ impl CatchUp<'_> {
     ) -> Result<Caught, Stop> {
         let relevant =
             if touches.len() > FEW_TOUCHES { self.relevant(groups, all, through).await? } else { None };
-        let (mut items, mut moves) = (all, 0);
+        let mut items = all;
         for touches in touches.chunk_by(|a, b| a.position == b.position) {
             let Touch { position, xid, .. } = touches[0];
             let mut moved = self.held.read(|reader| reader.moves(position, touches))?;
@@ -111,9 +109,9 @@ impl CatchUp<'_> {
             let (changed, later) = items.split_at(items.partition_point(|item| item.position <= position));
             self.decide(groups, changed, None)?;
             let within = self.moved(position, xid, moved, None).await?;
-            (items, moves) = (later, moves + 1);
+            items = later;
             if within.is_some()
-                || moves == MOVES_PER_PAGE
+                || self.held.time_is_up()
                 || self.bytes >= self.subscription.node.config.page_bytes
             {
                 return Ok(self.finish(position, within));

@@ -10,8 +10,6 @@ use crate::{Refusal, Subscription};
 
 /// Groups are asked for this many at a time, so that a page does not wait for fills that it will not use.
 const WINDOW: usize = 512;
-/// A filter that rejects nearly every row still ends its page after this many reads.
-const READS_PER_PAGE: usize = 64;
 
 pub struct SyncPage {
     pub rows: Vec<Row>,
@@ -33,7 +31,7 @@ impl Subscription {
         let _turn = turn(if is_scan { &node.scans } else { &node.first_syncs }).await?;
         let reach = held.read(|reader| reader.at(at).reach())?;
         let (mut rows, mut bytes) = (Vec::new(), 0);
-        for _ in 0..READS_PER_PAGE {
+        loop {
             let start =
                 after.as_ref().map_or(0, |cursor| reach.partition_point(|group| *group < cursor.group));
             let end = reach.len().min(start + WINDOW);
@@ -74,10 +72,9 @@ impl Subscription {
             // The empty key comes before every primary key.
             let next_window = |group| Cursor { position: at, group, primary_key: Key::default() };
             after = page.more.or_else(|| reach.get(end).cloned().map(next_window));
-            if after.is_none() {
-                break;
+            if after.is_none() || held.time_is_up() {
+                return Ok(SyncPage { rows, more: after });
             }
         }
-        Ok(SyncPage { rows, more: after })
     }
 }

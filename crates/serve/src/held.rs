@@ -3,6 +3,7 @@
 use sv_log::Position;
 use sv_query::EvalError;
 use sv_views::{Cover, Hold, Reader, UNCOVERED};
+use tokio::time::Instant;
 
 use crate::state::State;
 use crate::{Refusal, Subscription};
@@ -10,9 +11,13 @@ use crate::{Refusal, Subscription};
 /// Rows are decided this many at a time, since the follower may be waiting for the lock.
 pub(crate) const SLICE: usize = 256;
 
+/// Each level of nesting takes two, to load and to extend, and a value that enters meanwhile takes more.
+const LOAD_ROUNDS: usize = 64;
+
 pub(crate) struct Held<'a> {
     subscription: &'a Subscription,
     hold: Hold,
+    taken: Instant,
 }
 
 pub(crate) enum Stop {
@@ -50,32 +55,43 @@ impl Subscription {
             return Err(Refusal::Refetch("schema").into());
         }
         node.pass(shared.identity.epoch, position).await?;
-        let held = Held { subscription: self, hold: node.state.write().views.hold(position) };
-        loop {
+        let mut held = self.take_hold(position);
+        for _ in 0..LOAD_ROUNDS {
             let loads = {
                 let state = &mut *node.state.write();
                 held.reader(state)?;
-                if state.mid_transaction {
-                    None
-                } else {
-                    match state.views.cover(&shared.plan, &shared.params, position) {
-                        Ok(cover) => {
-                            state.go_live(shared.id);
-                            return Ok((held, cover));
-                        }
-                        Err(missing) => Some(state.load(node, position, missing)),
+                match (!state.mid_transaction)
+                    .then(|| state.views.cover(&shared.plan, &shared.params, position))
+                {
+                    Some(Ok(cover)) => {
+                        state.go_live(shared.id);
+                        return Ok((held, cover));
                     }
+                    Some(Err(missing)) => Some(state.load(node, position, missing)),
+                    None => None,
                 }
             };
             match loads {
                 Some(loads) => loads.await?,
                 None => node.between_transactions().await?,
             }
+            // Progress renews the lease.
+            held = self.take_hold(position);
         }
+        Err(Stop::CutLoose)
+    }
+
+    fn take_hold(&self, position: Position) -> Held<'_> {
+        Held { subscription: self, hold: self.node.state.write().views.hold(position), taken: Instant::now() }
     }
 }
 
 impl Held<'_> {
+    /// A page that needs many reads ends early, so that it keeps its progress instead of losing its lease.
+    pub fn time_is_up(&self) -> bool {
+        self.taken.elapsed() > self.subscription.node.config.lease / 16
+    }
+
     fn reader<'a>(&'a self, state: &'a State) -> Result<Reader<'a>, Stop> {
         let shared = &self.subscription.shared;
         if let Some(ended) = &shared.tail.lock().ended {
