@@ -84,8 +84,8 @@ impl Node {
     /// there is nobody to take it. The caller bounds the wait.
     pub async fn leave(&self) {
         self.leaving.store(true, Ordering::Relaxed);
-        sleep(NOTICE).await;
         let Some(store) = &self.store else { return };
+        sleep(NOTICE).await;
         loop {
             let placement = self.roster.placement();
             let mut places = store.status().complete.iter().map(|shard| placement.of(shard));

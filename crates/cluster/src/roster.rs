@@ -40,6 +40,7 @@ struct State {
     clock: Duration,
     last_heard: Option<Instant>,
     nodes: BTreeMap<NodeId, Node>,
+    met_a_store: bool,
     /// Worked out on first use after a change.
     placement: Option<Arc<Placement>>,
 }
@@ -113,11 +114,12 @@ impl Roster {
 
     pub fn hear(&self, announcement: Announcement) {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        let State { clock, last_heard, nodes, placement } = &mut *state;
+        let State { clock, last_heard, nodes, met_a_store, placement } = &mut *state;
         let was_new = *clock < self.patience;
         *clock += last_heard.replace(now).map_or(Duration::ZERO, |last| (now - last).min(ANNOUNCE_EVERY));
         let mut changed = was_new && *clock >= self.patience;
 
+        *met_a_store |= announcement.shards.is_some();
         let member = Arc::new(announcement);
         let node = nodes.entry(member.id).or_insert_with(|| {
             tracing::info!(node = %format_args!("{:016x}", member.id.0), member.address, "a node has joined");
@@ -125,7 +127,7 @@ impl Roster {
             Node { member: member.clone(), heard: *clock, suspected: None, standing: Standing::Well }
         });
         changed |= node.member != member;
-        (node.member, node.heard) = (member, *clock);
+        (node.member, node.heard) = (member.clone(), *clock);
         node.suspected.take_if(|since| now - *since >= PENALTY);
 
         nodes.retain(|id, node| {
@@ -136,11 +138,13 @@ impl Roster {
                 _ if node.suspected.is_some() => Standing::Suspected,
                 _ => Standing::Well,
             };
-            changed |= std::mem::replace(&mut node.standing, standing) != standing || silence > self.patience;
-            if silence > self.patience {
+            // A node that comes back with an empty disk has a new id, and its old self is not worth waiting for.
+            let gone = silence > self.patience || silence >= QUIET && node.member.address == member.address;
+            changed |= std::mem::replace(&mut node.standing, standing) != standing || gone;
+            if gone {
                 tracing::info!(node = %format_args!("{:016x}", id.0), node.member.address, "a node has gone");
             }
-            silence <= self.patience
+            !gone
         });
         if changed {
             *placement = None;
@@ -162,6 +166,15 @@ impl Roster {
     /// Whether this node has listened for long enough to know everyone who is up.
     pub fn is_settled(&self) -> bool {
         self.state.lock().clock >= SETTLED
+    }
+
+    pub fn has_met_a_store(&self) -> bool {
+        self.state.lock().met_a_store
+    }
+
+    /// Whether no announcement has come for a long while, not even this node's own.
+    pub fn is_cut_off(&self) -> bool {
+        self.state.lock().last_heard.is_none_or(|heard| heard.elapsed() > ABSENT)
     }
 
     /// The node, and whether it has gone silent.

@@ -7,6 +7,8 @@ use clap::builder::{BoolishValueParser, NonEmptyStringValueParser};
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use humantime::parse_duration;
 
+use crate::cluster::{ClusterArguments, StatusArguments};
+
 /// Keeps live, filtered subsets of Postgres rows flowing to Electric clients.
 #[derive(Parser)]
 #[command(version)]
@@ -19,6 +21,8 @@ pub struct Arguments {
 pub enum Command {
     /// Run a node.
     Serve(Box<ServeArguments>),
+    /// Show the roles, position, lag and load of each node of a cluster.
+    Status(StatusArguments),
     /// Check a database, and print the SQL that fixes it.
     Doctor(SourceArguments),
     /// Remove the engine's slot, publication and triggers from a database.
@@ -51,6 +55,8 @@ pub struct ServeArguments {
     pub http: HttpArguments,
     #[command(flatten)]
     pub limits: LimitArguments,
+    #[command(flatten)]
+    pub cluster: ClusterArguments,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -65,7 +71,7 @@ pub struct SourceArguments {
     /// The Postgres to follow. Only nodes that ingest need it.
     #[arg(long, env = "SHAREDVIEW_DATABASE_URL", value_name = "URL", hide_env_values = true)]
     pub database_url: Option<String>,
-    /// Names the engine's schema, publication and slot, so that several can follow one database.
+    /// Names the engine's schema, publication, slot and stream, so that several can follow one database.
     #[arg(long, env = "SHAREDVIEW_NAME", default_value = "sharedview")]
     pub name: String,
     /// The connections for reading rows, however large the cluster is.
@@ -192,7 +198,7 @@ fn period(text: &str) -> Result<Duration, String> {
     Some(period).filter(|period| !period.is_zero()).ok_or("it must be more than zero".into())
 }
 
-fn size(text: &str) -> Result<usize, String> {
+pub fn size(text: &str) -> Result<usize, String> {
     let bytes = usize::try_from(text.parse::<bytesize::ByteSize>()?.as_u64()).ok();
     bytes.filter(|bytes| *bytes > 0).ok_or("it must be more than zero".into())
 }

@@ -1,6 +1,7 @@
 //! The `sharedview` program: configuration, and the wiring between roles.
 
 mod arguments;
+mod cluster;
 mod database;
 mod process;
 mod roles;
@@ -19,6 +20,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 fn main() -> ExitCode {
     let outcome = match Arguments::parse().command {
         Command::Serve(arguments) => serve::run(&arguments),
+        Command::Status(arguments) => cluster::print_status(&arguments),
         Command::Doctor(source) => database::doctor(&source),
         Command::Uninstall(source) => database::uninstall(&source),
     };

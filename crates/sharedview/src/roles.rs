@@ -13,6 +13,7 @@ use sv_store::{DirectoryDisk, StoreNode};
 use crate::arguments::ServeArguments;
 
 /// The roles that this process runs.
+#[derive(Clone)]
 pub struct Roles {
     pub ingester: Option<Arc<Ingester>>,
     pub store: Option<Arc<StoreNode>>,

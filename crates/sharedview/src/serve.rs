@@ -11,6 +11,7 @@ use sv_ports::Ingest;
 use sv_serve::Serve;
 
 use crate::arguments::{AccessArguments, ServeArguments};
+use crate::cluster::{self, Membership};
 use crate::roles::Roles;
 use crate::{process, telemetry};
 
@@ -38,11 +39,18 @@ async fn serve(arguments: &ServeArguments) -> Result<()> {
     let config = http_config(arguments)?;
     let metrics = telemetry::start_metrics()?;
 
-    let node = Arc::new(Node { roles: Roles::start(arguments).await?, metrics });
+    let (roles, membership) = match arguments.cluster.nats.nats {
+        None => (Roles::start(arguments).await?, None),
+        Some(_) => cluster::start(arguments).await.map(|(roles, membership)| (roles, Some(membership)))?,
+    };
+    let node = Arc::new(Node { roles, membership, metrics });
     let server = Server::bind(address, tls, config, access, node.clone());
     let server = server.with_context(|| format!("cannot listen on {listen}"))?;
     tracing::info!(address = %server.address()?, version = env!("CARGO_PKG_VERSION"), "listening");
     server.run(process::stop_signal(http.drain_notice)?).await;
+    if let Some(membership) = &node.membership {
+        membership.leave().await;
+    }
     node.roles.stop().await;
     Ok(())
 }
@@ -89,6 +97,7 @@ fn access(arguments: &AccessArguments) -> Result<Access> {
 
 struct Node {
     roles: Roles,
+    membership: Option<Membership>,
     metrics: PrometheusHandle,
 }
 
@@ -98,7 +107,8 @@ impl sv_http::Node for Node {
     }
 
     fn health(&self) -> Result<(), String> {
-        self.roles.health()
+        self.roles.health()?;
+        self.membership.as_ref().map_or(Ok(()), |membership| membership.health(&self.roles))
     }
 
     fn metrics(&self) -> String {

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 pub use dialer::Dialer;
 pub use handshake::{Credentials, Tls};
 pub use listener::listen;
-pub use nats::{Channel, NodeStatus};
+pub use nats::{Channel, reachable, survey};
 
 use crate::wire::Frames;
 

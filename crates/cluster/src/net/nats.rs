@@ -3,12 +3,16 @@
 //! Serve nodes only listen. The traffic is therefore the store and ingest nodes times all nodes, and a
 //! serve node's own share of it does not grow with the number of serve nodes.
 
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
 use std::time::Duration;
 
-use async_nats::Client;
+use async_nats::connection::State;
+use async_nats::{Client, ServerAddr};
 use bytes::Bytes;
-use futures::StreamExt;
-use serde::{Deserialize, Serialize};
+use futures::{Stream, StreamExt, stream};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
@@ -16,50 +20,30 @@ use crate::wire::Secret;
 use crate::{Node, Roster};
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+const CONCURRENT_REPORTS: usize = 16;
 
-/// One line of `sharedview status`. It travels as JSON, so that any version can read any other's.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct NodeStatus {
-    pub id: String,
-    pub version: String,
-    pub address: String,
-    pub roles: Vec<String>,
-    /// `active`, or why it is not.
-    pub state: String,
-    pub leading: bool,
-    pub epoch: Option<String>,
-    /// That of whichever of its roles is furthest behind.
-    pub position: Option<u64>,
-    /// From the source's commit to this node, for the newest transaction.
-    pub lag_ms: Option<u64>,
-    pub subscriptions: Option<usize>,
-    pub shards: Option<usize>,
-    pub shards_complete: Option<usize>,
-    pub stored_bytes: Option<u64>,
-    pub memory_bytes: Option<u64>,
-    pub cores: Option<f64>,
-}
-
-/// One cluster's subjects.
+/// One cluster's subjects. Each of its tasks runs until it is dropped.
 #[derive(Clone)]
 pub struct Channel {
     client: Client,
-    members: String,
-    status: String,
+    prefix: String,
+    secret: Secret,
 }
 
 impl Channel {
-    pub fn new(client: Client, prefix: &str) -> Channel {
-        Channel { client, members: format!("{prefix}.members"), status: format!("{prefix}.status") }
+    pub fn new(client: Client, prefix: &str, secret: Secret) -> Channel {
+        Channel { client, prefix: prefix.to_owned(), secret }
     }
 
-    /// Feeds the roster until it is dropped.
-    pub async fn hear(&self, secret: &Secret, roster: &Roster) -> Result<(), async_nats::Error> {
-        let mut messages = self.client.subscribe(self.members.clone()).await?;
-        let mut complained = None::<Instant>;
+    /// The client subscribes again by itself after a reconnect, so this fails only once it has closed.
+    async fn subscribe(&self, subject: &str) -> impl Stream<Item = async_nats::Message> + Unpin + use<> {
+        stream::iter(self.client.subscribe(format!("{}.{subject}", self.prefix)).await).flatten()
+    }
+
+    pub async fn hear(self, roster: Arc<Roster>) {
+        let (mut messages, mut complained) = (self.subscribe("members").await, None::<Instant>);
         while let Some(message) = messages.next().await {
-            match secret.open(&message.payload) {
+            match self.secret.open(&message.payload) {
                 Ok(announcement) => roster.hear(announcement),
                 Err(error) if complained.is_none_or(|at| at.elapsed() > COMPLAIN_EVERY) => {
                     tracing::error!(%error, "ignoring an announcement");
@@ -68,43 +52,65 @@ impl Channel {
                 Err(_) => {}
             }
         }
-        Err("the NATS client has closed".into())
     }
 
-    /// Runs the node until it is dropped. While NATS is away, only its newest announcement waits.
-    pub async fn announce(&self, secret: &Secret, node: &Node) {
+    /// Runs the node. While NATS is away nothing queues, since an old announcement is worse than none.
+    pub async fn announce(self, node: Arc<Node>) {
         let (newest, mut unsent) = watch::channel(Bytes::new());
         let send = async {
             while unsent.changed().await.is_ok() {
                 let sealed = unsent.borrow_and_update().clone();
-                if self.client.connection_state() == async_nats::connection::State::Connected {
-                    self.client.publish(self.members.clone(), sealed).await.ok();
+                if self.client.connection_state() == State::Connected {
+                    self.client.publish(format!("{}.members", self.prefix), sealed).await.ok();
                 }
             }
         };
-        tokio::join!(node.run(|announcement| drop(newest.send_replace(secret.seal(announcement)))), send);
+        tokio::join!(
+            node.run(|announcement| drop(newest.send_replace(self.secret.seal(announcement)))),
+            send
+        );
     }
 
-    /// Answers [`Channel::survey`] until it is dropped.
-    pub async fn report(&self, mut status: impl AsyncFnMut() -> NodeStatus) -> Result<(), async_nats::Error> {
-        let mut requests = self.client.subscribe(self.status.clone()).await?;
-        while let Some(request) = requests.next().await {
-            if let Some(inbox) = request.reply {
-                self.client.publish(inbox, serde_json::to_vec(&status().await)?.into()).await.ok();
+    /// Answers each [`survey`].
+    pub async fn report<F: Future<Output: Serialize>>(self, status: impl Fn() -> F) {
+        let answer = async |request: async_nats::Message| {
+            let status = serde_json::to_vec(&status().await).ok()?;
+            self.client.publish(request.reply?, status.into()).await.ok()
+        };
+        let requests = self.subscribe("status").await;
+        requests.map(answer).buffer_unordered(CONCURRENT_REPORTS).count().await;
+    }
+}
+
+/// Asks every node for its status, and collects answers until none has come for `quiet`.
+pub async fn survey<T: DeserializeOwned>(
+    client: &Client,
+    prefix: &str,
+    quiet: Duration,
+) -> Result<Vec<T>, async_nats::Error> {
+    let inbox = client.new_inbox();
+    let mut replies = client.subscribe(inbox.clone()).await?;
+    client.publish_with_reply(format!("{prefix}.status"), inbox, Bytes::new()).await?;
+    let mut nodes = Vec::new();
+    while let Ok(Some(reply)) = timeout(quiet, replies.next()).await {
+        nodes.extend(serde_json::from_slice(&reply.payload));
+    }
+    Ok(nodes)
+}
+
+/// Where others can reach a listener: a wildcard becomes the address from which this host reaches NATS.
+pub async fn reachable(listening: SocketAddr, nats_urls: &str) -> Option<SocketAddr> {
+    if !listening.ip().is_unspecified() {
+        return Some(listening);
+    }
+    for server in nats_urls.split(',').filter_map(|url| url.trim().parse::<ServerAddr>().ok()) {
+        for address in server.socket_addrs().await.into_iter().flatten() {
+            // Connecting a datagram socket only looks up the route. Nothing is sent.
+            let socket = UdpSocket::bind((listening.ip(), 0)).ok()?;
+            if let Ok(local) = socket.connect(address).and_then(|()| socket.local_addr()) {
+                return Some(SocketAddr::new(local.ip().to_canonical(), listening.port()));
             }
         }
-        Err("the NATS client has closed".into())
     }
-
-    /// Asks every node, and collects answers until none has come for `quiet`.
-    pub async fn survey(&self, quiet: Duration) -> Result<Vec<NodeStatus>, async_nats::Error> {
-        let inbox = self.client.new_inbox();
-        let mut replies = self.client.subscribe(inbox.clone()).await?;
-        self.client.publish_with_reply(self.status.clone(), inbox, Default::default()).await?;
-        let mut nodes = Vec::new();
-        while let Ok(Some(reply)) = timeout(quiet, replies.next()).await {
-            nodes.extend(serde_json::from_slice::<NodeStatus>(&reply.payload));
-        }
-        Ok(nodes)
-    }
+    None
 }

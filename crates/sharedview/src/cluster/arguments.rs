@@ -1,0 +1,105 @@
+//! The flags that make a process one node of a cluster.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::builder::NonEmptyStringValueParser;
+use clap::{Args, ValueEnum};
+use humantime::parse_duration;
+use sv_jetstream::{Nats, Options};
+
+use crate::arguments::size;
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Role {
+    Ingest,
+    Store,
+    Serve,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct ClusterArguments {
+    #[command(flatten)]
+    pub nats: NatsArguments,
+    /// What this node does [default: all three].
+    #[arg(long, env = "SHAREDVIEW_ROLES", value_name = "ROLE,...", value_delimiter = ',', requires = "nats")]
+    pub roles: Vec<Role>,
+    /// Where to answer other nodes. A node that only serves needs none.
+    #[arg(long, env = "SHAREDVIEW_PEER_LISTEN", value_name = "HOST:PORT", requires = "nats")]
+    pub peer_listen: Option<String>,
+    /// Where other nodes should call [default: --peer-listen, with a wildcard made this host's address].
+    #[arg(long, env = "SHAREDVIEW_PEER_ADVERTISE", value_name = "HOST:PORT", requires = "peer_listen")]
+    pub peer_advertise: Option<String>,
+    /// What nodes prove to each other that they know [default: --secret].
+    #[arg(long, env = "SHAREDVIEW_PEER_SECRET", value_name = "SECRET", hide_env_values = true)]
+    #[arg(value_parser = NonEmptyStringValueParser::new())]
+    pub peer_secret: Option<String>,
+    /// A PEM certificate chain for the advertised host. With it, nodes speak only TLS to each other.
+    #[arg(long, env = "SHAREDVIEW_PEER_TLS_CERTIFICATE", value_name = "FILE")]
+    #[arg(requires_all = ["peer_tls_key", "peer_tls_ca"])]
+    pub peer_tls_certificate: Option<PathBuf>,
+    /// That certificate's private key, in PEM.
+    #[arg(long, env = "SHAREDVIEW_PEER_TLS_KEY", value_name = "FILE", requires = "peer_tls_certificate")]
+    pub peer_tls_key: Option<PathBuf>,
+    /// The authority that signed the other nodes' certificates, in PEM.
+    #[arg(long, env = "SHAREDVIEW_PEER_TLS_CA", value_name = "FILE", requires = "peer_tls_certificate")]
+    pub peer_tls_ca: Option<PathBuf>,
+    /// How long a silent store node is expected back, before clients that need its history must refetch.
+    #[arg(long, env = "SHAREDVIEW_PEER_PATIENCE", value_name = "TIME", default_value = "30s")]
+    #[arg(value_parser = parse_duration)]
+    pub peer_patience: Duration,
+    /// How long a stopping store node waits for others to copy shards that only it has.
+    #[arg(long, env = "SHAREDVIEW_HANDOVER_TIMEOUT", value_name = "TIME", default_value = "10m")]
+    #[arg(value_parser = parse_duration)]
+    pub handover_timeout: Duration,
+    /// Memory for a serve node's copies of the groups that it reads most.
+    #[arg(long, env = "SHAREDVIEW_HOT_GROUP_BYTES", value_name = "SIZE", default_value = "64MiB")]
+    #[arg(value_parser = size)]
+    pub hot_group_bytes: usize,
+}
+
+impl ClusterArguments {
+    pub fn has(&self, role: Role) -> bool {
+        self.roles.is_empty() || self.roles.contains(&role)
+    }
+}
+
+#[derive(Args)]
+pub struct NatsArguments {
+    /// The cluster's NATS servers. A URL may carry `user:password@` or `token@`.
+    #[arg(long, env = "SHAREDVIEW_NATS", value_name = "URL,...", hide_env_values = true)]
+    pub nats: Option<String>,
+    /// A NATS `.creds` file.
+    #[arg(long, env = "SHAREDVIEW_NATS_CREDENTIALS", value_name = "FILE")]
+    pub nats_credentials: Option<PathBuf>,
+    /// The authority that signed the NATS servers' certificates, in PEM. With it, TLS is required.
+    #[arg(long, env = "SHAREDVIEW_NATS_TLS_CA", value_name = "FILE")]
+    pub nats_tls_ca: Option<PathBuf>,
+    /// A PEM certificate, for NATS servers that ask for one.
+    #[arg(long, env = "SHAREDVIEW_NATS_TLS_CERTIFICATE", value_name = "FILE", requires = "nats_tls_key")]
+    pub nats_tls_certificate: Option<PathBuf>,
+    /// The private key of the certificate for NATS, in PEM.
+    #[arg(long, env = "SHAREDVIEW_NATS_TLS_KEY", value_name = "FILE", requires = "nats_tls_certificate")]
+    pub nats_tls_key: Option<PathBuf>,
+}
+
+impl NatsArguments {
+    pub fn urls(&self) -> Result<&str> {
+        self.nats.as_deref().context("give --nats, such as nats://127.0.0.1:4222")
+    }
+
+    /// A `patient` connection waits for servers that are not up yet.
+    pub async fn connect(&self, name: &str, patient: bool) -> Result<Nats> {
+        let options = Options {
+            prefix: name.to_owned(),
+            credentials: self.nats_credentials.clone(),
+            root_certificates: self.nats_tls_ca.clone(),
+            client_certificate: self.nats_tls_certificate.clone().zip(self.nats_tls_key.clone()),
+            patient,
+            ..Options::new(self.urls()?)
+        };
+        Ok(Nats::connect(options).await?)
+    }
+}

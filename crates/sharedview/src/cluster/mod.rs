@@ -1,0 +1,135 @@
+//! Starts some of the roles as one node of a cluster: the same roles, joined by NATS and by calls to peers.
+
+mod arguments;
+mod status;
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use sv_cluster::net::{self, Channel, Credentials, Dialer, Tls};
+use sv_cluster::wire::Secret;
+use sv_cluster::{Cluster, HotGroups, Ingester, Node, Roster};
+use sv_ports::{Ingest, NodeId};
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+
+pub use arguments::ClusterArguments;
+use arguments::Role;
+pub use status::{StatusArguments, print_status};
+
+use crate::arguments::ServeArguments;
+use crate::roles::{Roles, log_config, start_ingest, start_serve, start_store};
+
+/// This process's place in the cluster.
+pub struct Membership {
+    node: Arc<Node>,
+    roster: Arc<Roster>,
+    handover_timeout: Duration,
+    _tasks: JoinSet<()>,
+}
+
+impl Membership {
+    pub fn health(&self, roles: &Roles) -> Result<(), String> {
+        match roles.serve {
+            Some(_) if !self.roster.has_met_a_store() => Err("no store node has announced itself".into()),
+            None if self.roster.is_cut_off() => Err("this node is cut off from NATS".into()),
+            _ => Ok(()),
+        }
+    }
+
+    pub async fn leave(&self) {
+        if tokio::time::timeout(self.handover_timeout, self.node.leave()).await.is_err() {
+            tracing::warn!("stopping with the only complete copy of some shards");
+        }
+    }
+}
+
+pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Membership)> {
+    let flags = &arguments.cluster;
+    let credentials = credentials(arguments)?;
+    let (listener, address) = listener(arguments).await?;
+    let nats = flags.nats.connect(&arguments.source.name, true).await?;
+    let log = nats.log(log_config(arguments));
+    let roster = Arc::new(Roster::new(flags.peer_patience));
+    let cluster =
+        Arc::new(Cluster::new(credentials.id, roster.clone(), Arc::new(Dialer::new(credentials.clone()))));
+
+    let mut roles = Roles { ingester: None, store: None, serve: None };
+    if flags.has(Role::Ingest) {
+        roles.ingester = Some(start_ingest(arguments, log.clone())?);
+    }
+    if flags.has(Role::Store) {
+        roles.store =
+            Some(start_store(arguments, None, log.clone(), cluster.clone(), cluster.clone()).await?);
+    }
+    if flags.has(Role::Serve) {
+        let store = Arc::new(HotGroups::start(cluster.clone(), &*log, flags.hot_group_bytes));
+        roles.serve = Some((start_serve(arguments, log, store, cluster.clone()), cluster as Arc<dyn Ingest>));
+    }
+
+    let ingester = roles.ingester.clone();
+    let ingester =
+        ingester.map(|it| Ingester { ingest: it.clone(), leads: Box::new(move || it.is_leader()) });
+    let store = roles.store.clone().map(|store| store as _);
+    let node = Arc::new(Node::new(credentials.id, address, ingester, store, roster.clone()));
+    let channel = Channel::new(nats.client(), nats.prefix(), credentials.secret.clone());
+    let mut tasks = JoinSet::new();
+    tasks.spawn(channel.clone().hear(roster.clone()));
+    if let Some(listener) = listener {
+        tasks.spawn(net::listen(listener, credentials, node.clone()));
+        tasks.spawn(channel.clone().announce(node.clone()));
+    }
+    let (reported, reporter) = (roles.clone(), node.clone());
+    tasks.spawn(channel.report(move || status::of(reported.clone(), reporter.announcement())));
+    Ok((roles, Membership { node, roster, handover_timeout: flags.handover_timeout, _tasks: tasks }))
+}
+
+fn credentials(ServeArguments { cluster, access, data_dir, .. }: &ServeArguments) -> Result<Credentials> {
+    let secret = cluster.peer_secret.as_deref().or(access.secret.as_deref());
+    let tls = match (&cluster.peer_tls_certificate, &cluster.peer_tls_key, &cluster.peer_tls_ca) {
+        (Some(certificate), Some(key), Some(authority)) => Some(Tls::load(certificate, key, authority)?),
+        _ => None,
+    };
+    let id = node_id(data_dir).context("cannot write to --data-dir")?;
+    Ok(Credentials { id, secret: Secret::new(secret.unwrap_or_default()), tls })
+}
+
+/// It stays with the disk, so that a node that restarts is given the shards that it already has.
+fn node_id(data_dir: &Path) -> std::io::Result<NodeId> {
+    let path = data_dir.join("node-id");
+    if let Some(id) = fs::read(&path).ok().and_then(|bytes| bytes.try_into().ok()) {
+        return Ok(NodeId(u64::from_be_bytes(id)));
+    }
+    let id: u64 = rand::random();
+    fs::write(&path, id.to_be_bytes())?;
+    File::open(&path)?.sync_all()?;
+    File::open(data_dir)?.sync_all()?;
+    Ok(NodeId(id))
+}
+
+/// The listener for peers, and its address. Nobody calls a node that only serves, so it goes by --listen.
+async fn listener(
+    ServeArguments { cluster, listen, .. }: &ServeArguments,
+) -> Result<(Option<TcpListener>, String)> {
+    let nats = cluster.nats.urls()?;
+    if !cluster.has(Role::Ingest) && !cluster.has(Role::Store) {
+        let address = match listen.parse() {
+            Ok(address) => net::reachable(address, nats).await,
+            Err(_) => None,
+        };
+        return Ok((None, address.map_or(listen.clone(), |address| address.to_string())));
+    }
+    let wanted = cluster.peer_listen.as_ref().context("give --peer-listen, such as 0.0.0.0:3001")?;
+    let listener = TcpListener::bind(wanted).await.with_context(|| format!("cannot listen on {wanted}"))?;
+    let address = match &cluster.peer_advertise {
+        Some(address) => address.clone(),
+        None => {
+            let address = net::reachable(listener.local_addr()?, nats).await;
+            address.context("cannot tell this host's address: give --peer-advertise")?.to_string()
+        }
+    };
+    Ok((Some(listener), address))
+}

@@ -1,0 +1,152 @@
+//! `sharedview status`: what each node says of itself, and the table that is made of it.
+
+use std::io::Write;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use sv_cluster::wire::Announcement;
+use sv_ports::{Ingest, StoreCopy};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::arguments::NatsArguments;
+use crate::roles::Roles;
+
+/// How long a node watches its own use of the processor.
+const SAMPLE: Duration = Duration::from_millis(200);
+/// The survey ends when no node has answered for this long.
+const QUIET: Duration = Duration::from_millis(600);
+
+#[derive(Args)]
+pub struct StatusArguments {
+    #[command(flatten)]
+    nats: NatsArguments,
+    /// The --name that the cluster runs under.
+    #[arg(long, env = "SHAREDVIEW_NAME", default_value = "sharedview")]
+    name: String,
+    /// Print JSON instead of a table.
+    #[arg(long)]
+    json: bool,
+}
+
+/// It travels as JSON, so that any version can read any other's.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NodeStatus {
+    id: String,
+    version: String,
+    address: String,
+    roles: Vec<String>,
+    /// `active`, `leaving`, or what is wrong.
+    state: String,
+    leading: bool,
+    epoch: Option<String>,
+    /// That of whichever of store and serve is further behind.
+    position: Option<u64>,
+    /// The end of the source's log, if the node leads.
+    head: Option<u64>,
+    /// The bytes of the source's log that it has yet to apply. It is worked out by whoever asks.
+    lag_bytes: Option<u64>,
+    subscriptions: Option<usize>,
+    shards: Option<usize>,
+    shards_complete: Option<usize>,
+    stored_bytes: Option<u64>,
+    memory_bytes: Option<u64>,
+    cores: f64,
+}
+
+pub async fn of(roles: Roles, announcement: Announcement) -> NodeStatus {
+    let (began, used) = (Instant::now(), processor_time());
+    let store = roles.store.as_ref().map(|store| store.status());
+    let serve = roles.serve.as_ref().map(|(serve, _)| serve.status());
+    let served = serve.as_ref().and_then(|serve| Some((serve.epoch?, serve.frontier)));
+    let frontier = store.iter().filter_map(|store| store.frontier).chain(served).min_by_key(|(_, at)| *at);
+    let head = match &roles.ingester {
+        Some(ingester) => timeout(SAMPLE, ingester.head()).await.ok().and_then(Result::ok),
+        None => None,
+    };
+    sleep_until(began + SAMPLE).await;
+    let names =
+        [("ingest", roles.ingester.is_some()), ("store", store.is_some()), ("serve", serve.is_some())];
+    let health = roles.health().map(|()| if announcement.leaving { "leaving" } else { "active" });
+    NodeStatus {
+        id: format!("{:016x}", announcement.id.0),
+        version: env!("CARGO_PKG_VERSION").to_owned(),
+        address: announcement.address,
+        roles: names.iter().filter(|(_, runs)| *runs).map(|(name, _)| name.to_string()).collect(),
+        state: health.map_or_else(|reason| reason, str::to_owned),
+        leading: announcement.leading == Some(true),
+        epoch: frontier.map(|(epoch, _)| epoch.to_string()),
+        position: frontier.map(|(_, position)| position.0),
+        head: head.map(|head| head.0),
+        lag_bytes: None,
+        subscriptions: serve.map(|serve| serve.subscriptions),
+        shards: store.as_ref().map(|store| store.kept.len()),
+        shards_complete: store.as_ref().map(|store| store.complete.len()),
+        stored_bytes: store.map(|store| store.held_bytes + store.history_bytes),
+        memory_bytes: resident_bytes(),
+        cores: (processor_time() - used) / began.elapsed().as_secs_f64(),
+    }
+}
+
+fn processor_time() -> f64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
+/// Only Linux says.
+fn resident_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
+    Some(line.trim_end_matches("kB").trim().parse::<u64>().ok()? * 1024)
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn print_status(arguments: &StatusArguments) -> Result<()> {
+    let nats = arguments.nats.connect(&arguments.name, false).await?;
+    let survey = sv_cluster::net::survey::<NodeStatus>(&nats.client(), nats.prefix(), QUIET).await;
+    let mut nodes = survey.map_err(|error| anyhow!(error))?;
+    ensure!(!nodes.is_empty(), "NATS is up, but no node named {:?} answers", arguments.name);
+    let head = nodes.iter().flat_map(|node| [node.head, node.position]).max().flatten();
+    for node in &mut nodes {
+        node.lag_bytes = head.zip(node.position).map(|(head, position)| head - position);
+    }
+    let order = |role: &String| ["ingest", "store", "serve"].iter().position(|name| name == role);
+    nodes.sort_by_key(|node| (node.roles.first().map(order), node.address.clone()));
+    let text = if arguments.json { serde_json::to_string_pretty(&nodes)? + "\n" } else { table(&nodes) };
+    Ok(std::io::stdout().write_all(text.as_bytes())?)
+}
+
+fn table(nodes: &[NodeStatus]) -> String {
+    let size = |bytes: Option<u64>| bytes.map(|bytes| ByteSize(bytes).to_string());
+    let row = |node: &NodeStatus| {
+        let cells = [
+            Some(node.address.clone()),
+            Some(node.roles.join(",").replace("ingest", if node.leading { "ingest*" } else { "ingest" })),
+            // As Postgres writes an LSN.
+            node.position.or(node.head).map(|lsn| format!("{:X}/{:X}", lsn >> 32, lsn as u32)),
+            size(node.lag_bytes),
+            node.subscriptions.map(|count| count.to_string()),
+            node.shards.zip(node.shards_complete).map(|(kept, complete)| format!("{complete}/{kept}")),
+            size(node.stored_bytes),
+            size(node.memory_bytes),
+            Some(format!("{:.2}", node.cores)),
+            Some(node.version.clone()),
+            Some(node.state.clone()),
+        ];
+        cells.map(|cell| cell.unwrap_or("-".into())).to_vec()
+    };
+    let header = "ADDRESS ROLES POSITION LAG SUBSCRIPTIONS SHARDS STORED MEMORY CORES VERSION STATE";
+    let rows: Vec<Vec<String>> =
+        [header.split(' ').map(Into::into).collect()].into_iter().chain(nodes.iter().map(row)).collect();
+    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+    let widths: Vec<_> = (0..rows[0].len()).map(width).collect();
+    let line = |row: &Vec<String>| {
+        let cells: String = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        cells.trim_end().to_owned() + "\n"
+    };
+    rows.iter().map(line).collect()
+}
