@@ -125,6 +125,9 @@ impl Appender {
         backlog: &Mutex<Backlog>,
         released: &watch::Sender<Result<Position, LogError>>,
     ) -> Result<Step, LogError> {
+        if self.shared.heard.borrow().forked == Some(self.epoch) {
+            return Ok(Step::Lost("a reader was given another history by an earlier leader"));
+        }
         let records = self.shared.records.clone();
         let mut end = match self.end.take() {
             Some(end) => end,

@@ -52,6 +52,13 @@ impl Shared {
     pub fn id(&self) -> u64 {
         self.config.seed
     }
+
+    pub fn report_fork(&self, epoch: Epoch) {
+        self.heard.send_modify(|heard| heard.forked = Some(epoch));
+        if let Some(network) = &self.network {
+            network.broadcast(seal(&Broadcast::Forked(epoch)));
+        }
+    }
 }
 
 /// Both ends of the log. However many follow it, it listens once and decodes once.
@@ -87,6 +94,7 @@ async fn listen(
         match unseal(&message) {
             Ok(Broadcast::Pulse { sender } | Broadcast::Links { sender, .. }) if sender == own_id => {}
             Ok(Broadcast::Pulse { .. }) => _ = pulses.fetch_add(1, Ordering::Relaxed),
+            Ok(Broadcast::Forked(epoch)) => heard.send_modify(|heard| heard.forked = Some(epoch)),
             Ok(Broadcast::Links { tip, part, .. }) => {
                 let links: Vec<Link> = assembler.push(&part).unwrap_or_default();
                 heard.send_modify(|heard| {
@@ -123,6 +131,7 @@ impl Log for Chain {
 impl LogWriter for Chain {
     async fn tail(&self) -> Result<Tail, LogError> {
         let (revision, summary) = replay::end(&*self.0.records, Freshness::Latest).await?;
+        let summary = summary.filter(|summary| self.0.heard.borrow().forked != Some(summary.tip.epoch));
         let Some(summary) = summary else { return Ok(Tail { revision, saved: None }) };
         let checkpoint = replay::checkpoint(&*self.0.records, &summary).await?;
         let heard = self.0.heard.borrow().tip(summary.tip.epoch);

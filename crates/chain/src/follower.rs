@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use metrics::counter;
 use sv_log::{Batch, Checkpoint, Epoch, Mark};
-use sv_ports::{LogError, LogEvent};
+use sv_ports::{Anchor, LogError, LogEvent};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -18,6 +18,8 @@ use crate::{Freshness, Network};
 
 /// After this much silence, look whether the saved log has moved on.
 const SILENCE: Duration = Duration::from_secs(1);
+/// The pause after a batch that cannot be used.
+const STUCK: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(50);
 /// A paused leader never answers, and the saved log probably has what it would have said.
 const LEADER_PATIENCE: Duration = Duration::from_millis(300);
@@ -31,7 +33,9 @@ enum Doubt {
     Silence,
 }
 
-enum Repair {
+enum Found {
+    Arrival(Arc<Arrival>),
+    /// From the leader.
     Links(Vec<Link>),
     Replayed(Stretch),
     Start(Checkpoint),
@@ -43,6 +47,8 @@ pub struct Follower {
     heard: watch::Receiver<Heard>,
     seen: u64,
     place: Option<(Epoch, Mark)>,
+    /// The last transaction at or before the place, once it is known.
+    last: Option<Anchor>,
     repaired: VecDeque<Link>,
     /// Where the replay in progress goes on.
     replaying: Option<u64>,
@@ -55,39 +61,45 @@ impl Follower {
     pub fn new(shared: Arc<Shared>, place: Option<(Epoch, Mark)>) -> Follower {
         let heard = shared.heard.subscribe();
         let repaired = VecDeque::new();
-        Follower { shared, heard, seen: 0, place, repaired, replaying: None, doubts_epoch: true, failures: 0 }
+        Follower {
+            shared,
+            heard,
+            seen: 0,
+            place,
+            last: None,
+            repaired,
+            replaying: None,
+            doubts_epoch: true,
+            failures: 0,
+        }
     }
 
     pub async fn next(&mut self) -> LogEvent {
         loop {
-            let arrival = match self.repaired.pop_front() {
-                Some(link) => Arrival::new(link, None),
-                None => match self.wait().await {
-                    Ok(arrival) => arrival,
-                    Err(Repair::Start(checkpoint)) => return self.start(checkpoint),
-                    Err(Repair::Links(links)) => {
-                        counter!("sharedview_log_repairs_total", "from" => "leader").increment(1);
-                        self.repaired = links.into();
-                        continue;
-                    }
-                    Err(Repair::Replayed(stretch)) => {
-                        counter!("sharedview_log_repairs_total", "from" => "replay").increment(1);
-                        (self.repaired, self.replaying) = (stretch.links.into(), Some(stretch.resume));
-                        continue;
-                    }
-                    Err(Repair::Nothing) => continue,
-                },
+            let found = match self.repaired.pop_front() {
+                Some(link) => Found::Arrival(Arrival::new(link, None)),
+                None => self.find().await,
             };
-            match arrival.batch() {
-                Ok(batch) => {
-                    if let Some(batch) = self.advance(batch) {
-                        return LogEvent::Batch(batch);
+            match found {
+                Found::Arrival(arrival) => match self.advance(&arrival) {
+                    Ok(Some(batch)) => return LogEvent::Batch(batch),
+                    Ok(None) => {}
+                    Err(reason) => {
+                        tracing::error!(reason, "cannot follow the log");
+                        self.repaired.clear();
+                        sleep(STUCK).await;
                     }
+                },
+                Found::Start(checkpoint) => return self.start(checkpoint),
+                Found::Links(links) => {
+                    counter!("sharedview_log_repairs_total", "from" => "leader").increment(1);
+                    self.repaired = links.into();
                 }
-                Err(error) => {
-                    tracing::error!(%error, "cannot read the log");
-                    sleep(SILENCE).await;
+                Found::Replayed(stretch) => {
+                    counter!("sharedview_log_repairs_total", "from" => "replay").increment(1);
+                    (self.repaired, self.replaying) = (stretch.links.into(), Some(stretch.resume));
                 }
+                Found::Nothing => {}
             }
         }
     }
@@ -98,29 +110,40 @@ impl Follower {
         }
         counter!("sharedview_log_starts_total").increment(1);
         self.place = Some((checkpoint.epoch, Mark::whole(checkpoint.position)));
-        (self.seen, self.failures) = (0, 0);
+        (self.seen, self.failures, self.last) = (0, 0, None);
         LogEvent::Start(checkpoint)
     }
 
-    /// Drops overlap. This is the one check that every batch passes, however it came.
-    fn advance(&mut self, batch: &Arc<Batch>) -> Option<Arc<Batch>> {
-        let (epoch, mark) = self.place?;
-        if batch.epoch != epoch || !(batch.from == mark || (batch.from < mark && mark < batch.to)) {
-            return None;
+    /// Drops overlap. These are the checks that every batch passes, however it came.
+    fn advance(&mut self, arrival: &Arrival) -> Result<Option<Arc<Batch>>, String> {
+        let link = &arrival.link;
+        let fits = |(epoch, mark): &(Epoch, Mark)| {
+            link.tip.epoch == *epoch && (link.from == *mark || link.continues(*mark))
+        };
+        let Some((epoch, mark)) = self.place.filter(fits) else { return Ok(None) };
+        let batch = arrival.batch().as_ref().map_err(|error| error.to_string())?;
+        // A leader proves the source against all that it knows was broadcast. This reader may have heard
+        // more from the last one, which a restored source no longer has.
+        let behind = batch.transactions.iter().take_while(|it| it.position <= mark.position).last();
+        let previous = behind.map(Anchor::of).or(link.previous);
+        if self.last.zip(previous).is_some_and(|(last, previous)| last != previous) {
+            self.shared.report_fork(epoch);
+            self.doubts_epoch = true;
+            return Err("the source's history has changed, so the epoch must end".into());
         }
-        self.place = Some((epoch, batch.to));
-        self.failures = 0;
-        Some(if batch.from == mark { batch.clone() } else { Arc::new(batch.after(mark)) })
+        self.last = batch.transactions.last().map(Anchor::of).or(previous).or(self.last);
+        (self.place, self.failures) = (Some((epoch, batch.to)), 0);
+        Ok(Some(if batch.from == mark { batch.clone() } else { Arc::new(batch.after(mark)) }))
     }
 
     /// The next broadcast that fits, or else whatever a repair finds.
-    async fn wait(&mut self) -> Result<Arc<Arrival>, Repair> {
+    async fn find(&mut self) -> Found {
         let news = self.heard.borrow_and_update().news(&mut self.seen, self.place);
         self.doubts_epoch |= matches!(news, News::Stranger);
         let doubt = match news {
             News::Next(arrival) => {
                 self.replaying = None;
-                return Ok(arrival);
+                return Found::Arrival(arrival);
             }
             News::Gap => Doubt::Gap,
             _ if self.doubts_epoch => Doubt::Epoch,
@@ -138,18 +161,18 @@ impl Follower {
             news = fresh_news(&mut self.heard, &mut self.seen, self.place, doubt), if doubt != Doubt::Gap => {
                 self.doubts_epoch |= matches!(news, News::Stranger);
                 self.failures = 0;
-                return if let News::Next(arrival) = news { Ok(arrival) } else { Err(Repair::Nothing) };
+                return if let News::Next(arrival) = news { Found::Arrival(arrival) } else { Found::Nothing };
             }
             repair = attempt.run(doubt) => repair,
         };
         self.doubts_epoch &= repair.is_err() || doubt == Doubt::Gap || self.place.is_none();
         self.failures = self.failures.saturating_add(1);
-        Err(repair.unwrap_or_else(|error| {
+        repair.unwrap_or_else(|error| {
             if self.failures % 32 == 8 {
                 tracing::warn!(%error, "cannot replay the log");
             }
-            Repair::Nothing
-        }))
+            Found::Nothing
+        })
     }
 }
 
@@ -178,12 +201,12 @@ struct Attempt<'a> {
 }
 
 impl Attempt<'_> {
-    async fn run(&self, doubt: Doubt) -> Result<Repair, LogError> {
+    async fn run(&self, doubt: Doubt) -> Result<Found, LogError> {
         let records = &*self.shared.records;
         if let (Some(sequence), Some(place)) = (self.replaying, self.place)
             && let Some(stretch) = replay::read_on(records, sequence, place, Freshness::Any).await?
         {
-            return Ok(Repair::Replayed(stretch));
+            return Ok(Found::Replayed(stretch));
         }
         if doubt == Doubt::Silence {
             sleep(SILENCE).await;
@@ -194,35 +217,35 @@ impl Attempt<'_> {
         if let Some(network) = self.shared.network.as_deref().filter(|_| doubt == Doubt::Gap)
             && let Some(links) = ask_leader(network, place).await
         {
-            return Ok(Repair::Links(links));
+            return Ok(Found::Links(links));
         }
         // A replica can supply links, but only the authority can say that they are gone. Ask it now and
         // then anyway, in case the replica is stuck.
         if doubt != Doubt::Epoch && self.failures % 4 != 3 {
             match replay::after(records, place, Freshness::Any).await? {
-                Replay::Found(stretch) => return Ok(Repair::Replayed(stretch)),
-                Replay::NotYet => return Ok(Repair::Nothing),
+                Replay::Found(stretch) => return Ok(Found::Replayed(stretch)),
+                Replay::NotYet => return Ok(Found::Nothing),
                 Replay::Lost => {}
             }
         }
         match replay::after(records, place, Freshness::Latest).await? {
-            Replay::Found(stretch) => Ok(Repair::Replayed(stretch)),
-            Replay::NotYet => Ok(Repair::Nothing),
+            Replay::Found(stretch) => Ok(Found::Replayed(stretch)),
+            Replay::NotYet => Ok(Found::Nothing),
             Replay::Lost => self.start().await,
         }
     }
 
-    async fn start(&self) -> Result<Repair, LogError> {
+    async fn start(&self) -> Result<Found, LogError> {
         let records = &*self.shared.records;
         let (_, Some(summary)) = replay::end(records, Freshness::Latest).await? else {
-            return Ok(Repair::Nothing);
+            return Ok(Found::Nothing);
         };
         // In the middle of a transaction that outgrew the log there is nowhere better to start yet.
         let start = Mark::whole(summary.tip.to.frontier());
         if self.place.is_some_and(|(epoch, mark)| epoch == summary.tip.epoch && start <= mark) {
-            return Ok(Repair::Nothing);
+            return Ok(Found::Nothing);
         }
-        Ok(replay::checkpoint(records, &summary).await?.map_or(Repair::Nothing, Repair::Start))
+        Ok(replay::checkpoint(records, &summary).await?.map_or(Found::Nothing, Found::Start))
     }
 }
 

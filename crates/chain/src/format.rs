@@ -39,16 +39,18 @@ impl Tip {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Link {
     pub from: Mark,
+    /// The last transaction at or before `from`, unless the writer began without knowing it.
+    pub previous: Option<Anchor>,
     pub tip: Tip,
     pub decoded_bytes: u32,
     pub encoded: Bytes,
 }
 
 impl Link {
-    pub fn new(batch: &Batch, anchor: Anchor) -> Link {
+    pub fn new(batch: &Batch, previous: Option<Anchor>, anchor: Anchor) -> Link {
         let tip = Tip { epoch: batch.epoch, to: batch.to, anchor };
         let decoded_bytes = batch.bytes().try_into().unwrap_or(u32::MAX);
-        Link { from: batch.from, tip, decoded_bytes, encoded: batch.encode() }
+        Link { from: batch.from, previous, tip, decoded_bytes, encoded: batch.encode() }
     }
 
     /// Whether a reader at `mark` can take this next.
@@ -72,6 +74,8 @@ pub enum Broadcast {
     Pulse {
         sender: u64,
     },
+    /// A reader has been given two histories under one epoch, so it must end.
+    Forked(Epoch),
     /// The payload is a list of links.
     Links {
         sender: u64,

@@ -16,7 +16,7 @@ const MAX_ARRIVALS: usize = 4096;
 const HEARTBEAT_LIFE: Duration = Duration::from_secs(1);
 
 pub struct Arrival {
-    link: Link,
+    pub link: Link,
     at: Instant,
     batch: OnceLock<Result<Arc<Batch>, DecodeError>>,
 }
@@ -55,6 +55,8 @@ pub struct Heard {
     bytes: usize,
     /// The furthest tips of the last few epochs, newest last.
     tips: VecDeque<Tip>,
+    /// The last epoch that some reader found to have two histories.
+    pub forked: Option<Epoch>,
 }
 
 impl Heard {

@@ -134,7 +134,6 @@ impl Network for Port {
     fn broadcast(&self, message: Bytes) {
         let mut medium = self.memory.medium();
         assert!(message.len() <= medium.max_message_bytes);
-        medium.listeners.retain(|(_, listener)| !listener.is_closed());
         for (process, listener) in medium.listeners.clone() {
             if medium.passes(self.process, process) {
                 _ = listener.try_send(message.clone());
@@ -144,7 +143,9 @@ impl Network for Port {
 
     fn listen(&self) -> BoxStream<'static, Bytes> {
         let (listener, mut messages) = mpsc::channel(1024);
-        self.memory.medium().listeners.push((self.process, listener));
+        let mut medium = self.memory.medium();
+        medium.listeners.retain(|(_, listener)| !listener.is_closed());
+        medium.listeners.push((self.process, listener));
         stream::poll_fn(move |context| messages.poll_recv(context)).boxed()
     }
 

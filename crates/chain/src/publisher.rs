@@ -21,7 +21,9 @@ pub struct ChainPublisher {
     backlog: Arc<Mutex<Backlog>>,
     published: Arc<Notify>,
     released: watch::Receiver<Result<Position, LogError>>,
+    /// The newest transaction that anyone has broadcast, and the one that this publisher last passed.
     anchor: Anchor,
+    last: Option<Anchor>,
     /// As of the last whole transaction.
     catalog: Arc<Catalog>,
     /// From a transaction that has been published in part.
@@ -51,6 +53,7 @@ impl ChainPublisher {
             published,
             released,
             anchor: saved.anchor,
+            last: Some(saved.anchor).filter(|anchor| anchor.position <= saved.checkpoint.position),
             catalog: saved.checkpoint.catalog.clone(),
             coming_catalog: None,
             _tasks: tasks,
@@ -59,10 +62,10 @@ impl ChainPublisher {
 
     fn track(&mut self, batch: &Batch) {
         for transaction in &batch.transactions {
-            let (position, xid, committed_at) =
-                (transaction.position, transaction.xid, transaction.committed_at);
+            let position = transaction.position;
+            self.last = Some(Anchor::of(transaction));
             if position > self.anchor.position {
-                self.anchor = Anchor { position, xid, committed_at };
+                self.anchor = Anchor::of(transaction);
             }
             if transaction.catalog.is_some() {
                 self.coming_catalog = transaction.catalog.clone();
@@ -99,8 +102,9 @@ impl Repairer {
 #[async_trait]
 impl Publisher for ChainPublisher {
     fn publish(&mut self, batch: Arc<Batch>) {
+        let previous = self.last;
         self.track(&batch);
-        let link = Link::new(&batch, self.anchor);
+        let link = Link::new(&batch, previous, self.anchor);
         counter!("sharedview_log_published_bytes_total").increment(link.encoded.len() as u64);
         if batch.from < batch.to {
             self.backlog.lock().push(link.clone(), self.catalog.clone());

@@ -144,7 +144,7 @@ impl Candidate {
         self.role.send_replace(Role::Starting);
         let tail = self.log.tail().await?;
         let reason = match &tail.saved {
-            None => "there is no saved log",
+            None => "the saved log is empty or cannot be continued",
             Some(saved) => match self.resume(&mut opened, saved).await {
                 Err(Stop::Broken(reason)) => reason,
                 Err(failure) => return Err(failure),

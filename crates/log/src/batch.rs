@@ -115,7 +115,19 @@ impl Batch {
             }
             postcard::from_bytes::<Batch>(&lz4_flex::decompress(block, size).ok()?).ok()
         };
-        decode().filter(|batch| batch.from <= batch.to).ok_or(DecodeError::Damaged)
+        decode().filter(Batch::is_well_formed).ok_or(DecodeError::Damaged)
+    }
+
+    /// Readers rely on these without checking.
+    fn is_well_formed(&self) -> bool {
+        let fits = |t: &Transaction| {
+            self.from < Mark::whole(t.position)
+                && t.position <= self.to.position
+                && t.changes.iter().all(|change| change.rows().next().is_some())
+        };
+        self.from <= self.to
+            && self.transactions.is_sorted_by(|earlier, later| earlier.position < later.position)
+            && self.transactions.iter().all(fits)
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
-use sv_log::{Batch, Checkpoint, Epoch, Mark, Position, Xid};
+use sv_log::{Batch, Checkpoint, Epoch, Mark, Position, Transaction, Xid};
 
 #[derive(Clone, Debug)]
 pub enum LogEvent {
@@ -42,6 +42,13 @@ pub struct Anchor {
     pub position: Position,
     pub xid: Xid,
     pub committed_at: i64,
+}
+
+impl Anchor {
+    pub fn of(transaction: &Transaction) -> Anchor {
+        let Transaction { position, xid, committed_at, .. } = *transaction;
+        Anchor { position, xid, committed_at }
+    }
 }
 
 /// Where a new leader takes over.

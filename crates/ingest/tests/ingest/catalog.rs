@@ -1,0 +1,138 @@
+use std::sync::Arc;
+
+use sv_log::*;
+use sv_ports::{Fact, Ingest, Rewritten, SourceEvent};
+
+use crate::database::*;
+use crate::world::*;
+
+/// What starts again at a transaction, given a table that is arranged by each of its three columns.
+async fn restarts_of(table: Table, events: Vec<SourceEvent>) -> Vec<String> {
+    let (world, _leader, reader) = World::running(config()).await;
+    let setup = [Fact::Left(TASKS), Fact::Joined(table), Fact::Arranged(vec![by(&[0]), by(&[1]), by(&[2])])];
+    world.database.commit(setup.map(SourceEvent::Fact));
+    let at = world.database.commit(events);
+    let Some(catalog) = reader.transaction(at).await.catalog else { return vec!["unchanged".into()] };
+    let Some(table) = catalog.tables.get(&TASKS) else {
+        assert!(catalog.arrangements.is_empty());
+        return vec!["gone".into()];
+    };
+    if table.generation == at {
+        assert!(catalog.arrangements.values().all(|(_, start)| *start == at));
+        return vec!["table".into()];
+    }
+    let mut restarts: Vec<_> =
+        table.columns.iter().filter(|it| it.generation == at).map(|it| it.name.clone()).collect();
+    for slot in 0..3 {
+        match catalog.arrangements.get(&by(&[slot]).id()) {
+            None => restarts.push(format!("by c{slot} ended")),
+            Some((_, start)) if *start == at => restarts.push(format!("by c{slot}")),
+            Some(_) => {}
+        }
+    }
+    restarts
+}
+
+async fn restarts(fact: Fact) -> Vec<String> {
+    restarts_of(tasks(), vec![SourceEvent::Fact(fact)]).await
+}
+
+fn altered(rewritten: &[Slot], migrate: impl FnOnce(&mut Table)) -> Fact {
+    let mut table = tasks();
+    migrate(&mut table);
+    Fact::Altered(table, Rewritten::Columns(rewritten.into()))
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_and_irrelevant_facts_change_nothing() {
+    let other = Table { id: TableId(2), name: name("other"), ..tasks() };
+    for fact in [
+        Fact::Joined(tasks()),
+        Fact::Arranged(vec![by(&[1]), by(&[7]), Arrangement { table: other.id, ..by(&[1]) }]),
+        Fact::Left(other.id),
+        Fact::Truncated(other.id),
+        Fact::Altered(other, Rewritten::Everything),
+        altered(&[], |table| (table.columns[1].indexed, table.columns[1].distinct) = (true, Some(9))),
+    ] {
+        assert_eq!(restarts(fact).await, ["unchanged"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_harmless_migration_restarts_nothing() {
+    for migrate in [
+        (|table| table.columns.push(column(3))) as fn(&mut Table),
+        |table| table.columns[1].name = "renamed".into(),
+        |table| table.columns[1].not_null = true,
+        |table| table.columns[1].ty.modifier = 50,
+    ] {
+        assert_eq!(restarts(altered(&[], migrate)).await, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_column_restarts_alone_with_its_arrangements() {
+    assert_eq!(restarts(altered(&[1], |_| {})).await, ["c1", "by c1"]);
+    assert_eq!(restarts(altered(&[3], |table| table.columns.push(column(3)))).await, ["c3"]);
+    assert_eq!(restarts(altered(&[], |table| table.columns[1].ty.oid = 23)).await, ["c1", "by c1"]);
+    assert_eq!(
+        restarts(altered(&[], |it| it.columns[2].collation.order = "de".into())).await,
+        ["c2", "by c2"]
+    );
+    assert_eq!(restarts(altered(&[], |table| _ = table.columns.pop())).await, ["by c2 ended"]);
+    let mut strict = tasks();
+    strict.columns[1].not_null = true;
+    assert_eq!(restarts_of(strict, vec![SourceEvent::Fact(altered(&[], |_| {}))]).await, ["c1", "by c1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_enum_may_gain_labels_but_not_lose_them() {
+    let labelled = |labels: &[&str]| {
+        let mut table = tasks();
+        table.columns[1].ty.kind = TypeKind::Enum(labels.iter().map(|label| label.to_string()).collect());
+        table
+    };
+    let to = |labels| vec![SourceEvent::Fact(altered(&[], |table| *table = labelled(labels)))];
+    assert_eq!(restarts_of(labelled(&["a", "c"]), to(&["a", "b", "c"])).await, [""; 0]);
+    assert_eq!(restarts_of(labelled(&["a", "c"]), to(&["a", "b"])).await, ["c1", "by c1"]);
+    assert_eq!(restarts_of(labelled(&["a", "c"]), to(&["c", "a"])).await, ["c1", "by c1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_table_restarts_when_its_rows_lose_their_identity() {
+    for fact in [
+        Fact::Truncated(TASKS),
+        Fact::ShapeDeleted(TASKS, None),
+        Fact::Altered(tasks(), Rewritten::Everything),
+        altered(&[0], |_| {}),
+        altered(&[], |table| table.primary_key = vec![0, 1]),
+        altered(&[], |table| table.name = name("renamed")),
+    ] {
+        assert_eq!(restarts(fact).await, ["table"]);
+    }
+    let rewrite = || SourceEvent::Fact(altered(&[1], |_| {}));
+    assert_eq!(restarts_of(tasks(), vec![write("", "1 a"), rewrite()]).await, ["table"]);
+    assert_eq!(restarts_of(tasks(), vec![rewrite(), write("", "1 a")]).await, ["c1", "by c1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_goes_when_it_leaves_or_another_takes_its_name() {
+    assert_eq!(restarts(Fact::Left(TASKS)).await, ["gone"]);
+    assert_eq!(restarts(Fact::Joined(Table { id: TableId(2), ..tasks() })).await, ["gone"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_shapes_are_bounded_by_restarting_the_table() {
+    let (world, leader, reader) = World::running(config()).await;
+    let table = || Arc::clone(&reader.seen().catalog.tables[&TASKS]);
+    let joined = table().generation;
+    let position = leader.delete_shape(TASKS, Some(0)).await.unwrap();
+    reader.reach(position).await;
+    assert_eq!((table().generation, table().deleted_shapes[&0]), (joined, position));
+    assert!(leader.delete_shape(TASKS, Some(0)).await.unwrap() > position);
+
+    let delete = |query| SourceEvent::Fact(Fact::ShapeDeleted(TASKS, Some(query)));
+    let position = world.database.commit((1..=1024).map(delete));
+    reader.reach(position).await;
+    assert_eq!((table().generation, table().deleted_shapes.len()), (position, 0));
+}

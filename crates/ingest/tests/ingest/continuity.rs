@@ -1,0 +1,186 @@
+use sv_ingest::Config;
+use sv_log::Position;
+use tokio::time::{Instant, sleep};
+
+use crate::database::*;
+use crate::world::*;
+
+fn filler(world: &World, count: usize) {
+    (0..count).for_each(|key| _ = world.database.commit([write("", &format!("other{key} a"))]));
+}
+
+/// The reader must be told to start again soon, and must see nothing of the new history before that.
+async fn assert_new_epoch(world: &World, reader: &Reader) {
+    let (started, first) = (Instant::now(), reader.seen().starts[0].epoch);
+    let before = reader.seen().batches.len();
+    reader.until(|seen| seen.starts.len() == 2).await;
+    assert!(started.elapsed() < seconds(3), "{:?}", started.elapsed());
+    let seen = reader.seen();
+    let mut late = seen.batches[before..].iter().filter(|(_, batch)| batch.epoch == first);
+    assert!(late.all(|(_, batch)| batch.transactions.is_empty()));
+    assert!(seen.starts[1].epoch.number > first.number && seen.starts[1].catalog.tables.is_empty());
+    drop(seen);
+    reader.transaction(world.database.commit([])).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crash_at_any_moment_keeps_the_epoch_and_loses_nothing() {
+    for crash_after in 0..40 {
+        let world = World::new(config());
+        world.database.set(|state| state.stream_delay = millis(1));
+        let (first, reader) = (world.ingester(), world.reader());
+        sleep(millis(crash_after)).await;
+        drop(first);
+        let second = world.ingester();
+        until_leading(&second).await;
+        reader.reach(Position(0)).await;
+        drop(second);
+        let position = world.database.commit([]);
+        let _third = world.ingester();
+        reader.transaction(position).await;
+        assert_eq!((reader.epochs(), reader.seen().starts[0].epoch.number), (1, 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_that_cuts_differently_continues_inside_a_transaction() {
+    for saved in [false, true] {
+        let (world, first, reader) = World::running(Config { backlog_bytes: 2000, ..tiny() }).await;
+        sleep(millis(100)).await;
+        world.memory.medium().electing = true;
+        let keys = 1000..1500;
+        let position = world.database.commit(keys.clone().rev().map(|key| write("", &format!("{key} a"))));
+        reader.until(|seen| !seen.place.unwrap().1.is_whole()).await;
+        if saved {
+            world.memory.medium().electing = false;
+            reader.until(|seen| seen.place.unwrap().1.changes > 200).await;
+        }
+        drop(first);
+        sleep(millis(100)).await;
+        assert!(!reader.seen().place.unwrap().1.is_whole());
+        world.memory.medium().electing = false;
+        let _second = world.ingester_with(Config { batch_bytes: 1777, ..config() });
+        let expected: Vec<_> = keys.map(|key| change("", &format!("{key} a"))).collect();
+        assert_eq!(reader.transaction(position).await.changes, expected);
+        assert_eq!(reader.epochs(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_source_starts_an_epoch_however_far_it_has_run_since() {
+    for commits_since in 0..8 {
+        let (world, _leader, reader) = World::running(config()).await;
+        let backup = world.database.state().clone();
+        world.database.commit([write("", "1 lost")]);
+        reader.reach(world.database.commit([write("", "2 lost")])).await;
+        world.database.restore(backup);
+        filler(&world, commits_since);
+        assert_new_epoch(&world, &reader).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_is_noticed_even_if_it_undid_only_what_was_broadcast_and_not_saved() {
+    let (world, leader, reader) = World::running(tiny()).await;
+    let _standby = world.ingester();
+    sleep(seconds(1)).await;
+    world.memory.medium().electing = true;
+    let backup = world.database.state().clone();
+    let lost = (0..100).map(|key| world.database.commit([write("", &format!("{key} lost"))])).max();
+    reader.reach(lost.unwrap()).await;
+    drop(leader);
+    // This reader is where the saved log ends, so it would take whatever came next.
+    world.memory.medium().electing = false;
+    world.database.restore(backup);
+    filler(&world, 200);
+    let behind = world.reader();
+    behind.reach(Position(0)).await;
+    tokio::join!(assert_new_epoch(&world, &behind), assert_new_epoch(&world, &reader));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_where_readers_were_promised_none_starts_an_epoch() {
+    let (world, _leader, reader) = World::running(config()).await;
+    let backup = world.database.state().clone();
+    world.database.set(|state| state.head.0 += 1000);
+    reader.reach(Position(1000)).await;
+    world.database.restore(backup);
+    filler(&world, 1);
+    world.database.set(|state| state.head.0 += 2000);
+    assert_new_epoch(&world, &reader).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_has_everything_keeps_the_epoch_though_its_slot_is_behind() {
+    let (world, _leader, reader) = World::running(config()).await;
+    reader.reach(world.database.commit([write("", "1 a")])).await;
+    let replica = State { slot: Position(0), ..world.database.state().clone() };
+    world.database.restore(replica);
+    reader.transaction(world.database.commit([write("", "2 a")])).await;
+    assert_eq!(reader.seen().transactions.iter().flat_map(|it| &it.changes).count(), 2);
+    assert_eq!(reader.epochs(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recreated_slot_or_another_database_starts_an_epoch() {
+    for fault in [(|it| it.slot = it.head) as fn(&mut State), |it| it.identity = "other".into()] {
+        let (world, _leader, reader) = World::running(config()).await;
+        world.database.set(|state| state.holder = None);
+        world.database.set(fault);
+        assert_new_epoch(&world, &reader).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_log_starts_an_epoch_even_while_idle() {
+    let (world, _leader, reader) = World::running(config()).await;
+    sleep(seconds(1)).await;
+    world.memory.medium().records.clear();
+    assert_new_epoch(&world, &reader).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_end_is_refilled_from_the_slot_if_the_slot_still_has_it() {
+    for slot_has_it in [true, false] {
+        let (world, leader, reader) = World::running(config()).await;
+        sleep(seconds(1)).await;
+        let (records, slot) = (world.memory.medium().records.clone(), world.database.state().slot);
+        let first = world.database.commit([write("", "1 a")]);
+        reader.reach(world.database.commit([write("", "2 a")])).await;
+        sleep(seconds(1)).await;
+        drop(leader);
+        world.memory.medium().records = records;
+        if slot_has_it {
+            world.database.set(|state| state.slot = slot);
+        }
+        let behind = world.reader();
+        behind.reach(Position(0)).await;
+        let _leader = world.ingester();
+        if slot_has_it {
+            assert_eq!(behind.transaction(first).await.changes, [change("", "1 a")]);
+            assert_eq!((behind.epochs(), reader.epochs()), (1, 1));
+        } else {
+            assert_new_epoch(&world, &reader).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_ends_the_epoch_if_it_alone_heard_what_a_restore_undid() {
+    for commits_since in 0..5 {
+        let (world, leader, reader) = World::running(config()).await;
+        sleep(seconds(1)).await;
+        world.memory.medium().electing = true;
+        let backup = world.database.state().clone();
+        world.database.commit([write("", "1 lost")]);
+        reader.reach(world.database.commit([write("", "2 lost")])).await;
+        drop(leader);
+        sleep(millis(10)).await;
+        world.memory.medium().electing = false;
+        world.database.restore(backup);
+        filler(&world, commits_since);
+        world.database.set(|state| state.head.0 += 100);
+        let _newcomer = world.ingester();
+        assert_new_epoch(&world, &reader).await;
+    }
+}

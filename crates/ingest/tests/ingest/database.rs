@@ -1,0 +1,248 @@
+//! A source with a log, a slot and no opinions: it streams whatever a test commits.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::{StreamExt, stream};
+use sv_log::*;
+use sv_ports::*;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+pub const TASKS: TableId = TableId(1);
+/// Events are streamed this many at a time, whatever the transactions.
+const EVENTS_AT_ONCE: usize = 50;
+
+pub fn name(name: &str) -> TableName {
+    TableName { schema: "public".into(), name: name.into() }
+}
+
+pub fn column(slot: Slot) -> Column {
+    Column {
+        slot,
+        name: format!("c{slot}"),
+        ty: Type { name: "text".into(), oid: 25, kind: TypeKind::Builtin, dimensions: 0, modifier: -1 },
+        not_null: false,
+        collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
+        generation: Position(0),
+        unavailable: None,
+        indexed: false,
+        distinct: None,
+    }
+}
+
+pub fn tasks() -> Table {
+    Table {
+        id: TASKS,
+        name: name("tasks"),
+        generation: Position(0),
+        columns: (0..3).map(column).collect(),
+        primary_key: vec![0],
+        deleted_shapes: Default::default(),
+    }
+}
+
+pub fn by(slots: &[Slot]) -> Arrangement {
+    Arrangement { table: TASKS, by: KeySpec(slots.iter().map(|slot| (*slot, KeyForm::Verbatim)).collect()) }
+}
+
+/// Cells are separated by spaces.
+pub fn row(cells: &str) -> Row {
+    Row::new(cells.split(' ').map(|cell| Some(cell.as_bytes())))
+}
+
+/// An empty string is no row.
+pub fn change(old: &str, new: &str) -> Change {
+    let [old, new] = [old, new].map(|cells| (!cells.is_empty()).then(|| row(cells)));
+    Change { table: TASKS, old, new }
+}
+
+pub fn write(old: &str, new: &str) -> SourceEvent {
+    SourceEvent::Change(change(old, new))
+}
+
+#[derive(Clone, Default)]
+pub struct State {
+    pub identity: String,
+    /// Each event with its transaction's position.
+    pub log: Vec<(Position, SourceEvent)>,
+    pub head: Position,
+    pub slot: Position,
+    /// The process that has the slot, and which of all the openings that was.
+    pub holder: Option<(u64, usize)>,
+    /// Processes whose calls hang.
+    pub paused: BTreeSet<u64>,
+    /// How long a stream takes to start, and then each time that it has events.
+    pub start_delay: Duration,
+    pub stream_delay: Duration,
+    pub read_delay: Duration,
+    /// What every read returns, less the rows of other groups.
+    pub rows: Vec<Row>,
+    pub calls: Vec<&'static str>,
+}
+
+#[derive(Clone, Default)]
+pub struct Database(watch::Sender<State>);
+
+impl Database {
+    pub fn state(&self) -> watch::Ref<'_, State> {
+        self.0.borrow()
+    }
+
+    pub fn set(&self, change: impl FnOnce(&mut State)) {
+        self.0.send_modify(change);
+    }
+
+    pub fn calls(&self, name: &str) -> usize {
+        self.state().calls.iter().filter(|call| **call == name).count()
+    }
+
+    pub fn commit(&self, events: impl IntoIterator<Item = SourceEvent>) -> Position {
+        let position = Position(self.state().head.0 + 10);
+        self.set(|state| {
+            state.calls.push("commit");
+            let anchor = Anchor { position, xid: position.0 as u32, committed_at: state.calls.len() as i64 };
+            let events = [SourceEvent::Begin(anchor)].into_iter().chain(events).chain([SourceEvent::Commit]);
+            state.log.extend(events.map(|event| (position, event)));
+            state.head = Position(position.0 + 5);
+        });
+        position
+    }
+
+    /// Goes back to an earlier state, slot and all, and ends every stream.
+    pub fn restore(&self, backup: State) {
+        self.set(|state| *state = State { calls: std::mem::take(&mut state.calls), holder: None, ..backup });
+    }
+
+    pub fn connection(&self, process: u64) -> Arc<dyn Source> {
+        Arc::new(Connection { database: self.clone(), process })
+    }
+}
+
+#[derive(Clone)]
+struct Connection {
+    database: Database,
+    process: u64,
+}
+
+impl Connection {
+    async fn awake(&self) {
+        _ = self.database.0.subscribe().wait_for(|state| !state.paused.contains(&self.process)).await;
+    }
+
+    async fn call(&self, name: &'static str) {
+        sleep(Duration::from_millis(1)).await;
+        self.awake().await;
+        self.database.set(|state| state.calls.push(name));
+    }
+}
+
+#[async_trait]
+impl Source for Connection {
+    async fn open(&self, evict: bool) -> Result<Opened, IngestError> {
+        self.call(if evict { "evict" } else { "open" }).await;
+        if self.database.state().holder.is_some() && !evict {
+            return Err(IngestError::NotLeader);
+        }
+        self.database.set(|state| state.holder = Some((self.process, state.calls.len())));
+        let state = self.database.state();
+        let next = state.log.partition_point(|(position, _)| *position <= state.slot);
+        let sender =
+            Sender { connection: self.clone(), holder: state.holder, next, delay: state.start_delay };
+        let events = stream::unfold(sender, |mut sender| async { Some((sender.events().await, sender)) });
+        let session = Arc::new(Session { connection: self.clone(), holder: state.holder });
+        Ok(Opened { identity: state.identity.clone(), start: state.slot, events: events.boxed(), session })
+    }
+}
+
+struct Sender {
+    connection: Connection,
+    holder: Option<(u64, usize)>,
+    next: usize,
+    delay: Duration,
+}
+
+impl Sender {
+    async fn events(&mut self) -> Result<Vec<SourceEvent>, IngestError> {
+        let mut database = self.connection.database.0.subscribe();
+        let news = |state: &State| state.log.len() > self.next || state.holder != self.holder;
+        _ = timeout(Duration::from_millis(250), database.wait_for(news)).await;
+        if !self.delay.is_zero() {
+            sleep(self.delay).await;
+        }
+        self.connection.awake().await;
+        let state = database.borrow();
+        if state.holder != self.holder {
+            return Err(IngestError::Unavailable("the stream was ended".into()));
+        }
+        let events = state.log[self.next..].iter().take(EVENTS_AT_ONCE);
+        let events: Vec<_> = events.map(|(_, event)| event.clone()).collect();
+        (self.next, self.delay) = (self.next + events.len(), state.stream_delay);
+        Ok(if events.is_empty() { vec![SourceEvent::Progress(state.head)] } else { events })
+    }
+}
+
+impl Drop for Sender {
+    fn drop(&mut self) {
+        self.connection.database.set(|state| _ = state.holder.take_if(|it| Some(*it) == self.holder));
+    }
+}
+
+struct Session {
+    connection: Connection,
+    holder: Option<(u64, usize)>,
+}
+
+#[async_trait]
+impl SourceSession for Session {
+    fn follow(&self, _: Arc<Catalog>) {}
+
+    fn acknowledge(&self, position: Position) {
+        self.connection.database.set(|state| {
+            if state.holder == self.holder {
+                state.slot = state.slot.max(position);
+            }
+        });
+    }
+
+    async fn join(&self, table: TableName) -> Result<(), IngestError> {
+        self.connection.call("join").await;
+        if table != tasks().name {
+            return Err(IngestError::Refused(format!("there is no table {table}")));
+        }
+        self.connection.database.commit([SourceEvent::Fact(Fact::Joined(tasks()))]);
+        Ok(())
+    }
+
+    async fn emit(&self, fact: Option<Fact>) -> Result<(), IngestError> {
+        self.connection.call(if fact.is_some() { "fact" } else { "anchor" }).await;
+        self.connection.database.commit(fact.map(SourceEvent::Fact));
+        Ok(())
+    }
+
+    async fn head(&self) -> Result<Position, IngestError> {
+        let head = self.connection.database.state().head;
+        self.connection.call("head").await;
+        Ok(head)
+    }
+
+    async fn read(
+        &self,
+        _: Arc<Table>,
+        of: Arrangement,
+        keys: Vec<Key>,
+        _: Priority,
+    ) -> Result<Fill, IngestError> {
+        self.connection.call("read").await;
+        let database = &self.connection.database;
+        let (rows, delay) = (database.state().rows.clone(), database.state().read_delay);
+        sleep(delay).await;
+        let rows = rows.into_iter().filter(|row| keys.contains(&of.by.key(row)));
+        let watermark = database.commit([]);
+        let end = FillPart::End { visible_through: watermark.before(), watermark };
+        let parts: Vec<_> = rows.map(|row| FillPart::Rows(vec![row])).chain([end]).collect();
+        Ok(stream::iter(parts).map(Ok).boxed())
+    }
+}

@@ -1,0 +1,108 @@
+use sv_ingest::{Ingester, Status};
+use sv_ports::{Ingest, IngestError};
+use tokio::time::{Instant, sleep};
+
+use crate::database::*;
+use crate::world::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_refuses_requests_and_takes_over_from_a_dead_leader() {
+    let (world, leader, reader) = World::running(config()).await;
+    let standby = world.ingester();
+    sleep(seconds(30)).await;
+    assert_eq!((standby.status(), standby.head().await), (Status::Standby, Err(IngestError::NotLeader)));
+    drop(leader);
+    let started = Instant::now();
+    reader.transaction(world.database.commit([write("", "1 a")])).await;
+    assert!(started.elapsed() < millis(200));
+    assert_eq!((reader.epochs(), world.database.calls("evict")), (1, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_of_several_standbys_evicts_a_paused_leader_who_wakes_as_a_standby() {
+    let (world, leader, reader) = World::running(config()).await;
+    let standbys = [world.ingester(), world.ingester(), world.ingester()];
+    sleep(seconds(1)).await;
+    world.pause(1);
+    let started = Instant::now();
+    reader.transaction(world.database.commit([write("", "1 a")])).await;
+    assert!((seconds(2)..millis(3300)).contains(&started.elapsed()), "{:?}", started.elapsed());
+    sleep(seconds(20)).await;
+    world.resume(1);
+    sleep(seconds(60)).await;
+    reader.transaction(world.database.commit([write("", "2 a")])).await;
+    assert_eq!(leader.status(), Status::Standby);
+    assert_eq!(standbys.iter().filter(|standby| standby.is_leader()).count(), 1);
+    assert_eq!((reader.epochs(), world.database.calls("evict")), (1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_stream_is_slow_to_start_is_left_alone() {
+    let (world, leader, reader) = World::running(config()).await;
+    let _standbys = [world.ingester(), world.ingester()];
+    world.database.set(|state| state.start_delay = seconds(40));
+    drop(leader);
+    reader.transaction(world.database.commit([write("", "1 a")])).await;
+    assert_eq!(world.database.calls("evict"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_an_outage_of_the_log_nor_a_standby_in_trouble_evicts_anyone() {
+    let (world, leader, reader) = World::running(config()).await;
+    let _standby = world.ingester();
+    for cut_off in [vec![1, 2, 3], vec![3]] {
+        sleep(seconds(5)).await;
+        world.memory.medium().cut_off = cut_off;
+        sleep(seconds(60)).await;
+        world.memory.medium().cut_off.clear();
+    }
+    world.database.set(|state| _ = state.paused.insert(3));
+    sleep(seconds(60)).await;
+    world.resume(3);
+    sleep(seconds(10)).await;
+    reader.transaction(world.database.commit([write("", "1 a")])).await;
+    assert!(leader.is_leader());
+    assert_eq!(world.database.calls("evict"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_cut_off_from_the_log_is_evicted_and_stays_out() {
+    let (world, leader, reader) = World::running(config()).await;
+    let standby = world.ingester();
+    world.memory.medium().cut_off.push(1);
+    reader.transaction(world.database.commit([write("", "1 a")])).await;
+    sleep(seconds(60)).await;
+    assert!(standby.is_leader());
+    assert!(matches!(leader.status(), Status::Failing(reason) if reason.contains("the log is unavailable")));
+    assert_eq!((reader.epochs(), world.database.calls("evict")), (1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_was_paused_while_beginning_an_epoch_cannot_begin_it_later() {
+    for paused_after in 0..8 {
+        let (world, first, reader) = World::running(config()).await;
+        drop(first);
+        world.database.set(|state| (state.identity, state.stream_delay) = ("other".into(), millis(1)));
+        let _sleeper = world.ingester();
+        sleep(millis(paused_after)).await;
+        world.database.set(|state| _ = state.paused.insert(3));
+        world.database.set(|state| (state.identity, state.holder) = ("a third".into(), None));
+        let successor = world.ingester();
+        until_leading(&successor).await;
+        let status = successor.status();
+        world.resume(3);
+        sleep(seconds(30)).await;
+        assert_eq!(successor.status(), status);
+        assert_eq!(Status::Leading(reader.seen().place.unwrap().0), status);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_installation_on_the_same_slot_waits_its_turn() {
+    let (world, leader, _reader) = World::running(config()).await;
+    let log = sv_chain::memory::Memory::new(0).chain(Default::default());
+    let stranger = Ingester::start(config(), world.database.connection(9), log);
+    sleep(seconds(120)).await;
+    assert!(leader.is_leader());
+    assert_eq!(stranger.status(), Status::Standby);
+}

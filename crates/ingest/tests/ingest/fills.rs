@@ -1,0 +1,95 @@
+use futures::StreamExt;
+use futures::future::join_all;
+use sv_ingest::Config;
+use sv_log::{Key, Position, Row};
+use sv_ports::*;
+use tokio::time::{Instant, sleep};
+
+use crate::database::*;
+use crate::world::*;
+
+fn request(reader: &Reader, keys: &[usize], priority: Priority) -> FillRequest {
+    let keys = keys.iter().map(|key| Key::new([Some(key.to_string().as_bytes())])).collect();
+    FillRequest { epoch: reader.seen().place.unwrap().0, arrangement: by(&[1]), keys, priority }
+}
+
+async fn drain(mut fill: Fill) -> Result<(Vec<Row>, Position), IngestError> {
+    let mut rows = Vec::new();
+    loop {
+        match fill.next().await.expect("a fill has a last part")? {
+            FillPart::Rows(more) => rows.extend(more),
+            FillPart::End { watermark, .. } => return Ok((rows, watermark)),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fills_that_wait_are_read_together_and_each_gets_its_own_rows() {
+    let (world, leader, reader) = World::running(config()).await;
+    let rows = |keys: &[usize]| keys.iter().map(|key| row(&format!("id{key} {key}"))).collect::<Vec<_>>();
+    world.database.set(|it| (it.rows, it.read_delay) = (rows(&Vec::from_iter(0..600)), millis(50)));
+    let fill = async |key: usize| {
+        sleep(millis(key as u64 / 5)).await;
+        let fill = leader.fill(request(&reader, &[key, key + 1], Priority::FirstSync)).await.unwrap();
+        let (read, watermark) = drain(fill).await.unwrap();
+        assert_eq!(read, rows(&[key, key + 1]));
+        let started = Instant::now();
+        reader.reach(watermark).await;
+        assert_eq!(started.elapsed(), millis(0), "the fill ended before its watermark was broadcast");
+    };
+    join_all((0..500).map(fill)).await;
+    assert!(world.database.calls("read") <= 9, "{}", world.database.calls("read"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_waits_neither_for_other_reads_nor_for_the_next_batch() {
+    let (world, leader, reader) = World::running(Config { batch_interval: millis(80), ..config() }).await;
+    world.database.set(|state| state.read_delay = seconds(60));
+    let mut others = Vec::new();
+    for key in 0..20 {
+        others.push(leader.fill(request(&reader, &[key], Priority::FirstSync)).await);
+        others.push(
+            leader.fill(FillRequest { arrangement: by(&[]), ..request(&reader, &[], Priority::Move) }).await,
+        );
+        sleep(millis(5)).await;
+    }
+    assert_eq!(world.database.calls("read"), 3 + 2);
+    world.database.set(|state| state.read_delay = millis(0));
+    reader.reach(world.database.commit([])).await;
+    let started = Instant::now();
+    drain(leader.fill(request(&reader, &[1], Priority::Move)).await.unwrap()).await.unwrap();
+    assert!(started.elapsed() <= millis(10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_queue_is_bounded_and_a_stalled_reader_is_cut_loose() {
+    let (world, leader, reader) = World::running(config()).await;
+    world.database.set(|state| state.rows = (0..10).map(|id| row(&format!("{id} 7"))).collect());
+    let fill = || leader.fill(request(&reader, &[7], Priority::FirstSync));
+    let (stalled, healthy) = (fill().await.unwrap(), fill().await.unwrap());
+    assert_eq!(drain(healthy).await.unwrap().0.len(), 10);
+    assert!(drain(stalled).await.is_err());
+
+    world.database.set(|state| state.read_delay = seconds(60));
+    let (large, mut queued) = (request(&reader, &Vec::from_iter(0..10_000), Priority::FirstSync), Vec::new());
+    while let Ok(fill) = leader.fill(large.clone()).await {
+        queued.push(fill);
+        assert!(queued.len() < 200);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fill_fails_if_its_table_its_leader_or_its_epoch_is_not_what_it_was() {
+    let truncate = |world: &World| _ = world.database.commit([SourceEvent::Fact(Fact::Truncated(TASKS))]);
+    let disconnect = |world: &World| world.database.set(|state| state.holder = None);
+    for fault in [truncate, disconnect] {
+        let (world, leader, reader) = World::running(config()).await;
+        let elsewhen = FillRequest { epoch: Default::default(), ..request(&reader, &[1], Priority::Move) };
+        assert!(leader.fill(elsewhen).await.is_err());
+        world.database.set(|state| state.read_delay = millis(50));
+        let fill = leader.fill(request(&reader, &[1], Priority::Move)).await.unwrap();
+        sleep(millis(10)).await;
+        fault(&world);
+        assert!(drain(fill).await.is_err());
+    }
+}

@@ -1,0 +1,12 @@
+//! Ingest against a scripted database and a log in memory, on paused time.
+
+mod batching;
+mod catalog;
+mod chaos;
+mod continuity;
+mod database;
+mod election;
+mod fills;
+mod netting;
+mod requests;
+mod world;
