@@ -15,7 +15,7 @@ use parking_lot::{Mutex, RwLock};
 use super::{Disk, DiskError, Visit, Volume, Writes};
 
 /// Covers everything in the directory, the encoding of the catalog included.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const FORMAT_PREFIX: &str = "sharedview store format ";
 const MEMTABLE_BYTES: u64 = 16 << 20;
 const CACHE_BYTES: u64 = 64 << 20;

@@ -10,8 +10,8 @@ use sv_log::{Group, Mark, Position, Row};
 use sv_ports::{FillPart, FillRequest, IngestError, Priority, StoreError};
 use tokio::time::{sleep, timeout};
 
+use super::borrow::{borrow, offer};
 use super::flights::Flight;
-use super::peer;
 use super::session::{Lane, Session};
 use crate::replica::{Intake, unavailable};
 
@@ -27,18 +27,23 @@ pub async fn run(session: &Arc<Session>) -> Infallible {
 
 async fn run_lane(session: &Arc<Session>, lane: Lane) -> Infallible {
     loop {
-        let (flight, groups) = session.flights.depart(lane).await;
-        let outcome = fly(session, &flight, groups).await;
+        let (flight, mut groups) = session.flights.depart(lane).await;
+        let outcome = fly(session, &flight, &mut groups).await;
         if let Err(error) = &outcome {
             tracing::debug!(%error, ?lane, "a fill failed");
         }
+        let from_source = outcome.is_ok() && lane != Lane::Copy;
         session.flights.land(&flight, outcome);
+        if from_source {
+            offer(session, &groups).await;
+        }
     }
 }
 
-async fn fly(session: &Arc<Session>, flight: &Flight, mut groups: Vec<Group>) -> Result<(), StoreError> {
+/// Leaves in `groups` those that no peer gave.
+async fn fly(session: &Arc<Session>, flight: &Flight, groups: &mut Vec<Group>) -> Result<(), StoreError> {
     groups.retain(|group| !session.replica.holds(group));
-    peer::fill(session, flight, &mut groups).await;
+    borrow(session, flight, groups).await;
     if groups.is_empty() || flight.lane == Lane::Copy {
         return Ok(());
     }
@@ -50,13 +55,11 @@ async fn fly(session: &Arc<Session>, flight: &Flight, mut groups: Vec<Group>) ->
             return Ok(());
         };
         match (finish(session, intake, visible_through).await, delays.next()) {
-            (Ok(()), _) => break,
+            (Ok(()), _) => return Ok(()),
             (Err(_), Some(delay)) => sleep(delay).await,
             (Err(error), None) => return Err(error),
         }
     }
-    peer::offer(session, groups);
-    Ok(())
 }
 
 /// Returns once the watermark is here, or with `None` if every group was refused.

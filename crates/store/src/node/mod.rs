@@ -1,5 +1,7 @@
 //! The running node. It has at most one [`Session`], and answers trouble by closing it and opening another.
 
+mod backfill;
+mod borrow;
 mod fill;
 mod flights;
 mod peer;

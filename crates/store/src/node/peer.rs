@@ -1,26 +1,135 @@
-//! Nothing is copied from peers yet: a gained shard starts where it was gained.
+//! What store nodes say to each other, and the answering side of it.
 
-use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use sv_log::Group;
-use sv_ports::ShardSet;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use sv_log::{Epoch, Group};
+use sv_ports::{NodeId, Read, Shard, ShardSet, StoreError};
+use tokio::time::timeout;
 
-use super::flights::Flight;
-use super::session::Session;
+use super::session::{Lane, Session};
+use crate::history::{Bookmark, Record};
+use crate::replica::{Reach, Wanted, unavailable};
 
-pub async fn answer(_: Option<Arc<Session>>, _: &[u8]) -> Bytes {
-    Bytes::new()
+/// The first byte of every message. Any change to the types below needs a new one.
+const VERSION: u8 = 1;
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Each has its own type of reply.
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// A [`Holding`] for each group.
+    Holdings(Vec<Group>),
+    /// A page, from held groups only.
+    Read(Read),
+    /// The sender has filled these from the source, and the receiver should hold them too. No reply.
+    Offer(Vec<Group>),
+    /// A [`Reach`].
+    Reach,
+    /// An [`Export`].
+    Export(Wanted, Bookmark),
+    /// Some held groups, and the number to ask from next.
+    ListHeld(ShardSet, u64),
 }
 
-pub async fn fill(_: &Arc<Session>, _: &Flight, _: &mut Vec<Group>) {}
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Holding {
+    No,
+    /// It is being read from the source.
+    Soon,
+    Yes,
+}
 
-pub fn offer(_: &Arc<Session>, _: Vec<Group>) {}
+#[derive(Serialize, Deserialize)]
+pub struct Export {
+    pub records: Vec<Record>,
+    pub next: Option<Bookmark>,
+    /// As it was after the records were read.
+    pub reach: Reach,
+    /// Bookmarks are good only while this stays the same.
+    pub session: [u8; 8],
+}
 
-pub async fn copy_shards(session: &Arc<Session>) -> Infallible {
-    loop {
-        session.replica.update_ranges(ShardSet::ALL, |_, range| range.complete = true);
-        session.shards_changed.notified().await;
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum PeerError {
+    /// It has nothing of this epoch, and is not about to open a disk that might.
+    #[error("the peer has nothing of this epoch")]
+    Nothing,
+    #[error(transparent)]
+    Failed(#[from] StoreError),
+}
+
+fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_io(message, vec![VERSION]).expect("plain data encodes").into()
+}
+
+fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T, StoreError> {
+    match message.split_first() {
+        Some((&VERSION, body)) => postcard::from_bytes(body).map_err(unavailable),
+        _ => {
+            let problem = format!("a store peer does not speak version {VERSION}: upgrade the older node");
+            tracing::error!(found = message.first(), problem);
+            Err(unavailable(problem))
+        }
     }
+}
+
+pub async fn ask<T: DeserializeOwned>(
+    session: &Session,
+    node: NodeId,
+    lane: Lane,
+    request: Request,
+) -> Result<T, PeerError> {
+    let call =
+        session.context.peers.ask(node, lane != Lane::Copy, encode(&(session.replica.epoch, lane, request)));
+    let reply = timeout(TIMEOUT, call).await.map_err(unavailable)?.map_err(unavailable)?;
+    decode::<Result<T, PeerError>>(&reply)?
+}
+
+pub async fn answer(session: Option<Arc<Session>>, request: &[u8]) -> Bytes {
+    let reply = async {
+        let (epoch, lane, request): (Epoch, Lane, Request) = decode(request)?;
+        let session = session.ok_or_else(|| unavailable("the peer's disk is not open"))?;
+        if session.replica.epoch != epoch {
+            return Err(PeerError::Nothing);
+        }
+        Ok(session.while_open(reply(&session, lane, request)).await?)
+    };
+    reply.await.unwrap_or_else(|error: PeerError| encode(&Err::<(), _>(error)))
+}
+
+async fn reply(session: &Arc<Session>, lane: Lane, request: Request) -> Result<Bytes, StoreError> {
+    fn ok(reply: impl Serialize) -> Bytes {
+        encode(&Ok::<_, PeerError>(reply))
+    }
+    let replica = &session.replica;
+    Ok(match request {
+        Request::Holdings(groups) => {
+            // In this order, a fill that ends in between is not missed.
+            let holding = |group| match (session.flights.is_at_source(group), replica.holds(group)) {
+                (_, true) => Holding::Yes,
+                (true, false) => Holding::Soon,
+                (false, false) => Holding::No,
+            };
+            ok(groups.iter().map(holding).collect::<Vec<_>>())
+        }
+        Request::Read(read) => ok(session.read_in(lane, read, false).await?),
+        Request::Offer(mut groups) => {
+            let coverage = replica.coverage();
+            groups.retain(|group| coverage.range(Shard::of(group)).is_some() && !replica.holds(group));
+            ok(session.flights.book(groups, |_| Lane::Copy, false).map(drop)?)
+        }
+        Request::Reach => ok(replica.reach()),
+        Request::Export(wanted, from) => {
+            session.reach(sv_log::Mark::whole(wanted.through), TIMEOUT / 2).await?;
+            let (records, next) = session.work_in(lane, move |replica| replica.export(wanted, from)).await?;
+            ok(Export { records, next, reach: replica.reach(), session: session.id })
+        }
+        Request::ListHeld(shards, from) => {
+            ok(session.work_in(lane, move |r| r.list_held(shards, from)).await?)
+        }
+    })
 }

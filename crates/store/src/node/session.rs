@@ -1,17 +1,19 @@
 //! An open replica, and the waiting and queueing that it leaves to others.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use sv_log::{Group, Mark};
-use sv_ports::{Page, Priority, Read, StoreError, Want};
+use sv_ports::{Page, Priority, Read, Shard, ShardSet, StoreError, Want};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Context;
 use super::flights::Flights;
 use crate::DiskError;
-use crate::replica::{Answer, Failure, Replica, unavailable};
+use crate::replica::{Answer, Failure, Range, Replica, unavailable};
 
 /// A catch-up on more groups than this is too much work for the caller's thread, even if it is empty.
 const MAX_INLINE_GROUPS: usize = 256;
@@ -19,7 +21,7 @@ const MAX_INLINE_GROUPS: usize = 256;
 const MAX_FILLS: usize = 4;
 
 /// Each kind of work queues on its own, so that none can crowd out another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lane {
     Move,
     FirstSync,
@@ -49,9 +51,15 @@ impl Lane {
     }
 }
 
+fn is_whole_table(group: &Group) -> bool {
+    group.key.encoded().is_empty()
+}
+
 pub struct Session {
     pub context: Arc<Context>,
     pub replica: Replica,
+    /// Random, and only ever compared for equality.
+    pub id: [u8; 8],
     pub flights: Flights,
     pub shards_changed: Notify,
     mark: watch::Sender<Mark>,
@@ -66,6 +74,7 @@ impl Session {
             context,
             mark: watch::Sender::new(replica.coverage().mark),
             replica,
+            id: RandomState::new().hash_one(()).to_le_bytes(),
             flights: Flights::default(),
             shards_changed: Notify::new(),
             failure: watch::Sender::new(None),
@@ -101,6 +110,15 @@ impl Session {
         self.work(move |replica| (work(replica), turn).0).await
     }
 
+    pub async fn update_ranges(
+        self: &Arc<Self>,
+        shards: ShardSet,
+        update: impl Fn(Shard, &mut Range) + Send + 'static,
+    ) {
+        let session = self.clone();
+        self.context.blocking(move || session.replica.update_ranges(shards, update)).await;
+    }
+
     fn fail(&self, error: DiskError) {
         self.failure.send_modify(|failure| _ = failure.get_or_insert(error));
     }
@@ -127,7 +145,12 @@ impl Session {
         while Arc::strong_count(&self) > 1 {
             sleep(Duration::from_millis(2)).await;
         }
-        self.context.clone().blocking(move || drop(self)).await;
+        let (context, full) = (self.context.clone(), self.failed().await == DiskError::Full);
+        let shed =
+            context.blocking(move || Arc::into_inner(self).filter(|_| full).map(|last| last.replica.shed()));
+        if let Some(Err(error)) = shed.await {
+            tracing::error!(%error, "old history could not be removed from the full disk");
+        }
     }
 
     pub fn announce_mark(&self) {
@@ -141,6 +164,16 @@ impl Session {
     }
 
     pub async fn read(self: &Arc<Self>, read: Read, may_fill: bool) -> Result<Page, StoreError> {
+        let scan = !matches!(read.want, Want::Changes { .. }) && read.groups.iter().any(is_whole_table);
+        self.read_in(Lane::of(read.priority, scan || read.after.is_some()), read, may_fill).await
+    }
+
+    pub async fn read_in(
+        self: &Arc<Self>,
+        lane: Lane,
+        read: Read,
+        may_fill: bool,
+    ) -> Result<Page, StoreError> {
         let began = Instant::now();
         let (kind, mark) = match read.want {
             Want::Rows { at } => ("rows", Mark::whole(at).max(self.replica.rows_ready_at)),
@@ -152,25 +185,26 @@ impl Session {
             if read.groups.len() <= MAX_INLINE_GROUPS && self.replica.is_empty(&read) {
                 return Ok(Page::default());
             }
-            self.read_from_disk(Arc::new(read), may_fill).await
+            self.read_from_disk(lane, Arc::new(read), may_fill).await
         };
         let result = self.while_open(answer).await;
         metrics::histogram!("sharedview_store_read_seconds", "want" => kind).record(began.elapsed());
         result
     }
 
-    async fn read_from_disk(self: &Arc<Self>, read: Arc<Read>, may_fill: bool) -> Result<Page, StoreError> {
-        let whole_table = |group: &Group| group.key.encoded().is_empty();
-        let rows = !matches!(read.want, Want::Changes { .. });
-        let lane =
-            Lane::of(read.priority, read.after.is_some() || rows && read.groups.iter().any(whole_table));
+    async fn read_from_disk(
+        self: &Arc<Self>,
+        lane: Lane,
+        read: Arc<Read>,
+        may_fill: bool,
+    ) -> Result<Page, StoreError> {
         let deadline = Instant::now() + self.context.config.fill_timeout;
         for attempt in 0..MAX_FILLS {
             let shared = read.clone();
             match self.work_in(lane, move |replica| replica.read(&shared)).await? {
                 Answer::Page(page) => return Ok(page),
                 Answer::Missing(groups) if may_fill || groups.is_empty() => {
-                    let lane = |group: &Group| Lane::of(read.priority, whole_table(group));
+                    let lane = |group: &Group| Lane::of(read.priority, is_whole_table(group));
                     let filled = self.flights.fill(groups, lane, attempt > 0);
                     let late = |_| unavailable("the rows are still being read from the database");
                     tokio::time::timeout_at(deadline, filled).await.map_err(late)??;

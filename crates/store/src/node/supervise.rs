@@ -7,12 +7,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use sv_log::{Checkpoint, Mark};
-use sv_ports::LogEvent;
+use sv_ports::{LogEvent, ShardSet};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::session::Session;
-use super::{Context, fill, peer};
+use super::{Context, backfill, fill};
 use crate::DiskError;
 use crate::replica::Replica;
 
@@ -119,7 +119,7 @@ impl Life {
             ending = follow(&session, events) => ending,
             never = keep_shards(&session, shards) => match never {},
             never = fill::run(&session) => match never {},
-            never = peer::copy_shards(&session) => match never {},
+            never = backfill::run(&session) => match never {},
             never = save(&session) => match never {},
             never = sweep(&session) => match never {},
         };
@@ -154,7 +154,7 @@ async fn follow(session: &Arc<Session>, mut events: Events) -> Ending {
     }
 }
 
-async fn keep(session: &Arc<Session>, shards: &mut watch::Receiver<Option<sv_ports::ShardSet>>) {
+async fn keep(session: &Arc<Session>, shards: &mut watch::Receiver<Option<ShardSet>>) {
     let wanted = *shards.borrow_and_update();
     if let Some(wanted) = wanted {
         let _ = session.work(move |replica| replica.keep(wanted)).await;
@@ -162,10 +162,7 @@ async fn keep(session: &Arc<Session>, shards: &mut watch::Receiver<Option<sv_por
     }
 }
 
-async fn keep_shards(
-    session: &Arc<Session>,
-    mut shards: watch::Receiver<Option<sv_ports::ShardSet>>,
-) -> Infallible {
+async fn keep_shards(session: &Arc<Session>, mut shards: watch::Receiver<Option<ShardSet>>) -> Infallible {
     loop {
         shards.changed().await.expect("the context has the sender");
         keep(session, &mut shards).await;

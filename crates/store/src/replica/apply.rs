@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use sv_log::{ArrangementId, Batch, Catalog, Change, Group, Key, Mark, Position, Row, Slot, Transaction};
+use sv_log::{ArrangementId, Batch, Catalog, Change, Group, Mark, Position, Row, Slot, Transaction};
 use sv_ports::{Shard, group_hash};
 
 use super::save::ROWS_MARK;
 use super::space::row_key;
 use super::{Coverage, Replica};
 use crate::disk::{DiskError, Writes};
-use crate::history::Record;
+use crate::history::{Filed, Origin, Record, each_group};
 
 /// The parts of a large transaction are gathered up to this many chunks, so that the history has few
 /// sorted runs of it to merge.
@@ -50,25 +50,6 @@ impl Stamp {
     }
 }
 
-/// Visits each group that a change touches, with the row that leaves it and the row that enters it.
-pub fn each_group(catalog: &Catalog, change: &Change, mut visit: impl FnMut(Group, [Option<&Row>; 2])) {
-    let (old, new) = (change.old.as_ref(), change.new.as_ref());
-    for (id, (arrangement, _)) in catalog.arrangements.iter().filter(|(_, (a, _))| a.table == change.table) {
-        let mut visit = |key: Option<Key>, rows| {
-            if let Some(key) = key.filter(|key| !key.has_null()) {
-                visit(Group { arrangement: *id, key }, rows);
-            }
-        };
-        let [from, to] = [old, new].map(|row| row.map(|row| arrangement.by.key(row)));
-        if from == to {
-            visit(to, [old, new]);
-        } else {
-            visit(from, [old, None]);
-            visit(to, [None, new]);
-        }
-    }
-}
-
 pub fn stored(row: &Row) -> Bytes {
     Bytes::copy_from_slice(row.encoded())
 }
@@ -76,7 +57,7 @@ pub fn stored(row: &Row) -> Bytes {
 /// What some transactions add to the disk.
 #[derive(Default)]
 struct Effects {
-    records: Vec<Record>,
+    records: Vec<Filed>,
     rows: Writes,
     unholdable: BTreeSet<Group>,
 }
@@ -139,11 +120,10 @@ impl Replica {
     fn route(&self, coverage: &Coverage, transaction: Transaction, effects: &mut Effects) {
         let held = self.held.read();
         for change in transaction.changes {
-            let table = coverage.catalog.tables.get(&change.table);
-            let Some((table, row)) = table.zip(change.rows().next()) else { continue };
-            let primary_key = table.primary_key_of(row);
+            let record = Record { position: transaction.position, xid: transaction.xid, change };
+            let order = record.order(&coverage.catalog);
             let mut groups = SmallVec::new();
-            each_group(&coverage.catalog, &change, |group, rows| {
+            each_group(&coverage.catalog, &record.change, |group, rows| {
                 let hash = group_hash(&group);
                 if coverage.range(Shard::of_hash(hash)).is_none() {
                     return;
@@ -151,21 +131,20 @@ impl Replica {
                 groups.push(hash);
                 let Some(hold) = held.get(&group) else { return };
                 held.resize(&group, hold, rows, &mut effects.rows);
-                match row_key(hold.space, &primary_key) {
+                match row_key(hold.space, &order.2) {
                     Ok(key) => _ = effects.rows.insert(key, rows[1].map(stored)),
                     Err(_) => _ = effects.unholdable.insert(group),
                 }
             });
             if !groups.is_empty() {
-                let (position, xid) = (transaction.position, transaction.xid);
-                effects.records.push(Record { position, xid, change, primary_key, groups });
+                effects.records.push(Filed { record, order, groups });
             }
         }
     }
 
     fn write(&self, writer: &mut Writer, effects: Effects, mark: Mark) -> Result<(), DiskError> {
         metrics::counter!("sharedview_store_changes_total").increment(effects.records.len() as u64);
-        self.history.append(effects.records)?;
+        self.history.append(Origin::Log, effects.records)?;
         self.write_rows(writer, effects.rows, mark)?;
         if effects.unholdable.is_empty() {
             return Ok(());

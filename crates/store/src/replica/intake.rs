@@ -4,7 +4,6 @@
 //! later ones, so the history since that position is written over them: each row that it touches gets its
 //! last word, and the others were right already.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use sv_log::{Arrangement, ArrangementId, Group, Position, Row, Table};
@@ -128,7 +127,8 @@ impl Replica {
         };
         let query = Query { catalog: &check()?.catalog, groups: &groups, after, through, cursor: None };
         let (mut writes, mut bytes) = (Writes::new(), 0);
-        self.history.changes(&query, |item, _| {
+        for change in self.history.changes(query) {
+            let (item, _) = change?;
             let group = item.group as usize;
             let inside = item.new.as_ref().filter(|row| intake.group_of(row) == Some(group));
             if let Some(row) = inside.or(item.old.as_ref()) {
@@ -139,8 +139,7 @@ impl Replica {
                 self.volume.write(std::mem::take(&mut writes))?;
                 bytes = 0;
             }
-            Ok::<_, Failure>(ControlFlow::Continue(()))
-        })?;
+        }
         if !writes.is_empty() {
             self.volume.write(writes)?;
         }

@@ -11,6 +11,7 @@ mod intake;
 mod read;
 mod save;
 mod space;
+mod transfer;
 mod undo;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ pub use read::Answer;
 use serde::{Deserialize, Serialize};
 use sv_log::{Catalog, Epoch, Group, Mark, Position};
 use sv_ports::{CopyStatus, SHARDS, Shard, ShardSet, StoreError};
+pub use transfer::{Reach, Wanted};
 
 use crate::Config;
 use crate::disk::{DiskError, Volume};
@@ -86,6 +88,11 @@ impl Coverage {
 impl Replica {
     pub fn coverage(&self) -> Arc<Coverage> {
         self.coverage.lock().clone()
+    }
+
+    /// Changes at or before this position may be gone.
+    pub fn floor(&self) -> Position {
+        self.history.floor()
     }
 
     fn update_coverage(&self, _: &mut apply::Writer, update: impl FnOnce(&mut Coverage)) {

@@ -100,10 +100,13 @@ impl Replica {
             Want::Changes { through, .. } => {
                 let query =
                     Query { catalog, groups: &read.groups, after, through, cursor: read.after.as_ref() };
-                self.history.changes(&query, |item, primary_key| {
+                for change in self.history.changes(query) {
+                    let (item, primary_key) = change?;
                     let group = &read.groups[item.group as usize];
-                    Ok::<_, Failure>(page.push(item, group, primary_key))
-                })?;
+                    if page.push(item, group, primary_key).is_break() {
+                        break;
+                    }
+                }
             }
             Want::Rows { at } | Want::Untouched { at } => {
                 let first = read.after.as_ref().map_or(0, |cursor| {

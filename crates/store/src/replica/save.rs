@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use sv_log::{Checkpoint, Epoch, Mark};
+use sv_log::{Checkpoint, Epoch, Mark, Position};
 use sv_ports::Shard;
 
 use super::apply::Writer;
@@ -58,7 +58,8 @@ impl Replica {
 
     fn open(volume: Arc<dyn Volume>, config: &Config, mut saved: Saved) -> Result<Replica, DiskError> {
         let (volume, coverage) = (FailStop::wrap(volume), saved.coverage.clone());
-        let history = History::open(volume.clone(), config, saved.history.clone(), &coverage.catalog)?;
+        let history =
+            History::open(volume.clone(), config, saved.history.clone(), &coverage.catalog, saved.uptime)?;
         saved.openings += 1;
         saved.write(&*volume)?;
         let (mut held, mut used) = (Held::default(), Vec::new());
@@ -95,14 +96,25 @@ impl Replica {
         let uptime = saved.uptime + elapsed;
         self.evict()?;
         self.undos.lock().age(elapsed);
-        self.history.trim(uptime, &self.coverage().catalog)?;
+        let coverage = self.coverage();
+        let starts = coverage.catalog.arrangements.values().map(|(_, start)| *start);
+        self.history.trim(uptime, starts.fold(coverage.mark.frontier(), Position::min))?;
         let writer = self.writer.lock();
         let next = Saved { coverage: self.coverage(), history: self.history.cut()?, uptime, ..*saved };
         drop(writer);
-        self.history.sync(&next.history)?;
-        next.write(&*self.volume)?;
-        let previous = std::mem::replace(&mut *saved, next);
-        self.history.release(&previous.history, &saved.history)
+        // An idle node leaves its disk alone, but for its clock.
+        let idle = (&next.coverage, &next.history) == (&saved.coverage, &saved.history);
+        if !idle || uptime.as_secs() / 60 != saved.uptime.as_secs() / 60 {
+            self.history.sync(&saved.history, &next.history)?;
+            next.write(&*self.volume)?;
+        }
+        *saved = next;
+        self.history.release()
+    }
+
+    /// Gives up the oldest history to make room on a full disk.
+    pub fn shed(self) -> Result<(), DiskError> {
+        self.history.shed()
     }
 
     /// Frees a little of the space of groups that are no longer held, and says whether there may be more.

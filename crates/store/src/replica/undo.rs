@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +15,7 @@ use super::held::stored_bytes;
 use super::read::Stretch;
 use super::space::{self, Lease, row_key};
 use super::{Failure, Replica};
-use crate::disk::Writes;
+use crate::disk::{DiskError, Writes};
 use crate::history::Query;
 
 const MAX_SPILLS: usize = 64;
@@ -80,20 +79,19 @@ impl Replica {
             return self.undo_on_disk(rollback, &mut spill.lock(), from, limit);
         }
         let (mut undone, mut cost) = (Stretch::default(), 0);
-        self.each_undo(rollback, rollback.after, |key, _, row| {
+        for undo in self.undo_each(rollback, rollback.after) {
+            let (key, _, row) = undo?;
             let bytes = size_of::<Key>() + stored_bytes(row.as_ref()) as usize;
             match (key > *from).then(|| undone.rows.entry(key)) {
                 Some(Entry::Vacant(entry)) => _ = entry.insert(row),
                 _ if paged => {}
-                _ => return Ok(ControlFlow::Continue(())),
+                _ => continue,
             }
             cost += bytes;
-            Ok(if cost > self.config.chunk_bytes {
-                ControlFlow::Break(())
-            } else {
-                ControlFlow::Continue(())
-            })
-        })?;
+            if cost > self.config.chunk_bytes {
+                break;
+            }
+        }
         if cost <= self.config.chunk_bytes {
             return Ok(undone);
         }
@@ -112,7 +110,8 @@ impl Replica {
         let check = || self.check_history(std::slice::from_ref(rollback.group), rollback.after);
         let (space, frontier) = (spill.lease.spaces.start, check()?.mark.frontier());
         let (mut writes, mut bytes) = (Writes::new(), 0);
-        self.each_undo(rollback, spill.through, |key, position, row| {
+        for undo in self.undo_each(rollback, spill.through) {
+            let (key, position, row) = undo?;
             let key = [&row_key(space, &key)?[..], &position.0.to_be_bytes()].concat();
             let row = row.as_ref().map(super::apply::stored).unwrap_or_default();
             bytes += key.len() + row.len();
@@ -121,8 +120,7 @@ impl Replica {
                 self.volume.write(std::mem::take(&mut writes))?;
                 bytes = 0;
             }
-            Ok(ControlFlow::Continue(()))
-        })?;
+        }
         if !writes.is_empty() {
             self.volume.write(writes)?;
         }
@@ -135,20 +133,20 @@ impl Replica {
         Ok(undone)
     }
 
-    /// Visits every change after the position, with the row to show in the group if it is the key's first.
-    fn each_undo(
-        &self,
-        rollback: &Rollback<'_>,
+    /// Every change after the position, with the row to show in the group if it is the key's first.
+    fn undo_each<'a>(
+        &'a self,
+        rollback: &Rollback<'a>,
         after: Position,
-        mut visit: impl FnMut(Key, Position, Option<Row>) -> Result<ControlFlow<()>, Failure>,
-    ) -> Result<(), Failure> {
+    ) -> impl Iterator<Item = Result<(Key, Position, Option<Row>), DiskError>> + use<'a> {
         let Rollback { catalog, group, at, .. } = *rollback;
         let by = &catalog.arrangements[&group.arrangement].0.by;
         let groups = std::slice::from_ref(group);
         let query = Query { catalog, groups, after, through: Position(u64::MAX), cursor: None };
-        self.history.changes(&query, |item, key| {
+        self.history.changes(query).map(move |change| {
+            let (item, key) = change?;
             let row = item.old.filter(|old| item.position > at && by.key(old) == group.key);
-            visit(key, item.position, row)
+            Ok((key, item.position, row))
         })
     }
 }

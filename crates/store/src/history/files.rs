@@ -1,0 +1,96 @@
+//! Segment files are made of frames: a checksum, a length, and that many bytes.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use parking_lot::Mutex;
+use quick_cache::unsync::{Cache, DefaultLifecycle};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::disk::{DiskError, Volume};
+
+pub const HEADER_BYTES: usize = 12;
+
+/// Every part of an index is an array of these.
+pub type Words = Arc<[u64]>;
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl quick_cache::Weighter<(u64, u64), Words> for ByBytes {
+    fn weight(&self, _: &(u64, u64), words: &Words) -> u64 {
+        size_of_val(&**words) as u64 + 64
+    }
+}
+
+pub struct Files {
+    pub volume: Arc<dyn Volume>,
+    /// By file and offset. Blocks are left to the operating system, which keeps them compressed.
+    cache: Mutex<Cache<(u64, u64), Words, ByBytes, FixedState>>,
+}
+
+/// A frame is only valid in its own place.
+fn checksum(file: u64, offset: u64, payload: &[u8]) -> [u8; 8] {
+    xxh3_64_with_seed(payload, file.rotate_left(40) ^ offset).to_le_bytes()
+}
+
+fn damaged(file: u64, offset: u64) -> DiskError {
+    DiskError::Corrupt(format!("history segment {file} is damaged at byte {offset}"))
+}
+
+impl Files {
+    pub fn new(volume: Arc<dyn Volume>, cache_bytes: u64) -> Files {
+        let (pages, hasher) = (cache_bytes as usize / 4096, FixedState::default());
+        let cache = Cache::with(pages, cache_bytes, ByBytes, hasher, DefaultLifecycle::default());
+        Files { volume, cache: Mutex::new(cache) }
+    }
+
+    /// Returns the offset after the frame.
+    fn write(&self, file: u64, offset: u64, payload: &[u8]) -> Result<u64, DiskError> {
+        let frame =
+            [&checksum(file, offset, payload)[..], &(payload.len() as u32).to_le_bytes(), payload].concat();
+        self.volume.write_file(file, offset, &frame)?;
+        Ok(offset + frame.len() as u64)
+    }
+
+    fn read(&self, file: u64, frame: Range<u64>) -> Result<Bytes, DiskError> {
+        let mut header = Bytes::from(self.volume.read_file(file, frame.clone())?);
+        let payload = header.split_off(HEADER_BYTES.min(header.len()));
+        let intact = header.starts_with(&checksum(file, frame.start, &payload));
+        if intact { Ok(payload) } else { Err(damaged(file, frame.start)) }
+    }
+
+    /// Where the frame that starts the range ends.
+    pub fn frame_end(&self, file: u64, within: Range<u64>) -> Result<u64, DiskError> {
+        let payload = within.start + HEADER_BYTES as u64;
+        let header = self.volume.read_file(file, within.start..payload)?;
+        let end = header.last_chunk().map(|length| payload + u64::from(u32::from_le_bytes(*length)));
+        end.filter(|end| *end <= within.end).ok_or_else(|| damaged(file, within.start))
+    }
+
+    pub fn write_block(&self, file: u64, offset: u64, block: &[u8]) -> Result<u64, DiskError> {
+        self.write(file, offset, &lz4_flex::compress_prepend_size(block))
+    }
+
+    pub fn read_block(&self, file: u64, frame: Range<u64>) -> Result<Bytes, DiskError> {
+        let block = lz4_flex::decompress_size_prepended(&self.read(file, frame.clone())?);
+        block.map(Bytes::from).map_err(|_| damaged(file, frame.start))
+    }
+
+    pub fn write_words(&self, file: u64, offset: u64, words: &[u64]) -> Result<u64, DiskError> {
+        self.write(file, offset, &words.iter().flat_map(|word| word.to_le_bytes()).collect::<Vec<_>>())
+    }
+
+    pub fn read_words(&self, file: u64, frame: Range<u64>) -> Result<Words, DiskError> {
+        let key = (file, frame.start);
+        if let Some(words) = self.cache.lock().get(&key) {
+            return Ok(words.clone());
+        }
+        let words: Words =
+            self.read(file, frame)?.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
+        self.cache.lock().insert(key, words.clone());
+        Ok(words)
+    }
+}

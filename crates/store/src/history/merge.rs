@@ -1,0 +1,197 @@
+//! Merging the changes of many groups, from many segments, into cursor order.
+//!
+//! Every step, whether it searches an index, reads a block or yields a change, waits in one heap under the
+//! least place that could come of it. So a page pays for what it returns, and not for what lies beyond.
+
+use std::cmp::{Ordering, Reverse};
+use std::collections::BinaryHeap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use sv_log::{Catalog, Group, Key, Position, Row};
+use sv_ports::{Cursor, Item, group_hash};
+
+use super::files::Files;
+use super::record::Record;
+use super::segment::{BlockAt, Segment};
+use crate::disk::DiskError;
+
+#[derive(Clone, Copy)]
+pub struct Query<'a> {
+    /// It must have the groups' arrangements, none of them starting later than `after`.
+    pub catalog: &'a Catalog,
+    pub groups: &'a [Group],
+    pub after: Position,
+    pub through: Position,
+    pub cursor: Option<&'a Cursor>,
+}
+
+/// A cursor, with the group as an index.
+type Place = (Position, usize, Key);
+
+enum Step {
+    /// Look these groups up in a segment's index.
+    Search(usize, Range<usize>),
+    /// Read the next of a group's blocks in a segment. They are listed from the last.
+    Read(usize, Vec<BlockAt>),
+    Yield(Item),
+}
+
+struct Waiting(Place, Step);
+
+impl Ord for Waiting {
+    fn cmp(&self, other: &Waiting) -> Ordering {
+        self.0.cmp(&other.0)
+    }
+}
+
+impl PartialOrd for Waiting {
+    fn partial_cmp(&self, other: &Waiting) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Waiting {
+    fn eq(&self, other: &Waiting) -> bool {
+        self.0 == other.0
+    }
+}
+
+impl Eq for Waiting {}
+
+/// Yields each change with its primary key.
+pub struct Changes<'a> {
+    files: &'a Files,
+    query: Query<'a>,
+    segments: Vec<Arc<Segment>>,
+    hashes: Vec<u64>,
+    heap: BinaryHeap<Reverse<Waiting>>,
+    yielded: Option<Place>,
+    /// The block that was read last, by segment and number: the next group often wants it too.
+    block: Option<((usize, u32), Vec<Record>)>,
+}
+
+impl<'a> Changes<'a> {
+    pub(super) fn new(files: &'a Files, segments: Vec<Arc<Segment>>, query: Query<'a>) -> Changes<'a> {
+        let hashes = query.groups.iter().map(group_hash).collect();
+        let heap = BinaryHeap::new();
+        let mut changes = Changes { files, query, segments, hashes, heap, yielded: None, block: None };
+        let (resume, split) = query.cursor.map_or((Position(0), 0), |cursor| {
+            (cursor.position, query.groups.partition_point(|group| *group < cursor.group))
+        });
+        for segment in 0..changes.segments.len() {
+            let extent = changes.segments[segment].extent().clone();
+            // The groups before the cursor's are done with its position.
+            for (groups, from) in [(0..split, next(resume)), (split..query.groups.len(), resume)] {
+                let from = from.max(extent.first).max(next(query.after));
+                if from <= extent.last && !groups.is_empty() {
+                    changes.wait((from, groups.start, Key::default()), Step::Search(segment, groups));
+                }
+            }
+        }
+        changes
+    }
+
+    fn wait(&mut self, place: Place, step: Step) {
+        if place.0 <= self.query.through {
+            self.heap.push(Reverse(Waiting(place, step)));
+        }
+    }
+
+    fn search(&mut self, segment: usize, from: Position, groups: Range<usize>) -> Result<(), DiskError> {
+        let Some(skipped) = self.segments[segment].first_suspect(&self.hashes[groups.clone()], from) else {
+            return Ok(());
+        };
+        let group = groups.start + skipped;
+        let mut blocks = self.segments[segment].blocks(self.files, self.hashes[group], from)?;
+        if let Some(cursor) = self.query.cursor.filter(|cursor| cursor.group == self.query.groups[group]) {
+            blocks.drain(..self.blocks_before(cursor, segment, &blocks)?);
+        }
+        blocks.reverse();
+        self.read_later(segment, blocks, (from, group, Key::default()));
+        if group + 1 < groups.end {
+            self.wait((from, group + 1, Key::default()), Step::Search(segment, group + 1..groups.end));
+        }
+        Ok(())
+    }
+
+    /// How many of the blocks are certain to have nothing after the cursor.
+    fn blocks_before(&self, cursor: &Cursor, segment: usize, blocks: &[BlockAt]) -> Result<usize, DiskError> {
+        let table = self.query.catalog.arrangements[&cursor.group.arrangement].0.table;
+        let order = (cursor.position, table, cursor.primary_key.clone());
+        let (mut low, mut high) = (0, blocks.partition_point(|(_, first)| *first <= cursor.position));
+        while low + 1 < high {
+            let middle = low.midpoint(high);
+            let records = self.segments[segment].read(self.files, blocks[middle].0)?;
+            let starts_before = records.first().is_some_and(|first| first.order(self.query.catalog) <= order);
+            (low, high) = if starts_before { (middle, high) } else { (low, middle) };
+        }
+        Ok(low)
+    }
+
+    fn read_later(&mut self, segment: usize, blocks: Vec<BlockAt>, reached: Place) {
+        if let Some((_, first)) = blocks.last() {
+            self.wait((*first, reached.1, Key::default()).max(reached), Step::Read(segment, blocks));
+        }
+    }
+
+    fn read(
+        &mut self,
+        segment: usize,
+        mut blocks: Vec<BlockAt>,
+        mut reached: Place,
+    ) -> Result<(), DiskError> {
+        let Some((block, _)) = blocks.pop() else { return Ok(()) };
+        let records = match self.block.take() {
+            Some((last, records)) if last == (segment, block) => records,
+            _ => self.segments[segment].read(self.files, block)?,
+        };
+        let (Query { catalog, groups, after, cursor, .. }, index) = (self.query, reached.1);
+        let (group, (arrangement, _)) = (&groups[index], &catalog.arrangements[&groups[index].arrangement]);
+        for record in records.iter().filter(|r| r.position > after && r.change.table == arrangement.table) {
+            if !record.change.rows().any(|row| arrangement.by.key(row) == group.key) {
+                continue;
+            }
+            let (position, _, key) = record.order(catalog);
+            reached = reached.max((position, index, key.clone()));
+            if cursor.is_none_or(|at| (position, group, &key) > (at.position, &at.group, &at.primary_key)) {
+                let [old, new] = [&record.change.old, &record.change.new].map(|row| row.as_ref().map(detach));
+                let item = Item { position, group: index as u32, xid: record.xid, old, new };
+                self.wait((position, index, key), Step::Yield(item));
+            }
+        }
+        self.block = Some(((segment, block), records));
+        self.read_later(segment, blocks, reached);
+        Ok(())
+    }
+}
+
+impl Iterator for Changes<'_> {
+    type Item = Result<(Item, Key), DiskError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        loop {
+            let Reverse(Waiting(place, step)) = self.heap.pop()?;
+            let done = match step {
+                Step::Search(segment, groups) => self.search(segment, place.0, groups),
+                Step::Read(segment, blocks) => self.read(segment, blocks, place),
+                // A change can be there twice: once from the log, and once copied from a peer.
+                Step::Yield(_) if self.yielded.as_ref() == Some(&place) => Ok(()),
+                Step::Yield(item) => return Some(Ok((item, self.yielded.insert(place).2.clone()))),
+            };
+            if let Err(error) = done {
+                return Some(Err(error));
+            }
+        }
+    }
+}
+
+pub(super) fn next(position: Position) -> Position {
+    Position(position.0.saturating_add(1))
+}
+
+/// A row that does not keep its whole block alive.
+fn detach(row: &Row) -> Row {
+    Row::from_encoded(Bytes::copy_from_slice(row.encoded()))
+}

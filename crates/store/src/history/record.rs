@@ -1,0 +1,68 @@
+//! One change as the history keeps it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use sv_log::{Catalog, Change, Group, Key, Position, Row, TableId, Xid};
+
+use crate::disk::DiskError;
+
+#[derive(Serialize, Deserialize)]
+pub struct Record {
+    pub position: Position,
+    pub xid: Xid,
+    pub change: Change,
+}
+
+/// Within one group this is the order of cursors.
+pub type Order = (Position, TableId, Key);
+
+/// A record on its way in, with the hashes of the groups under which it is to be found.
+pub struct Filed {
+    pub record: Record,
+    pub order: Order,
+    pub groups: SmallVec<[u64; 8]>,
+}
+
+impl Record {
+    pub fn order(&self, catalog: &Catalog) -> Order {
+        let table = catalog.tables.get(&self.change.table);
+        let key = table.zip(self.change.rows().next()).map(|(table, row)| table.primary_key_of(row));
+        (self.position, self.change.table, key.unwrap_or_default())
+    }
+
+    pub fn encode(&self, block: &mut Vec<u8>) {
+        postcard::to_io(self, block).expect("plain data encodes");
+    }
+
+    /// The rows share the block's memory.
+    pub fn decode_all(block: &Bytes) -> Result<Vec<Record>, DiskError> {
+        let row = |encoded: Option<&[u8]>| encoded.map(|encoded| Row::from_encoded(block.slice_ref(encoded)));
+        let (mut records, mut rest) = (Vec::with_capacity(32), &block[..]);
+        while !rest.is_empty() {
+            let (position, xid, table, old, new);
+            ((position, xid, table, old, new), rest) = postcard::take_from_bytes(rest)?;
+            records.push(Record { position, xid, change: Change { table, old: row(old), new: row(new) } });
+        }
+        Ok(records)
+    }
+}
+
+/// Visits each group that a change touches, with the row that leaves it and the row that enters it.
+pub fn each_group(catalog: &Catalog, change: &Change, mut visit: impl FnMut(Group, [Option<&Row>; 2])) {
+    let (old, new) = (change.old.as_ref(), change.new.as_ref());
+    for (id, (arrangement, _)) in catalog.arrangements.iter().filter(|(_, (a, _))| a.table == change.table) {
+        let mut visit = |key: Option<Key>, rows| {
+            if let Some(key) = key.filter(|key| !key.has_null()) {
+                visit(Group { arrangement: *id, key }, rows);
+            }
+        };
+        let [from, to] = [old, new].map(|row| row.map(|row| arrangement.by.key(row)));
+        if from == to {
+            visit(to, [old, new]);
+        } else {
+            visit(from, [old, None]);
+            visit(to, [None, new]);
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! A segment is one file: compressed blocks of records in [`Record::order`], and, once it is sealed, its
+//! index and its table of blocks. Until then those are in memory, and are rebuilt after a crash.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
+use serde::{Deserialize, Serialize};
+use sv_log::{Catalog, Position};
+use sv_ports::group_hash;
+
+use super::files::Files;
+use super::index::{Filter, Pages, Postings};
+use super::record::{Record, each_group};
+use crate::disk::DiskError;
+
+/// Reading one change costs decompressing this much.
+const BLOCK_BYTES: usize = 8 << 10;
+
+/// What the manifest says of a segment.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Extent {
+    pub file: u64,
+    pub first: Position,
+    pub last: Position,
+    blocks_end: u64,
+    pub seal: Option<Seal>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Seal {
+    /// The node's uptime. Every change in the segment is older.
+    pub at: Duration,
+    pages: Pages,
+    table: Range<u64>,
+}
+
+impl Extent {
+    pub fn bytes(&self) -> u64 {
+        self.seal.as_ref().map_or(self.blocks_end, |seal| seal.table.end)
+    }
+}
+
+/// An entry in the table of blocks: the block's offset, and the position of its first record.
+type BlockEntry = [u64; 2];
+
+pub struct Segment(RwLock<State>);
+
+struct State {
+    extent: Extent,
+    /// Empty once it is sealed.
+    open: Open,
+    /// Only recently sealed segments have one.
+    filter: Option<Filter>,
+}
+
+#[derive(Default)]
+struct Open {
+    postings: Postings,
+    table: Vec<BlockEntry>,
+    /// The last block of the table, if it has not been written yet.
+    tail: Vec<u8>,
+}
+
+/// A block, and a position that none of its records is before.
+pub type BlockAt = (u32, Position);
+
+/// The first block that may have a record at or after the position.
+fn first_block(table: &[BlockEntry], from: Position) -> u32 {
+    table.partition_point(|[_, first]| *first < from.0).saturating_sub(1) as u32
+}
+
+fn frame(table: &[BlockEntry], block: usize, blocks_end: u64) -> Option<Range<u64>> {
+    Some(table.get(block)?[0]..table.get(block + 1).map_or(blocks_end, |next| next[0]))
+}
+
+impl Segment {
+    pub fn new(file: u64, first: Position) -> Segment {
+        let extent = Extent { file, first, last: first, blocks_end: 0, seal: None };
+        Segment(RwLock::new(State { extent, open: Open::default(), filter: None }))
+    }
+
+    pub fn recover(files: &Files, extent: Extent, catalog: &Catalog) -> Result<Segment, DiskError> {
+        let (mut open, mut offset) = (Open::default(), 0);
+        while extent.seal.is_none() && offset < extent.blocks_end {
+            let end = files.frame_end(extent.file, offset..extent.blocks_end)?;
+            let records = Record::decode_all(&files.read_block(extent.file, offset..end)?)?;
+            let block = open.table.len() as u32;
+            for record in &records {
+                each_group(catalog, &record.change, |group, _| {
+                    open.postings.add(group_hash(&group) as u32, block)
+                });
+            }
+            open.table.push([offset, records.first().map_or(extent.first, |first| first.position).0]);
+            offset = end;
+        }
+        Ok(Segment(RwLock::new(State { extent, open, filter: None })))
+    }
+
+    pub fn extent(&self) -> MappedRwLockReadGuard<'_, Extent> {
+        RwLockReadGuard::map(self.0.read(), |state| &state.extent)
+    }
+
+    /// For one writer at a time, as are `flush` and `seal`. Returns the size of the index and of the file.
+    pub fn push(&self, files: &Files, record: &Record, groups: &[u64]) -> Result<(usize, u64), DiskError> {
+        let mut state = self.0.write();
+        let State { extent, open, .. } = &mut *state;
+        if open.tail.is_empty() {
+            open.table.push([extent.blocks_end, record.position.0]);
+        }
+        record.encode(&mut open.tail);
+        groups.iter().for_each(|hash| open.postings.add(*hash as u32, open.table.len() as u32 - 1));
+        extent.last = record.position;
+        let (size, full) = ((open.postings.count(), extent.blocks_end), open.tail.len() >= BLOCK_BYTES);
+        drop(state);
+        if full { self.flush(files).map(|()| size) } else { Ok(size) }
+    }
+
+    pub fn flush(&self, files: &Files) -> Result<(), DiskError> {
+        let state = self.0.read();
+        if state.open.tail.is_empty() {
+            return Ok(());
+        }
+        let end = files.write_block(state.extent.file, state.extent.blocks_end, &state.open.tail)?;
+        drop(state);
+        let mut state = self.0.write();
+        state.extent.blocks_end = end;
+        state.open.tail.clear();
+        state.open.tail.shrink_to(2 * BLOCK_BYTES);
+        Ok(())
+    }
+
+    /// It must have been flushed.
+    pub fn seal(&self, files: &Files, now: Duration) -> Result<(), DiskError> {
+        let state = self.0.read();
+        let pages = state.open.postings.write(files, state.extent.file, state.extent.blocks_end)?;
+        let start = pages.fences.end;
+        let table = start..files.write_words(state.extent.file, start, state.open.table.as_flattened())?;
+        let filter = Some(state.open.postings.filter());
+        let extent = Extent { seal: Some(Seal { at: now, pages, table }), ..state.extent };
+        drop(state);
+        let _freed_after_the_lock =
+            std::mem::replace(&mut *self.0.write(), State { extent, open: Open::default(), filter });
+        Ok(())
+    }
+
+    /// Drops the filter unless it fits in the budget, and returns what is left of that.
+    pub fn fit_filter(&self, budget: u64) -> u64 {
+        let Some(bytes) = self.0.read().filter.as_ref().map(Filter::bytes) else { return budget };
+        if bytes > budget {
+            self.0.write().filter = None;
+        }
+        budget.saturating_sub(bytes)
+    }
+
+    /// The index of the first group that may have a record at or after the position. It reads no file.
+    pub fn first_suspect(&self, hashes: &[u64], from: Position) -> Option<usize> {
+        let state = self.0.read();
+        if state.extent.seal.is_some() {
+            return hashes
+                .iter()
+                .position(|hash| state.filter.as_ref().is_none_or(|f| f.may_have(*hash as u32)));
+        }
+        let first = first_block(&state.open.table, from);
+        hashes.iter().position(|hash| state.open.postings.newest_first(*hash as u32).next() >= Some(first))
+    }
+
+    /// The blocks that may have a record of the group at or after the position, in order.
+    pub fn blocks(&self, files: &Files, hash: u64, from: Position) -> Result<Vec<BlockAt>, DiskError> {
+        let state = self.0.read();
+        let locate = |table: &[BlockEntry], block: u32| (block, Position(table[block as usize][1]));
+        let Extent { file, seal: Some(seal), first, .. } = state.extent.clone() else {
+            let (Open { postings, table, .. }, mut blocks) = (&state.open, Vec::new());
+            let first = first_block(table, from);
+            blocks.extend(
+                postings.newest_first(hash as u32).take_while(|b| *b >= first).map(|b| locate(table, b)),
+            );
+            blocks.reverse();
+            return Ok(blocks);
+        };
+        drop(state);
+        let table = || files.read_words(file, seal.table.clone());
+        let from_block = if from > first { first_block(table()?.as_chunks().0, from) } else { 0 };
+        let blocks = seal.pages.blocks(files, file, hash as u32, from_block)?;
+        let table = if blocks.is_empty() { return Ok(Vec::new()) } else { table()? };
+        Ok(blocks.into_iter().map(|block| locate(table.as_chunks().0, block)).collect())
+    }
+
+    /// The records of a block, or none if there is no such block.
+    pub fn read(&self, files: &Files, block: u32) -> Result<Vec<Record>, DiskError> {
+        let (state, block) = (self.0.read(), block as usize);
+        if block + 1 == state.open.table.len() && !state.open.tail.is_empty() {
+            return Record::decode_all(&Bytes::copy_from_slice(&state.open.tail));
+        }
+        let Extent { file, blocks_end, seal, .. } = state.extent.clone();
+        let mut found = frame(&state.open.table, block, blocks_end);
+        drop(state);
+        if let Some(seal) = seal {
+            found = frame(files.read_words(file, seal.table)?.as_chunks().0, block, blocks_end);
+        }
+        found.map_or(Ok(Vec::new()), |frame| Record::decode_all(&files.read_block(file, frame)?))
+    }
+}

@@ -1,0 +1,140 @@
+//! Completing a shard that this node has gained or rebuilt. It has followed the log since then, so what it
+//! lacks is older history and held groups, and it takes both from peers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use sv_log::{Group, Position};
+use sv_ports::{NodeId, Shard, ShardSet};
+use tokio::time::timeout;
+
+use super::peer::{Export, PeerError, Request, ask};
+use super::session::{Lane, Session};
+use crate::replica::{Coverage, Range, Reach, Wanted, unavailable};
+
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// Shards by the peer that has the most of their history, and by where this node's own starts.
+type Sources = BTreeMap<(NodeId, Position), ShardSet>;
+
+#[derive(Default)]
+struct Plan {
+    history: Sources,
+    /// No peer has older history of these.
+    current: ShardSet,
+    /// The peers that may hold groups of those.
+    lenders: BTreeMap<NodeId, ShardSet>,
+}
+
+pub async fn run(session: &Arc<Session>) -> Infallible {
+    loop {
+        let coverage = session.replica.coverage();
+        if coverage.shards(|range| !range.complete).is_empty() {
+            session.shards_changed.notified().await;
+            continue;
+        }
+        match advance(session, coverage).await {
+            Ok(true) => continue,
+            Ok(false) => {}
+            Err(error) => {
+                tracing::warn!(%error, "copying shards from a peer failed, and will be tried again")
+            }
+        }
+        let _ = timeout(RETRY_DELAY, session.shards_changed.notified()).await;
+    }
+}
+
+/// Says whether it got anywhere.
+async fn advance(session: &Arc<Session>, coverage: Arc<Coverage>) -> Result<bool, PeerError> {
+    let Plan { history, current, lenders } = plan(session, &coverage).await;
+    for ((node, through), shards) in &history {
+        copy_history(session, *node, *shards, *through).await?;
+    }
+    for (node, shards) in lenders {
+        copy_held(session, node, shards).await?;
+    }
+    if !current.is_empty() {
+        // Once this node says that it is complete, the old copy may be discarded.
+        session.work(|replica| replica.save(Duration::ZERO)).await?;
+    }
+    // A shard that was lost and gained again meanwhile has a new range, of which nothing has been learnt.
+    let complete = move |shard, range: &mut Range| range.complete |= coverage.range(shard) == Some(*range);
+    session.update_ranges(current, complete).await;
+    Ok(!history.is_empty() || !current.is_empty())
+}
+
+async fn plan(session: &Session, coverage: &Coverage) -> Plan {
+    let holders = |shard| Some((shard, session.context.peers.holders(shard)?));
+    let shards: Vec<_> = coverage.shards(|range| !range.complete).iter().filter_map(holders).collect();
+    let nodes: BTreeSet<_> = shards.iter().flat_map(|(_, nodes)| nodes.clone()).collect();
+    let inquire = async |node| (node, ask::<Reach>(session, node, Lane::Copy, Request::Reach).await);
+    let reaches: BTreeMap<_, _> = join_all(nodes.into_iter().map(inquire)).await.into_iter().collect();
+    let (floor, mut plan) = (session.replica.floor(), Plan::default());
+    for (shard, nodes) in shards {
+        let Some(own) = coverage.range(shard).map(|range| range.since) else { continue };
+        let since = |node: &NodeId| Some((reaches[node].as_ref().ok()?.since(shard)?, *node));
+        let silent = nodes.iter().any(|node| matches!(reaches[node], Err(PeerError::Failed(_))));
+        match nodes.iter().filter_map(since).min_by_key(|(since, _)| *since) {
+            Some((since, node)) if since.max(floor) < own => {
+                plan.history.entry((node, own)).or_default().insert(shard)
+            }
+            _ if silent => {}
+            _ => {
+                plan.current.insert(shard);
+                nodes
+                    .iter()
+                    .filter_map(since)
+                    .for_each(|(_, node)| plan.lenders.entry(node).or_default().insert(shard));
+            }
+        }
+    }
+    plan
+}
+
+async fn copy_history(
+    session: &Arc<Session>,
+    node: NodeId,
+    shards: ShardSet,
+    through: Position,
+) -> Result<(), PeerError> {
+    tracing::info!(node = node.0, shards = shards.len(), "copying history from a peer");
+    let wanted = Wanted { shards, after: session.replica.floor(), through };
+    // The copy is good from the latest start that the peer had at any time during it.
+    let mut reach: Reach = ask(session, node, Lane::Copy, Request::Reach).await?;
+    let (mut next, mut peer_session) = (Some((0, 0)), None);
+    while let Some(from) = next {
+        let export: Export = ask(session, node, Lane::Copy, Request::Export(wanted, from)).await?;
+        if *peer_session.get_or_insert(export.session) != export.session {
+            return Err(unavailable("the peer restarted").into());
+        }
+        reach.narrow(&export.reach);
+        next = export.next;
+        metrics::counter!("sharedview_store_copied_changes_total").increment(export.records.len() as u64);
+        session.work(move |replica| replica.import(shards, export.records, next.is_none())).await?;
+    }
+    // The peer left out arrangements that it had dropped, so they must be gone here too.
+    session.reach(reach.mark, session.context.config.fill_timeout).await?;
+    let extend = move |shard: Shard, range: &mut Range| {
+        if let Some(since) = reach.since(shard).filter(|_| range.since <= through) {
+            range.since = range.since.min(since.max(wanted.after));
+        }
+    };
+    session.update_ranges(shards, extend).await;
+    Ok(())
+}
+
+async fn copy_held(session: &Arc<Session>, node: NodeId, shards: ShardSet) -> Result<(), PeerError> {
+    let mut next = Some(0);
+    while let Some(from) = next.filter(|_| session.replica.has_room()) {
+        let mut groups: Vec<Group>;
+        (groups, next) = ask(session, node, Lane::Copy, Request::ListHeld(shards, from)).await?;
+        groups.sort_unstable();
+        groups.retain(|group| !session.replica.holds(group));
+        // A group that fails to come is filled when it is first read.
+        let _ = session.flights.fill(groups, |_| Lane::Copy, false).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,149 @@
+//! Store nodes on one database, which reach each other by plain calls.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use sv_log::Group;
+use sv_ports::*;
+use sv_store::{Config, Disk, StoreNode};
+use tokio::time::sleep;
+
+use crate::database::Database;
+
+pub struct Cluster {
+    pub database: Database,
+    pub config: Config,
+    members: Mutex<Vec<Member>>,
+}
+
+struct Member {
+    disk: Arc<dyn Disk>,
+    shards: ShardSet,
+    node: Option<Arc<StoreNode>>,
+    /// Wakes those who are calling the node when it is killed.
+    alive: tokio::sync::watch::Sender<()>,
+}
+
+struct Link(Weak<Cluster>, usize);
+
+#[async_trait]
+impl Peers for Link {
+    fn holders(&self, shard: Shard) -> Option<Vec<NodeId>> {
+        let cluster = self.0.upgrade()?;
+        let members = cluster.members.lock();
+        let holds = |index: &usize| *index != self.1 && members[*index].shards.contains(shard);
+        Some((0..members.len()).filter(holds).map(|index| NodeId(index as u64)).collect())
+    }
+
+    async fn ask(&self, node: NodeId, _: bool, request: Bytes) -> Result<Bytes, String> {
+        sleep(Duration::from_millis(1)).await;
+        let cluster = self.0.upgrade().ok_or("gone")?;
+        cluster.call(node.0 as usize, async |node| node.answer(request).await).await.ok_or("down".into())
+    }
+}
+
+impl Cluster {
+    pub fn new(database: Database, config: Config) -> Arc<Cluster> {
+        Arc::new(Cluster { database, config, members: Mutex::default() })
+    }
+
+    pub async fn add(self: &Arc<Self>, disk: Arc<dyn Disk>, shards: ShardSet) -> usize {
+        self.members.lock().push(Member { disk, shards, node: None, alive: Default::default() });
+        let index = self.members.lock().len() - 1;
+        self.start(index).await;
+        index
+    }
+
+    pub async fn start(self: &Arc<Self>, index: usize) {
+        let config = Config { shards: Some(self.shards(index)), ..self.config.clone() };
+        let (disk, database) = (self.members.lock()[index].disk.clone(), Arc::new(self.database.clone()));
+        let peers = Arc::new(Link(Arc::downgrade(self), index));
+        let node = StoreNode::start(config, disk, database.clone(), database, peers).await.unwrap();
+        self.members.lock()[index].node = Some(Arc::new(node));
+    }
+
+    pub async fn kill(&self, index: usize) {
+        let node = self.members.lock()[index].node.take().unwrap();
+        self.members.lock()[index].alive.send_replace(());
+        while Arc::strong_count(&node) > 1 {
+            tokio::task::yield_now().await;
+        }
+        drop(node);
+        sleep(Duration::from_millis(1)).await;
+    }
+
+    pub async fn stop(&self, index: usize) {
+        self.call(index, async |node| node.shutdown().await).await;
+        self.kill(index).await;
+    }
+
+    /// `None` if the node is down, or is killed meanwhile.
+    pub async fn call<T, F: Future<Output = T>>(
+        &self,
+        index: usize,
+        call: impl FnOnce(Arc<StoreNode>) -> F,
+    ) -> Option<T> {
+        let (node, mut alive) = {
+            let member = &self.members.lock()[index];
+            (member.node.clone()?, member.alive.subscribe())
+        };
+        tokio::select! {
+            biased;
+            _ = alive.changed() => None,
+            result = call(node) => Some(result),
+        }
+    }
+
+    pub fn shards(&self, index: usize) -> ShardSet {
+        self.members.lock()[index].shards
+    }
+
+    pub fn assign(&self, index: usize, shards: ShardSet) {
+        let member = &mut self.members.lock()[index];
+        member.shards = shards;
+        member.node.iter().for_each(|node| node.keep(shards));
+    }
+
+    pub fn status(&self, index: usize) -> CopyStatus {
+        self.members.lock()[index].node.as_ref().map(|node| node.status()).unwrap_or_default()
+    }
+
+    /// Waits until the node is current and has copied all of its shards.
+    pub async fn settle(&self, index: usize) {
+        let head = self.database.head_now();
+        for _ in 0..6000 {
+            sleep(Duration::from_millis(10)).await;
+            let status = self.status(index);
+            if status.complete == self.shards(index) && status.frontier.is_some_and(|(_, at)| at >= head) {
+                return;
+            }
+        }
+        panic!("node {index} did not settle: {:?}", self.status(index));
+    }
+
+    pub fn request(&self, groups: &[Group], want: Want, limit_bytes: usize) -> Read {
+        let epoch = self.database.state.lock().epoch;
+        Read { epoch, groups: groups.to_vec(), want, after: None, limit_bytes, priority: Priority::FirstSync }
+    }
+
+    /// Every page of the answer, each from the next of the nodes.
+    pub async fn read(&self, nodes: &[usize], mut read: Read) -> Result<Vec<Item>, StoreError> {
+        let mut items = Vec::new();
+        for index in nodes.iter().cycle() {
+            let page = self.call(*index, async |node| node.read(read.clone()).await).await;
+            let page = page.unwrap_or(Err(StoreError::Unavailable("down".into())))?;
+            let size =
+                |item: &Item| item.old.iter().chain(&item.new).map(|row| row.encoded().len()).sum::<usize>();
+            assert!(page.items.iter().rev().skip(1).map(size).sum::<usize>() <= read.limit_bytes);
+            items.extend(page.items);
+            let Some(cursor) = page.more else { break };
+            assert!(Some(&cursor) > read.after.as_ref() && read.groups.contains(&cursor.group));
+            read.after = Some(cursor);
+            sleep(Duration::from_millis(1)).await;
+        }
+        Ok(items)
+    }
+}

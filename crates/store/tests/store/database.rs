@@ -1,0 +1,364 @@
+//! The reference: a database that keeps every state in full. It is also the store's log and its ingester.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use sv_log::*;
+use sv_ports::*;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+/// A row is `(id, a, b, payload)`.
+pub const PAYLOAD: Slot = 3;
+pub const TABLES: [TableId; 2] = [TableId(1), TableId(2)];
+pub const START: Position = Position(100);
+
+pub type Rows = BTreeMap<(TableId, u32), Row>;
+
+pub fn arrangement(table: usize, slots: &[Slot]) -> Arrangement {
+    Arrangement {
+        table: TABLES[table],
+        by: KeySpec(slots.iter().map(|slot| (*slot, KeyForm::Verbatim)).collect()),
+    }
+}
+
+pub fn arrangements() -> [Arrangement; 5] {
+    [
+        arrangement(0, &[1]),
+        arrangement(0, &[2]),
+        arrangement(0, &[]),
+        arrangement(1, &[1]),
+        arrangement(1, &[1, 2]),
+    ]
+}
+
+pub fn row(id: u32, a: u32, b: Option<u32>, payload: &str) -> Row {
+    let cells = [Some(id.to_string()), Some(a.to_string()), b.map(|b| b.to_string()), Some(payload.into())];
+    Row::new(cells.iter().map(|cell| cell.as_deref().map(str::as_bytes)))
+}
+
+pub fn group(arrangement: &Arrangement, values: &[u32]) -> Group {
+    let texts: Vec<_> = values.iter().take(arrangement.by.0.len()).map(u32::to_string).collect();
+    Group { arrangement: arrangement.id(), key: Key::new(texts.iter().map(|text| Some(text.as_bytes()))) }
+}
+
+fn table(id: TableId) -> Arc<Table> {
+    let column = |slot| Column {
+        slot,
+        name: format!("c{slot}"),
+        ty: Type { name: "text".into(), oid: 25, kind: TypeKind::Builtin, dimensions: 0, modifier: -1 },
+        not_null: false,
+        collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
+        generation: START,
+        unavailable: None,
+        indexed: true,
+        distinct: None,
+    };
+    Arc::new(Table {
+        id,
+        name: TableName { schema: "public".into(), name: format!("t{}", id.0) },
+        generation: START,
+        columns: (0..=PAYLOAD).map(column).collect(),
+        primary_key: vec![0],
+        deleted_shapes: BTreeMap::new(),
+    })
+}
+
+pub struct Commit {
+    pub transaction: Transaction,
+    pub at: Instant,
+    catalog: Arc<Catalog>,
+    rows: Arc<Rows>,
+}
+
+pub struct State {
+    pub epoch: Epoch,
+    pub commits: Vec<Commit>,
+    /// The log cannot be resumed from before this.
+    pub replay_from: Position,
+    /// Whether fills see odd snapshots and fail, and transactions come in parts.
+    pub hostile: bool,
+    pub fill_delay: Duration,
+    /// The keys of every fill.
+    pub fills: Vec<Vec<Key>>,
+    /// The source refuses any fill that has this key.
+    pub bad_key: Option<Key>,
+    random: SmallRng,
+}
+
+#[derive(Clone)]
+pub struct Database {
+    pub state: Arc<Mutex<State>>,
+    changed: watch::Sender<()>,
+}
+
+impl State {
+    pub fn at(&self, position: Position) -> &Commit {
+        &self.commits
+            [self.commits.partition_point(|commit| commit.transaction.position <= position).max(1) - 1]
+    }
+
+    pub fn head(&self) -> Position {
+        self.at(Position(u64::MAX)).transaction.position
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.at(self.head()).catalog
+    }
+
+    /// The whole answer, in order.
+    pub fn answer(&self, groups: &[Group], want: Want) -> Vec<Item> {
+        let mut items = BTreeMap::new();
+        let known = arrangements().map(|arrangement| (arrangement.id(), arrangement));
+        for (index, group) in groups.iter().enumerate() {
+            let (_, arrangement) = known.iter().find(|(id, _)| *id == group.arrangement).unwrap();
+            let mut add = |position, xid, change: &Change| {
+                if change.table == arrangement.table
+                    && change.rows().any(|row| arrangement.by.key(row) == group.key)
+                {
+                    let key = Key::new([change.rows().next().unwrap().cell(0)]);
+                    let (old, new) = (change.old.clone(), change.new.clone());
+                    items.insert(
+                        (position, index, key),
+                        Item { position, group: index as u32, xid, old, new },
+                    );
+                }
+            };
+            match want {
+                Want::Changes { after, through } => {
+                    let all = self.commits.iter().map(|commit| &commit.transaction);
+                    for t in all.filter(|t| after < t.position && t.position <= through) {
+                        t.changes.iter().for_each(|change| add(t.position, t.xid, change));
+                    }
+                }
+                Want::Rows { at } | Want::Untouched { at } => {
+                    let commit = self.at(at);
+                    let exclude = want == Want::Untouched { at: commit.transaction.position };
+                    for ((table, _), row) in commit.rows.iter() {
+                        let wrote =
+                            |change: &Change| change.table == *table && change.new.as_ref() == Some(row);
+                        if !(exclude && commit.transaction.changes.iter().any(wrote)) {
+                            add(at, 0, &Change { table: *table, old: None, new: Some(row.clone()) });
+                        }
+                    }
+                }
+            }
+        }
+        items.into_values().collect()
+    }
+
+    /// The next batch, cut anywhere.
+    fn batch(&mut self, from: Mark) -> Batch {
+        let mut batch = Batch { epoch: self.epoch, from, to: from, transactions: Vec::new() };
+        let first = self.commits.partition_point(|commit| Mark::whole(commit.transaction.position) <= from);
+        for commit in self.commits[first..].iter().take(self.random.random_range(1..6)) {
+            let mut part = commit.transaction.clone();
+            let start = if part.position == from.position { from.changes as usize } else { 0 };
+            let (mut end, mut to) = (part.changes.len(), Mark::whole(part.position));
+            if self.hostile && start + 1 < end && self.random.random_bool(0.5) {
+                end = self.random.random_range(start + 1..end);
+                to.changes = end as u32;
+            }
+            part.changes = part.changes[start..end].to_vec();
+            batch.transactions.push(part);
+            batch.to = to;
+            if !to.is_whole() {
+                break;
+            }
+        }
+        batch
+    }
+
+    /// Each row as it was at some time since the position returned: stranger than any real snapshot.
+    fn snapshot(&mut self, request: &FillRequest) -> (Vec<Row>, Position) {
+        let newest = self.commits.len() - 1;
+        let oldest = newest.saturating_sub(if self.hostile { self.random.random_range(0..8) } else { 0 });
+        let ids = self.commits[oldest..].iter().flat_map(|commit| commit.rows.keys().copied());
+        let ids: std::collections::BTreeSet<_> =
+            ids.filter(|(table, _)| *table == request.arrangement.table).collect();
+        let rows = ids
+            .iter()
+            .rev()
+            .filter_map(|id| self.commits[self.random.random_range(oldest..=newest)].rows.get(id));
+        let rows =
+            rows.filter(|row| request.keys.contains(&request.arrangement.by.key(row))).cloned().collect();
+        (rows, self.commits[oldest].transaction.position)
+    }
+}
+
+impl Database {
+    pub fn new(seed: u64) -> Database {
+        let catalog = Catalog {
+            tables: TABLES.map(|id| (id, table(id))).into(),
+            arrangements: arrangements().map(|arrangement| (arrangement.id(), (arrangement, START))).into(),
+        };
+        let transaction =
+            Transaction { position: START, xid: 0, committed_at: 0, catalog: None, changes: vec![] };
+        let state = State {
+            epoch: Epoch { number: 1, nonce: seed },
+            commits: vec![Commit {
+                transaction,
+                at: Instant::now(),
+                catalog: catalog.into(),
+                rows: Arc::default(),
+            }],
+            replay_from: START,
+            hostile: false,
+            fill_delay: Duration::from_millis(5),
+            fills: Vec::new(),
+            bad_key: None,
+            random: SmallRng::seed_from_u64(seed),
+        };
+        Database { state: Arc::new(Mutex::new(state)), changed: watch::Sender::new(()) }
+    }
+
+    pub fn head_now(&self) -> Position {
+        self.state.lock().head()
+    }
+
+    pub fn write(&self, writes: impl IntoIterator<Item = ((TableId, u32), Option<Row>)>) -> Position {
+        self.commit(writes.into_iter().collect(), |_, _, _| {})
+    }
+
+    /// `migrate` changes the catalog, and the rows without streaming them.
+    pub fn commit(
+        &self,
+        writes: BTreeMap<(TableId, u32), Option<Row>>,
+        migrate: impl FnOnce(&mut Catalog, &mut Rows, Position),
+    ) -> Position {
+        let mut state = self.state.lock();
+        let position = Position(state.head().0 + state.random.random_range(1..4));
+        let last = state.at(position);
+        let (mut catalog, mut rows) = ((*last.catalog).clone(), (*last.rows).clone());
+        migrate(&mut catalog, &mut rows, position);
+        let mut changes = Vec::new();
+        // Backwards, since the log's order is not that of the keys.
+        for (id, new) in writes.into_iter().rev() {
+            let old = if let Some(new) = &new { rows.insert(id, new.clone()) } else { rows.remove(&id) };
+            changes.extend((old != new).then_some(Change { table: id.0, old, new }));
+        }
+        let catalog = Arc::new(catalog);
+        let changed = (catalog != last.catalog).then(|| catalog.clone());
+        let transaction =
+            Transaction { position, xid: position.0 as u32, committed_at: 0, catalog: changed, changes };
+        state.commits.push(Commit { transaction, at: Instant::now(), catalog, rows: rows.into() });
+        self.changed.send_replace(());
+        position
+    }
+
+    pub fn truncate(&self, id: TableId) -> Position {
+        self.commit(BTreeMap::new(), |catalog, rows, position| {
+            Arc::make_mut(catalog.tables.get_mut(&id).unwrap()).generation = position;
+            catalog
+                .arrangements
+                .values_mut()
+                .filter(|(a, _)| a.table == id)
+                .for_each(|entry| entry.1 = position);
+            rows.retain(|(table, _), _| *table != id);
+        })
+    }
+
+    pub fn rewrite_payloads(&self, id: TableId) -> Position {
+        self.commit(BTreeMap::new(), |catalog, rows, position| {
+            Arc::make_mut(catalog.tables.get_mut(&id).unwrap()).columns[PAYLOAD as usize].generation =
+                position;
+            let payload = format!("rewritten at {position}");
+            for (_, row) in rows.iter_mut().filter(|((table, _), _)| *table == id) {
+                *row = Row::new(row.cells().take(PAYLOAD.into()).chain([Some(payload.as_bytes())]));
+            }
+        })
+    }
+
+    /// Drops the arrangement, or begins it if it is not there.
+    pub fn toggle(&self, arrangement: Arrangement) -> Position {
+        self.commit(BTreeMap::new(), |catalog, _, position| {
+            if catalog.arrangements.remove(&arrangement.id()).is_none() {
+                catalog.arrangements.insert(arrangement.id(), (arrangement, position));
+            }
+        })
+    }
+
+    async fn next_event(&self, at: Option<(Epoch, Mark)>) -> (LogEvent, (Epoch, Mark)) {
+        let mut changed = self.changed.subscribe();
+        loop {
+            let delay = self.state.lock().random.random_range(0..3);
+            sleep(Duration::from_millis(delay)).await;
+            {
+                let mut state = self.state.lock();
+                let (epoch, position) = (state.epoch, state.head());
+                let Some((_, from)) = at.filter(|at| at.0 == epoch && at.1 >= Mark::whole(state.replay_from))
+                else {
+                    let start = Checkpoint { epoch, position, catalog: state.at(position).catalog.clone() };
+                    return (LogEvent::Start(start), (epoch, Mark::whole(position)));
+                };
+                if from < Mark::whole(position) {
+                    let batch = state.batch(from);
+                    let to = batch.to;
+                    return (LogEvent::Batch(batch.into()), (epoch, to));
+                }
+            }
+            changed.changed().await.unwrap();
+        }
+    }
+}
+
+#[async_trait]
+impl Log for Database {
+    fn follow(&self, from: Option<(Epoch, Mark)>) -> BoxStream<'static, LogEvent> {
+        let next = async |(database, at): (Database, _)| {
+            let (event, at) = database.next_event(at).await;
+            Some((event, (database, Some(at))))
+        };
+        stream::unfold((self.clone(), from), next).boxed()
+    }
+
+    async fn current_epoch(&self) -> Result<Option<Epoch>, LogError> {
+        Ok(Some(self.state.lock().epoch))
+    }
+}
+
+#[async_trait]
+impl Ingest for Database {
+    async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError> {
+        let (rows, visible_through, delay, cut_short) = {
+            let mut state = self.state.lock();
+            state.fills.push(request.keys.clone());
+            if state.bad_key.as_ref().is_some_and(|bad| request.keys.contains(bad)) {
+                return Err(IngestError::Refused("bad key".into()));
+            }
+            let (rows, visible_through) = state.snapshot(&request);
+            (rows, visible_through, state.fill_delay, state.hostile && state.random.random_bool(0.05))
+        };
+        let parts: Vec<_> =
+            rows.chunks(rows.len() / 3 + 1).map(|rows| Ok(FillPart::Rows(rows.to_vec()))).collect();
+        let database = self.clone();
+        let end = stream::once(async move {
+            sleep(delay).await;
+            Ok(FillPart::End { visible_through, watermark: database.write([]) })
+        });
+        Ok(stream::iter(parts).chain(end.take(usize::from(!cut_short))).boxed())
+    }
+
+    async fn join(&self, _: TableName) -> Result<Position, IngestError> {
+        unreachable!("the store only fills")
+    }
+
+    async fn arrange(&self, _: Vec<Arrangement>) -> Result<Position, IngestError> {
+        unreachable!("the store only fills")
+    }
+
+    async fn delete_shape(&self, _: TableId, _: Option<u64>) -> Result<Position, IngestError> {
+        unreachable!("the store only fills")
+    }
+
+    async fn head(&self) -> Result<Position, IngestError> {
+        unreachable!("the store only fills")
+    }
+}
