@@ -20,7 +20,6 @@ use crate::handle::Handle;
 use crate::problem::Problem;
 use crate::reply::{self, Response, Wishes};
 use crate::request::{Mode, NO_SUBSETS, Parameters, Place};
-use crate::server::Phase;
 use crate::shapes::Shapes;
 use crate::{Access, Config};
 
@@ -45,7 +44,7 @@ pub trait Node: Send + Sync + 'static {
 
 pub struct Api {
     pub config: Config,
-    pub phase: watch::Sender<Phase>,
+    pub draining: watch::Sender<bool>,
     /// Set ahead of a drain, so that load balancers look elsewhere while requests are still answered.
     pub leaving: AtomicBool,
     access: Access,
@@ -68,14 +67,10 @@ enum Routed {
 
 impl Api {
     pub fn new(config: Config, access: Access, node: Arc<dyn Node>) -> Api {
-        let phase = watch::Sender::new(Phase::Serving);
+        let draining = watch::Sender::new(false);
         let serving =
-            node.serving().map(|(serve, ingest)| (Shapes::new(serve, &config, phase.clone()), ingest));
-        Api { config, phase, leaving: AtomicBool::new(false), access, node, serving }
-    }
-
-    pub fn is_cut_off(&self) -> bool {
-        self.serving.as_ref().is_some_and(|(shapes, _)| shapes.serve.health().is_err())
+            node.serving().map(|(serve, ingest)| (Shapes::new(serve, &config, draining.clone()), ingest));
+        Api { config, draining, leaving: AtomicBool::new(false), access, node, serving }
     }
 
     /// A `crowded` connection is one too many, and is given nothing that would keep it open.

@@ -26,7 +26,6 @@ use tokio_rustls::server::TlsStream;
 use crate::Tls;
 use crate::api::{Api, Request};
 use crate::body::{Body, Pieces};
-use crate::server::Phase;
 use crate::socket::{Leased, count_stalled};
 
 /// Bounds both a request's head and what hyper queues for a slow reader.
@@ -89,7 +88,7 @@ async fn speak(api: &Arc<Api>, transport: impl Transport, http2: bool, crowded: 
 }
 
 async fn draining(api: &Api) {
-    _ = api.phase.subscribe().wait_for(|phase| *phase == Phase::Draining).await;
+    _ = api.draining.subscribe().wait_for(|draining| *draining).await;
 }
 
 /// Gives the socket back if a response is endless. Nothing else will be asked on that connection, so

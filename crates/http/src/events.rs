@@ -12,7 +12,6 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::body::Pieces;
 use crate::framer::Framer;
-use crate::server::Phase;
 
 /// Up to a quarter less, so that clients that arrived together are not all woken together for ever.
 pub fn jittered(interval: Duration) -> Duration {
@@ -30,7 +29,7 @@ pub fn events(
     mut framer: Framer,
     heartbeat: Duration,
     expiry: Option<Instant>,
-    mut phase: watch::Receiver<Phase>,
+    mut draining: watch::Receiver<bool>,
 ) -> Pieces {
     let heartbeat = jittered(heartbeat);
     let due = move |sent: Instant| expiry.map_or(sent + heartbeat, |expiry| expiry.min(sent + heartbeat));
@@ -55,11 +54,10 @@ pub fn events(
                 (sent, announce) = (Instant::now(), false);
             }
             let inside = framer.is_open();
-            let stop = |phase: &Phase| *phase == Phase::CutOff || (*phase == Phase::Draining && !inside);
             let outcome = loop {
                 tokio::select! {
                     biased;
-                    _ = phase.wait_for(stop) => break None,
+                    _ = draining.wait_for(|draining| *draining), if !inside => break None,
                     () = &mut timer, if !inside => {}
                     chunk = feed.next() => break Some(chunk),
                 }
@@ -73,11 +71,7 @@ pub fn events(
                     break Some(feed.now().await);
                 }
             };
-            next = if inside {
-                Some(outcome.unwrap_or_else(|| Err(Phase::cut_off()))?)
-            } else {
-                outcome.and_then(Result::ok)
-            };
+            next = if inside { outcome.transpose()? } else { outcome.and_then(Result::ok) };
         }
     })
 }

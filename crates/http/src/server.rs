@@ -1,4 +1,4 @@
-//! The listener: admits connections, lets clients go when the node is cut off, and drains.
+//! The listener: admits connections, and drains.
 
 use std::io;
 use std::net::SocketAddr;
@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use sv_serve::Refusal;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -16,23 +15,9 @@ use crate::{Access, Config, Node, Tls, connection, socket};
 
 /// Connections beyond the limit that are still accepted, to be told so or to check health.
 const CROWD: usize = 128;
-const HEALTH_INTERVAL: Duration = Duration::from_millis(250);
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// How long responses that are under way get to finish.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Phase {
-    Serving,
-    /// The log has gone silent here, and clients may do better elsewhere.
-    CutOff,
-    Draining,
-}
-
-impl Phase {
-    pub fn cut_off() -> Refusal {
-        Refusal::Unavailable("this node is cut off from the log".into())
-    }
-}
 
 pub struct Server {
     listener: TcpListener,
@@ -68,11 +53,10 @@ impl Server {
         };
         tokio::select! {
             () = self.accept(&free) => {}
-            () = self.watch(|| places - free.available_permits()) => {}
             () = notice => {}
         }
         drop(self.listener);
-        self.api.phase.send_replace(Phase::Draining);
+        self.api.draining.send_replace(true);
         if timeout(DRAIN_TIME, free.acquire_many(places as u32)).await.is_err() {
             tracing::warn!(connections = places - free.available_permits(), "cutting off slow connections");
         }
@@ -84,27 +68,20 @@ impl Server {
                 Ok((stream, _)) => {
                     let (api, tls) = (self.api.clone(), self.tls.clone());
                     let crowded = free.available_permits() < CROWD;
+                    let connections = metrics::gauge!("sharedview_connections");
                     tokio::spawn(async move {
+                        connections.increment(1);
                         connection::serve(api, tls, stream, crowded).await;
+                        connections.decrement(1);
                         drop(place);
                     });
                 }
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept connections");
-                    sleep(HEALTH_INTERVAL).await;
+                    sleep(ACCEPT_PAUSE).await;
                 }
             }
-        }
-    }
-
-    async fn watch(&self, places_taken: impl Fn() -> usize) {
-        loop {
-            sleep(HEALTH_INTERVAL).await;
-            let now = if self.api.is_cut_off() { Phase::CutOff } else { Phase::Serving };
-            self.api.phase.send_if_modified(|phase| std::mem::replace(phase, now) != now);
-            // One place is taken for the connection that is yet to come.
-            metrics::gauge!("sharedview_connections").set(places_taken().saturating_sub(1) as f64);
         }
     }
 }

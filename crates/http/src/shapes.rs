@@ -22,7 +22,6 @@ use crate::offset::{Offset, Page};
 use crate::problem::Problem;
 use crate::reply::Reply;
 use crate::request::{Mode, Place};
-use crate::server::Phase;
 
 /// How long a first sync waits for memory before it is told to try again.
 const QUEUE_TIME: Duration = Duration::from_secs(5);
@@ -33,14 +32,14 @@ pub struct Shapes {
     page_bytes: u32,
     /// A permit is a byte.
     first_sync_memory: Arc<Semaphore>,
-    phase: watch::Sender<Phase>,
+    draining: watch::Sender<bool>,
 }
 
 impl Shapes {
-    pub fn new(serve: Serve, config: &Config, phase: watch::Sender<Phase>) -> Shapes {
+    pub fn new(serve: Serve, config: &Config, draining: watch::Sender<bool>) -> Shapes {
         let page_bytes = config.page_bytes.min(config.first_sync_bytes).try_into().unwrap_or(u32::MAX);
         let first_sync_memory = Arc::new(Semaphore::new(config.first_sync_bytes));
-        Shapes { serve, heartbeat: config.heartbeat, page_bytes, first_sync_memory, phase }
+        Shapes { serve, heartbeat: config.heartbeat, page_bytes, first_sync_memory, draining }
     }
 
     /// A live response ends by `expiry`.
@@ -175,23 +174,23 @@ impl Shapes {
         expiry: Option<Instant>,
     ) -> Progress {
         let mut feed = subscription.follow(after);
-        let mut phase = self.phase.subscribe();
+        let mut draining = self.draining.subscribe();
         if mode == Mode::Events {
             // Read before the headers go, so that a refusal can still be a status.
             let first = feed.next().await?;
             let framer = Framer::new(subscription.plan(), Format::Events);
-            let body = Body::Endless(events(feed, first, framer, self.heartbeat, expiry, phase));
+            let body = Body::Endless(events(feed, first, framer, self.heartbeat, expiry, draining));
             // Clients adopt this offset at once, so any later one would skip rows if the stream broke.
             return Ok((Offset::Through(after), false, body));
         }
         let deadline = Instant::now() + jittered(self.heartbeat);
         let deadline = expiry.map_or(deadline, |expiry| expiry.min(deadline));
-        let (chunk, end) = first_news(&mut feed, after, mode, deadline, &mut phase).await?;
+        let (chunk, end) = first_news(&mut feed, after, mode, deadline, &mut draining).await?;
         // A live client shows its rows after every response or at every `up-to-date`, depending on its
         // kind. Saying it each time has them all show the same exact states.
         let up_to_date = chunk.current || mode == Mode::LongPoll;
         let framer = Framer::new(subscription.plan(), Format::Array);
-        let body = Box::pin(changes_through(end, up_to_date, chunk, feed, framer, phase)).await?;
+        let body = Box::pin(changes_through(end, up_to_date, chunk, feed, framer)).await?;
         Ok((Offset::Through(end), up_to_date, body))
     }
 }
@@ -210,14 +209,14 @@ async fn first_news(
     after: Position,
     mode: Mode,
     deadline: Instant,
-    phase: &mut watch::Receiver<Phase>,
+    draining: &mut watch::Receiver<bool>,
 ) -> Result<(Chunk, Position), Refusal> {
     let mut timer = std::pin::pin!(sleep_until(deadline));
     let mut patient = true;
     loop {
         let chunk = tokio::select! {
             biased;
-            _ = phase.wait_for(|phase| *phase != Phase::Serving), if patient => None,
+            _ = draining.wait_for(|draining| *draining), if patient => None,
             () = &mut timer, if patient => None,
             chunk = feed.next(), if patient => Some(chunk?),
             else => None,
@@ -245,7 +244,6 @@ async fn changes_through(
     mut chunk: Chunk,
     mut feed: Feed,
     mut framer: Framer,
-    mut phase: watch::Receiver<Phase>,
 ) -> Result<Body, Refusal> {
     let pieces = try_stream! {
         loop {
@@ -260,12 +258,7 @@ async fn changes_through(
             if wanted < chunk.events.len() || chunk.through.is_some_and(|through| through >= end) {
                 break;
             }
-            let next = tokio::select! {
-                biased;
-                chunk = feed.next() => chunk,
-                _ = phase.wait_for(|phase| *phase == Phase::CutOff) => Err(Phase::cut_off()),
-            };
-            chunk = next?;
+            chunk = feed.next().await?;
         }
         yield framer.finish(up_to_date.then_some(end));
     };
