@@ -1,0 +1,242 @@
+//! Somebody with a good token for user 1, or with none, wants user 2's rows.
+
+use std::sync::{Arc, Mutex};
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use jsonwebtoken::{Algorithm, EncodingKey, Header, get_current_timestamp};
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::client::Client;
+use crate::{TASKS, World, ids};
+
+const SECRET: &str = "the-secret-of-the-engine";
+const KEY: &str = "the-key-that-signs-tokens-0123456789";
+const MINE: &str = "/v1/shapes/mine?log=full";
+const SHAPES: &str = r#"
+    limits = { requests_per_user = 3, shapes_per_user = 8 }
+
+    [shapes.mine]
+    table = "tasks"
+    where = "owner = $1"
+    params = [{ claim = "sub" }]
+
+    [shapes.titled]
+    table = "tasks"
+    where = "owner = $1 AND title = $2"
+    columns = "id,title"
+    params = [{ claim = "sub" }, { request = "title" }]
+
+    [shapes.listed]
+    table = "tasks"
+    where = "title = ANY($1)"
+    params = [{ claim = "/app/titles" }]
+
+    [shapes.all]
+    table = "tasks"
+    require = { roles = "admin" }
+    max_requests = 1
+"#;
+
+async fn world(flags: &[&str]) -> World {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, SHAPES).unwrap();
+    let shapes = ["--secret", SECRET, "--shapes", file.path().to_str().unwrap()];
+    World::new(&format!("{TASKS}; CREATE TABLE salaries (id int PRIMARY KEY)"), &[&shapes, flags].concat())
+        .await
+}
+
+/// Those of user 1 for the next hour, with some changed. A null takes one away.
+fn claims(changes: Value) -> Value {
+    let mut claims =
+        json!({ "sub": "1", "exp": get_current_timestamp() + 3600 }).as_object().unwrap().clone();
+    claims.extend(changes.as_object().unwrap().clone());
+    claims.retain(|_, value| !value.is_null());
+    claims.into()
+}
+
+fn signed(key: &[u8], changes: Value) -> String {
+    jsonwebtoken::encode(&Header::default(), &claims(changes), &EncodingKey::from_secret(key).unwrap())
+        .unwrap()
+}
+
+fn bearer(world: &World, token: &str) -> Client {
+    world.client.with("authorization", format!("Bearer {token}"))
+}
+
+fn user(world: &World, changes: Value) -> Client {
+    bearer(world, &signed(KEY.as_bytes(), changes))
+}
+
+async fn status(client: &Client) -> u16 {
+    client.get(&format!("{MINE}&offset=-1")).await.status
+}
+
+#[tokio::test]
+async fn forged_tokens_are_refused() {
+    let world = world(&["--jwt-secret", KEY, "--jwt-issuer", "us", "--jwt-audience", "sync"]).await;
+    let good = |name: &str, value: Value| {
+        let mut changes = json!({ "iss": "us", "aud": "sync" });
+        changes[name] = value;
+        signed(KEY.as_bytes(), changes)
+    };
+    let token = good("sub", json!(1));
+    assert_eq!(status(&bearer(&world, &token)).await, 200);
+    let [header, _, signature] = token.split('.').collect::<Vec<_>>()[..] else { panic!() };
+    let theirs = json!({ "sub": "2", "iss": "us", "aud": "sync" });
+    let payload = BASE64_URL_SAFE_NO_PAD.encode(claims(theirs.clone()).to_string());
+    let now = get_current_timestamp();
+    for forged in [
+        String::new(),
+        SECRET.to_owned(),
+        format!("{header}.{payload}.{signature}"),
+        format!("{header}.{payload}."),
+        format!("{}.{payload}.", BASE64_URL_SAFE_NO_PAD.encode(r#"{"alg":"none"}"#)),
+        signed(SECRET.repeat(2).as_bytes(), theirs),
+        good("exp", json!(now - 1)),
+        good("exp", json!("never")),
+        good("exp", Value::Null),
+        good("nbf", json!(now + 3000)),
+        good("iss", json!("them")),
+        good("iss", Value::Null),
+        good("aud", json!("billing")),
+        good("aud", Value::Null),
+        good("sub", Value::Null),
+    ] {
+        assert_eq!(status(&bearer(&world, &forged)).await, 401, "{forged}");
+    }
+    assert_eq!(world.client.get(&format!("{MINE}&offset=-1&secret={SECRET}")).await.status, 401);
+}
+
+#[tokio::test]
+async fn a_token_reaches_its_own_rows_and_nothing_else() {
+    let world = world(&["--jwt-secret", KEY, "--allow-shape-deletion", "--log", "trace"]).await;
+    let (me, token) = (user(&world, json!({})), signed(KEY.as_bytes(), json!({})));
+    let mine = me.get(&format!("{MINE}&offset=-1")).await;
+    assert_eq!((ids(&mine.messages()), mine.header("cache-control")), (vec![1], "private, no-store"));
+    let theirs = user(&world, json!({ "sub": "2" })).get(&format!("{MINE}&offset=now")).await;
+    world.sql("UPDATE tasks SET title = title || ' again'").await;
+    let (their_handle, their_offset) = (theirs.header("electric-handle"), theirs.header("electric-offset"));
+    for (path, status) in [
+        ("/v1/shape?table=tasks&offset=-1", 401),
+        ("/v1/shape?table=tasks&offset=-1&secret=", 401),
+        (&format!("/v1/shape?table=tasks&offset=-1&secret={token}"), 401),
+        ("/v1/shapes/mine/../../shape?table=tasks&offset=-1", 404),
+        ("/v1/shapes/../shape?table=tasks&offset=-1", 404),
+        ("//v1/shape?table=tasks&offset=-1", 404),
+        ("/v1/shape/?table=tasks&offset=-1", 404),
+        ("/v1/%73hape?table=tasks&offset=-1", 404),
+        ("/v1/shapes/tasks?offset=-1", 404),
+        ("/v1/shapes/all?offset=-1&roles=admin", 403),
+        ("/v1/shapes/listed?offset=-1", 403),
+        ("/v1/shapes/mine?offset=-1&where=true", 400),
+        ("/v1/shapes/mine?offset=-1&wher%65=true", 400),
+        ("/v1/shapes/mine?offset=-1&table=salaries", 400),
+        ("/v1/shapes/mine?offset=-1&params[1]=2", 400),
+        ("/v1/shapes/mine?offset=-1&subset__where=true", 400),
+        ("/v1/shapes/titled?offset=-1&title=mine&columns=id,owner", 400),
+        ("/v1/shapes/titled?offset=-1&title=mine&title=theirs", 400),
+        ("/v1/shapes/titled?offset=-1&title=theirs", 200),
+        ("/v1/shapes/titled?offset=-1&title=x'+OR+'1'='1", 200),
+        ("/v1/shapes/mine?offset=-1&sub=2&owner=2", 200),
+        (&format!("{MINE}&offset=-1&handle={their_handle}"), 200),
+        (&format!("{MINE}&{}", theirs.place()), 409),
+        (&format!("{MINE}&offset={their_offset}&handle={}&live=true", mine.header("electric-handle")), 200),
+    ] {
+        let page = me.get(path).await;
+        assert_eq!(page.status, status, "{path}: {}", page.text());
+        assert!(
+            !page.text().contains("theirs") && page.header("cache-control").contains("no-store"),
+            "{path}"
+        );
+    }
+    assert_eq!(me.request("DELETE", MINE, "").await.status, 405);
+    assert_eq!(me.request("DELETE", &format!("/v1/shape?handle={their_handle}"), "").await.status, 401);
+    assert_eq!(status(&user(&world, json!({ "sub": "1 OR true" }))).await, 400);
+    for (titles, expected) in
+        [(json!(["mine again"]), vec![1]), (json!(["x\",\"theirs again", "\\"]), vec![])]
+    {
+        let page =
+            user(&world, json!({ "app": { "titles": titles } })).get("/v1/shapes/listed?offset=-1").await;
+        assert_eq!(ids(&page.messages()), expected);
+    }
+    assert_eq!(ids(&world.shape(&format!("table=tasks&offset=-1&secret={SECRET}")).await.messages()), [1, 2]);
+    let said = world.engine.log() + world.client.get("/metrics").await.text();
+    assert!([SECRET, KEY, &token].iter().all(|secret| !said.contains(secret)));
+}
+
+#[tokio::test]
+async fn an_expired_token_ends_its_streams() {
+    let world = world(&["--jwt-secret", KEY, "--heartbeat", "1h"]).await;
+    let first = user(&world, json!({})).get(&format!("{MINE}&offset=-1")).await;
+    let me = user(&world, json!({ "exp": get_current_timestamp() + 6 }));
+    let mut events = me.events(MINE, &first).await;
+    let poll = format!("{MINE}&{}&live=true", first.place());
+    assert_eq!(me.get(&poll).await.messages().len(), 1);
+    assert!(events.rest().await.is_empty());
+    assert_eq!(me.get(&poll).await.status, 401);
+}
+
+#[tokio::test]
+async fn limits_hold_one_user_and_not_the_next() {
+    let world = world(&["--jwt-secret", KEY, "--allow-table", "public.tasks"]).await;
+    let (me, next) = (user(&world, json!({})), user(&world, json!({ "sub": "2", "roles": ["admin"] })));
+    let first = me.get(&format!("{MINE}&offset=-1")).await;
+    let _open = [me.events(MINE, &first).await, me.events(MINE, &first).await, me.events(MINE, &first).await];
+    assert_eq!((status(&me).await, status(&next).await), (429, 200));
+
+    let everything = next.get("/v1/shapes/all?offset=-1").await;
+    let _open = next.events("/v1/shapes/all?log=full", &everything).await;
+    assert_eq!(next.get("/v1/shapes/all?offset=-1").await.status, 429);
+    for title in 3..=9 {
+        let page = next.get(&format!("/v1/shapes/titled?offset=-1&title={title}")).await;
+        assert_eq!(page.status, if title <= 8 { 200 } else { 429 });
+    }
+    assert_eq!(status(&next).await, 200);
+
+    for shape in ["table=salaries", "table=tasks&where=id+IN+(SELECT+id+FROM+SALARIES)"] {
+        assert_eq!(world.shape(&format!("{shape}&offset=-1&secret={SECRET}")).await.status, 403);
+    }
+}
+
+#[tokio::test]
+async fn published_keys_rotate_and_cannot_be_used_as_secrets() {
+    let published = Arc::new(Mutex::new(Value::Null));
+    let (issuer, served) = (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), published.clone());
+    let url = format!("http://{}/keys", issuer.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = issuer.accept().await {
+            _ = socket.read(&mut [0; 4096]).await;
+            let body = json!({ "keys": *served.lock().unwrap() }).to_string();
+            _ = socket
+                .write_all(
+                    format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{body}", body.len()).as_bytes(),
+                )
+                .await;
+        }
+    });
+    let world = world(&["--jwks-url", &url]).await;
+    let token = |id: &str, pair: &rcgen::KeyPair| {
+        let header = Header { kid: Some(id.into()), ..Header::new(Algorithm::ES256) };
+        let key = EncodingKey::from_ec_der(pair.serialized_der());
+        bearer(&world, &jsonwebtoken::encode(&header, &claims(json!({})), &key).unwrap())
+    };
+    let publish = |id: &str, pair: &rcgen::KeyPair| {
+        let [x, y] = [1..33, 33..65].map(|half| BASE64_URL_SAFE_NO_PAD.encode(&pair.public_key_raw()[half]));
+        let symmetric = json!({ "kty": "oct", "k": BASE64_URL_SAFE_NO_PAD.encode(KEY) });
+        *published.lock().unwrap() =
+            json!([{ "kty": "EC", "crv": "P-256", "kid": id, "x": x, "y": y }, symmetric]);
+    };
+    let [old, new] = [(); 2].map(|()| rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap());
+    assert_eq!(status(&token("old", &old)).await, 503);
+    publish("old", &old);
+    assert_eq!(status(&token("old", &old)).await, 200);
+    assert_eq!(status(&token("old", &new)).await, 401);
+    for key in [old.public_key_raw(), KEY.as_bytes()] {
+        assert_eq!(status(&bearer(&world, &signed(key, json!({})))).await, 401);
+    }
+    publish("new", &new);
+    assert_eq!(status(&token("new", &new)).await, 200);
+    assert_eq!(status(&token("old", &old)).await, 401);
+}

@@ -1,0 +1,71 @@
+//! The wire protocol and the process, seen from outside: the real binary on a real Postgres.
+
+mod attacks;
+mod client;
+mod connections;
+mod messages;
+mod program;
+mod streams;
+
+use serde_json::Value;
+use sv_testbed::{Engine, EngineOptions, Postgres};
+
+use client::{Client, Page};
+
+const TASKS: &str = "CREATE TABLE tasks (id int PRIMARY KEY, owner int, title text);
+                     INSERT INTO tasks VALUES (1, 1, 'mine'), (2, 2, 'theirs')";
+
+struct World {
+    engine: Engine,
+    postgres: Postgres,
+    client: Client,
+}
+
+impl World {
+    async fn new(schema: &str, flags: &[&str]) -> World {
+        let postgres = Postgres::start().await.unwrap();
+        postgres.execute(schema).await.unwrap();
+        let engine = Engine::start_with(options(flags).flag("--database-url", postgres.url())).await.unwrap();
+        World { client: Client::new(engine.port()), engine, postgres }
+    }
+
+    async fn sql(&self, sql: &str) {
+        self.postgres.execute(sql).await.unwrap();
+    }
+
+    async fn shape(&self, query: &str) -> Page {
+        self.client.get(&format!("/v1/shape?{query}")).await
+    }
+
+    /// The long poll that follows a page.
+    async fn poll(&self, shape: &str, after: &Page) -> Page {
+        self.shape(&format!("{shape}&{}&live=true", after.place())).await
+    }
+}
+
+fn options(flags: &[&str]) -> EngineOptions {
+    EngineOptions {
+        arguments: flags.iter().map(|flag| flag.to_string()).collect(),
+        ..EngineOptions::default()
+    }
+}
+
+fn many_tasks(ids: std::ops::RangeInclusive<u32>) -> String {
+    let (first, last) = ids.into_inner();
+    format!(
+        "INSERT INTO tasks SELECT id, 1, repeat(md5(id::text), 4) FROM generate_series({first}, {last}) id"
+    )
+}
+
+/// The sorted ids in the messages that are changes.
+fn ids(messages: &[Value]) -> Vec<u32> {
+    let mut ids: Vec<u32> =
+        messages.iter().filter_map(|message| message["value"]["id"].as_str()?.parse().ok()).collect();
+    ids.sort();
+    ids
+}
+
+/// The position in the last message, if that is an `up-to-date`.
+fn up_to_date(messages: &[Value]) -> Option<u64> {
+    messages.last()?["headers"]["global_last_seen_lsn"].as_str()?.parse().ok()
+}

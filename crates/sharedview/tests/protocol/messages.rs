@@ -1,0 +1,148 @@
+//! What is said, byte for byte where clients depend on it.
+
+use std::io::Read;
+
+use serde_json::{Value, json};
+
+use crate::{TASKS, World, ids, many_tasks, up_to_date};
+
+#[tokio::test]
+async fn rows_keys_and_schema() {
+    let schema = r#"CREATE TABLE "a.b/c" (
+        k2 text, k1 int, "naïve""" varchar(5) NOT NULL, price numeric(7, -2), tags int[][],
+        span interval day to second(3), PRIMARY KEY (k1, k2));
+        INSERT INTO "a.b/c" VALUES ('x/"y', 7, E'\n\\\001é', NULL, '{{1}}', '1 hour')"#;
+    let world = World::new(schema, &[]).await;
+    let page = world.shape("table=%22a.b/c%22&offset=-1").await;
+    let expected = json!({
+        "key": r#""public"."a..b//c"/"7"/"x//"y""#,
+        "value": {"k2": "x/\"y", "k1": "7", "naïve\"": "\n\\\u{1}é", "price": null, "tags": "{{1}}", "span": "PT1H"},
+        "headers": {"operation": "insert", "relation": ["public", "a.b/c"]},
+    });
+    assert_eq!(page.messages()[0], expected);
+    let expected = json!({
+        "k1": {"type": "int4", "not_null": true, "pk_index": 0},
+        "k2": {"type": "text", "not_null": true, "pk_index": 1},
+        "naïve\"": {"type": "varchar", "not_null": true, "max_length": 5},
+        "price": {"type": "numeric", "precision": 7, "scale": -2},
+        "tags": {"type": "int4", "dims": 2},
+        "span": {"type": "interval", "precision": 3, "fields": "DAY TO SECOND"},
+    });
+    assert_eq!(serde_json::from_str::<Value>(page.header("electric-schema")).unwrap(), expected);
+    assert_eq!(page.header("electric-offset"), format!("{}_0", up_to_date(&page.messages()).unwrap()));
+    assert!(
+        page.headers.contains_key("electric-up-to-date") && !page.headers.contains_key("electric-cursor")
+    );
+}
+
+#[tokio::test]
+async fn changes_by_replica() {
+    let world = World::new(TASKS, &[]).await;
+    let (default, full) = ("table=tasks", "table=tasks&replica=full");
+    let starts = [
+        world.shape(&format!("{default}&offset=now")).await,
+        world.shape(&format!("{full}&offset=-1&log=changes_only")).await,
+    ];
+    assert!(starts.iter().all(|start| start.messages().len() == 1));
+    let change = "WITH updated AS (UPDATE tasks SET title = NULL WHERE id = 1), deleted AS (DELETE FROM tasks WHERE id = 2)
+                  SELECT txid_current()";
+    let xid: i64 = world.postgres.connect().await.unwrap().query_one(change, &[]).await.unwrap().get(0);
+
+    let expected = [
+        json!([["update", {"id": "1", "title": null}, null], ["delete", {"id": "2"}, null]]),
+        json!([
+            ["update", {"id": "1", "owner": "1", "title": null}, {"title": "mine"}],
+            ["delete", {"id": "2", "owner": "2", "title": "theirs"}, null],
+        ]),
+    ];
+    for ((shape, start), expected) in [default, full].into_iter().zip(starts).zip(expected) {
+        let mut messages = world.poll(shape, &start).await.messages();
+        let window = up_to_date(&start.messages()).unwrap() + 1..=up_to_date(&messages).unwrap();
+        messages.pop();
+        for (index, headers) in messages.iter().map(|message| &message["headers"]).enumerate() {
+            assert!(window.contains(&headers["lsn"].as_str().unwrap().parse().unwrap()));
+            assert_eq!((&headers["txids"], &headers["op_position"]), (&json!([xid]), &json!(index)));
+            assert_eq!(headers["last"] == true, index == 1);
+        }
+        messages.sort_by_key(|message| message["key"].to_string());
+        let gist = |message: &Value| {
+            json!([message["headers"]["operation"], message["value"], message["old_value"]])
+        };
+        assert_eq!(messages.iter().map(gist).collect::<Value>(), expected);
+    }
+}
+
+#[tokio::test]
+async fn bad_requests_say_what_to_change() {
+    let world = World::new(&format!("{TASKS}; {}", many_tasks(3..=100)), &["--page-bytes", "1KiB"]).await;
+    let page = world.shape("table=tasks&offset=-1").await;
+    let (handle, offset) = (page.header("electric-handle"), page.header("electric-offset"));
+    let other = world.shape("table=tasks&where=owner=1&offset=-1").await;
+    for (query, parameter) in [
+        ("offset=-1", "table"),
+        ("table=missing&offset=-1", "table"),
+        ("table=pg_catalog.pg_authid&offset=-1", "table"),
+        ("table=tasks", "offset"),
+        ("table=tasks&offset=-1&where=nope=1", "where"),
+        ("table=tasks&offset=-1&where=id=1;DROP+TABLE+tasks", "where"),
+        ("table=tasks&offset=-1&where=id=1&where=true", "where"),
+        ("table=tasks&offset=-1&columns=title", "columns"),
+        ("table=tasks&offset=-1&columns=id,title&queryable_columns=id,owner", "columns"),
+        ("table=tasks&offset=-1&replica=some", "replica"),
+        ("table=tasks&offset=-1&live=true", "live"),
+        ("table=tasks&offset=-1&subset__limit=1", "subset"),
+        ("table=tasks&offset=5_0", "handle"),
+        (&format!("table=tasks&handle={handle}&offset=12"), "offset"),
+        (&format!("table=tasks&handle={handle}&offset={}", &offset[..offset.len() - 4]), "offset"),
+        (&format!("table=tasks&handle={handle}&offset={}", other.header("electric-offset")), "offset"),
+        (&format!("table=tasks&handle={handle}&offset={}_0", u64::MAX), "offset"),
+    ] {
+        let page = world.shape(query).await;
+        assert_eq!((page.status, page.header("cache-control")), (400, "no-store"), "{query}");
+        let body: Value = serde_json::from_slice(&page.body).unwrap();
+        assert!(body["errors"][parameter][0].is_string(), "{query}: {body}");
+    }
+    let path = "/v1/shape?table=tasks&offset=-1";
+    assert_eq!(world.client.request("POST", path, r#"{"limit":1}"#).await.status, 400);
+    assert_eq!(world.client.request("POST", path, "").await.status, 200);
+    assert_eq!(world.client.request("DELETE", path, "").await.status, 405);
+    assert_eq!(world.client.request("PUT", path, "").await.status, 405);
+    let narrowed = world.shape("table=tasks&offset=-1&queryable_columns=id,owner").await;
+    assert!(!narrowed.text().contains("title") && narrowed.text().contains("owner"));
+}
+
+#[tokio::test]
+async fn browsers_and_caches() {
+    let world = World::new(&format!("{TASKS}; {}", many_tasks(3..=2000)), &[]).await;
+    let path = "/v1/shape?table=tasks&offset=-1";
+    let preflight = world
+        .client
+        .with("access-control-request-headers", "authorization")
+        .request("OPTIONS", path, "")
+        .await;
+    assert_eq!((preflight.status, preflight.header("access-control-allow-headers")), (204, "authorization"));
+    let head = world.client.request("HEAD", path, "").await;
+    assert!(head.body.is_empty() && head.headers.contains_key("electric-handle"));
+    assert_eq!(head.header("access-control-expose-headers"), "*");
+
+    for (filter, last) in [("true", 2000), ("id+BETWEEN+1+AND+50", 50)] {
+        let page = world
+            .client
+            .with("accept-encoding", "br, gzip;q=0.5")
+            .get(&format!("{path}&where={filter}"))
+            .await;
+        assert_eq!((page.header("content-encoding"), page.header("vary")), ("gzip", "accept-encoding"));
+        let mut plain = String::new();
+        flate2::read::GzDecoder::new(&page.body[..]).read_to_string(&mut plain).unwrap();
+        assert!(ids(&serde_json::from_str::<Vec<Value>>(&plain).unwrap()).into_iter().eq(1..=last));
+    }
+    assert!(
+        !world
+            .client
+            .with("accept-encoding", "gzip;q=0")
+            .get(path)
+            .await
+            .headers
+            .contains_key("content-encoding")
+    );
+}

@@ -1,0 +1,66 @@
+//! Starting the program, rightly and wrongly.
+
+use std::process::Command;
+
+use anyhow::ensure;
+use sv_testbed::{Engine, Postgres, PostgresOptions, eventually};
+
+use crate::client::PATIENCE;
+use crate::{TASKS, World, options};
+
+/// Whether it succeeded, and all that it printed.
+fn run(arguments: &[&str]) -> (bool, String) {
+    let folder = tempfile::tempdir().unwrap();
+    let output =
+        Command::new(env!("CARGO_BIN_EXE_sharedview")).args(arguments).current_dir(&folder).output().unwrap();
+    (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+#[tokio::test]
+async fn it_says_why_it_will_not_start() {
+    let world = World::new(TASKS, &[]).await;
+    let taken = world.engine.data_dir();
+    for (arguments, advice) in [
+        (&["serve"][..], "--secret"),
+        (&["serve", "--secret", ""], "--secret"),
+        (&["serve", "--insecure"], "--database-url"),
+        (&["serve", "--insecure", "--shapes", "file", "--jwt-secret", "key"], "--shapes needs --secret"),
+        (&["serve", "--secret", "s", "--shapes", "file", "--jwt-secret", "short"], "32 bytes"),
+        (&["serve", "--secret", "s", "--shapes", "file", "--jwks-url", "http://example.com"], "https"),
+        (&["serve", "--insecure", "--data-dir", taken.to_str().unwrap()], "another sharedview"),
+    ] {
+        let (succeeded, said) = run(arguments);
+        assert!(!succeeded && said.contains(advice), "{arguments:?}: {said}");
+    }
+}
+
+#[tokio::test]
+async fn a_misconfigured_database_gets_the_fix_in_health_the_log_and_the_doctor() {
+    let postgres =
+        Postgres::start_with(PostgresOptions::default().set("wal_level", "replica")).await.unwrap();
+    let engine =
+        Engine::spawn(options(&["--database-url", &postgres.url(), "--log-format", "json"])).unwrap();
+    let advised = async || {
+        let (status, body) = engine.get("/v1/health").await?;
+        ensure!(status == 503 && body.contains("wal_level") && engine.log().contains("wal_level"), "{body}");
+        Ok(())
+    };
+    eventually("advice", PATIENCE, advised).await.unwrap();
+    assert!(engine.log().lines().all(|line| serde_json::from_str::<serde_json::Value>(line).is_ok()));
+    let (succeeded, said) = run(&["doctor", "--database-url", &postgres.url()]);
+    assert!(!succeeded && said.contains("wal_level"), "{said}");
+}
+
+#[test]
+fn every_flag_has_a_variable_and_is_documented() {
+    let document = include_str!("../../../../docs/configuration.md");
+    let (_, help) = run(&["serve", "--help"]);
+    let flags: Vec<_> =
+        help.lines().filter_map(|line| line.strip_prefix("      --")?.split(' ').next()).collect();
+    assert!(flags.len() > 30, "{help}");
+    for flag in flags {
+        let variable = format!("[env: SHAREDVIEW_{}", flag.to_uppercase().replace('-', "_"));
+        assert!(help.contains(&variable), "--{flag} lacks {variable}]");
+        assert!(document.contains(&format!("`--{flag}`")), "docs/configuration.md lacks --{flag}");
+    }
+}

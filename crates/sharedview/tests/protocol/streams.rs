@@ -1,0 +1,136 @@
+//! How one response leads to the next.
+
+use crate::client::Page;
+use crate::{TASKS, World, ids, many_tasks, up_to_date};
+
+const SHAPE: &str = "table=tasks&where=owner=1";
+const PATH: &str = "/v1/shape?table=tasks&where=owner=1";
+
+#[tokio::test]
+async fn a_paged_first_sync_stays_at_one_position_through_writes_and_a_restart() {
+    let mut world = World::new(&format!("{TASKS}; {}", many_tasks(3..=200)), &["--page-bytes", "4KiB"]).await;
+    let mut page = world.shape(&format!("{SHAPE}&offset=-1")).await;
+    let second = format!("{PATH}&{}", page.place());
+    let tag = world.client.get(&second).await.header("etag").to_owned();
+    world.sql("DELETE FROM tasks WHERE id > 100").await;
+    world.engine.restart().await.unwrap();
+    assert_eq!(world.client.with("if-none-match", tag).get(&second).await.status, 304);
+
+    let mut rows = page.messages();
+    while !page.header("electric-offset").ends_with("_0") {
+        page = world.shape(&format!("{SHAPE}&{}", page.place())).await;
+        assert_eq!(page.header("cache-control"), "public, max-age=60");
+        assert!(!page.headers.contains_key("electric-up-to-date") && up_to_date(&page.messages()).is_none());
+        rows.extend(page.messages());
+    }
+    assert!(ids(&rows).into_iter().eq((1..=200).filter(|id| *id != 2)));
+    assert!(ids(&world.poll(SHAPE, &page).await.messages()).into_iter().eq(101..=200));
+}
+
+#[tokio::test]
+async fn no_response_ends_inside_a_transaction() {
+    let world = World::new(TASKS, &["--page-bytes", "64KiB"]).await;
+    let mut page = world.shape(&format!("{SHAPE}&offset=-1")).await;
+    let mut events = world.client.events(PATH, &page).await;
+    let transactions = [3..=3, 4..=20_000, 20_001..=20_001, 20_002..=22_000, 22_001..=22_001];
+    for transaction in transactions.clone() {
+        world.sql(&many_tasks(transaction)).await;
+    }
+    let check = |messages: &[serde_json::Value], next: &mut u32| {
+        let (ids, changes) = (ids(messages), &messages[..messages.len() - 1]);
+        let end = *ids.last().unwrap();
+        assert!(ids.into_iter().eq(*next..=end) && transactions.iter().any(|ids| *ids.end() == end));
+        for transaction in changes.chunk_by(|a, b| a["headers"]["lsn"] == b["headers"]["lsn"]) {
+            let marks = transaction
+                .iter()
+                .map(|change| (change["headers"]["op_position"].clone(), change["headers"]["last"] == true));
+            assert!(
+                marks.eq((0..transaction.len()).map(|index| (index.into(), index + 1 == transaction.len())))
+            );
+        }
+        *next = end + 1;
+    };
+    let (mut polled, mut streamed) = (3, 3);
+    while streamed <= 22_001 {
+        check(&events.changes().await, &mut streamed);
+    }
+    while polled <= 22_001 {
+        page = world.poll(SHAPE, &page).await;
+        assert_eq!(page.header("electric-offset"), format!("{}_0", up_to_date(&page.messages()).unwrap()));
+        check(&page.messages(), &mut polled);
+    }
+}
+
+#[tokio::test]
+async fn idle_clients_are_sent_the_frontier() {
+    let world = World::new(TASKS, &["--heartbeat", "200ms"]).await;
+    let first = world.shape(&format!("{SHAPE}&offset=-1")).await;
+    let start = up_to_date(&first.messages());
+    let mut events = world.client.events(PATH, &first).await;
+    assert_eq!(events.headers["electric-offset"], first.header("electric-offset"));
+    assert!(events.headers.contains_key("electric-cursor"));
+    world.sql("UPDATE tasks SET title = 'not ours' WHERE id = 2").await;
+    while up_to_date(&events.next().await.unwrap()) == start {}
+    assert_eq!(events.next().await.unwrap().len(), 1);
+
+    // A cache answers a URL that it has seen, so an empty poll must never lead back to its own.
+    let (mut place, mut seen) = (format!("{}&cursor=", first.place()), Vec::new());
+    for _ in 0..5 {
+        assert!(!seen.contains(&place));
+        let page = world.shape(&format!("{SHAPE}&live=true&{place}")).await;
+        assert!(page.messages().len() == 1 && up_to_date(&page.messages()) > start);
+        seen.push(std::mem::replace(
+            &mut place,
+            format!("{}&cursor={}", page.place(), page.header("electric-cursor")),
+        ));
+    }
+}
+
+#[track_caller]
+fn refetch<'a>(page: &'a Page, given: &str) -> &'a str {
+    assert_eq!((page.status, page.text()), (409, r#"[{"headers":{"control":"must-refetch"}}]"#));
+    assert_eq!((page.header("content-type"), page.header("cache-control")), ("application/json", "no-store"));
+    assert_ne!(page.header("electric-handle"), given);
+    page.header("electric-handle")
+}
+
+#[tokio::test]
+async fn a_refetch_gives_another_handle_and_disturbs_nobody() {
+    let world = World::new(TASKS, &[]).await;
+    let first = world.shape(&format!("{SHAPE}&offset=-1")).await;
+    let old = first.header("electric-handle");
+    let refused = world.shape(&format!("{SHAPE}&handle={old}&offset=1_0")).await;
+    let new = refetch(&refused, old);
+    let again = world.shape(&format!("{SHAPE}&offset=-1&handle={new}&expired_handle={old}")).await;
+    assert_eq!(again.header("electric-handle"), new);
+    // A page that is loaded later remembers only which handle has expired.
+    let reloaded = world.shape(&format!("{SHAPE}&offset=-1&expired_handle={old}")).await;
+    assert_eq!(reloaded.header("electric-handle"), new);
+    world.sql("UPDATE tasks SET title = 'new'").await;
+    for page in [&first, &again] {
+        assert_eq!(ids(&world.poll(SHAPE, page).await.messages()), [1]);
+    }
+    refetch(&world.shape(&format!("{SHAPE}&handle=3833821-1721812114261&offset=0_inf")).await, "");
+    refetch(&world.poll("table=tasks&where=owner=2", &first).await, old);
+    assert_eq!(world.engine.metric("sharedview_refetches_total").await.unwrap(), 3.0);
+}
+
+#[tokio::test]
+async fn deleting_by_handle_definition_or_table() {
+    let world = World::new(TASKS, &["--allow-shape-deletion"]).await;
+    let delete =
+        async |query: &str| world.client.request("DELETE", &format!("/v1/shape?{query}"), "").await.status;
+    let bystander = world.shape("table=tasks&where=owner=2&offset=-1").await;
+    let stands =
+        async || world.shape(&format!("table=tasks&where=owner=2&{}", bystander.place())).await.status == 200;
+    for by in ["handle", SHAPE, "table=tasks"] {
+        let page = world.shape(&format!("{SHAPE}&offset=-1")).await;
+        let mut events = world.client.events(PATH, &page).await;
+        let handle = page.header("electric-handle");
+        assert_eq!(delete(&by.replace("handle", &format!("handle={handle}"))).await, 202);
+        assert!(events.rest().await.is_empty());
+        refetch(&world.poll(SHAPE, &page).await, handle);
+        assert_eq!(stands().await, by != "table=tasks");
+    }
+    assert_eq!((delete("table=missing").await, delete("handle=nonsense").await), (404, 404));
+}
