@@ -26,6 +26,9 @@ DECLARE
   salt bytea := (SELECT convert_to(secret || pg_current_xact_id()::xid::text, 'UTF8') FROM @name@.settings);
 BEGIN
   PERFORM pg_logical_emit_message(true, '@name@', sha256(salt || sha256(body)) || body);
+  -- Decoding orders a message by where it ends and a change by where it starts, and breaks a tie between
+  -- subtransactions either way. Without a spacer, the next change could be streamed before the message.
+  PERFORM pg_logical_emit_message(true, '@name@', '');
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.emit_fact(kind text, detail json) RETURNS void LANGUAGE sql AS $$
@@ -50,15 +53,28 @@ BEGIN
     HAVING count(*) = 3);
 END $$;
 
+-- Changes with the insides of the composites, enums and the like that the table's columns are made of.
+CREATE OR REPLACE FUNCTION @name@.type_versions(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (WITH RECURSIVE used(type_oid) AS (
+      SELECT atttypid FROM pg_attribute WHERE attrelid = root AND atttypid >= 16384
+      UNION SELECT part FROM used JOIN pg_type t ON t.oid = type_oid, unnest(ARRAY[typelem, typbasetype]
+        || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid)
+        || ARRAY(SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid))) part WHERE part >= 16384
+    ) SELECT string_agg(concat(ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = t.oid ORDER BY oid),
+        ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = typrelid ORDER BY attnum)), '' ORDER BY t.oid)
+      FROM used JOIN pg_type t ON t.oid = type_oid);
+END $$;
+
 -- Changes whenever the log may have missed something about the table, even if that was undone since.
--- Without event triggers, that is any change to any of its columns.
+-- Without event triggers, that is any change to any of its columns or their types.
 CREATE OR REPLACE FUNCTION @name@.stamp(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN concat_ws(' ',
     (SELECT concat_ws(' ', p.xmin, r.oid) FROM pg_publication p
       LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = root WHERE pubname = '@name@'),
-    coalesce(@name@.watchers(), (SELECT md5(string_agg(xmin::text, ',' ORDER BY attnum))
-      FROM pg_attribute WHERE attrelid = root AND attnum > 0)));
+    coalesce(@name@.watchers(), md5(concat(@name@.type_versions(root),
+      ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = root AND attnum > 0 ORDER BY attnum)))));
 END $$;
 
 -- A type as `sv_log::Type`, with domains and arrays resolved.

@@ -3,9 +3,7 @@ SELECT json_build_object(
   'snapshot', pg_current_snapshot()::text,
   'installation', (@installation@),
   'synchronous_standbys', current_setting('synchronous_standby_names'),
-  'retained_bytes', (SELECT coalesce(pg_current_wal_lsn() - restart_lsn, 0) FROM pg_replication_slots
-    WHERE slot_name = $1 AND active_pid = $2),
+  'retained_bytes', (SELECT pg_current_wal_lsn() - restart_lsn FROM pg_replication_slots WHERE slot_name = $1),
   'walsender_is_busy', EXISTS (SELECT FROM pg_stat_get_activity($2)
     WHERE wait_event_type IS NULL OR wait_event_type IN ('IO', 'LWLock')),
-  'enums', (SELECT coalesce(sum(xmin::text::int8), 0)::text FROM pg_enum),
   'fingerprints', ARRAY(SELECT @name@.fingerprint(root) FROM unnest($3::oid[]) root))

@@ -48,7 +48,7 @@ BEGIN
       PERFORM set_config('lock_timeout', patience, true);
       PERFORM @name@.quietly(@name@.preparations(joining));
     EXCEPTION WHEN insufficient_privilege THEN
-      PERFORM @name@.refuse(format('the engine may not publish %s. Fix, as its owner: %s',
+      PERFORM @name@.refuse(format('the engine may not publish %s. Fix, as a superuser: %s',
         joining::regclass, array_to_string(statements, '; ')));
     END;
   END IF;
@@ -92,7 +92,7 @@ END $$;
 -- Cheap, and changes whenever `recheck` might have something new to say.
 CREATE OR REPLACE FUNCTION @name@.fingerprint(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN md5(concat_ws(' ', @name@.stamp(root), @name@.unreadable(root),
+  RETURN md5(concat_ws(' ', @name@.stamp(root), @name@.unreadable(root), @name@.type_versions(root),
     (SELECT concat_ws(' ', c.xmin, n.xmin) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root),
     ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = root ORDER BY attnum),
     ARRAY(SELECT oid FROM pg_constraint WHERE conrelid = root AND contype = 'p'),

@@ -122,8 +122,17 @@ EXCEPTION WHEN OTHERS THEN
   PERFORM @name@.lost_track(SQLERRM);
 END $$;
 
--- The columns that a rewrite may change are those whose catalog rows this transaction has written.
--- Changing a column's type also removes its statistics, so one that still has some is not among them.
+-- False only if the ALTER TABLE that is running certainly does not name the column. `context` is the call stack
+-- of the trigger, which quotes the statement if a function ran it.
+CREATE OR REPLACE FUNCTION @name@.may_name(column_name text, context text) RETURNS bool LANGUAGE sql AS $$
+  SELECT CASE WHEN statement ~* 'alter\s+table' AND statement !~* 'u&|extension' AND plain ~ '^[A-Za-z0-9_]{1,59}$'
+    THEN statement ~* ('\m' || plain || '\M') ELSE true END
+  FROM (SELECT column_name COLLATE "C", CASE WHEN strpos(context, chr(10)) = 0 THEN current_query()
+    WHEN split_part(context, chr(10), 2) LIKE 'SQL statement "%' THEN context END COLLATE "C") s(plain, statement)
+$$;
+
+-- Postgres does not say which columns a rewrite changes, so they are found by elimination. Changing a column
+-- writes its catalog row, removes its statistics, and takes a statement that names it.
 CREATE OR REPLACE FUNCTION @name@.on_rewrite() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
@@ -131,13 +140,15 @@ DECLARE
   top oid := coalesce(pg_partition_root(rewritten)::oid, rewritten);
   -- An older snapshot could miss the table's joining, or see statistics that are gone.
   is_current bool := current_setting('transaction_isolation') = 'read committed';
+  context text;
 BEGIN
+  GET DIAGNOSTICS context = PG_CONTEXT;
   IF is_current AND NOT EXISTS (SELECT FROM @name@.followed WHERE member = top) THEN RETURN; END IF;
   PERFORM @name@.emit(json_build_object('Rewriting', json_build_array(top::int8, ARRAY(
     SELECT whole.attnum - 1 FROM pg_attribute part JOIN pg_attribute whole USING (attname),
       pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE part.attrelid = rewritten AND whole.attrelid = top AND c.oid = rewritten AND part.attnum > 0
-      AND age(part.xmin) <= 0
+      AND age(part.xmin) <= 0 AND @name@.may_name(part.attname, context)
       AND NOT (is_current AND EXISTS (SELECT FROM pg_stats s
         WHERE schemaname = nspname AND tablename = relname AND s.attname = part.attname))))));
 EXCEPTION WHEN OTHERS THEN

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use sv_log::TableId;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
-use crate::client::{Connection, array};
+use crate::client::{Connection, answered, array};
 use crate::doctor::counts_us_as_standby;
 use crate::error::{Error, Result};
 use crate::session::Shared;
@@ -18,7 +18,6 @@ use crate::setup::{INSTALLATION, Installation};
 use crate::visibility::Snapshot;
 
 const INTERVAL: Duration = Duration::from_secs(1);
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The answer to `sql/survey.sql`.
 #[derive(Deserialize)]
@@ -26,10 +25,8 @@ struct Survey {
     snapshot: Snapshot,
     installation: Installation,
     synchronous_standbys: String,
-    /// `None` if our walsender no longer holds the slot.
     retained_bytes: Option<i64>,
     walsender_is_busy: bool,
-    enums: String,
     fingerprints: Vec<String>,
 }
 
@@ -51,21 +48,35 @@ struct Monitor<'a> {
 impl Monitor<'_> {
     async fn run(&mut self) -> Result<Infallible> {
         let _ = self.session.catalog.subscribe().wait_for(Option::is_some).await;
+        let mut failures = 0;
         loop {
             // A server that is shutting down refuses this, and then waits for us to end the stream.
             if !self.connection.is_reusable() {
                 self.connection = Connection::open(&self.session.target.address).await?;
             }
-            for (table, fingerprint) in answered(self.survey()).await? {
-                let (sql, oid) = (self.session.target.sql("SELECT @name@.recheck($1)"), table.0.to_string());
-                match answered(self.connection.execute(&sql, &[&oid])).await {
-                    Ok(()) => drop(self.checked.insert(table, fingerprint)),
-                    Err(error) if error.is_contention() => {}
-                    Err(error) => return Err(error),
+            match self.round().await {
+                Ok(()) => failures = 0,
+                // A migration can commit in the middle of a look at the catalog.
+                Err(error @ Error::Server { .. }) if failures < 2 => {
+                    tracing::debug!(%error, "checking the source again");
+                    failures += 1;
                 }
+                Err(error) => return Err(error),
             }
             sleep(INTERVAL).await;
         }
+    }
+
+    async fn round(&mut self) -> Result<()> {
+        let recheck = self.session.target.sql("SELECT @name@.recheck($1)");
+        for (table, fingerprint) in answered(self.survey()).await? {
+            match answered(self.connection.execute(&recheck, &[&table.0.to_string()])).await {
+                Ok(()) => drop(self.checked.insert(table, fingerprint)),
+                Err(error) if error.is_contention() => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     /// Returns the tables that may have changed since they were checked.
@@ -76,9 +87,8 @@ impl Monitor<'_> {
         let oids = array(tables.iter().map(|table| table.0.to_string()));
         let survey: Survey = self.connection.json(&sql, &[&held.slot, &held.walsender, &oids]).await?;
 
-        let retained_bytes =
-            survey.retained_bytes.ok_or(Error::Unavailable("the slot was taken away".into()))?;
-        metrics::gauge!("sharedview_slot_retained_bytes").set(retained_bytes as f64);
+        metrics::gauge!("sharedview_slot_retained_bytes")
+            .set(survey.retained_bytes.unwrap_or_default() as f64);
         if survey.installation != held.installation || counts_us_as_standby(&survey.synchronous_standbys) {
             return Err(Error::Unavailable("the engine's setup in the database has changed".into()));
         }
@@ -89,12 +99,7 @@ impl Monitor<'_> {
         }
 
         self.checked.retain(|table, _| tables.binary_search(table).is_ok());
-        let fingerprints = survey.fingerprints.into_iter().map(|fingerprint| fingerprint + &survey.enums);
         let is_new = |(table, fingerprint): &(TableId, String)| self.checked.get(table) != Some(fingerprint);
-        Ok(tables.into_iter().zip(fingerprints).filter(is_new).collect())
+        Ok(tables.into_iter().zip(survey.fingerprints).filter(is_new).collect())
     }
-}
-
-async fn answered<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    timeout(ANSWER_TIMEOUT, work).await.map_err(|_| Error::Unavailable("Postgres did not answer".into()))?
 }

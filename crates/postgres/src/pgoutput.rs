@@ -8,7 +8,7 @@ use crate::client::Reader;
 use crate::error::{Error, Result};
 
 /// Postgres counts microseconds from 2000.
-const POSTGRES_EPOCH_MICROS: i64 = 946_684_800_000_000;
+pub const POSTGRES_EPOCH_MICROS: i64 = 946_684_800_000_000;
 
 pub type Tuple<'a> = SmallVec<[Cell<'a>; 24]>;
 

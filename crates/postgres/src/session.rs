@@ -13,14 +13,14 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::client::answered;
 use crate::config::Target;
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, code};
 use crate::pool::{Lane, Pool};
 use crate::read;
 use crate::setup::Installation;
 use crate::visibility::Doubts;
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the application may be queued behind one attempt to lock its table, in milliseconds. The longest
 /// is under Postgres's `deadlock_timeout`, so that in a deadlock it is the engine that gives way.
@@ -84,13 +84,14 @@ impl Shared {
     /// Gives the work up if the session ends first.
     pub async fn during<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let outcome = self.ended.run_until_cancelled(work).await;
-        outcome.unwrap_or_else(|| Err(Error::Unavailable("the connection to the source was lost".into())))
+        outcome.unwrap_or_else(|| {
+            Err(Error::Unavailable(format!("the source was lost: {}", self.reason_ended())))
+        })
     }
 
     async fn call<T: DeserializeOwned>(&self, lane: Lane, sql: &str, parameters: &[&str]) -> Result<T> {
         let call = async { self.pool.lease(lane).await?.json(&self.target.sql(sql), parameters).await };
-        let timed_out = |_| Error::Unavailable("Postgres did not answer in time".into());
-        self.during(async { timeout(CALL_TIMEOUT, call).await.map_err(timed_out)? }).await
+        self.during(answered(call)).await
     }
 
     /// False if the table was disturbed on the way.
@@ -137,7 +138,7 @@ impl SourceSession for Session {
     async fn join(&self, table: TableName) -> Result<(), IngestError> {
         match timeout(JOIN_TIMEOUT, self.0.join(&table)).await {
             // Such as a zero byte.
-            Ok(Err(error)) if error.is(crate::error::code::DATA_EXCEPTION) => {
+            Ok(Err(error)) if error.is(code::DATA_EXCEPTION) => {
                 Err(IngestError::Refused(format!("the table {table} does not exist")))
             }
             Ok(outcome) => Ok(outcome?),

@@ -1,40 +1,35 @@
 //! Taking the slot.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use sv_log::Position;
 use sv_ports::{IngestError, Opened, Source};
 
-use crate::client::Connection;
+use crate::client::{Connection, answered};
 use crate::config::{Config, Target};
 use crate::doctor::{Finding, Severity, examine};
 use crate::error::{Error, Result, code};
+use crate::monitor;
 use crate::pool::Pool;
 use crate::session::{Held, Session, Shared};
 use crate::setup::{self, Installation, Server};
-use crate::{monitor, stream};
-
-/// For each step of opening, other than making the slot.
-const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+use crate::stream::{self, Stuck};
 
 pub struct PostgresSource {
     config: Config,
     target: Arc<Target>,
     /// A standby keeps one connection, to ask whether the slot is free.
     waiting: Mutex<Option<Connection>>,
-    /// The slot has reached a stretch of the log that it can never decode.
-    slot_is_stuck: Arc<AtomicBool>,
+    stuck: Stuck,
 }
 
 impl PostgresSource {
     /// Checks the configuration, but does not connect.
     pub fn new(config: Config) -> Result<PostgresSource, IngestError> {
         let target = Arc::new(config.validate()?);
-        Ok(PostgresSource { config, target, waiting: Mutex::default(), slot_is_stuck: Arc::default() })
+        Ok(PostgresSource { config, target, waiting: Mutex::default(), stuck: Stuck::default() })
     }
 
     async fn take_slot(&self, evict: bool) -> Result<Opened> {
@@ -43,7 +38,7 @@ impl PostgresSource {
             Some(connection) => connection,
             None => Connection::open(&self.target.address).await?,
         };
-        let server = step(Server::inspect(&mut control, &self.target)).await?;
+        let server = answered(Server::inspect(&mut control, &self.target)).await?;
         if let Some(slot) = server.slot.as_ref().filter(|slot| slot.is_ours)
             && let Some(holder) = slot.holder
         {
@@ -53,18 +48,18 @@ impl PostgresSource {
                 return Err(Error::SlotTaken);
             }
             tracing::warn!(holder, "ending the walsender that holds the slot");
-            step(setup::evict(&mut control, &server.slot_name, holder)).await?;
+            answered(setup::evict(&mut control, &server.slot_name, holder)).await?;
         }
-        let installation = step(self.prepare(&mut control, &server)).await?;
-        if step(Server::inspect(&mut control, &self.target)).await?.slot.is_none() {
+        let installation = answered(self.prepare(&mut control, &server)).await?;
+        if answered(Server::inspect(&mut control, &self.target)).await?.slot.is_none() {
             setup::create_slot(&mut control, &server.slot_name).await?;
         }
-        let (replication, held) = step(self.start(&mut control, server.slot_name, installation)).await?;
+        let (replication, held) = answered(self.start(&mut control, server.slot_name, installation)).await?;
 
         let (identity, start) = (held.identity.clone(), held.start);
         let session =
             Arc::new(Shared::new(self.target.clone(), Pool::new(self.target.clone(), &self.config), held));
-        let events = stream::spawn(replication, session.clone(), self.slot_is_stuck.clone());
+        let events = stream::spawn(replication, session.clone(), self.stuck.clone());
         monitor::spawn(control, session.clone());
         Ok(Opened { identity, start, events, session: Arc::new(Session(session)) })
     }
@@ -78,11 +73,9 @@ impl PostgresSource {
             return Err(Error::Refused(errors.into_iter().map(summary).collect::<Vec<_>>().join("\n")));
         }
         warnings.into_iter().for_each(|warning| tracing::warn!("{}", summary(warning)));
-        if server.slot.as_ref().is_some_and(|slot| slot.is_lost) || self.slot_is_stuck.load(Ordering::Relaxed)
-        {
+        if self.stuck.take() || server.slot.as_ref().is_some_and(|slot| slot.is_lost) {
             tracing::warn!(slot = server.slot_name, "replacing a slot that cannot go on");
             setup::drop_slot(control, &server.slot_name).await?;
-            self.slot_is_stuck.store(false, Ordering::Relaxed);
         }
         setup::install(control, &self.target).await
     }
@@ -108,7 +101,12 @@ impl PostgresSource {
         // Only now can nobody else move the slot. It sends the commits at or after its confirmed position.
         let taken = Server::inspect(control, &self.target).await?.slot;
         let taken = taken.filter(|slot| slot.holder.is_some_and(|holder| holder.to_string() == walsender));
-        let start = Position(taken.and_then(|slot| slot.confirmed).ok_or(Error::SlotTaken)?).before();
+        let Some(confirmed) = taken.and_then(|slot| slot.confirmed) else {
+            let error = replication.finish().await.err().unwrap_or(Error::SlotTaken);
+            self.stuck.note(&error);
+            return Err(error);
+        };
+        let start = Position(confirmed).before();
         let identity =
             format!("system {system} timeline {timeline} database {database} schema {secret_hash}");
         Ok((replication, Held { slot, walsender, identity, start, installation }))
@@ -123,12 +121,6 @@ impl Source for PostgresSource {
             if lost_race { IngestError::NotLeader } else { error.into() }
         })
     }
-}
-
-async fn step<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::time::timeout(STEP_TIMEOUT, work)
-        .await
-        .map_err(|_| Error::Unavailable("Postgres did not answer".into()))?
 }
 
 fn summary(finding: &Finding) -> String {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -15,7 +15,7 @@ use crate::client::{Connection, Reader};
 use crate::decoder::Decoder;
 use crate::error::{Error, Result, code};
 use crate::message::Verifier;
-use crate::pgoutput::Output;
+use crate::pgoutput::{Output, POSTGRES_EPOCH_MICROS};
 use crate::session::Shared;
 
 /// Each status asks for a reply, which is how an idle source shows that it is alive.
@@ -26,10 +26,25 @@ const QUEUED_READS: usize = 16;
 /// 16 MB. It is reached only if the monitor is not answered, and reading then stops until it is.
 const MAX_DOUBTS: usize = 1 << 20;
 
+/// Remembers, from one session to the next, that the slot has reached a change from a time when the
+/// publication did not exist. Before Postgres 18 it can never get past that.
+#[derive(Clone, Default)]
+pub struct Stuck(Arc<AtomicBool>);
+
+impl Stuck {
+    pub fn note(&self, streaming_error: &Error) {
+        self.0.fetch_or(streaming_error.is(code::UNDEFINED_OBJECT), Ordering::Relaxed);
+    }
+
+    pub fn take(&self) -> bool {
+        self.0.swap(false, Ordering::Relaxed)
+    }
+}
+
 pub fn spawn(
     connection: Connection,
     session: Arc<Shared>,
-    slot_is_stuck: Arc<AtomicBool>,
+    stuck: Stuck,
 ) -> BoxStream<'static, Result<Vec<SourceEvent>, IngestError>> {
     let (sender, mut receiver) = mpsc::channel(QUEUED_READS);
     let shared = session.clone();
@@ -41,8 +56,7 @@ pub fn spawn(
             Err(error) = shared.during(stream.run(&sender)) => error,
             () = sender.closed() => Error::SlotTaken,
         };
-        // The publication did not exist at some point in the log.
-        slot_is_stuck.store(error.is(code::UNDEFINED_OBJECT), Ordering::Relaxed);
+        stuck.note(&error);
         shared.end(error);
     });
     let events = futures::stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok);
@@ -147,7 +161,8 @@ impl Stream<'_> {
         let forgettable = acknowledged.min(self.session.doubts.lock().visible_through());
         // Postgres names the first byte that is still wanted.
         let [written, flushed] = [self.position, forgettable].map(|position| (position.0 + 1).to_be_bytes());
-        let (time, reply) = ([0; 8], [1]);
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
+        let (time, reply) = ((now - POSTGRES_EPOCH_MICROS).to_be_bytes(), [1]);
         self.connection
             .send_copy_data(&[b"r", &written[..], &flushed, &flushed, &time, &reply].concat())
             .await

@@ -7,6 +7,7 @@ mod startup;
 mod tls;
 
 use std::io;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
 use futures::FutureExt;
@@ -19,6 +20,7 @@ pub use self::address::Address;
 pub use self::reader::Reader;
 use crate::error::{Error, Result};
 
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_BYTES: usize = 256 << 10;
 const HEADER_BYTES: usize = 5;
 
@@ -169,6 +171,12 @@ impl Connection {
         self.socket.write_all_buf(&mut self.output).await?;
         Ok(self.socket.flush().await?)
     }
+}
+
+/// For work that is quick, so that silence means a lost connection.
+pub async fn answered<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let outcome = tokio::time::timeout(ANSWER_TIMEOUT, work).await;
+    outcome.map_err(|_| Error::Unavailable("Postgres did not answer in time".into()))?
 }
 
 pub fn quote(identifier: &str) -> String {

@@ -1,15 +1,11 @@
 //! Opening a connection: the socket, the session's settings and authentication.
 
-use std::time::Duration;
-
 use postgres_protocol::authentication::{md5_hash, sasl};
 use postgres_protocol::message::frontend;
 use tokio::net::{TcpStream, UnixStream};
 
-use super::{Address, Connection, Reader, Socket};
+use super::{Address, Connection, Reader, Socket, answered};
 use crate::error::{Error, Result, code};
-
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// These outrank whatever the role or the database sets.
 const SETTINGS: &[(&str, &str)] = &[
@@ -60,8 +56,7 @@ impl Connection {
             connection.finish().await?;
             Ok(connection)
         };
-        let timed_out = |_| Error::Unavailable(format!("Postgres at {} did not answer", address.host));
-        tokio::time::timeout(CONNECT_TIMEOUT, open).await.map_err(timed_out)?.map_err(|error: Error| {
+        answered(open).await.map_err(|error: Error| {
             if error.is(code::INVALID_AUTHORIZATION) || error.is(code::NO_SUCH_DATABASE) {
                 return Error::Refused(format!("{error}: check the database URL and pg_hba.conf"));
             }

@@ -67,8 +67,10 @@ impl Tls {
             }
             _ => return Err(Error::Protocol("no answer to the request for TLS".into())),
         }
-        let name =
-            ServerName::try_from(host.to_owned()).map_err(|error| Error::Refused(error.to_string()))?;
+        // A host that no certificate could name is still fine unless the name is checked.
+        let name = ServerName::try_from(host.to_owned())
+            .or_else(|_| "unnamed.invalid".try_into())
+            .expect("a valid name");
         let socket = self.connector.connect(name, socket).await.map_err(|error| {
             match error.get_ref().and_then(|inner| inner.downcast_ref()) {
                 Some(rustls::Error::InvalidCertificate(why)) => Error::Refused(format!(

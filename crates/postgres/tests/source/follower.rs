@@ -142,6 +142,22 @@ impl Follower {
         tokio::time::timeout(LIMIT, wait).await.context("nothing happened")?
     }
 
+    /// Does now what the monitor does within a second of any change.
+    pub async fn rechecked(&self, postgres: &Postgres) -> Result<()> {
+        for table in self.catalog.tables.keys() {
+            let sql = format!("SELECT sharedview.recheck({})", table.0);
+            eventually("a recheck", LIMIT, || postgres.execute(&sql)).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits until Postgres has heard.
+    pub async fn acknowledge(&self, postgres: &Postgres, position: Position) -> Result<()> {
+        self.opened.session.acknowledge(position);
+        until(postgres, &format!("SELECT confirmed_flush_lsn - '0/0' > {position} FROM pg_replication_slots"))
+            .await
+    }
+
     pub async fn reach(&mut self, position: Position) -> Result<()> {
         while self.position < position {
             self.step().await?;

@@ -18,4 +18,8 @@ macro_rules! on_each_version {
 }
 
 mod follower;
+mod migrations;
+mod reads;
 mod rows;
+mod setup;
+mod slot;

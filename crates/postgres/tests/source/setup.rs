@@ -1,0 +1,213 @@
+//! Connecting, joining, being refused, running with few rights, and leaving no trace.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use sv_log::Catalog;
+use sv_ports::Source;
+use sv_postgres::{Config, PostgresSource, Severity, doctor, uninstall};
+use sv_testbed::{Postgres, PostgresOptions};
+
+use crate::follower::{Follower, name, refusal, start, until, url_as};
+
+on_each_version!(
+    tls_modes,
+    a_misconfigured_server_is_refused_with_the_fix,
+    unfit_tables_are_refused_with_the_fix,
+    a_join_waits_for_writers_without_blocking_the_application,
+    a_role_that_owns_nothing_works_after_the_doctors_sql,
+    without_event_triggers_migrations_end_in_a_refetch,
+    uninstall_leaves_nothing,
+);
+
+async fn refused_to_open(url: &str) -> String {
+    refusal(async { PostgresSource::new(Config::new(url))?.open(false).await }.await)
+}
+
+async fn tls_modes(options: PostgresOptions) -> Result<()> {
+    let postgres = Postgres::start_with(PostgresOptions { tls: true, ..options }).await?;
+    let root = postgres.root_certificate().display().to_string();
+    let trusting = |mode: &str| format!("{}?sslmode={mode}&sslrootcert={root}", postgres.url());
+    // The resolver takes this for 127.0.0.1, but it is not a name in the certificate.
+    let misnamed = |url: String| url + "&host=0x7f.0.0.0x1";
+    for (url, encrypted) in [
+        (postgres.url(), true),
+        (trusting("disable"), false),
+        (trusting("verify-full") + "&channel_binding=require", true),
+        (misnamed(trusting("verify-ca")), true),
+    ] {
+        let mut follower = Follower::open(&url, Catalog::default()).await?;
+        follower.news().await?;
+        let all = "FROM pg_stat_ssl JOIN pg_stat_activity USING (pid) WHERE application_name = 'sharedview'";
+        until(&postgres, &format!("SELECT bool_and(ssl = {encrypted}) {all}")).await?;
+    }
+    until(&postgres, "SELECT NOT active FROM pg_replication_slots").await?;
+    assert!(refused_to_open(&misnamed(trusting("verify-full"))).await.contains("not trusted"));
+    assert!(refused_to_open(&(postgres.url() + "?sslmode=verify-ca")).await.contains("not trusted"));
+    Ok(())
+}
+
+async fn a_misconfigured_server_is_refused_with_the_fix(options: PostgresOptions) -> Result<()> {
+    let options = options.set("wal_level", "replica").set("max_replication_slots", 0);
+    let options = options.set("synchronous_standby_names", "*").set("synchronous_commit", "local");
+    let postgres = Postgres::start_with(options).await?;
+    postgres.execute("CREATE ROLE weak LOGIN PASSWORD 'password'").await?;
+    let message = refused_to_open(&url_as(&postgres, "weak")).await;
+    for fix in ["wal_level = logical", "weak REPLICATION", "max_replication_slots", "without *", "doctor"] {
+        assert!(message.contains(fix), "{message}");
+    }
+    // Whoever owns the schema could have us run anything.
+    postgres.execute("CREATE SCHEMA sharedview AUTHORIZATION weak").await?;
+    assert!(refused_to_open(&postgres.url()).await.contains("fewer rights"));
+    assert!(refused_to_open(&postgres.url().replace("password", "wrong")).await.contains("authentication"));
+    assert!(refused_to_open(&postgres.url_of("missing")).await.contains("does not exist"));
+    assert!(refused_to_open(&(postgres.url() + "?sslmode=require")).await.contains("TLS"));
+    Ok(())
+}
+
+async fn unfit_tables_are_refused_with_the_fix(options: PostgresOptions) -> Result<()> {
+    let schema = "CREATE TABLE keyless (id int); CREATE UNLOGGED TABLE unlogged (id int PRIMARY KEY);
+        CREATE VIEW view AS SELECT 1; CREATE MATERIALIZED VIEW stored AS SELECT 1;
+        CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (PRIMARY KEY (id)) INHERITS (parent)";
+    let (postgres, mut follower) = start(options, schema).await?;
+    for (table, fix) in [
+        ("missing", "does not exist"),
+        ("x\"; DROP TABLE keyless; --", "does not exist"),
+        ("zero\0", "does not exist"),
+        ("keyless", "ADD PRIMARY KEY"),
+        ("unlogged", "SET LOGGED"),
+        ("view", "not an ordinary table"),
+        ("stored", "not an ordinary table"),
+        ("parent", "each child"),
+        ("pg_catalog.pg_authid", "system table"),
+        ("information_schema.sql_features", "system table"),
+        ("sharedview.settings", "system table"),
+        ("sharedview.followed", "system table"),
+    ] {
+        let message = refusal(follower.opened.session.join(name(table)).await);
+        assert!(message.contains(fix), "{message}");
+    }
+    follower.join("child").await?;
+    postgres.execute("ALTER TABLE parent ADD a int DEFAULT 1; INSERT INTO child VALUES (1)").await?;
+    assert_eq!(follower.news().await?, ["Columns([1])", "> 1|1"]);
+    Ok(())
+}
+
+async fn a_join_waits_for_writers_without_blocking_the_application(options: PostgresOptions) -> Result<()> {
+    // Publishing the second needs no lock that a writer conflicts with.
+    let schema = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY);
+        ALTER TABLE u REPLICA IDENTITY FULL";
+    let (postgres, mut follower) = start(options, schema).await?;
+    for table in ["t", "u"] {
+        let writer = postgres.connect().await?;
+        writer.batch_execute(&format!("BEGIN; INSERT INTO {table} VALUES (1)")).await?;
+        let session = follower.opened.session.clone();
+        let joining = tokio::spawn(async move { while session.join(name(table)).await.is_err() {} });
+        for id in 2..6 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            postgres.execute(&format!("INSERT INTO {table} VALUES ({id})")).await?;
+        }
+        assert!(!joining.is_finished());
+        writer.batch_execute("COMMIT").await?;
+        joining.await?;
+        postgres.execute(&format!("INSERT INTO {table} VALUES (6)")).await?;
+        assert_eq!(follower.news().await?, ["joined", "> 6"]);
+        assert_eq!(follower.scan(table).await?.len(), 6);
+    }
+    Ok(())
+}
+
+async fn a_role_that_owns_nothing_works_after_the_doctors_sql(options: PostgresOptions) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let schema = "CREATE ROLE reader LOGIN PASSWORD 'password'; CREATE TABLE t (id int PRIMARY KEY, a int);
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY; INSERT INTO t VALUES (1, 1)";
+    postgres.execute(schema).await?;
+    let config = Config::new(url_as(&postgres, "reader"));
+    let findings = doctor(&config).await?;
+    assert_eq!(findings.iter().filter(|finding| finding.severity == Severity::Error).count(), 3);
+    for finding in &findings {
+        // ALTER SYSTEM must be sent alone.
+        postgres.execute(finding.fix.trim_end_matches("SELECT pg_reload_conf();")).await?;
+    }
+    postgres.execute("SELECT pg_reload_conf()").await?;
+    until(&postgres, "SELECT current_setting('max_slot_wal_keep_size') <> '-1'").await?;
+    assert_eq!(format!("{:?}", doctor(&config).await?), "[]");
+
+    let mut follower = Follower::open(&config.url, Catalog::default()).await?;
+    follower.join("t").await?;
+    postgres.execute("UPDATE t SET a = 2; ALTER TABLE t ALTER a TYPE int USING 3").await?;
+    assert_eq!(follower.news().await?, ["1|1 > 1|2", "Columns([1])"]);
+    assert_eq!(follower.scan("t").await?, ["1|3"]);
+
+    for (sql, fix) in [
+        ("ALTER ROLE reader NOBYPASSRLS", "ALTER ROLE reader BYPASSRLS"),
+        ("REVOKE ALL ON t FROM reader", "GRANT SELECT ON public.t TO reader"),
+    ] {
+        let table = follower.table("t");
+        postgres.execute(sql).await?;
+        assert!(follower.read_keys(table, Default::default(), vec![Default::default()]).await.is_err());
+        assert_eq!(follower.next_news().await?, ["left"]);
+        assert!(refusal(follower.opened.session.join(name("t")).await).contains(fix));
+        postgres.execute(fix).await?;
+        follower.join("t").await?;
+    }
+
+    let later = "CREATE TABLE u (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE v PARTITION OF u DEFAULT; GRANT SELECT ON u TO reader";
+    postgres.execute(later).await?;
+    let message = refusal(follower.opened.session.join(name("u")).await);
+    postgres.execute(message.split_once("as a superuser: ").unwrap().1).await?;
+    follower.join("u").await
+}
+
+async fn without_event_triggers_migrations_end_in_a_refetch(options: PostgresOptions) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let schema =
+        "CREATE ROLE app LOGIN REPLICATION PASSWORD 'password'; ALTER DATABASE postgres OWNER TO app;
+        SET ROLE app; CREATE TYPE mood AS ENUM ('ok'); CREATE TYPE pair AS (x int);
+        CREATE TABLE t (id int PRIMARY KEY, a int, m mood, p pair[]); INSERT INTO t VALUES (1);
+        CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY RANGE (id)";
+    postgres.execute(schema).await?;
+    let mut follower = Follower::open(&url_as(&postgres, "app"), Catalog::default()).await?;
+    assert!(refusal(follower.opened.session.join(name("parted")).await).contains("event triggers"));
+    follower.join("t").await?;
+    postgres.execute("CREATE INDEX ON t (a)").await?;
+    postgres.execute("VACUUM FULL t").await?;
+    follower.rechecked(&postgres).await?;
+    assert_eq!(follower.news().await?, [""; 0]);
+
+    // A change that cannot be read is never passed on.
+    for change in ["ADD b int", "ALTER a TYPE int8", "REPLICA IDENTITY DEFAULT"] {
+        postgres.execute(&format!("ALTER TABLE t {change}; UPDATE t SET a = 1")).await?;
+        assert_eq!(follower.news().await?, ["left"], "{change}");
+        follower.join("t").await?;
+    }
+    for sql in [
+        "ALTER TABLE t ALTER a TYPE int8 USING 5",
+        "ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'",
+        "ALTER TYPE pair ADD ATTRIBUTE y int",
+        "ALTER PUBLICATION sharedview DROP TABLE t; UPDATE t SET a = 2; ALTER PUBLICATION sharedview ADD TABLE t",
+    ] {
+        postgres.execute(sql).await?;
+        assert_eq!(follower.next_news().await?, ["left"], "{sql}");
+        follower.join("t").await?;
+    }
+    Ok(())
+}
+
+async fn uninstall_leaves_nothing(options: PostgresOptions) -> Result<()> {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE leaf PARTITION OF t DEFAULT";
+    let (postgres, mut follower) = start(options, schema).await?;
+    follower.join("t").await?;
+    let config = Config::new(postgres.url());
+    assert!(refusal(uninstall(&config).await).contains("stop it first"));
+    drop(follower);
+    until(&postgres, "SELECT NOT active FROM pg_replication_slots").await?;
+    uninstall(&config).await?;
+    uninstall(&config).await?;
+    let nothing = "SELECT to_regnamespace('sharedview') IS NULL AND NOT EXISTS (
+        SELECT FROM pg_replication_slots UNION ALL SELECT FROM pg_publication
+        UNION ALL SELECT FROM pg_event_trigger UNION ALL SELECT FROM pg_trigger)";
+    until(&postgres, nothing).await
+}

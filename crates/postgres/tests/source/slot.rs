@@ -1,0 +1,150 @@
+//! The slot: who holds it, where it starts, and what happens when it or the server is lost.
+
+use anyhow::Result;
+use sv_log::Catalog;
+use sv_ports::{IngestError, Source};
+use sv_postgres::{Config, PostgresSource};
+use sv_testbed::{Link, Postgres, PostgresOptions, Proxy};
+
+use crate::follower::{Follower, start, until};
+
+on_each_version!(
+    the_slot_is_a_lock_that_can_be_broken,
+    the_stream_resumes_exactly_after_what_was_acknowledged,
+    a_slot_that_cannot_go_on_is_replaced,
+    a_restart_keeps_the_history_and_a_failover_does_not,
+    a_silent_connection_is_noticed,
+    a_stalled_reader_keeps_the_stream,
+);
+
+const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY, a text); CREATE TABLE other (a text)";
+
+async fn the_slot_is_a_lock_that_can_be_broken(options: PostgresOptions) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let source = || PostgresSource::new(Config::new(postgres.url())).unwrap();
+    let sources = [source(), source(), source()];
+    let outcomes = futures::future::join_all(sources.iter().map(|source| source.open(false))).await;
+    let (mut leaders, others): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(Result::is_ok);
+    let errors: Vec<_> = others.into_iter().filter_map(Result::err).collect();
+    assert_eq!(errors, [IngestError::NotLeader, IngestError::NotLeader]);
+
+    let mut old = Follower::of(leaders.remove(0)?, Catalog::default());
+    let mut new = Follower::of(source().open(true).await?, Catalog::default());
+    old.end().await?;
+    assert!(old.opened.session.emit(None).await.is_err());
+    assert_eq!(new.opened.identity, old.opened.identity);
+    new.news().await?;
+
+    // Another database of the same server has a slot of its own.
+    postgres.execute("CREATE DATABASE second").await?;
+    let second = Follower::open(&postgres.url_of("second"), Catalog::default()).await?;
+    assert_ne!(second.opened.identity, new.opened.identity);
+
+    drop(new.opened.events);
+    Follower::open(&postgres.url(), Catalog::default()).await.map(drop)
+}
+
+async fn the_stream_resumes_exactly_after_what_was_acknowledged(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start(options, SCHEMA).await?;
+    follower.join("t").await?;
+    postgres.execute("BEGIN; INSERT INTO t VALUES (1); COMMIT; INSERT INTO t VALUES (2)").await?;
+    follower.news().await?;
+    let first = follower.changes[0].0.position;
+    for (acknowledged, again) in [(first.before(), &["> 1|~", "> 2|~"][..]), (first, &["> 2|~"])] {
+        follower.acknowledge(&postgres, acknowledged).await?;
+        let catalog = follower.catalog.clone();
+        drop(follower);
+        follower = Follower::open(&postgres.url(), catalog).await?;
+        assert_eq!(follower.opened.start, acknowledged);
+        assert_eq!(follower.news().await?, again);
+    }
+
+    // Nothing is streamed for this, yet the slot must be able to move past it.
+    postgres.execute("INSERT INTO other VALUES ('a')").await?;
+    let head = follower.opened.session.head().await?;
+    follower.reach(head).await?;
+    follower.acknowledge(&postgres, head).await
+}
+
+async fn a_slot_that_cannot_go_on_is_replaced(options: PostgresOptions) -> Result<()> {
+    let options = options.set("max_slot_wal_keep_size", "1MB");
+    let (postgres, mut follower) = start(options, SCHEMA).await?;
+    let source = PostgresSource::new(Config::new(postgres.url()))?;
+    follower.join("t").await?;
+    for sql in [
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots",
+        "SELECT pg_switch_wal(); INSERT INTO other VALUES ('a'); SELECT pg_switch_wal(); CHECKPOINT",
+        "DROP PUBLICATION sharedview",
+        "DROP SCHEMA sharedview CASCADE",
+        "BEGIN; DROP PUBLICATION sharedview; END; BEGIN; INSERT INTO t VALUES (0); END; CREATE PUBLICATION sharedview",
+    ] {
+        let (position, identity) = (follower.position, follower.opened.identity.clone());
+        let catalog = follower.catalog.clone();
+        drop(follower);
+        until(&postgres, "SELECT NOT active FROM pg_replication_slots").await?;
+        postgres.execute(sql).await?;
+
+        // Ingest must see a gap or another history, unless the log itself says that the table left.
+        follower = Follower::take(&source, catalog.clone()).await?;
+        if follower.news().await.is_err() {
+            follower = Follower::take(&source, catalog).await?;
+        }
+        let is_break = follower.opened.start > position || follower.opened.identity != identity;
+        assert!(is_break || sql.contains("CREATE") && follower.catalog.tables.is_empty(), "{sql}");
+        drop(follower);
+        follower = Follower::take(&source, Catalog::default()).await?;
+        follower.join("t").await?;
+        postgres.execute("INSERT INTO t VALUES (1); DELETE FROM t WHERE id = 1").await?;
+        assert_eq!(follower.news().await?, ["> 1|~", "1|~ >"], "{sql}");
+    }
+    postgres.execute("DROP SCHEMA sharedview CASCADE").await?;
+    follower.end().await.map(drop)
+}
+
+async fn a_restart_keeps_the_history_and_a_failover_does_not(options: PostgresOptions) -> Result<()> {
+    let (mut postgres, mut follower) = start(options, SCHEMA).await?;
+    follower.join("t").await?;
+    postgres.execute("INSERT INTO t VALUES (1)").await?;
+    follower.news().await?;
+    postgres.crash();
+    follower.end().await?;
+    postgres.restart().await?;
+    let mut again = Follower::open(&postgres.url(), follower.catalog.clone()).await?;
+    again.news().await?;
+    assert_eq!((&again.changes, &again.opened.identity), (&follower.changes, &follower.opened.identity));
+
+    // A clean shutdown waits for an acknowledgement that never comes, unless we hang up.
+    let replica = postgres.replica().await?;
+    again.end().await?;
+    assert!(postgres.log().contains("checkpoint starting: shutdown"));
+    postgres.fail_over_to(replica).await?;
+    let promoted = Follower::open(&postgres.url(), Catalog::default()).await?;
+    assert_ne!(promoted.opened.identity, follower.opened.identity);
+    Ok(())
+}
+
+async fn a_silent_connection_is_noticed(options: PostgresOptions) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let proxy = Proxy::start(postgres.port())?;
+    let url = postgres.url().replace(&postgres.port().to_string(), &proxy.port().to_string());
+    let mut follower = Follower::open(&url, Catalog::default()).await?;
+    follower.news().await?;
+    proxy.set(Link::CUT);
+    let session = follower.opened.session.clone();
+    let (reason, head) = tokio::join!(follower.end(), session.head());
+    assert!(reason?.contains("silent") && head.is_err());
+    Ok(())
+}
+
+async fn a_stalled_reader_keeps_the_stream(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start(options, SCHEMA).await?;
+    follower.join("t").await?;
+    postgres.execute("INSERT INTO t SELECT g, repeat('x', 10000) FROM generate_series(1, 10000) g").await?;
+    // It is Postgres that waits, rather than the engine that buffers, and it goes on hearing from us.
+    let heard_while_waiting = "SELECT wait_event = 'WalSenderWriteData' AND reply_time > written + '1 s'
+        FROM pg_stat_activity JOIN pg_stat_replication USING (pid), (SELECT a::timestamptz FROM other) o(written)";
+    postgres.execute("INSERT INTO other VALUES (now())").await?;
+    until(&postgres, heard_while_waiting).await?;
+    assert_eq!(follower.news().await?.len(), 10_000);
+    Ok(())
+}
