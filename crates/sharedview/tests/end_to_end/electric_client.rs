@@ -1,0 +1,100 @@
+//! The main job, with `@electric-sql/client` as it is published.
+
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use sv_checker::{Refetches, now};
+use sv_testbed::{Process, eventually, install};
+
+use crate::scene::{PATIENCE, Scene, TEAMS, tiny_pages, visible_to};
+
+const FILES: [(&str, &str); 3] = [
+    ("package.json", include_str!("../../../../tests/clients/package.json")),
+    ("package-lock.json", include_str!("../../../../tests/clients/package-lock.json")),
+    ("follow.mjs", include_str!("../../../../tests/clients/follow.mjs")),
+];
+const TRANSPORTS: [&str; 2] = ["long-poll", "sse"];
+
+async fn start_clients(scene: &Scene) -> Result<Vec<Process>> {
+    let script = install::built(&FILES, "npm ci --ignore-scripts --no-audit")?.join("follow.mjs");
+    let (mut clients, log) = (Vec::new(), scene.folder.join("node.log"));
+    for transport in TRANSPORTS {
+        let mut node = Command::new("node");
+        node.arg(&script).arg(scene.engine.url()).arg(scene.folder.path()).arg(transport);
+        clients.push(Process::spawn(node.arg(serde_json::to_string(&visible_to(1))?), &log)?);
+        let ready = || async {
+            ensure!(scene.folder.join(format!("{transport}.ready")).exists(), std::fs::read_to_string(&log)?);
+            Ok(())
+        };
+        eventually("the first sync", PATIENCE, ready).await?;
+    }
+    Ok(clients)
+}
+
+async fn change_rows_and_memberships(scene: &Scene, random: &mut StdRng) -> Result<()> {
+    let source = scene.postgres.connect().await?;
+    for _ in 0..150 {
+        let (team, project) = (random.random_range(2..4), random.random_range(1..7));
+        let task = random.random_range(1..7) * 10 + random.random_range(0..6);
+        let statements = [
+            format!("INSERT INTO team_members VALUES ({team}, 1) ON CONFLICT DO NOTHING"),
+            format!("DELETE FROM team_members WHERE team_id = {team} AND user_id = 1"),
+            format!("INSERT INTO team_projects VALUES ({team}, {project}) ON CONFLICT DO NOTHING"),
+            format!("DELETE FROM team_projects WHERE team_id = {team} AND project_id = {project}"),
+            format!(
+                "INSERT INTO tasks VALUES ({task}, {project}, NULL) ON CONFLICT (id) DO UPDATE SET project_id = {project}"
+            ),
+            format!("UPDATE tasks SET title = md5(random()::text) WHERE id = {task}"),
+            format!("DELETE FROM tasks WHERE id = {task}"),
+        ];
+        let transaction: Vec<_> = statements.into_iter().filter(|_| random.random_bool(0.3)).collect();
+        source.batch_execute(&transaction.join(";")).await?;
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    Ok(())
+}
+
+/// The last transaction concerns the clients, so they must reach its position with no prompting.
+async fn finish(scene: &mut Scene, clients: Vec<Process>) -> Result<()> {
+    scene.commit("INSERT INTO team_projects VALUES (1, 9); INSERT INTO tasks VALUES (90, 9)").await?;
+    std::fs::write(scene.folder.join("finish"), scene.finish_history().await?.to_string())?;
+    for mut client in clients {
+        let ended = || std::future::ready(client.exit_status().context("it has not reached the end"));
+        let status = eventually("a client", PATIENCE, ended).await;
+        let log = std::fs::read_to_string(scene.folder.join("node.log"))?;
+        ensure!(status.as_ref().is_ok_and(|status| status.success()), "{status:?}: {log}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn it_follows_the_nested_query_by_long_poll_and_by_sse() -> Result<()> {
+    let mut scene = Scene::start_with(TEAMS, tiny_pages()).await?;
+    let clients = start_clients(&scene).await?;
+    change_rows_and_memberships(&scene, &mut StdRng::seed_from_u64(1)).await?;
+    finish(&mut scene, clients).await?;
+    assert!(scene.judge().await?.states > 150);
+    Ok(())
+}
+
+#[tokio::test]
+async fn it_resumes_after_a_kill_and_refetches_after_a_wipe() -> Result<()> {
+    let (mut scene, random) = (Scene::start(TEAMS).await?, &mut StdRng::seed_from_u64(2));
+    let clients = start_clients(&scene).await?;
+    change_rows_and_memberships(&scene, random).await?;
+    let killed_at = now();
+    scene.engine.restart().await?;
+    change_rows_and_memberships(&scene, random).await?;
+    let wiped_at = now();
+    scene.engine.wipe()?;
+    scene.engine.restart().await?;
+    scene.excuse(wiped_at, Refetches::All);
+    change_rows_and_memberships(&scene, random).await?;
+    finish(&mut scene, clients).await?;
+    // The client's own back-off can reach 32 s.
+    scene.excuse(killed_at, Refetches::None);
+    assert_eq!(scene.judge().await?.refetches, TRANSPORTS.len());
+    Ok(())
+}

@@ -1,0 +1,10 @@
+//! The single process from outside: a real Postgres on one side, HTTP on the other, and the checker as judge.
+
+mod bad_input;
+mod electric_client;
+mod large;
+mod migrations;
+mod moves;
+mod random;
+mod restarts;
+mod scene;

@@ -1,0 +1,129 @@
+//! Changes that touch no key: DDL, TRUNCATE, and `DELETE /v1/shape`.
+
+use anyhow::{Context, Result};
+use sv_checker::{Query, Refetches, migrate, now};
+use sv_testbed::EngineOptions;
+
+use crate::scene::{Scene, TEAMS, header, visible_to};
+
+/// Concerns every client in these tests.
+const TOUCH: &str =
+    "UPDATE tasks SET title = md5(random()::text); UPDATE team_members SET role = md5(random()::text)";
+const REFILL: &str = "INSERT INTO tasks (id, project_id) VALUES (1, 1) ON CONFLICT DO NOTHING;
+    INSERT INTO team_projects VALUES (1, 1) ON CONFLICT DO NOTHING; INSERT INTO team_members VALUES (1, 1) ON CONFLICT DO NOTHING";
+
+#[tokio::test]
+async fn a_migration_that_changes_nothing_a_query_reads_or_returns_keeps_its_handle() -> Result<()> {
+    let mut scene = Scene::start(TEAMS).await?;
+    scene.follow(&visible_to(1).columns(&["id", "title"])).await?;
+    let source = scene.postgres.connect().await?;
+    let harmless = [
+        "CREATE INDEX by_title ON tasks (title)",
+        "ALTER TABLE tasks ADD unread int DEFAULT 5",
+        "ALTER TABLE tasks RENAME unread TO still_unread",
+        "ALTER TABLE tasks DROP priority",
+        "ALTER TABLE tasks ALTER still_unread TYPE text USING 'rewritten'",
+        "ALTER TABLE tasks ALTER title SET DEFAULT 'new', ADD CHECK (id > 0)",
+        "ALTER TABLE team_members ADD joined date",
+        "COMMENT ON TABLE tasks IS 'work'",
+        "CREATE TABLE other (id int PRIMARY KEY); DROP TABLE other",
+    ];
+    for (team, sql) in (10..).zip(harmless) {
+        migrate(&source, sql).await?;
+        let join = format!(
+            "INSERT INTO team_members VALUES ({team}, 1); INSERT INTO team_projects VALUES ({team}, {team} % 7)"
+        );
+        scene.commit_for_all(&format!("{join}; {TOUCH}")).await.context(sql)?;
+    }
+    scene.commit("VACUUM FULL tasks").await?;
+    scene.commit_for_all(TOUCH).await?;
+    assert_eq!(scene.judge().await?.refetches, 0);
+    Ok(())
+}
+
+/// Each of these must end in right rows, by changes or by a refetch, and leave other tables' clients alone.
+async fn disturb(changes: &[(&str, &str)]) -> Result<()> {
+    let mut scene = Scene::start(TEAMS).await?;
+    let source = scene.postgres.connect().await?;
+    for query in [visible_to(1), Query::all("tasks"), Query::all("team_members")] {
+        scene.follow(&query).await?;
+    }
+    let absent = scene.synced(&visible_to(1), sv_checker::Transport::LongPoll).await?;
+    let start = now();
+    for &(table, sql) in changes {
+        let from = now();
+        if sql.starts_with("TRUNCATE") {
+            source.batch_execute(sql).await?
+        } else {
+            migrate(&source, sql).await?
+        }
+        scene.commit_for_all(&format!("{REFILL}; {TOUCH}")).await.with_context(|| sql.to_owned())?;
+        scene.excuse(from, Refetches::Reading(table.to_owned()));
+    }
+    scene.excuse(start, Refetches::None);
+    scene.crowd.add(absent);
+    scene.judge().await.map(drop)
+}
+
+#[tokio::test]
+async fn a_migration_that_changes_rows_silently_is_noticed() -> Result<()> {
+    disturb(&[
+        ("tasks", "ALTER TABLE tasks ALTER priority TYPE int USING priority + 1"),
+        ("tasks", "ALTER TABLE tasks ADD state text DEFAULT 'open'"),
+        (
+            "tasks",
+            "UPDATE tasks SET priority = 0; ALTER TABLE tasks DROP state; UPDATE tasks SET priority = 1",
+        ),
+        ("tasks", "ALTER TABLE tasks RENAME priority TO rank"),
+        ("tasks", "ALTER TABLE tasks DROP rank, ADD rank int DEFAULT 9"),
+        ("team_projects", "ALTER TABLE team_projects ALTER project_id TYPE int USING project_id + 2"),
+        ("tasks", "ALTER TABLE tasks ALTER project_id TYPE int8"),
+    ])
+    .await
+}
+
+#[tokio::test]
+async fn truncating_an_outer_or_an_inner_table_is_noticed() -> Result<()> {
+    disturb(&[
+        ("team_projects", "TRUNCATE team_projects; INSERT INTO team_projects VALUES (1, 4)"),
+        ("team_members", "TRUNCATE team_members"),
+        ("tasks", "TRUNCATE tasks; INSERT INTO tasks VALUES (7, 4)"),
+    ])
+    .await
+}
+
+#[tokio::test]
+async fn a_table_that_is_dropped_and_made_again_is_another_table() -> Result<()> {
+    let scene = Scene::start(TEAMS).await?;
+    let query = Query::all("tasks");
+    let (handle, offset) = scene.place(&query).await?;
+    let again = "CREATE TABLE tasks (id int8 PRIMARY KEY, project_id int, title text, priority int)";
+    scene.commit(&format!("DROP TABLE tasks; {again}; INSERT INTO tasks VALUES (1, 1, 'reborn')")).await?;
+    let refusal =
+        scene.ask("GET", &query, &[("handle", &handle), ("offset", &offset), ("live", "true")]).await?;
+    assert_eq!(refusal.status(), 409);
+    let handle = header(&refusal, "electric-handle")?;
+    let rows = scene.ask("GET", &query, &[("handle", &handle), ("offset", "-1")]).await?.text().await?;
+    assert!(rows.contains("reborn") && rows.matches("insert").count() == 1, "{rows}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn deleting_a_shape_refetches_its_readers_alone_and_only_where_allowed() -> Result<()> {
+    let mut scene = Scene::start(TEAMS).await?;
+    let members = Query::all("team_members");
+    scene.follow(&members).await?;
+    scene.follow(&Query::all("tasks")).await?;
+    assert!(scene.ask("DELETE", &members, &[]).await?.status().is_client_error());
+
+    scene.engine.options =
+        std::mem::take::<EngineOptions>(&mut scene.engine.options).switch("--allow-shape-deletion");
+    scene.engine.restart().await?;
+    scene.commit_for_all(TOUCH).await?;
+    let from = now();
+    assert!(scene.ask("DELETE", &members, &[]).await?.status().is_success());
+    scene.commit_for_all(TOUCH).await?;
+    scene.excuse(from, Refetches::Reading("team_members".to_owned()));
+    assert_eq!(scene.judge().await?.refetches, 2);
+    Ok(())
+}

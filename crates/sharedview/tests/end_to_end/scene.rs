@@ -1,0 +1,162 @@
+//! A database, an engine and recording clients, with a judgement at the end.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use sv_checker::{
+    Capture, Client, Crowd, Disturbance, Entry, Limits, Micros, Nodes, Position, Query, Record, Recorder,
+    Refetches, Report, Transport, judge, now,
+};
+use sv_testbed::{Engine, EngineOptions, Postgres, Scratch};
+use tokio::time::timeout;
+
+/// For what should take milliseconds, on a machine that may be overloaded.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+/// These tests do not measure speed. But an idle client is woken after 20 s, so a lost wake-up takes longer.
+const LATENCY: Duration = Duration::from_secs(15);
+
+/// User 1 is in team 1, which has projects 1 and 2. Each project has five tasks, numbered from ten times its id.
+pub const TEAMS: &str = "
+    CREATE TABLE tasks (id int8 PRIMARY KEY, project_id int, title text, priority int);
+    CREATE TABLE team_projects (team_id int, project_id int, PRIMARY KEY (team_id, project_id));
+    CREATE TABLE team_members (team_id int, user_id int, role text DEFAULT 'member', PRIMARY KEY (team_id, user_id));
+    CREATE INDEX ON tasks (project_id);
+    INSERT INTO tasks SELECT p * 10 + n, p, 'task', n FROM generate_series(1, 6) p, generate_series(0, 4) n;
+    INSERT INTO team_projects VALUES (1, 1), (1, 2), (2, 3), (2, 4), (3, 5);
+    INSERT INTO team_members VALUES (1, 1), (2, 2)";
+
+pub fn visible_to(user: u32) -> Query {
+    let teams = "SELECT team_id FROM team_members WHERE user_id = $1";
+    let predicate =
+        format!("project_id IN (SELECT project_id FROM team_projects WHERE team_id IN ({teams}))");
+    Query::new("tasks", &predicate).param(user)
+}
+
+pub fn tiny_pages() -> EngineOptions {
+    EngineOptions::default().flag("--page-bytes", "60")
+}
+
+pub struct Scene {
+    pub crowd: Crowd,
+    pub nodes: Nodes,
+    pub engine: Engine,
+    pub postgres: Postgres,
+    pub folder: Scratch,
+    recorder: Recorder,
+    capture: Option<Capture>,
+}
+
+impl Scene {
+    pub async fn start(schema: &str) -> Result<Self> {
+        Self::start_with(schema, EngineOptions::default()).await
+    }
+
+    pub async fn start_with(schema: &str, options: EngineOptions) -> Result<Self> {
+        let postgres = Postgres::start().await?;
+        postgres.execute(schema).await?;
+        let capture = Some(Capture::begin(&postgres.url()).await?);
+        let engine = Engine::start_with(options.flag("--database-url", postgres.url())).await?;
+        let folder = Scratch::new("record")?;
+        let recorder = Recorder::create(folder.path())?;
+        let nodes = Nodes::new(vec![engine.url()], recorder.clone())?;
+        Ok(Self { crowd: Crowd::default(), nodes, engine, postgres, folder, recorder, capture })
+    }
+
+    /// One transaction. Returns a position that is at or after its commit's, and that the engine can reach.
+    pub async fn commit(&self, sql: &str) -> Result<Position> {
+        let source = self.postgres.connect().await?;
+        source.batch_execute(sql).await.with_context(|| sql.to_owned())?;
+        let head = source.query_one("SELECT (pg_current_wal_lsn() - '0/0')::int8", &[]).await?;
+        Ok(head.get::<_, i64>(0) as Position - 1)
+    }
+
+    /// Commits, and waits until every client in the crowd has heard. It must concern all of them.
+    pub async fn commit_for_all(&self, sql: &str) -> Result<()> {
+        let before = self.commit("").await?;
+        self.commit(sql).await?;
+        let heard = || async {
+            ensure!(self.crowd.share_at(before + 1, |_| true) == 1.0, "some have not");
+            Ok(())
+        };
+        sv_testbed::eventually(&format!("clients to hear of {sql}"), PATIENCE, heard).await
+    }
+
+    /// A client that has finished its first sync, and makes no request until it is told to.
+    pub async fn synced(&self, query: &Query, transport: Transport) -> Result<Client> {
+        let mut client = self.nodes.client(query, transport);
+        catch_up(&mut client, 0).await.with_context(|| format!("{query:?}"))?;
+        Ok(client)
+    }
+
+    /// Adds a client of each transport to the crowd, once they have synced.
+    pub async fn follow(&mut self, query: &Query) -> Result<()> {
+        for transport in [Transport::LongPoll, Transport::Sse] {
+            let client = self.synced(query, transport).await?;
+            self.crowd.add(client);
+        }
+        Ok(())
+    }
+
+    /// Excuses delays from `from` until now, and these refetches.
+    pub fn excuse(&self, from: Micros, refetches: Refetches) {
+        let disturbance = Disturbance { what: "the test".to_owned(), from, until: now(), refetches };
+        self.recorder.write(&Entry::Disturbance(disturbance));
+    }
+
+    /// Records the history so far, and returns its last position.
+    pub async fn finish_history(&mut self) -> Result<Position> {
+        let history = self.capture.take().context("no history")?.finish(&self.postgres.url()).await?;
+        let end = history.end();
+        self.recorder.write(&Entry::History(history));
+        Ok(end)
+    }
+
+    pub async fn begin_history(&mut self) -> Result<()> {
+        self.capture = Some(Capture::begin(&self.postgres.url()).await?);
+        Ok(())
+    }
+
+    /// Brings the crowd to the end of the history, and fails if any client ever saw anything wrong.
+    pub async fn judge(mut self) -> Result<Report> {
+        if self.capture.is_some() {
+            let end = self.finish_history().await?;
+            self.crowd.finish(end, PATIENCE).await?;
+        }
+        self.recorder.flush()?;
+        let record = Record::read(self.folder.path())?;
+        let report =
+            judge(&record, &self.postgres.url(), Limits { latency: LATENCY }).await?.into_result()?;
+        ensure!(self.engine.exit_status().is_none(), "the engine ended");
+        println!("{report}");
+        Ok(report)
+    }
+
+    /// A request outside the record: the query's parameters, then `more`.
+    pub async fn ask(&self, method: &str, query: &Query, more: &[(&str, &str)]) -> Result<reqwest::Response> {
+        let http = reqwest::Client::builder().no_proxy().read_timeout(PATIENCE).build()?;
+        let request = http.request(method.parse()?, format!("{}/v1/shape", self.engine.url()));
+        Ok(request.query(&query.url_parameters()).query(more).send().await?)
+    }
+
+    /// The handle and offset at the end of a first sync, outside the record.
+    pub async fn place(&self, query: &Query) -> Result<(String, String)> {
+        let mut response = self.ask("GET", query, &[("offset", "-1")]).await?;
+        loop {
+            ensure!(response.status() == 200, "{}", response.text().await?);
+            let (handle, offset) =
+                (header(&response, "electric-handle")?, header(&response, "electric-offset")?);
+            if response.headers().contains_key("electric-up-to-date") {
+                return Ok((handle, offset));
+            }
+            response = self.ask("GET", query, &[("handle", &handle), ("offset", &offset)]).await?;
+        }
+    }
+}
+
+pub async fn catch_up(client: &mut Client, position: Position) -> Result<()> {
+    timeout(PATIENCE, client.catch_up(position)).await.context("a client did not catch up")
+}
+
+pub fn header(response: &reqwest::Response, name: &str) -> Result<String> {
+    Ok(response.headers().get(name).with_context(|| format!("no {name}"))?.to_str()?.to_owned())
+}
