@@ -1,6 +1,18 @@
-.PHONY: test
-test:
-	cargo test --workspace --locked
+# Postgres, NATS and Electric's client are fetched by the first test that needs them (tools/testbed).
+.PHONY: test lint
+test: lint
+	cargo test --workspace --locked --no-fail-fast
+
+lint:
+	@cargo clippy --version >/dev/null 2>&1 && cargo fmt --version >/dev/null 2>&1 || rustup component add clippy rustfmt
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+# A real cluster under load and faults (docs/guarantees.md): make faults SEED=7 ROUNDS=25 ARGS='--only Disk'
+.PHONY: faults
+faults:
+	cargo build --release --locked -p sharedview -p sv-faults
+	$(RELEASE)/faults run --seed $(or $(SEED),1) --rounds $(or $(ROUNDS),1) $(ARGS)
 
 # Postgres, NATS and the nodes behind HAProxy, until Ctrl-C: make cluster SERVE=10 PORT=8080
 .PHONY: cluster

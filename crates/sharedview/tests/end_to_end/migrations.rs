@@ -52,11 +52,15 @@ async fn disturb(changes: &[(&str, &str)]) -> Result<()> {
     let start = now();
     for &(table, sql) in changes {
         let from = now();
-        if sql.starts_with("TRUNCATE") {
-            source.batch_execute(sql).await?
-        } else {
-            migrate(&source, sql).await?
+        source.batch_execute("BEGIN").await?;
+        for statement in sql.split("; ") {
+            if statement.starts_with("ALTER") {
+                migrate(&source, statement).await?;
+            } else {
+                source.batch_execute(statement).await?;
+            }
         }
+        source.batch_execute("COMMIT").await?;
         scene.commit_for_all(&format!("{REFILL}; {TOUCH}")).await.with_context(|| sql.to_owned())?;
         scene.excuse(from, Refetches::Reading(table.to_owned()));
     }

@@ -126,30 +126,42 @@ impl Dice {
         }
     }
 
-    fn subquery(&mut self, depth: usize) -> String {
+    /// `outer` names the row that the subquery is about.
+    fn subquery(&mut self, depth: usize, outer: &str) -> String {
         let numbers = ["x", "x", "y", "y", "id", "part"];
-        let (left, right) = match self.below(10) {
-            0..=1 => (self.one_of(&["(x, y)", "(y, part)"]), self.one_of(&["x, y", "y, x", "id, y"])),
-            2 => *[("word", "word"), ("amount", "amount"), ("(word, x)", "word, y")]
-                .choose(&mut self.random)
-                .unwrap(),
-            _ => (self.one_of(&numbers), self.one_of(&numbers)),
-        };
-        let filter =
-            if self.below(8) == 0 { String::new() } else { format!(" WHERE {}", self.predicate(depth)) };
-        format!(
-            "{left} {}IN (SELECT {right} FROM {}{filter})",
-            self.one_of(&["", "", "NOT "]),
-            self.one_of(&TABLES)
-        )
+        let (mut left, mut right) = (self.one_of(&numbers), self.one_of(&numbers));
+        let (table, not, inner) =
+            (self.one_of(&TABLES), self.one_of(&["", "", "NOT "]), format!("inner{depth}"));
+        let filter = if self.below(8) == 0 { "true".to_owned() } else { self.predicate(depth, &inner) };
+        let from = format!("FROM {table} {inner} WHERE {filter}");
+        match self.below(14) {
+            0..=1 => {
+                (left, right) =
+                    (self.one_of(&["(x, y)", "(y, part)"]), self.one_of(&["x, y", "y, x", "id, y"]))
+            }
+            2 => {
+                (left, right) =
+                    [("word", "word"), ("amount", "amount"), ("(word, x)", "word, y")][self.below(3)]
+            }
+            3 => return format!("{not}EXISTS (SELECT 1 {from} AND {inner}.{right} = {outer}.{left})"),
+            4 => return format!("{not}EXISTS (SELECT 1 {from})"),
+            5 => {
+                let join = format!("{table} one JOIN {} two ON two.x = one.y", self.one_of(&TABLES));
+                return format!(
+                    "{left} {not}IN (SELECT one.{right} FROM {join} WHERE two.y = $1 AND one.flag)"
+                );
+            }
+            _ => {}
+        }
+        format!("{left} {not}IN (SELECT {right} {from})")
     }
 
-    fn predicate(&mut self, depth: usize) -> String {
+    fn predicate(&mut self, depth: usize, row: &str) -> String {
         match if depth == 0 { 10 } else { self.below(12) } {
-            0..=4 => self.subquery(depth - 1),
-            5..=6 => format!("({} AND {})", self.predicate(depth - 1), self.subquery(depth - 1)),
-            7..=8 => format!("({} OR {})", self.predicate(depth - 1), self.predicate(depth - 1)),
-            9 => format!("NOT ({})", self.predicate(depth - 1)),
+            0..=4 => self.subquery(depth - 1, row),
+            5..=6 => format!("({} AND {})", self.predicate(depth - 1, row), self.subquery(depth - 1, row)),
+            7..=8 => format!("({} OR {})", self.predicate(depth - 1, row), self.predicate(depth - 1, row)),
+            9 => format!("NOT ({})", self.predicate(depth - 1, row)),
             _ => self.comparison(),
         }
     }
@@ -158,7 +170,7 @@ impl Dice {
     fn queries(&mut self) -> Vec<Query> {
         let (table, depth) = (self.one_of(&TABLES), 1 + self.below(3));
         let mut query =
-            Query { full_replica: self.below(4) == 0, ..Query::new(table, &self.predicate(depth)) };
+            Query { full_replica: self.below(4) == 0, ..Query::new(table, &self.predicate(depth, table)) };
         if self.below(4) == 0 {
             query = query.columns(&["id", "part", self.one_of(&COLUMNS)]);
         }
