@@ -98,7 +98,7 @@ impl Stage {
         let start = now() + WARM_UP + SECOND / 2;
         let writing = self.start_writing(start - WARM_UP, start + i64::from(seconds) * SECOND)?;
         let (mut samples, mut injected) = (Vec::new(), Vec::<Injected>::new());
-        let (mut evictions, mut source_connections) = (None, None);
+        let (mut evictions, mut source_connections) = (Vec::new(), None);
         for second in 0..=seconds {
             sleep_until(start + i64::from(second) * SECOND).await;
             let progress =
@@ -106,8 +106,7 @@ impl Stage {
             samples.push(Sample { at: now(), usage: self.read_meters().await?, progress });
             self.show(second, &samples);
             if second == self.load.profile.seconds {
-                evictions =
-                    self.deployment.evictions().await.into_iter().flatten().reduce(|sum, count| sum + count);
+                evictions = self.deployment.evictions().await;
                 if let Some(database) = &self.database {
                     source_connections = database.engine_connections().await.ok();
                 }
@@ -130,6 +129,9 @@ impl Stage {
         let (history, producer) = writing.await??;
         self.producer = producer;
         let last = self.drain().await?;
+        // A node that has since been killed counts with what it said before.
+        let counts = self.deployment.evictions().await.into_iter().zip(evictions);
+        let evictions = counts.filter_map(|(now, before)| now.or(before)).reduce(|sum, count| sum + count);
         let real = match real {
             Some(real) => real.finish().await?,
             None => RealOutcome::default(),

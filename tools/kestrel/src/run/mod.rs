@@ -125,8 +125,7 @@ impl Stage {
         if let Some(program) = self.options.engine.producer.clone() {
             let nats = self.deployment.nats.as_ref().context("with --nodes, use --remote-producer")?.url();
             let peer = format!("127.0.0.1:{}", sv_testbed::free_port()?);
-            let arguments =
-                ["--coordinator", &address, "--nats", &nats, "--peer-listen", &peer, "--insecure"];
+            let arguments = ["--coordinator", &address, "--nats", &nats, "--peer-listen", &peer];
             self.spawn("producer", &program, &arguments)?;
         }
         let expected = workers + self.options.hosts.remote_meters + usize::from(self.database.is_none());
