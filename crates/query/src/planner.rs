@@ -44,9 +44,9 @@ pub fn plan(
         let paths: Vec<_> = select.paths.iter().map(|path| (&path.index.by, path.keys)).collect();
         parts.push((basis, &select.fixed, &select.varying, &select.output, paths));
     }
-    // Clients keep the first schema that they are sent, so all that it says must stay true.
-    let schema =
-        returned.iter().map(|it| (&it.name, it.not_null, &it.ty.name, it.ty.dimensions, it.ty.modifier));
+    // Clients keep the first schema that they are sent, so all that it says must stay true. NOT NULL is
+    // left out because gaining it is harmless, and losing it starts a generation.
+    let schema = returned.iter().map(|it| (&it.name, &it.ty.name, it.ty.dimensions, it.ty.modifier));
     let schema = (&table.name, Basis::of(&table, columns.iter().copied()), schema.collect::<Vec<_>>());
     let digest = digest(&(schema, replica == Replica::Full, parts));
     Ok((Plan { digest, since, table, columns, replica, selects, tables, query }, params))

@@ -233,7 +233,7 @@ fn arithmetic(operator: Arithmetic, left: Typed, right: Typed) -> Found {
     let [a, b, result] = match (operator, &left.ty, &right.ty, left.ty.operand(&right.ty)) {
         (Modulo, .., Some(ty)) if ty.is_float() => return Ok(None),
         (.., Some(ty)) if ty.is_number() => [ty.clone(), ty.clone(), ty],
-        (Add | Subtract, Interval, _, Some(Interval)) => [Interval, Interval, Interval],
+        (Add | Subtract, .., Some(Interval)) => [Interval, Interval, Interval],
         (Add | Subtract, Date, Int2 | Int4, _) => [Date, Int4, Date],
         (Add, Date, Time, _) => [Timestamp, Time, Timestamp],
         (Add | Subtract, Date, Interval, _) => [Timestamp, Interval, Timestamp],
@@ -247,7 +247,7 @@ fn arithmetic(operator: Arithmetic, left: Typed, right: Typed) -> Found {
         }
         _ => return Ok(None),
     };
-    Typed::call(Function::Arithmetic(operator, result.clone()), [left.cast(&a)?, right.cast(&b)?], result)
+    Typed::call(Function::Arithmetic(operator, result.clone()), [left.widen(&a)?, right.widen(&b)?], result)
         .map(Some)
 }
 

@@ -89,7 +89,7 @@ impl<'a> Binder<'a> {
                 Typed::call(Function::Rank(it.labels.clone()), [operand.cast(ty)?], Ty::Int4)
             }
             Ty::Jsonb => Typed::call(Function::JsonKey, [operand.cast(ty)?], Ty::Text),
-            _ => operand.cast(ty),
+            _ => operand.widen(ty),
         };
         operands.into_iter().map(convert).collect()
     }
@@ -132,12 +132,19 @@ impl<'a> Binder<'a> {
         }
         let ty = operand_type(&left.ty, array.ty.element())?;
         self.check_comparable(&ty.clone().array(), &Derivation::among([&left, &array]), comparison.orders())?;
-        let array = array.cast(&ty.clone().array())?;
+        let array = if array.literal().is_some() {
+            array.cast(&ty.clone().array())
+        } else {
+            array.widen(&ty.clone().array())
+        }?;
         let is_membership = comparison == if all { Comparison::NotEqual } else { Comparison::Equal };
         if !is_membership || array.literal().is_none() || left.literal().is_some() || !ty.prints_exactly() {
-            return Ok(
-                Typed::apply(Op::Quantified { comparison, all }, [left.cast(&ty)?, array], Ty::Bool)?.expr
-            );
+            return Ok(Typed::apply(
+                Op::Quantified { comparison, all },
+                [left.widen(&ty)?, array],
+                Ty::Bool,
+            )?
+            .expr);
         }
         let member = array.with_value(|array| match array {
             // Even NULL is plainly not in an empty array. The list stays, so that the path reads nothing.

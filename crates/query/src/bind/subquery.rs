@@ -146,6 +146,7 @@ impl<'a> Binder<'a> {
 
 /// Returns the left side in a form whose key is the output's key exactly when the two are equal.
 fn add_column(subquery: &mut Subquery, [left, output]: [Typed; 2]) -> Checked<Expr> {
+    Derivation::among([&left, &output]).check_deterministic()?;
     let (Op::Column { ty: stored, .. }, Some(column)) = (&output.expr.op, output.expr.key_column()) else {
         return Err(match output.expr.op {
             Op::Column { .. } => {
@@ -154,7 +155,6 @@ fn add_column(subquery: &mut Subquery, [left, output]: [Typed; 2]) -> Checked<Ex
             _ => "a subquery must select, correlate and join on plain columns of its own".into(),
         });
     };
-    Derivation::among([&left, &output]).check_deterministic()?;
     let ty = operand_type(&left.ty, &output.ty)?;
     let is_plain = left.expr.key_column().is_some();
     // The source is asked for groups by value, so each value must be input that the left column accepts.
@@ -168,7 +168,8 @@ fn add_column(subquery: &mut Subquery, [left, output]: [Typed; 2]) -> Checked<Ex
         (a, b) if a.is_exact() && b.is_exact() => left,
         (Ty::Unknown, b) if b.prints_exactly() => left.cast(&ty)?,
         (_, b) if b.is_text() && (ty != Ty::Char || *b == Ty::Char) => left.cast(&ty)?,
-        (_, Ty::Timestamp | Ty::Timestamptz) => left.cast(stored)?,
+        // A date is printed as a timestamp, and is not converted, since it may not fit in one.
+        (_, Ty::Timestamp | Ty::Timestamptz) => Typed { ty: stored.clone(), ..left.computed() },
         (a, b) => {
             return Err(format!(
                 "matching {a} against a subquery of {b} is not supported: compare columns of one type"

@@ -36,11 +36,18 @@ impl Typed {
         let ty = Ty::of(&column.ty);
         let collation =
             if ty.element().is_text() { Derivation::of(&column.collation) } else { Derivation::default() };
-        Ok(Typed {
+        let typed = Typed {
             expr: Expr::new(Op::Column { relation, slot: column.slot, ty: ty.clone() }, []),
             ty,
             collation,
-        })
+        };
+        // The source looks a key up in the column's own collation, whatever `COLLATE` the filter has.
+        Ok(if column.collation.deterministic { typed } else { typed.computed() })
+    }
+
+    /// The same value, but no longer a plain column: its key is printed, and no path can use it.
+    pub fn computed(self) -> Typed {
+        Typed { expr: Expr::new(Op::Coalesce, [self.expr]), ..self }
     }
 
     /// A node of type `ty`. If its arguments are all constants, it is evaluated now.
@@ -82,6 +89,11 @@ impl Typed {
             Ty::Bool | Ty::Unknown => Ok(self.cast(&Ty::Bool)?.expr),
             other => Err(format!("a condition must be boolean, not {other}")),
         }
+    }
+
+    /// As an operand of type `to`. Instants share one scale, so a date need not fit in a timestamp to meet one.
+    pub fn widen(self, to: &Ty) -> Checked<Typed> {
+        if self.ty.element().is_instant() && to.element().is_instant() { Ok(self) } else { self.cast(to) }
     }
 
     pub fn cast(self, to: &Ty) -> Checked<Typed> {

@@ -68,6 +68,7 @@ fn level(expr: &Expr) -> Level {
 /// The parser serves many dialects, and in places ranks operators unlike Postgres. If every operand
 /// binds tighter than its operator, or as tightly where that may chain, the tree is Postgres's own.
 fn check_precedence(operand: &Expr, operator: Level, may_chain: bool) -> Checked<()> {
+    let may_chain = may_chain && !matches!(operand, Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..));
     if level(operand) > operator || (may_chain && level(operand) == operator) {
         return Ok(());
     }

@@ -2,15 +2,15 @@
 
 mod expression;
 mod subquery;
+mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use sqlparser::ast::{self, Ident};
 use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Token, Tokenizer};
+use sqlparser::tokenizer::Token;
 use sv_log::TableName;
 
 use crate::QueryError;
@@ -18,8 +18,6 @@ use crate::QueryError;
 /// Of the filter, and again of its parameters, counted at each use.
 const MAX_BYTES: usize = 256 << 10;
 const MAX_DEPTH: usize = 64;
-/// The parser builds `a + b + c …` in a loop but frees it by recursion, so this bounds the stack.
-const MAX_OPERATORS: usize = 4000;
 const MAX_TABLE_MENTIONS: usize = 16;
 
 /// A result whose error says what the client should change.
@@ -108,23 +106,8 @@ impl Reader<'_> {
     }
 }
 
-fn tokens(text: &str) -> Checked<Vec<Token>> {
-    if text.len() > MAX_BYTES || text.contains('\0') {
-        return Err(format!("it must be under {MAX_BYTES} bytes, none of them zero"));
-    }
-    let mut tokens =
-        Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().map_err(|error| error.to_string())?;
-    tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
-    Ok(tokens)
-}
-
 fn syntax(text: &str) -> Checked<ast::Expr> {
-    let tokens = tokens(text)?;
-    if operators(&tokens) > MAX_OPERATORS {
-        return Err(format!(
-            "the filter has over {MAX_OPERATORS} names and operators: use IN lists instead of OR"
-        ));
-    }
+    let tokens = tokens::of_filter(text)?;
     let mut parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_DEPTH).with_tokens(tokens);
     let parsed = parser.parse_expr().and_then(|expr| parser.expect_token(&Token::EOF).map(|_| expr));
     parsed.map_err(|error| match error {
@@ -135,25 +118,8 @@ fn syntax(text: &str) -> Checked<ast::Expr> {
     })
 }
 
-/// Counts the tokens that can make the tree deeper. The items of a list such as `(-1, '2'::int)` cannot.
-fn operators(tokens: &[Token]) -> usize {
-    let is_constant = |token: &Token| {
-        matches!(token, Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_))
-    };
-    let is_free = |place: &usize| match &tokens[..=*place] {
-        [.., Token::Comma | Token::LParen | Token::RParen] | [.., Token::Comma, Token::Minus] => true,
-        [.., Token::Comma, item, Token::DoubleColon] if is_constant(item) => true,
-        [.., Token::Comma, item, Token::DoubleColon, Token::Word(ty)] if is_constant(item) => {
-            ty.keyword != Keyword::ARRAY
-        }
-        [.., last] => is_constant(last),
-        [] => true,
-    };
-    (0..tokens.len()).filter(|place| !is_free(place)).count()
-}
-
 fn names(text: &str, separator: &Token) -> Checked<Vec<String>> {
-    let tokens = tokens(text)?;
+    let tokens = tokens::split(text)?;
     let name = |tokens: &[Token]| match tokens {
         [Token::Word(word)] => Ok(identifier(&word.to_ident(sqlparser::tokenizer::Span::empty()))),
         _ => Err(format!(
@@ -189,6 +155,10 @@ fn table_name(mut parts: Vec<String>) -> Checked<TableName> {
 
 fn too_deep() -> String {
     format!("the filter is nested over {MAX_DEPTH} deep")
+}
+
+fn too_many_tables() -> String {
+    format!("the filter has over {MAX_TABLE_MENTIONS} subqueries and joins")
 }
 
 fn unsupported(what: &impl Display) -> String {

@@ -8,14 +8,15 @@ use sqlparser::ast::{
 };
 
 use super::{
-    Checked, MAX_TABLE_MENTIONS, Node, Reader, Subquery, identifier, qualified, table_name, unsupported,
+    Checked, MAX_TABLE_MENTIONS, Node, Reader, Subquery, identifier, qualified, table_name, too_many_tables,
+    unsupported,
 };
 
 impl Reader<'_> {
     /// `left IN (query)`, or `EXISTS (query)`.
     pub fn subquery(&mut self, left: Option<Expr>, mut query: Query) -> Checked<Node> {
         let SetExpr::Select(select) = &mut *query.body else {
-            return Err("a subquery must be one SELECT: write a UNION as OR".into());
+            return Err("a subquery must be one SELECT".into());
         };
         let (projection, from, filter) =
             (take(&mut select.projection), take(&mut select.from), select.selection.take());
@@ -81,7 +82,7 @@ impl Reader<'_> {
         }
         self.mentions += 1;
         if self.mentions > MAX_TABLE_MENTIONS {
-            return Err(format!("the filter has over {MAX_TABLE_MENTIONS} subqueries and joins"));
+            return Err(too_many_tables());
         }
         let table = table_name(qualified(name)?)?;
         let place = self.tables.iter().position(|other| *other == table).unwrap_or_else(|| {

@@ -25,8 +25,9 @@ impl Arithmetic {
             (Value::Float(a), Value::Float(b)) => Value::Float(self.on_floats_checked(ty, *a, *b)?),
             (Value::Numeric(a), Value::Numeric(b)) => Value::Numeric(numeric::apply(self, a, b)?.into()),
             (Value::Interval(a), Value::Interval(b)) => Value::Interval(a.plus(signed(b)?)?),
+            (_, Value::Interval(b)) if *ty == Ty::Time && b.infinity() != 0 => return Err(OUT_OF_RANGE),
             (Value::Micros(a), Value::Interval(b)) if *ty == Ty::Time => {
-                Value::Micros((a + sign * i128::from(b.finite()?.micros)).rem_euclid(DAY))
+                Value::Micros((a + sign * i128::from(b.micros)).rem_euclid(DAY))
             }
             (Value::Micros(a), Value::Interval(b)) => Value::Micros(time::add_interval(*a, signed(b)?)?),
             (Value::Micros(a), Value::Int(days)) => {

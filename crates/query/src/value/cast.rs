@@ -92,6 +92,8 @@ fn from_float(value: f64, from: &Ty, to: &Ty) -> Evaluated<Value<'static>> {
 fn from_json(text: &str, to: &Ty) -> Evaluated<Value<'static>> {
     let is_number = text.starts_with(|first: char| first == '-' || first.is_ascii_digit());
     match text {
+        // Before version 18 this was an error.
+        "null" => Ok(Value::Null),
         "true" | "false" if *to == Ty::Bool => Ok(Value::Bool(text == "true")),
         _ if is_number && to.is_number() => {
             apply(Value::Numeric(text.into()), &Ty::Numeric, to).map(Value::owned)

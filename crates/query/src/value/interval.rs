@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::time::{DAY, SECOND, Scanner};
+use super::time::{DAY, SECOND, Scanner, infinite_sum};
 use super::{Evaluated, OUT_OF_RANGE};
 use crate::EvalError;
 
@@ -56,25 +56,33 @@ impl Interval {
         (i128::from(self.months) * 30 + i128::from(self.days)) * DAY + i128::from(self.micros)
     }
 
-    pub fn finite(self) -> Evaluated<Interval> {
-        if self == INFINITY || self == MINUS_INFINITY {
-            return Err(EvalError("arithmetic on an infinite interval is not supported"));
-        }
-        Ok(self)
+    pub fn infinite(sign: i8) -> Interval {
+        if sign < 0 { MINUS_INFINITY } else { INFINITY }
+    }
+
+    /// The sign of an infinity, and zero for anything else.
+    pub fn infinity(self) -> i8 {
+        i8::from(self == INFINITY) - i8::from(self == MINUS_INFINITY)
     }
 
     pub fn negated(self) -> Evaluated<Interval> {
-        let [months, days, micros] = self.parts()?;
-        Interval::new(-months, -days, -micros)
+        let [months, days, micros] = self.parts();
+        match self.infinity() {
+            0 => Interval::new(-months, -days, -micros),
+            sign => Ok(Interval::infinite(-sign)),
+        }
     }
 
     pub fn plus(self, other: Interval) -> Evaluated<Interval> {
-        let (a, b) = (self.parts()?, other.parts()?);
-        Interval::new(a[0] + b[0], a[1] + b[1], a[2] + b[2])
+        let (a, b) = (self.parts(), other.parts());
+        match infinite_sum(self.infinity(), other.infinity())? {
+            None => Interval::new(a[0] + b[0], a[1] + b[1], a[2] + b[2]),
+            Some(sign) => Ok(Interval::infinite(sign)),
+        }
     }
 
-    fn parts(self) -> Evaluated<Parts> {
-        self.finite().map(|_| [self.months.into(), self.days.into(), self.micros.into()])
+    fn parts(self) -> Parts {
+        [self.months.into(), self.days.into(), self.micros.into()]
     }
 }
 

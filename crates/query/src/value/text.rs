@@ -6,6 +6,9 @@ use sv_log::Collation;
 use super::Evaluated;
 use crate::EvalError;
 
+const UNSETTLED: EvalError =
+    EvalError("the case of a letter in the text depends on the source's version of Unicode");
+
 fn is_c(locale: &str) -> bool {
     matches!(locale, "C" | "POSIX")
 }
@@ -52,30 +55,26 @@ impl Casing {
     pub fn lower(self, text: &str) -> Evaluated<String> {
         match self {
             _ if self == Casing::Ascii || text.is_ascii() => Ok(text.to_ascii_lowercase()),
-            Casing::Full => Ok(settled(text)?.to_lowercase()),
-            _ => Ok(settled(text)?.chars().filter_map(|letter| letter.to_lowercase().next()).collect()),
+            _ if text.contains(|letter: char| is_recent(letter) && letter.is_uppercase()) => Err(UNSETTLED),
+            Casing::Full => Ok(text.to_lowercase()),
+            _ => Ok(text.chars().filter_map(|letter| letter.to_lowercase().next()).collect()),
         }
     }
 
     pub fn upper(self, text: &str) -> Evaluated<String> {
         match self {
             _ if self == Casing::Ascii || text.is_ascii() => Ok(text.to_ascii_uppercase()),
-            Casing::Full => Ok(settled(text)?.to_uppercase()),
-            _ => Ok(settled(text)?.chars().map(simple_upper).collect()),
+            _ if text.contains(|letter: char| is_recent(letter) && letter.is_lowercase()) => Err(UNSETTLED),
+            Casing::Full => Ok(text.to_uppercase()),
+            _ => Ok(text.chars().map(simple_upper).collect()),
         }
     }
 }
 
-/// Refuses the letters that gained a case after Unicode 11, since the source's library may not know them.
-fn settled(text: &str) -> Evaluated<&str> {
-    let is_recent = |letter: char| {
-        matches!(u32::from(letter), 0x19b | 0x264 | 0x282 | 0x1c89 | 0x1c8a | 0x1d8e | 0x2c2f | 0x2c5f | 0xa794
-            | 0xa7ba..=0xa7f6 | 0x10570..=0x105bc | 0x10d50..=0x10d85 | 0x16ea0..=0x16ed3)
-    };
-    match text.contains(is_recent) {
-        true => Err(EvalError("the case of a letter in the text depends on the source's version of Unicode")),
-        false => Ok(text),
-    }
+/// The letters that gained another case after Unicode 10, which the source's library may not know.
+fn is_recent(letter: char) -> bool {
+    matches!(u32::from(letter), 0x19b | 0x264 | 0x282 | 0x10d0..=0x10ff | 0x1c89..=0x1cbf | 0x1d8e | 0x2c2f | 0x2c5f
+        | 0xa794 | 0xa7b8..=0xa7f6 | 0x10570..=0x105bc | 0x10d50..=0x10d85 | 0x16e40..=0x16ed3)
 }
 
 fn simple_upper(letter: char) -> char {

@@ -14,8 +14,18 @@ const END_OF_TIMESTAMPS: i128 = days_from(294_277, 1, 1) as i128 * DAY;
 const END_OF_DATES: i128 = days_from(5_874_898, 1, 1) as i128 * DAY;
 const NOT_ISO: EvalError = EvalError("write it as in 2024-12-31 or 2024-12-31T23:59:59.5+01:00");
 
+/// The sign of an infinity, and zero for anything else.
+fn infinity(micros: i128) -> i8 {
+    i8::from(micros == i128::MAX) - i8::from(micros == i128::MIN)
+}
+
 pub fn is_infinite(micros: i128) -> bool {
-    micros == i128::MIN || micros == i128::MAX
+    infinity(micros) != 0
+}
+
+/// The sign of a sum in which at least one of these is infinite.
+pub fn infinite_sum(a: i8, b: i8) -> Evaluated<Option<i8>> {
+    if a * b < 0 { Err(OUT_OF_RANGE) } else { Ok(Some((a + b).signum()).filter(|sign| *sign != 0)) }
 }
 
 /// Days since 1970 in the proleptic Gregorian calendar, in which year 0 is 1 BC.
@@ -52,9 +62,8 @@ pub fn add(ty: &Ty, instant: i128, micros: i128) -> Evaluated<i128> {
 
 /// Months come first, and stop at the month's last day.
 pub fn add_interval(instant: i128, interval: Interval) -> Evaluated<i128> {
-    let interval = interval.finite()?;
-    if is_infinite(instant) {
-        return Ok(instant);
+    if let Some(sign) = infinite_sum(infinity(instant), interval.infinity())? {
+        return Ok(if sign < 0 { i128::MIN } else { i128::MAX });
     }
     let (year, month, day) = calendar(instant);
     let months = year * 12 + month - 1 + i64::from(interval.months);
@@ -66,8 +75,14 @@ pub fn add_interval(instant: i128, interval: Interval) -> Evaluated<i128> {
 
 /// In days if `ty` is an integer, and otherwise as an interval.
 pub fn difference(ty: &Ty, a: i128, b: i128) -> Evaluated<Value<'static>> {
-    if is_infinite(a) || is_infinite(b) {
-        return Err(EvalError("cannot subtract infinite dates or timestamps"));
+    match infinite_sum(infinity(a), -infinity(b))? {
+        Some(_) if ty.is_integer() => return Err(EvalError("cannot subtract infinite dates")),
+        // Before version 17 this was an error too.
+        Some(sign) => return Ok(Value::Interval(Interval::infinite(sign))),
+        None => {}
+    }
+    if !ty.is_integer() && i64::try_from(a - b).is_err() {
+        return Err(OUT_OF_RANGE);
     }
     let (days, micros) = ((a - b) / DAY, (a - b) % DAY);
     Ok(if ty.is_integer() {

@@ -1,2 +1,14 @@
+mod casing;
+mod differential;
+mod fuzz;
+mod generate;
+mod model;
 mod plans;
+mod refusals;
+mod samples;
 mod schema;
+
+/// A number from the environment, for longer rounds than `make test` has time for.
+fn setting(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |value| value.parse().expect("a number"))
+}

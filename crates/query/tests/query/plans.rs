@@ -110,10 +110,11 @@ fn only_a_migration_of_what_a_query_uses_disturbs_it() {
     assert!(plan.holds_in(&before) && plan.holds_in(&relabelled));
     assert!(plan.holds_in(&altered(&before, 1, |tasks| tasks.columns[3].generation = Position(9))));
     assert!(plan.holds_in(&altered(&before, 1, |tasks| drop(tasks.columns.pop()))));
+    assert!(plan.holds_in(&altered(&before, 1, |tasks| tasks.columns[4].not_null = true)));
     assert!(plan.holds_in(&altered(&before, 3, |other| other.generation = Position(9))));
 
     assert!(!schema::plan(&before, &narrow("mood > 'ok'")).unwrap().0.holds_in(&relabelled));
-    assert!(!plan.holds_in(&altered(&before, 1, |tasks| tasks.columns[4].not_null = true)));
+    assert!(!plan.holds_in(&altered(&before, 1, |tasks| tasks.columns[4].name = "name".into())));
     assert!(!plan.holds_in(&altered(&before, 1, |tasks| tasks.columns[4].generation = Position(9))));
     assert!(!plan.holds_in(&altered(&before, 2, |projects| projects.generation = Position(9))));
     assert!(!plan.holds_in(&altered(&before, 2, |projects| projects.name.name = "other".into())));
@@ -133,7 +134,7 @@ fn digests_are_the_same_in_every_build() {
     let digests = [plan.digest, params.digest(), plan.selects[1].paths[0].view].map(u128::from_be_bytes);
     assert_eq!(
         format!("{hash:x} {digests:x?}"),
-        "6ca10f2e41cbdc3e [cadc8f073fa87ca0e8c8534253eb5046, 6c0b433714858c7a1509cbb1bcb6a455, 78f63ae4907fd079ad548938923775cd]"
+        "6ca10f2e41cbdc3e [7d7edc6027335d65777cb758ac0055ff, 6c0b433714858c7a1509cbb1bcb6a455, 78f63ae4907fd079ad548938923775cd]"
     );
 }
 

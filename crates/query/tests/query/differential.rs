@@ -1,0 +1,324 @@
+//! Random filters on random rows, against a real Postgres.
+//!
+//! `SV_QUERY_FILTERS`, `SV_QUERY_SEED` and `SV_QUERY_POSTGRES` (a major version) set the round, and
+//! `--nocapture` shows what was counted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::prelude::*;
+use sv_log::{Catalog, Key, Row, Slot, TableId};
+use sv_query::{EvalError, Plan};
+use sv_testbed::{Postgres, PostgresOptions};
+use tokio_postgres::{Client, SimpleQueryMessage};
+
+use crate::generate::Generator;
+use crate::model::{Model, Rows};
+use crate::samples::{self, SAMPLES, TABLES, quote};
+use crate::schema::{self, MOODS};
+use crate::setting;
+
+const FILTERS_PER_DATA: u64 = 500;
+
+/// Postgres's verdict on each row, where a single one would fail a whole query.
+const VERDICTS: &str = "
+    CREATE FUNCTION verdicts(filter text) RETURNS SETOF text LANGUAGE plpgsql AS $$
+    DECLARE row_id int; verdict text;
+    BEGIN
+        FOR row_id IN SELECT id FROM a ORDER BY id LOOP
+            BEGIN
+                EXECUTE format(E'SELECT (%s\\n) IS TRUE FROM a WHERE id = %s', filter, row_id) INTO verdict;
+            EXCEPTION WHEN data_exception OR feature_not_supported OR indeterminate_collation THEN verdict := SQLERRM;
+            END;
+            RETURN NEXT verdict;
+        END LOOP;
+    END $$";
+
+pub struct Oracle {
+    client: Client,
+    _server: Postgres,
+}
+
+type Cells = Vec<Vec<Option<String>>>;
+
+impl Oracle {
+    pub async fn start() -> Oracle {
+        let initdb_arguments = vec!["--locale=C.UTF-8".into()];
+        let version = setting("SV_QUERY_POSTGRES", 18) as u32;
+        let options = PostgresOptions { version, initdb_arguments, ..Default::default() };
+        let server = Postgres::start_with(options.set("log_min_messages", "fatal")).await.unwrap();
+        let oracle = Oracle { client: server.connect().await.unwrap(), _server: server };
+        let setup = format!(
+            "SET TimeZone = UTC; SET DateStyle = ISO; SET IntervalStyle = iso_8601; SET jit = off; {VERDICTS};
+             CREATE TYPE mood AS ENUM ({});
+             CREATE COLLATION english (provider = icu, locale = 'en-US');
+             CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false)",
+            MOODS.map(quote).join(", ")
+        );
+        oracle.ask(&setup).await.unwrap();
+        oracle
+    }
+
+    /// An error is its SQLSTATE and then its message.
+    pub async fn ask(&self, sql: &str) -> Result<Cells, String> {
+        let messages = self.client.simple_query(sql).await.map_err(|error| {
+            let error = error.as_db_error().expect("the connection holds");
+            format!("{} {}", error.code().code(), error.message())
+        })?;
+        let cells = |message| match message {
+            SimpleQueryMessage::Row(row) => {
+                Some((0..row.len()).map(|it| row.get(it).map(String::from)).collect())
+            }
+            _ => None,
+        };
+        Ok(messages.into_iter().filter_map(cells).collect())
+    }
+
+    async fn ids(&self, table: &str, filter: &str) -> Result<BTreeSet<usize>, String> {
+        let rows = self.ask(&format!("SELECT id FROM {table} WHERE {filter}")).await?;
+        Ok(rows.iter().map(|row| row[0].as_ref().unwrap().parse().unwrap()).collect())
+    }
+
+    async fn verdicts(&self, filter: &str) -> Result<Vec<Result<bool, String>>, String> {
+        if let Ok(ids) = self.ids("a", filter).await {
+            return Ok((0..TABLES[0].1).map(|id| Ok(ids.contains(&id))).collect());
+        }
+        let rows = self.ask(&format!("SELECT verdicts({})", quote(filter))).await?;
+        Ok(rows.into_iter().flatten().flatten().map(|verdict| verdict.parse().map_err(|_| verdict)).collect())
+    }
+
+    pub async fn fill(&self, random: &mut StdRng) -> Rows {
+        let mut rows = Rows::new();
+        for (id, (name, count)) in (1..).zip(TABLES) {
+            let columns =
+                SAMPLES.iter().map(|it| format!("{} {}{}", it.name, it.ty, it.suffix)).collect::<Vec<_>>();
+            let values = (0..count).map(|id| {
+                let cells = SAMPLES.iter().map(|sample| match random.random_ratio(15, 100) {
+                    true => "NULL".into(),
+                    false => quote(sample.values.choose(random).unwrap()),
+                });
+                format!("({id}, {})", cells.collect::<Vec<_>>().join(", "))
+            });
+            let (columns, values) = (columns.join(", "), values.collect::<Vec<_>>().join(", "));
+            let sql = format!(
+                "DROP TABLE IF EXISTS {name}; CREATE TABLE {name} (id int4 PRIMARY KEY, {columns});
+                 INSERT INTO {name} VALUES {values}; SELECT * FROM {name} ORDER BY id"
+            );
+            let row = |cells: &Vec<Option<String>>| {
+                Row::new(cells.iter().map(|it| it.as_deref().map(str::as_bytes)))
+            };
+            rows.insert(TableId(id), self.ask(&sql).await.unwrap().iter().map(row).collect());
+        }
+        rows
+    }
+}
+
+/// One set of rows, and what has been found on it.
+pub struct Round<'a> {
+    oracle: &'a Oracle,
+    pub catalog: Catalog,
+    pub rows: Rows,
+    checked_keys: BTreeSet<(TableId, Slot, Key)>,
+    findings: &'a mut Findings,
+}
+
+#[derive(Default)]
+pub struct Findings {
+    counts: BTreeMap<String, u64>,
+    failures: Vec<String>,
+pub only_we_accept: Vec<String>, }
+
+impl Findings {
+    fn count(&mut self, what: &str) {
+        *self.counts.entry(what.into()).or_default() += 1;
+    }
+
+    /// Fails if anything disagreed, or if one of `expected` never happened.
+    pub fn conclude(&self, expected: &[&str]) {
+        println!("{:#?}", self.counts);
+        let mut failures = [&self.failures[..], &self.only_we_accept].concat(); failures.sort_by_key(String::len); failures.dedup();
+        assert!(
+            failures.is_empty(),
+            "{} failures:\n{}",
+            failures.len(),
+            failures[..failures.len().min(40)].join("\n")
+        );
+        let count = |what: &str| self.counts.get(what).copied().unwrap_or(0);
+        assert!(count("rows on which only we fail") * 500 <= count("rows that agree"));
+        for what in expected {
+            assert!(self.counts.contains_key(*what), "never counted: {what}");
+        }
+    }
+}
+
+impl<'a> Round<'a> {
+    pub async fn new(oracle: &'a Oracle, seed: u64, findings: &'a mut Findings) -> Round<'a> {
+        let mut random = StdRng::seed_from_u64(seed);
+        let rows = oracle.fill(&mut random).await;
+        Round {
+            oracle,
+            catalog: samples::catalog(random.random()),
+            rows,
+            checked_keys: BTreeSet::new(),
+            findings,
+        }
+    }
+
+    pub async fn check(&mut self, filter: &str, params: &[String]) {
+        let numbered = params.iter().enumerate().rev();
+        let sql = numbered.fold(filter.to_string(), |sql, (place, value)| {
+            sql.replace(&format!("${}", place + 1), &quote(value))
+        });
+        let shape = schema::shape("a", filter, &params.iter().map(String::as_str).collect::<Vec<_>>());
+        let (plan, params) = match schema::plan(&self.catalog, &shape) {
+            Ok(planned) => planned,
+            Err(refusal) => {
+                let is_valid = self.oracle.ids("a", &sql).await.is_ok();
+                self.findings.count(if is_valid {
+                    "filters that only we refuse"
+                } else {
+                    "filters that both refuse"
+                });
+                if is_valid && setting("SV_QUERY_REFUSALS", 0) == 1 {
+                    println!("refused: {refusal}\t{sql}");
+                }
+                return;
+            }
+        };
+        let run = std::panic::AssertUnwindSafe(|| Model::run(&plan, &params, &self.rows));
+        let model = std::panic::catch_unwind(run).unwrap_or_else(|_| panic!("the plan of {sql} is wrong"));
+        match self.oracle.verdicts(&sql).await {
+            Ok(verdicts) => self.compare(&sql, &model.answers, &verdicts),
+            Err(error) if error.starts_with("42P21") => {
+                self.findings.count("filters with clashing collations")
+            }
+            Err(error) => self.findings.only_we_accept.push(format!("{sql}\n    Postgres refuses it: {error}")),
+        }
+        self.check_keys(&sql, &plan, &model).await;
+    }
+
+    fn compare(&mut self, sql: &str, ours: &[Result<bool, EvalError>], theirs: &[Result<bool, String>]) {
+        // SQL leaves open whether an operand that cannot change the result is evaluated at all.
+        let may_skip = ["AND", "OR", "IN ", "NULL", "ANY", "ALL", "SELECT", "ROW", "[", "->", "#>"]
+            .iter()
+            .any(|word| sql.to_uppercase().contains(word));
+        self.findings.count("filters compared");
+        if ours.contains(&Ok(true)) && ours.contains(&Ok(false)) {
+            self.findings.count("filters that split the rows");
+        }
+        for (row, pair) in self.rows[&TableId(1)].iter().zip(ours.iter().zip(theirs)) {
+            let outcome = match pair {
+                (Ok(ours), Ok(theirs)) if ours == theirs => "rows that agree",
+                (Err(_), Err(_)) => "rows on which both fail",
+                (Ok(_), Err(error)) if error.contains("collation") => "rows with clashing collations",
+                (Ok(_), Err(error)) if is_lenient(error) => {
+                    "rows on which we have an answer that Postgres lacks"
+                }
+                (Ok(_), Err(_)) if may_skip => "rows on which only Postgres fails",
+                (Err(_), Ok(_)) if may_skip => "rows on which only we fail",
+                _ => {
+                    let cells = SAMPLES.iter().zip(row.cells().skip(1));
+                    let words: Vec<&str> = sql.split(|it: char| !it.is_alphanumeric()).collect();
+                    let used = cells.filter(|(sample, _)| words.contains(&sample.name));
+                    let used: Vec<_> =
+                        used.map(|(sample, cell)| (sample.name, cell.map(String::from_utf8_lossy))).collect();
+                    return self
+                        .findings
+                        .failures
+                        .push(format!("{sql}\n    ours and theirs are {pair:?} for {used:?}"));
+                }
+            };
+            self.findings.count(outcome);
+        }
+    }
+
+    /// Postgres must take every key that a group can be asked for by, and find just the rows that have it.
+    async fn check_keys(&mut self, sql: &str, plan: &Plan, model: &Model<'_>) {
+        let mut lookups = Vec::new();
+        for (id, select) in plan.selects.iter().enumerate() {
+            lookups
+                .extend(select.paths.iter().map(|path| (select.table, &path.index.by, model.keys(id, path))));
+            self.findings.count(match (select.paths.len(), select.paths[0].index.by.0.len(), select.keyed) {
+                (_, 0, _) => "selects that scan",
+                (1, _, true) => "selects that are keyed",
+                (1, _, false) => "selects with one path",
+                _ => "selects with several paths",
+            });
+            if let Some(term) = &select.term {
+                self.findings.count(if term.positive { "positive terms" } else { "negative terms" });
+                let table = plan.selects[term.parent].table;
+                lookups.extend(term.index.iter().map(|index| (table, &index.by, model.values_of(id))));
+            }
+        }
+        for (id, by, keys) in lookups {
+            let table = &self.catalog.tables[&id];
+            for ((slot, form), text) in keys.iter().flat_map(|key| by.0.iter().zip(key.cells().flatten())) {
+                if !self.checked_keys.insert((id, *slot, Key::new([Some(text)]))) {
+                    continue;
+                }
+                let has_key = |row: &Row| row.cell(*slot).is_some_and(|cell| form.canonical(cell) == text);
+                let ours =
+                    (0..).zip(&self.rows[&id]).filter(|(_, row)| has_key(row)).map(|(id, _)| id).collect();
+                let filter = format!(
+                    "{} = {}",
+                    table.column(*slot).unwrap().name,
+                    quote(str::from_utf8(text).unwrap())
+                );
+                match self.oracle.ids(&table.name.name, &filter).await {
+                    Ok(theirs) if theirs == ours => self.findings.count("keys looked up"),
+                    Err(error) if error.starts_with("22003") && ours.is_empty() => {
+                        self.findings.count("keys out of range")
+                    }
+                    theirs => self
+                        .findings
+                        .failures
+                        .push(format!("{sql}\n    {filter} gives {theirs:?}, not {ours:?}")),
+                }
+            }
+        }
+    }
+
+    /// A random comparison rarely notices a wrong last digit. This asks for Postgres's own value, and
+    /// requires it back.
+    async fn check_value(&mut self, generator: &mut Generator) {
+        let (kind, depth) = (generator.sample(None).kind, generator.random.random_range(1..=2));
+        let (expression, id) =
+            (generator.expression(kind, depth), generator.random.random_range(0..TABLES[0].1));
+        let cells = self.oracle.ask(&format!("SELECT {expression} FROM a WHERE id = {id}")).await;
+        if let Some(value) = cells.ok().and_then(|mut cells| cells[0].pop()?) {
+            self.check(&format!("({expression}) = {}", quote(&value)), &[]).await;
+            self.check(&format!("({expression})::text COLLATE \"C\" = {}", quote(&value)), &[]).await;
+        }
+    }
+}
+
+/// Errors that newer versions no longer raise, and one for a date that we need not convert to compute with.
+fn is_lenient(error: &str) -> bool {
+    ["cannot cast jsonb null", "cannot subtract infinite timestamps", "date out of range for timestamp"]
+        .iter()
+        .any(|known| error.starts_with(known))
+}
+
+#[tokio::test]
+async fn accepted_filters_agree_with_postgres_row_for_row() {
+    let (oracle, mut findings) = (Oracle::start().await, Findings::default());
+    let first = setting("SV_QUERY_SEED", 0) << 32;
+    for start in (first..first + setting("SV_QUERY_FILTERS", 6000)).step_by(FILTERS_PER_DATA as usize) {
+        let mut round = Round::new(&oracle, start, &mut findings).await;
+        for seed in start..start + FILTERS_PER_DATA {
+            let mut generator = Generator::new(seed);
+            if seed % 3 == 0 {
+                round.check_value(&mut generator).await;
+            } else {
+                round.check(&generator.filter(), &generator.params).await;
+            }
+        }
+    }
+    findings.conclude(&[
+        "filters that split the rows",
+        "rows on which both fail",
+        "selects that are keyed",
+        "selects with several paths",
+        "negative terms",
+        "keys looked up",
+    ]);
+}

@@ -1,0 +1,127 @@
+//! What cannot be served is refused with a message that says what to change, however hostile it is.
+
+use sv_query::{Query, Shape};
+
+use crate::fuzz::on_small_stack;
+use crate::schema::{altered, kestrel, libc, plan, shape};
+
+#[track_caller]
+fn assert_refused(shape: &Shape, parameter: &str, words: &str) {
+    let catalog = altered(&kestrel(), 1, |tasks| {
+        tasks.columns[4].collation = libc("tr_TR.UTF-8");
+        tasks.columns[3].unavailable = Some("it is not streamed".into());
+    });
+    let shape = Shape { columns: shape.columns.clone().or(Some("id".into())), ..shape.clone() };
+    let error = plan(&catalog, &shape).map(drop).expect_err(words);
+    assert!(error.parameter == parameter && error.message.contains(words), "{error:?} lacks {words:?}");
+}
+
+#[test]
+fn a_bad_filter_is_told_what_to_change() {
+    for (filter, words) in [
+        ("id = 1; SELECT 1", "syntax error"),
+        ("id = 1) OR (true", "syntax error"),
+        ("nope = 1", "column \"nope\" does not exist"),
+        ("label_id = 1", "not streamed"),
+        ("id", "must be boolean"),
+        ("id = 'x'", "'x' is not a valid int8"),
+        ("id = title", "int8 cannot be compared with text"),
+        ("id = 1 / 0", "division by zero"),
+        ("mood = 'glum'", "no such label"),
+        ("place = '(1,2)'", "type point"),
+        ("title > 'a'", "add COLLATE \"C\""),
+        ("title ILIKE 'i%'", "tr_TR.UTF-8"),
+        ("title ~ 'a'", "~ on (text, unknown)"),
+        ("pg_sleep(10) IS NULL", "pg_sleep()"),
+        ("now() IS NULL", "now()"),
+        ("'today'::date IS NULL", "2024-12-31"),
+        ("id = 1 = true", "add parentheses"),
+        ("id = (SELECT 1)", "only after IN"),
+        ("id IN (SELECT oid FROM pg_authid)", "system schema"),
+        ("id IN (SELECT id FROM nope)", "does not exist"),
+        ("id IN (SELECT id FROM projects LIMIT 1)", "LIMIT"),
+        ("id IN (SELECT id FROM projects GROUP BY id)", "GROUP"),
+        ("id IN (SELECT DISTINCT ON (org_id) id FROM projects)", "DISTINCT ON"),
+        ("id IN (SELECT id FROM projects TABLESAMPLE SYSTEM (1))", "TABLESAMPLE"),
+        ("id IN (SELECT id FROM projects UNION SELECT 1)", "UNION"),
+        ("id IN (SELECT id + 1 FROM projects)", "plain columns"),
+        ("id IN (SELECT project_id FROM projects)", "one of its tables"),
+        ("EXISTS (SELECT count(*) FROM projects)", "not supported"),
+        ("EXISTS (SELECT 1 FROM projects p WHERE p.id > tasks.id)", "must be one equality"),
+        ("EXISTS (SELECT 1 FROM projects p LEFT JOIN team_members m ON m.id = p.id)", "LEFT"),
+        ("EXISTS (SELECT 1 FROM projects, team_members)", "by an equality"),
+    ] {
+        assert_refused(&shape("tasks", filter, &[]), "where", words);
+    }
+    assert_refused(&shape("tasks", "id = $2", &["1"]), "params", "give params[2]");
+}
+
+#[test]
+fn tables_and_columns_are_names_and_nothing_more() {
+    for table in
+        ["pg_class", "PG_CATALOG.pg_authid", "information_schema.tables", "pg_temp_3.t", "sharedview.x"]
+    {
+        assert_refused(&shape(table, "", &[]), "table", "system schema");
+    }
+    assert_refused(&shape("tasks; DROP TABLE tasks", "", &[]), "table", "expected names");
+    assert_refused(&shape("\"Tasks\"", "", &[]), "table", "does not exist");
+    for (columns, words) in
+        [("title", "add \"id\""), ("id,nope", "nope"), ("id,label_id", "not streamed"), ("", "expected")]
+    {
+        assert_refused(&Shape { columns: Some(columns.into()), ..shape("tasks", "", &[]) }, "columns", words);
+    }
+    let tables = Query::parse(&shape("App.\"My \"\"T\"\".x\"", "", &[])).unwrap().tables();
+    assert_eq!((&*tables[0].schema, &*tables[0].name), ("app", "My \"T\".x"));
+}
+
+/// Each is tried at sizes on both sides of every limit.
+#[test]
+fn hostile_nesting_and_repetition_are_bounded() {
+    let patterns = [
+        ("(", "done", ")"),
+        ("NOT ", "done", ""),
+        ("- ", "id > 0", ""),
+        ("", "0 < id", "+1"),
+        ("", "done", "::bool"),
+        ("", "done::bool", "[]"),
+        ("", "done", " IS NULL"),
+        ("", "done", " OR done"),
+        ("", "done", " AND done OR done"),
+        ("", "id = 0", " OR (id = 1 AND done)"),
+        ("CAST(", "done", " AS bool)"),
+        ("CAST(", "", ""),
+        ("CASE WHEN ", "", ""),
+        ("ARRAY[", "1", "]"),
+        ("coalesce(", "done", ")"),
+        ("(", "done", " BETWEEN done AND true)"),
+        ("(", "done", " IN (done, NOT done, true, false))"),
+        ("((", "done", " AND done) IS NULL)"),
+        ("id IN (SELECT id FROM tasks WHERE ", "done", ")"),
+        ("(", "id IN (SELECT id FROM tasks)", " BETWEEN done AND true)"),
+        ("id IN (SELECT 1, 2 ", "", "UNION SELECT 1, 2 "),
+        ("EXISTS (SELECT FROM (", "tasks", "))"),
+        ("", "EXISTS (SELECT 1 FROM tasks ", "JOIN tasks "),
+        ("INTERVAL ", "", ""),
+        ("TIME ", "", ""),
+        ("", "id::", "ARRAY<"),
+        ("", "id", "[id"),
+        ("", "0 < 9e400", "*9e400"),
+        ("", "title = $1", "||$1"),
+        ("", "title = $1", " OR title = $1"),
+    ];
+    on_small_stack(|| {
+        for (before, middle, after) in patterns {
+            for count in [1, 8, 15, 20, 30, 60, 63, 500, 1300, 1990, 3990, 20_000, 120_000] {
+                let filter = before.repeat(count) + middle + &after.repeat(count);
+                if let Ok((plan, params)) = plan(&kestrel(), &shape("tasks", &filter, &[&"x".repeat(4000)])) {
+                    assert!(
+                        count < 4000 && plan.selects.len() <= 33,
+                        "{before}{middle}{after} {count} times"
+                    );
+                    let rows = [(plan.table.id, vec![sv_log::Row::default()])].into();
+                    crate::model::Model::run(&plan, &params, &rows);
+                }
+            }
+        }
+    });
+}
