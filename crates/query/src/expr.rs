@@ -124,8 +124,9 @@ impl Expr {
         let mut merged: Vec<Expr> = Vec::new();
         for mut term in terms.into_iter().flat_map(|term| term.split(&Op::Or)) {
             let is_list = |expr: &Expr| matches!(expr.op, Op::List(..));
+            let candidates = if is_list(&term) { &mut merged[..] } else { &mut [] };
             let same =
-                merged.iter_mut().find(|it| is_list(&term) && is_list(it) && it.arguments == term.arguments);
+                candidates.iter_mut().find(|other| is_list(other) && other.arguments == term.arguments);
             match (same.map(|same| &mut same.op), &mut term.op) {
                 (Some(Op::List(ty, keys)), Op::List(other, more)) if ty == other => keys.append(more),
                 _ => merged.push(term),

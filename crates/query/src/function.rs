@@ -58,6 +58,16 @@ pub enum Function {
     JsonHas {
         all: bool,
     },
+    /// With the type of the result, which decides which bits are lost.
+    Shift {
+        left: bool,
+        ty: Ty,
+    },
+    /// Whether 24 hours become a day, and whether 30 days become a month.
+    Justify {
+        hours: bool,
+        days: bool,
+    },
 }
 
 impl Function {
@@ -97,6 +107,12 @@ impl Function {
             (Function::BitAnd, [Int(a), Int(b)]) => Int(a & b),
             (Function::BitOr, [Int(a), Int(b)]) => Int(a | b),
             (Function::BitXor, [Int(a), Int(b)]) => Int(a ^ b),
+            (Function::Shift { left, ty }, [Int(value), Int(places)]) => {
+                arithmetic::shift(ty, *value, *places, *left)?
+            }
+            (Function::Justify { hours, days }, [Value::Interval(interval)]) => {
+                Value::Interval(interval.justified(*hours, *days)?)
+            }
             (Function::Rank(labels), [Text(label)]) => {
                 let rank = labels.iter().position(|other| other == label);
                 Int(rank.ok_or(EvalError("the enum has a label that the plan does not know"))? as i64)

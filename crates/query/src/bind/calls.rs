@@ -63,6 +63,11 @@ impl Binder<'_> {
                 (Function::Upper(self.casing(&operand.collation)?), text(operand)?, Ty::Text)
             }
             "length()" | "char_length()" if is_textual(&ty) => (Function::Length, text(operand)?, Ty::Int4),
+            "justify_hours()" | "justify_days()" | "justify_interval()" if ty == Ty::Interval => (
+                Function::Justify { hours: name != "justify_days()", days: name != "justify_hours()" },
+                operand,
+                ty,
+            ),
             "cardinality()" if ty.is_array() => (Function::Cardinality, operand, Ty::Int4),
             "array_ndims()" if ty.is_array() => (Function::Dimensions, operand, Ty::Int4),
             _ => return Ok(None),
@@ -91,6 +96,15 @@ impl Binder<'_> {
             }
             "||" | "array_cat()" | "array_append()" | "array_prepend()" if either(Ty::is_array) => {
                 return concatenate_arrays(name, left, right);
+            }
+            "<<" | ">>" if left.ty.is_integer() && is_int4(&right.ty) => {
+                let ty = left.ty.clone();
+                return Typed::call(
+                    Function::Shift { left: name == "<<", ty: ty.clone() },
+                    [left, right.cast(&Ty::Int4)?],
+                    ty,
+                )
+                .map(Some);
             }
             "array_length()" if left.ty.is_array() && is_int4(&right.ty) => {
                 return Typed::call(Function::ArrayLength, [left, right.cast(&Ty::Int4)?], Ty::Int4)

@@ -5,6 +5,7 @@ use serde::Serialize;
 use super::interval::Interval;
 use super::time::{self, DAY};
 use super::{DIVISION_BY_ZERO, Evaluated, MISTYPED, OUT_OF_RANGE, Ty, Value, cast, numeric};
+use crate::EvalError;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub enum Arithmetic {
@@ -94,4 +95,17 @@ pub fn absolute(ty: &Ty, value: &Value<'_>) -> Evaluated<Value<'static>> {
         Value::Numeric(text) => Ok(Value::Numeric(text.trim_start_matches('-').to_owned().into())),
         _ => Err(MISTYPED),
     }
+}
+
+/// Postgres leaves a shift by more than the width of a word to the processor, which we cannot know.
+pub fn shift(ty: &Ty, value: i64, places: i64, left: bool) -> Evaluated<Value<'static>> {
+    if !(0..if *ty == Ty::Int8 { 64 } else { 32 }).contains(&places) {
+        return Err(EvalError("a shift by a negative number or by the whole word is not supported"));
+    }
+    let shifted = if left { value << places } else { value >> places };
+    Ok(Value::Int(match ty {
+        Ty::Int2 => (shifted as i16).into(),
+        Ty::Int4 => (shifted as i32).into(),
+        _ => shifted,
+    }))
 }

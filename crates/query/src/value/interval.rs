@@ -81,6 +81,19 @@ impl Interval {
         }
     }
 
+    /// The same span, with the chosen parts carried into the next and all of one sign.
+    pub fn justified(self, hours: bool, days: bool) -> Evaluated<Interval> {
+        let ([months, whole_days, micros], span) = (self.parts(), self.span());
+        match (hours, days) {
+            _ if self.infinity() != 0 => Ok(self),
+            (true, true) => Interval::new(span / (30 * DAY), span / DAY % 30, span % DAY),
+            (true, false) => {
+                Interval::new(months, (whole_days * DAY + micros) / DAY, (whole_days * DAY + micros) % DAY)
+            }
+            _ => Interval::new((months * 30 + whole_days) / 30, (months * 30 + whole_days) % 30, micros),
+        }
+    }
+
     fn parts(self) -> Parts {
         [self.months.into(), self.days.into(), self.micros.into()]
     }

@@ -125,7 +125,8 @@ pub struct Round<'a> {
 pub struct Findings {
     counts: BTreeMap<String, u64>,
     failures: Vec<String>,
-pub only_we_accept: Vec<String>, }
+    pub only_we_accept: Vec<String>,
+}
 
 impl Findings {
     fn count(&mut self, what: &str) {
@@ -135,7 +136,9 @@ impl Findings {
     /// Fails if anything disagreed, or if one of `expected` never happened.
     pub fn conclude(&self, expected: &[&str]) {
         println!("{:#?}", self.counts);
-        let mut failures = [&self.failures[..], &self.only_we_accept].concat(); failures.sort_by_key(String::len); failures.dedup();
+        let mut failures = [&self.failures[..], &self.only_we_accept].concat();
+        failures.sort_by_key(String::len);
+        failures.dedup();
         assert!(
             failures.is_empty(),
             "{} failures:\n{}",
@@ -191,7 +194,9 @@ impl<'a> Round<'a> {
             Err(error) if error.starts_with("42P21") => {
                 self.findings.count("filters with clashing collations")
             }
-            Err(error) => self.findings.only_we_accept.push(format!("{sql}\n    Postgres refuses it: {error}")),
+            Err(error) => {
+                self.findings.only_we_accept.push(format!("{sql}\n    Postgres refuses it: {error}"))
+            }
         }
         self.check_keys(&sql, &plan, &model).await;
     }
@@ -321,4 +326,65 @@ async fn accepted_filters_agree_with_postgres_row_for_row() {
         "negative terms",
         "keys looked up",
     ]);
+}
+
+#[tokio::test]
+async fn the_spellings_that_people_use_are_accepted() {
+    let (oracle, mut findings) = (Oracle::start().await, Findings::default());
+    let mut round = Round::new(&oracle, 0, &mut findings).await;
+    for filter in [
+        "i4<-1",
+        "i4>-1",
+        "i4<=-1",
+        "i4>=-1",
+        "i4<>-1",
+        "i4=-1",
+        "i4*-1<0",
+        "i4%2=1",
+        "i4=+1",
+        "j->>'a'='1'",
+        "j?'a'",
+        "ia@>'{1}'",
+        "j->-1='1'",
+        "\"a\".\"i4\" = 1 /* one */ AND public.a.B -- true",
+        "a.ia[1] = 1",
+        "t = $$a$$",
+        "b IS NOT TRUE AND NOT i4 IS NULL",
+        "i4 IS DISTINCT FROM 1 AND b",
+        "NOT i4 = 1 OR b",
+        "NOT i4 IN (1, 2)",
+        "i4 BETWEEN 0 AND 1 + 1 AND b",
+        "-i2 * 2 < 0",
+        "-1::numeric < n",
+        "t || 'b' LIKE 'a%' OR b",
+        "t = 'a' COLLATE \"C\"",
+        "icu COLLATE \"C\" < 'b'",
+        "i4 = ANY (ia) AND b",
+        "i4 = SOME (ARRAY[1, 2])",
+        "tz > TIMESTAMPTZ '2024-01-01' - INTERVAL '1 day' AND b",
+        "tz > timestamp with time zone '2024-01-01 00:00Z'",
+        "tm < TIME '12:00'",
+        "d < '2024-01-01'::date + 1",
+        "m = 'ok'::public.mood",
+        "m = ANY ('{ok}'::\"mood\"[])",
+        "u = UUID '00000000000000000000000000000001'",
+        "v::character varying = 'a'",
+        "i4::BIGINT = 1",
+        "(j ->> 'ab')::int > 1",
+        "f4 IN (0.1, 1)",
+        "f4 IN (0.1)",
+        "i4 IN (SELECT DISTINCT i2 AS other FROM public.x AS z WHERE z.b)",
+        "i4 IN (SELECT i4 FROM a WHERE b)",
+        "NOT EXISTS (SELECT FROM x WHERE x.m = a.m) AND b",
+        "i4 IN (SELECT x.i4 FROM x, y WHERE x.m = y.m AND y.b)",
+        "i4 IN (SELECT x.i4 FROM x INNER JOIN y ON (x.m = y.m AND x.b = y.b))",
+        "'1' IN (SELECT i4 FROM x)",
+        "EXISTS (SELECT 1 FROM x WHERE x.i2 = a.i2 AND EXISTS (SELECT 1 FROM y WHERE y.b = x.b))",
+    ] {
+        if let Err(refusal) = schema::plan(&round.catalog, &schema::shape("a", filter, &[])) {
+            round.findings.failures.push(format!("{filter}: {refusal}"));
+        }
+        round.check(filter, &[]).await;
+    }
+    findings.conclude(&[]);
 }

@@ -84,12 +84,16 @@ async fn damaged_filters_are_refused_or_agree_with_postgres() {
     });
     println!("{} of {inputs} were accepted; the slowest to plan, with its seed: {slowest:?}", accepted.len());
     // Postgres is given parameters by substitution, which damage could make wrong.
-    for (filter, _) in accepted.into_iter().map(damaged).filter(|(filter, _)| !filter.contains('$') && !filter.trim().is_empty()) {
+    for (filter, _) in accepted
+        .into_iter()
+        .map(damaged)
+        .filter(|(filter, _)| !filter.contains('$') && !filter.trim().is_empty())
+    {
         round.check(&filter, &[]).await;
     }
     // Such as `1AND`. With no answer from Postgres there is none to differ from.
-let lenient = std::mem::take(&mut findings.only_we_accept);
-println!("{} were accepted although Postgres refuses them", lenient.len());
-lenient.iter().filter(|_| setting("SV_QUERY_REFUSALS", 0) == 1).for_each(|filter| println!("{filter}"));
-findings.conclude(&["filters that split the rows"]);
+    let lenient = std::mem::take(&mut findings.only_we_accept);
+    println!("{} were accepted although Postgres refuses them", lenient.len());
+    lenient.iter().filter(|_| setting("SV_QUERY_REFUSALS", 0) == 1).for_each(|filter| println!("{filter}"));
+    findings.conclude(&["filters that split the rows"]);
 }

@@ -23,7 +23,7 @@ fn templates(kind: Kind) -> &'static [&'static str] {
         ],
         Kind::Number => &[
             "<Number> + <Number>", "<Number> - <Number>", "<Number> * <Number>", "<Number> / <Number>", "<Number> % <Number>", "- <Number>", "abs(<Number>)",
-            "<Number> & <Number>", "<Number> | <Number>", "<Number> # <Number>", "~ <Number>", "<Number>::smallint", "<Number>::int", "CAST(<Number> AS bigint)",
+            "<Number> & <Number>", "<Number> | <Number>", "<Number> # <Number>", "~ <Number>", "<Number> << 15", "<Number> >> 2", "<Number> << 31", "<Number>::smallint", "<Number>::int", "CAST(<Number> AS bigint)",
             "<Number>::numeric", "<Number>::real", "<Number>::double precision", "<Text>::int", "<Bool>::int", "<Json>::numeric", "<Json>::int",
             "length(<Text>)", "cardinality(<Numbers>)", "array_ndims(<Texts>)", "array_length(<Numbers>, <Number>)", "ia[<Number>]", "(<Numbers>)[1][2]", "d - <Instant>",
         ],
@@ -36,14 +36,17 @@ fn templates(kind: Kind) -> &'static [&'static str] {
             "<Instant>::date", "<Instant>::timestamp", "<Instant>::timestamp with time zone", "<Instant> AT TIME ZONE 'UTC'", "DATE '2024-01-01'", "TIMESTAMP '2024-01-01 00:00+01'",
         ],
         Kind::Time => &["<Time> + <Interval>", "<Time> - <Interval>", "<Instant>::time"],
-        Kind::Interval => &["<Interval> + <Interval>", "<Interval> - <Interval>", "- <Interval>", "<Instant> - <Instant>", "<Time> - <Time>", "INTERVAL '1 day'"],
-        Kind::Json => &["<Json> -> <key>", "<Json> #> <Texts>", "<Text>::jsonb"],
+        Kind::Interval => &["<Interval> + <Interval>", "<Interval> - <Interval>", "- <Interval>", "<Instant> - <Instant>", "<Time> - <Time>", "INTERVAL '1 day'",
+            "justify_days(<Interval>)", "justify_hours(<Interval>)", "justify_interval(<Interval>)", "justify_interval(<Interval> - <Interval>)"],
+        Kind::Json => &["<Json> -> <key>", "<Json> #> <Texts>", "<Text>::jsonb", "js::jsonb"],
         Kind::Numbers => &[
             "ARRAY[<Number>, <Number>]", "ARRAY[]::int[]", "<Numbers> || <Numbers>", "<Numbers> || <Number>", "<Number> || <Numbers>",
             "array_append(<Numbers>, <Number>)", "array_prepend(<Number>, <Numbers>)", "array_cat(<Numbers>, <Numbers>)", "<Numbers>::int8[]", "<Numbers>::numeric[]",
         ],
         Kind::Texts => &["ARRAY[<Text>, <Text>]", "<Texts> || <Texts>", "<Texts> || <Text>"],
-        Kind::Uuid | Kind::Mood | Kind::Moods => &["<Text>::mood"],
+        Kind::Mood => &["ma[1]"],
+        Kind::Moods => &["<Moods> || <Mood>"],
+        Kind::Uuid => &["<Uuid>::text::uuid"],
     }
 }
 
@@ -143,6 +146,9 @@ impl Generator {
                 format!("${}", self.params.len())
             }
             8..=17 if sample.kind == Kind::Number && !value.contains(['n', 'N', '+']) => value.into(),
+            8 => {
+                format!("E{}", quote(&value.replace('\\', "\\\\").replace('\n', "\\n").replace('a', "\\x61")))
+            }
             8..=17 if sample.kind == Kind::Bool => self.pick(&["true", "FALSE"]).into(),
             _ => quote(value),
         }

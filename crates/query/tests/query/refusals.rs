@@ -106,16 +106,20 @@ fn hostile_nesting_and_repetition_are_bounded() {
         ("", "id::", "ARRAY<"),
         ("", "id", "[id"),
         ("", "0 < 9e400", "*9e400"),
+        ("", "id IN (0", ",9e400"),
+        ("", "(id, label_id) IN ((0,0)", ",(1,1)"),
         ("", "title = $1", "||$1"),
         ("", "title = $1", " OR title = $1"),
     ];
     on_small_stack(|| {
         for (before, middle, after) in patterns {
             for count in [1, 8, 15, 20, 30, 60, 63, 500, 1300, 1990, 3990, 20_000, 120_000] {
-                let filter = before.repeat(count) + middle + &after.repeat(count);
+                let is_list = after.starts_with(',');
+                let filter =
+                    before.repeat(count) + middle + &after.repeat(count) + if is_list { ")" } else { "" };
                 if let Ok((plan, params)) = plan(&kestrel(), &shape("tasks", &filter, &[&"x".repeat(4000)])) {
                     assert!(
-                        count < 4000 && plan.selects.len() <= 33,
+                        (count < 4000 || is_list) && plan.selects.len() <= 33,
                         "{before}{middle}{after} {count} times"
                     );
                     let rows = [(plan.table.id, vec![sv_log::Row::default()])].into();

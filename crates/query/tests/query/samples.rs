@@ -66,7 +66,7 @@ const fn text(name: &'static str, ty: &'static str, suffix: &'static str) -> Sam
     Sample { name, ty, suffix, kind: Kind::Text, values: values::TEXT }
 }
 
-pub const SAMPLES: [Sample; 25] = [
+pub const SAMPLES: [Sample; 26] = [
     sample("b", "bool", Kind::Bool, &["t", "false", "YES", " off ", "1", "0"]),
     sample("i2", "int2", Kind::Number, values::INT2),
     sample("i4", "int4", Kind::Number, values::INT4),
@@ -88,6 +88,7 @@ pub const SAMPLES: [Sample; 25] = [
     sample("iv", "interval", Kind::Interval, values::INTERVAL),
     sample("m", "mood", Kind::Mood, &MOODS),
     sample("j", "jsonb", Kind::Json, values::JSON),
+    sample("js", "json", Kind::Json, values::JSON),
     sample("ia", "int4[]", Kind::Numbers, values::INTS),
     sample("na", "numeric[]", Kind::Numbers, values::NUMERICS),
     sample("ta", "text[]", Kind::Texts, values::TEXTS),
