@@ -37,7 +37,7 @@ pub fn split(text: &str) -> Checked<Vec<Token>> {
 }
 
 pub fn of_filter(text: &str) -> Checked<Vec<Token>> {
-    let mut tokens = split(text)?;
+    let mut tokens: Vec<Token> = split(text)?.into_iter().flat_map(without_sign).collect();
     check_size(&tokens)?;
     for place in 0..tokens.len() {
         if !is_keyword(&tokens, place)?
@@ -47,6 +47,21 @@ pub fn of_filter(text: &str) -> Checked<Vec<Token>> {
         }
     }
     Ok(tokens)
+}
+
+/// To Postgres `a>-1` has two operators, and to the tokenizer one.
+fn without_sign(token: Token) -> impl Iterator<Item = Token> {
+    let Token::CustomBinaryOperator(text) = &token else { return [Some(token), None].into_iter().flatten() };
+    let sign = if text.ends_with('-') { Token::Minus } else { Token::Plus };
+    let operator = match text.strip_suffix(['-', '+']) {
+        Some(">") => Token::Gt,
+        Some(">=") => Token::GtEq,
+        Some("<>") => Token::Neq,
+        Some("->") => Token::Arrow,
+        Some("->>") => Token::LongArrow,
+        _ => return [Some(token), None].into_iter().flatten(),
+    };
+    [Some(operator), Some(sign)].into_iter().flatten()
 }
 
 fn is_keyword(tokens: &[Token], place: usize) -> Checked<bool> {

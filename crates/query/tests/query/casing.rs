@@ -10,11 +10,13 @@ use crate::schema::{self, libc};
 #[tokio::test]
 async fn every_letter_changes_case_as_in_postgres_or_is_refused() {
     let oracle = Oracle::start().await;
+    // This works only where the system has the locale.
+    let _ = oracle.ask("CREATE COLLATION IF NOT EXISTS en_us (locale = 'en_US.UTF-8')").await;
     let builtin = |locale| Collation { provider: 'b', ..libc(locale) };
     for (name, collation) in [
         ("C", libc("C")),
         ("default", libc("C.UTF-8")),
-        ("en_US.utf8", libc("en_US.UTF-8")),
+        ("en_us", libc("en_US.UTF-8")),
         ("english", icu("en-US", true)),
         ("pg_c_utf8", builtin("C.UTF-8")),
         ("pg_unicode_fast", builtin("PG_UNICODE_FAST")),
