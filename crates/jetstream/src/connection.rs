@@ -1,5 +1,7 @@
 //! One process's connection to NATS.
 
+use std::error::Error;
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -83,6 +85,13 @@ impl Options {
     }
 }
 
+/// The client reports a certificate that it rejects as an I/O error, though waiting will not cure that.
+fn may_pass(error: &async_nats::ConnectError) -> bool {
+    let cause = error.source().and_then(|cause| cause.downcast_ref::<io::Error>());
+    matches!(error.kind(), ConnectErrorKind::Io | ConnectErrorKind::Dns | ConnectErrorKind::TimedOut)
+        && cause.is_none_or(|cause| cause.kind() != io::ErrorKind::InvalidData)
+}
+
 fn report(event: &Event) {
     match event {
         Event::Connected => tracing::info!("connected to NATS"),
@@ -118,10 +127,7 @@ impl Nats {
         let servers = servers.map_err(malformed)?;
         let mut connected = options.for_client(&servers).await?.connect(&servers).await;
         if let Err(error) = &connected
-            && matches!(
-                error.kind(),
-                ConnectErrorKind::Io | ConnectErrorKind::Dns | ConnectErrorKind::TimedOut
-            )
+            && may_pass(error)
             && options.patient
         {
             tracing::warn!(%error, "cannot reach NATS yet");

@@ -1,0 +1,177 @@
+//! The log on real NATS servers that are killed, paused and wiped.
+
+#[allow(dead_code)]
+#[path = "../../chain/tests/chain/script.rs"]
+mod script;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use script::{Reader, Writer};
+use sv_chain::{Chain, Config};
+use sv_jetstream::{Nats, Options};
+use sv_ports::{LogError, LogEvent, LogWriter};
+use sv_testbed::{NatsOptions, eventually};
+use tokio::time::{sleep, timeout};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+
+async fn process(urls: String) -> Result<Arc<Chain>> {
+    Ok(Nats::connect(Options::new(urls)).await?.log(Config { max_bytes: 64 << 20, ..Config::default() }))
+}
+
+async fn take_over(log: &Chain) -> Result<Writer> {
+    eventually("the log", PATIENCE, || async { Ok(Writer::take_over(log).await?) }).await
+}
+
+async fn replicas(urls: String) -> Result<usize> {
+    let context = async_nats::jetstream::new(Nats::connect(Options::new(urls)).await?.client());
+    Ok(context.get_stream("sharedview_log").await?.cached_info().config.num_replicas)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rows_larger_than_a_message_pass_and_a_reader_that_missed_too_much_starts_afresh() -> Result<()> {
+    let servers = sv_testbed::Nats::start(1).await?;
+    let mut writer = take_over(&*process(servers.url()).await?).await?;
+    let (start, mut live) = (writer.place(), Reader::new(&*process(servers.url()).await?, writer.place()));
+    writer.row_bytes = 5 << 20;
+    writer.save(3).await;
+    live.reach(4).await;
+    drop(writer);
+    Reader::new(&*process(servers.url()).await?, start).reach(4).await;
+
+    let mut writer = take_over(&*process(servers.url()).await?).await?;
+    writer.row_bytes = 5 << 20;
+    writer.save(12).await;
+    drop(writer);
+    assert_eq!(Reader::new(&*process(servers.url()).await?, start).start().await.position.0, 16);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_is_released_while_the_server_is_down_and_a_wipe_starts_an_epoch() -> Result<()> {
+    let mut servers = sv_testbed::Nats::start(1).await?;
+    let log = process(servers.url()).await?;
+    let mut writer = take_over(&log).await?;
+    let mut reader = Reader::new(&*process(servers.url()).await?, writer.place());
+    writer.save(5).await;
+    servers.kill(0);
+    let (latecomer, place) = (process(servers.url()).await?, writer.place());
+    (0..10).for_each(|_| writer.publish(1));
+    assert!(timeout(Duration::from_secs(1), writer.saved()).await.is_err());
+    servers.restart(0).await?;
+    writer.saved().await?;
+    reader.reach(16).await;
+    Reader::new(&*latecomer, place).reach(16).await;
+
+    servers.wipe(0)?;
+    servers.restart(0).await?;
+    let stopped = async { while writer.publisher.released().await.is_ok() {} };
+    timeout(PATIENCE, stopped).await?;
+    assert!(matches!(writer.saved().await, Err(LogError::Superseded(_))));
+    let successor = take_over(&log).await?;
+    assert_eq!((reader.start().await.epoch, successor.epoch.number), (successor.epoch, 2));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_log_flows_without_a_quorum_and_survives_every_server_dying_at_once() -> Result<()> {
+    let mut servers = sv_testbed::Nats::start(3).await?;
+    let log = process(servers.url()).await?;
+    let mut writer = take_over(&log).await?;
+    let (start, epoch) = (writer.place(), writer.epoch);
+    writer.row_bytes = 700_000;
+    writer.save(5).await;
+    assert_eq!(replicas(servers.url()).await?, 3);
+
+    // With the stream's leader and another gone, nothing can be saved, however fast an election is.
+    let leader = servers.stream_leader().await?;
+    let survivor = (leader + 2) % 3;
+    servers.kill(leader);
+    servers.wipe((leader + 1) % 3)?;
+    writer.row_bytes = 1000;
+    (0..20).for_each(|_| writer.publish(1));
+    let mut reader = Reader::new(&*process(servers.url_of(survivor)).await?, start);
+    let heartbeats = async {
+        loop {
+            writer.publish(0);
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! { () = reader.reach(26) => {}, () = heartbeats => {} }
+
+    servers.restart(leader).await?;
+    servers.restart((leader + 1) % 3).await?;
+    writer.saved().await?;
+    servers.wait_until_ready().await?;
+    drop(writer);
+    (0..3).for_each(|index| servers.kill(index));
+    for index in 0..3 {
+        servers.restart(index).await?;
+    }
+    let writer = take_over(&*process(servers.url()).await?).await?;
+    assert_eq!((writer.epoch, writer.position), (epoch, 26));
+    Reader::new(&*process(servers.url()).await?, start).reach(26).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clients_leave_a_paused_server() -> Result<()> {
+    let servers = sv_testbed::Nats::start(3).await?;
+    let nats = Nats::connect(Options::new(servers.url())).await?;
+    let mut writer = take_over(&*process(servers.url()).await?).await?;
+    let mut reader = Reader::new(&*nats.log(Config::default()), writer.place());
+    writer.save(3).await;
+    let paused = (0..3).find(|index| servers.port(*index) == nats.client().server_info().port).unwrap();
+    servers.process(paused).unwrap().pause();
+    (0..20).for_each(|_| writer.publish(1));
+    let (saved, ()) = tokio::join!(writer.saved(), reader.reach(24));
+    Ok(saved?)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stream_that_was_created_with_a_server_down_gets_its_third_replica() -> Result<()> {
+    let mut servers = sv_testbed::Nats::start(3).await?;
+    servers.kill(2);
+    let mut writer = take_over(&*process(servers.url()).await?).await?;
+    servers.restart(2).await?;
+    let grown = eventually("three replicas", PATIENCE, || async {
+        ensure!(replicas(servers.url()).await? == 3);
+        Ok(())
+    });
+    let write = async {
+        loop {
+            writer.save(1).await;
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! { grown = grown => grown, never = write => never }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn credentials_and_tls_are_checked() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let (certificate, key) = (directory.path().join("certificate.pem"), directory.path().join("key.pem"));
+    let generated = rcgen::generate_simple_self_signed(["127.0.0.1".to_string()])?;
+    std::fs::write(&certificate, generated.cert.pem())?;
+    std::fs::write(&key, generated.signing_key.serialize_pem())?;
+    let configuration = format!(
+        "tls {{ cert_file: {certificate:?}, key_file: {key:?} }}\nauthorization {{ user: me, password: \"p@ss\" }}"
+    );
+    let servers =
+        sv_testbed::Nats::start_with(1, NatsOptions { configuration, ..Default::default() }).await?;
+    let connect = |password: &str, trusted: bool| {
+        let options = Options::new(format!("tls://me:{password}@127.0.0.1:{}", servers.port(0)));
+        Nats::connect(Options { root_certificates: trusted.then(|| certificate.clone()), ..options })
+    };
+    for (password, trusted) in [("wrong-secret", true), ("p%40ss", false)] {
+        let error = connect(password, trusted).await.err().expect("it connected").to_string();
+        assert!(!error.contains(password), "{error}");
+    }
+    let log = connect("p%40ss", true).await?.log(Config { max_bytes: 64 << 20, ..Config::default() });
+    take_over(&log).await?.save(1).await;
+    assert!(matches!(Reader::new(&*log, None).next().await, LogEvent::Start(_)));
+    assert!(log.tail().await?.saved.is_some());
+    Ok(())
+}
