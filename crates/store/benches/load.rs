@@ -5,7 +5,6 @@
 //! reads beside those writes, then paging through a transaction of a million rows. It needs Linux's `/proc`.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -18,6 +17,10 @@ use sv_log::*;
 use sv_ports::*;
 use sv_store::{Config, DirectoryDisk, StoreNode};
 use tokio::sync::mpsc;
+
+/// As in the server.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const RATE: u64 = 25_000;
 const BATCHES_PER_SECOND: u64 = 100;
@@ -193,12 +196,6 @@ fn proc_number(file: &str, name: &str) -> f64 {
     line.and_then(|line| line.split_whitespace().next()?.parse().ok()).unwrap_or(f64::NAN)
 }
 
-fn disk_bytes(path: &Path) -> f64 {
-    use std::os::unix::fs::MetadataExt;
-    let own = path.metadata().map_or(0, |metadata| metadata.blocks() * 512) as f64;
-    own + path.read_dir().into_iter().flatten().flatten().map(|entry| disk_bytes(&entry.path())).sum::<f64>()
-}
-
 /// Reads every page, and counts the items.
 async fn read(node: &StoreNode, groups: Vec<Group>, want: Want) -> usize {
     let epoch = Epoch::default();
@@ -267,12 +264,12 @@ async fn main() {
     }
     tokio::time::sleep(Duration::from_secs(3)).await;
 
-    let measure = || [cpu_seconds("self"), proc_number("io", "wchar:"), disk_bytes(folder.path())];
+    let measure = || [cpu_seconds("self"), proc_number("io", "wchar:"), node.status().history_bytes as f64];
     let (before, began, writer) = (measure(), Instant::now(), source.clone());
     let own = std::thread::spawn(move || writer.write(|due| due.as_secs() < seconds)).join().unwrap();
     let (after, elapsed, changes) = (measure(), began.elapsed().as_secs_f64(), (seconds * RATE) as f64);
     println!(
-        "following {:.0} changes/s: {:.3} cores, {:.0} bytes written and {:.0} kept per change, {:.0} MB resident",
+        "following {:.0} changes/s: {:.3} cores, {:.0} bytes written and {:.0} of history per change, {:.0} MB resident",
         changes / elapsed,
         (after[0] - before[0] - own) / elapsed,
         (after[1] - before[1]) / changes,

@@ -15,10 +15,10 @@ use parking_lot::{Mutex, RwLock};
 use super::{Disk, DiskError, Visit, Volume, Writes};
 
 /// Covers everything in the directory, the encoding of the catalog included.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 const FORMAT_PREFIX: &str = "sharedview store format ";
-const MEMTABLE_BYTES: u64 = 16 << 20;
-const CACHE_BYTES: u64 = 64 << 20;
+const DEFAULT_CACHE_BYTES: u64 = 64 << 20;
+const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
 const MAX_OPEN_FILES: usize = 256;
 /// The first byte of the key that counts writes. The store's own keys are all above it.
@@ -26,6 +26,7 @@ const COUNT: u8 = 0;
 
 pub struct DirectoryDisk {
     path: PathBuf,
+    cache_bytes: u64,
     /// The tree stopped without saying why. If it met damage, it would do so again on every opening.
     suspect: Arc<AtomicBool>,
 }
@@ -33,7 +34,12 @@ pub struct DirectoryDisk {
 impl DirectoryDisk {
     /// The directory is made when it is first opened. Other files in it are left alone.
     pub fn new(path: impl Into<PathBuf>) -> DirectoryDisk {
-        DirectoryDisk { path: path.into(), suspect: Arc::default() }
+        DirectoryDisk { path: path.into(), cache_bytes: DEFAULT_CACHE_BYTES, suspect: Arc::default() }
+    }
+
+    /// Sets the memory for recently read rows.
+    pub fn with_cache(self, cache_bytes: u64) -> DirectoryDisk {
+        DirectoryDisk { cache_bytes, ..self }
     }
 
     fn check_format(&self) -> Result<(), DiskError> {
@@ -59,13 +65,15 @@ impl Disk for DirectoryDisk {
     fn open(&self) -> Result<Arc<dyn Volume>, DiskError> {
         self.check_format()?;
         let database = Database::builder(self.path.join("rows"))
-            .cache_size(CACHE_BYTES)
+            .cache_size(self.cache_bytes)
             .max_journaling_size(JOURNAL_BYTES)
             .max_cached_files(Some(MAX_OPEN_FILES))
             .manual_journal_persist(true)
             .worker_threads(2)
             .open()?;
-        let options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
+        let options = || {
+            KeyspaceCreateOptions::default().max_memtable_size(MAX_MEMTABLE_BYTES.min(self.cache_bytes / 4))
+        };
         let directory = Directory {
             map: database.keyspace("map", options)?,
             database,
@@ -108,8 +116,9 @@ struct Directory {
 }
 
 impl Directory {
-    /// The tree takes damage in a journal for a torn tail, and goes on to the next journal. So each write
-    /// replaces the key of the write before it with its own: if one was skipped, two keys are left.
+    /// The tree takes damage in a journal for a torn tail and goes on to the next journal, and it takes a
+    /// lost manifest for an empty tree. So each write but the first replaces the key of the one before it
+    /// with its own: unless just the first and the last are there, some were lost.
     fn recover_count(&self) -> Result<u64, DiskError> {
         let mut counts = Vec::new();
         self.scan(&[COUNT][..]..&[COUNT + 1], &mut |key, _| {
@@ -118,7 +127,8 @@ impl Directory {
         })?;
         match counts[..] {
             [] => Ok(0),
-            [count] => Ok(count),
+            [1] => Ok(1),
+            [1, count] => Ok(count),
             _ => Err(DiskError::Corrupt("some writes are missing".into())),
         }
     }
@@ -165,7 +175,9 @@ impl Volume for Directory {
             }
         }
         let mut count = self.count.lock();
-        batch.remove_weak(&self.map, count_key(*count));
+        if *count > 1 {
+            batch.remove_weak(&self.map, count_key(*count));
+        }
         *count += 1;
         batch.insert(&self.map, count_key(*count), []);
         batch.commit().map_err(|error| self.failed(error))
@@ -216,9 +228,12 @@ impl From<io::Error> for DiskError {
     fn from(error: io::Error) -> DiskError {
         match error.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => DiskError::Full,
-            ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData => {
-                DiskError::Corrupt(error.to_string())
-            }
+            // What the tree makes of files that are missing or cut short.
+            ErrorKind::NotFound
+            | ErrorKind::AlreadyExists
+            | ErrorKind::UnexpectedEof
+            | ErrorKind::InvalidData
+            | ErrorKind::InvalidInput => DiskError::Corrupt(error.to_string()),
             _ => DiskError::Io(error.to_string()),
         }
     }

@@ -20,6 +20,7 @@ struct Contents {
     unsynced: Vec<Writes>,
     files: BTreeMap<u64, File>,
     full: bool,
+    bytes_read: usize,
 }
 
 #[derive(Default)]
@@ -76,6 +77,11 @@ impl MemoryDisk {
         }
     }
 
+    /// A measure of work that does not depend on the machine.
+    pub fn bytes_read(&self) -> usize {
+        self.0.lock().bytes_read
+    }
+
     pub fn bytes(&self) -> usize {
         let contents = self.0.lock();
         let map: usize = contents.map.iter().map(|(key, value)| key.len() + value.len()).sum();
@@ -101,10 +107,11 @@ impl Disk for MemoryDisk {
 
 impl Volume for MemoryDisk {
     fn scan(&self, keys: Range<&[u8]>, visit: Visit<'_>) -> Result<(), DiskError> {
-        let contents = self.0.lock();
-        let mut entries =
-            contents.map.range::<[u8], _>((Bound::Included(keys.start), Bound::Excluded(keys.end)));
-        let _ = entries.try_for_each(|(key, value)| visit(key, value));
+        let Contents { map, bytes_read, .. } = &mut *self.0.lock();
+        let entries = map.range::<[u8], _>((Bound::Included(keys.start), Bound::Excluded(keys.end)));
+        let _ = entries
+            .inspect(|(_, value)| *bytes_read += value.len())
+            .try_for_each(|(key, value)| visit(key, value));
         Ok(())
     }
 
@@ -137,6 +144,7 @@ impl Volume for MemoryDisk {
 
     fn read_file(&self, file: u64, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
         let mut contents = self.0.lock();
+        contents.bytes_read += (range.end - range.start) as usize;
         let bytes = contents.file(file)?.bytes.get(range.start as usize..range.end as usize);
         bytes.map(<[u8]>::to_vec).ok_or_else(|| DiskError::Corrupt(format!("file {file} is too short")))
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use sv_log::Group;
+use sv_log::{Group, Position};
 use sv_ports::*;
 use sv_store::{Config, Disk, StoreNode};
 use tokio::time::sleep;
@@ -48,6 +48,18 @@ impl Peers for Link {
 impl Cluster {
     pub fn new(database: Database, config: Config) -> Arc<Cluster> {
         Arc::new(Cluster { database, config, members: Mutex::default() })
+    }
+
+    /// With nodes that each keep every shard.
+    pub async fn on(disks: &[Arc<dyn Disk>], config: Config) -> Arc<Cluster> {
+        let cluster = Cluster::new(Database::new(0), config);
+        for disk in disks {
+            cluster.add(disk.clone(), ShardSet::ALL).await;
+        }
+        for index in 0..disks.len() {
+            cluster.settle(index).await;
+        }
+        cluster
     }
 
     pub async fn add(self: &Arc<Self>, disk: Arc<dyn Disk>, shards: ShardSet) -> usize {
@@ -127,6 +139,30 @@ impl Cluster {
     pub fn request(&self, groups: &[Group], want: Want, limit_bytes: usize) -> Read {
         let epoch = self.database.state.lock().epoch;
         Read { epoch, groups: groups.to_vec(), want, after: None, limit_bytes, priority: Priority::FirstSync }
+    }
+
+    /// Reads from one node, and compares the answer with the reference's.
+    pub async fn check(&self, index: usize, groups: &[Group], want: Want) -> Result<usize, StoreError> {
+        let items = self.read(&[index], self.request(groups, want, 4096)).await?;
+        assert!(items == self.database.state.lock().answer(groups, want), "a wrong answer to {want:?}");
+        Ok(items.len())
+    }
+
+    pub async fn check_rows(&self, index: usize, groups: &[Group]) -> Result<usize, StoreError> {
+        self.check(index, groups, Want::Rows { at: self.database.head_now() }).await
+    }
+
+    pub async fn check_changes(
+        &self,
+        index: usize,
+        groups: &[Group],
+        after: Position,
+    ) -> Result<usize, StoreError> {
+        self.check(index, groups, Want::Changes { after, through: self.database.head_now() }).await
+    }
+
+    pub fn source_reads(&self) -> usize {
+        self.database.state.lock().fills.len()
     }
 
     /// Every page of the answer, each from the next of the nodes.

@@ -1,6 +1,7 @@
 //! The reference: a database that keeps every state in full. It is also the store's log and its ingester.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,6 +50,11 @@ pub fn group(arrangement: &Arrangement, values: &[u32]) -> Group {
     Group { arrangement: arrangement.id(), key: Key::new(texts.iter().map(|text| Some(text.as_bytes()))) }
 }
 
+/// Groups of the first table by `a`.
+pub fn by_a(values: Range<u32>) -> Vec<Group> {
+    values.map(|a| group(&arrangement(0, &[1]), &[a])).collect()
+}
+
 fn table(id: TableId) -> Arc<Table> {
     let column = |slot| Column {
         slot,
@@ -90,6 +96,8 @@ pub struct State {
     pub fills: Vec<Vec<Key>>,
     /// The source refuses any fill that has this key.
     pub bad_key: Option<Key>,
+    /// The next event of the log takes its readers back to here.
+    pub rewind_to: Option<Position>,
     random: SmallRng,
 }
 
@@ -214,6 +222,7 @@ impl Database {
             fill_delay: Duration::from_millis(5),
             fills: Vec::new(),
             bad_key: None,
+            rewind_to: None,
             random: SmallRng::seed_from_u64(seed),
         };
         Database { state: Arc::new(Mutex::new(state)), changed: watch::Sender::new(()) }
@@ -225,6 +234,13 @@ impl Database {
 
     pub fn write(&self, writes: impl IntoIterator<Item = ((TableId, u32), Option<Row>)>) -> Position {
         self.commit(writes.into_iter().collect(), |_, _, _| {})
+    }
+
+    /// Writes rows of the first table, all with the same `a`, and payloads that do not compress.
+    pub fn put(&self, ids: Range<u32>, a: u32) -> Position {
+        let mut random = SmallRng::seed_from_u64(self.head_now().0);
+        let mut row = |id| row(id, a, Some(id % 7), &format!("{:x}", random.random::<u128>()));
+        self.write(ids.map(|id| ((TABLES[0], id), Some(row(id)))))
     }
 
     /// `migrate` changes the catalog, and the rows without streaming them.
@@ -292,7 +308,9 @@ impl Database {
             sleep(Duration::from_millis(delay)).await;
             {
                 let mut state = self.state.lock();
-                let (epoch, position) = (state.epoch, state.head());
+                let rewind = state.rewind_to.take();
+                let (epoch, position) = (state.epoch, rewind.unwrap_or(state.head()));
+                let at = at.filter(|_| rewind.is_none());
                 let Some((_, from)) = at.filter(|at| at.0 == epoch && at.1 >= Mark::whole(state.replay_from))
                 else {
                     let start = Checkpoint { epoch, position, catalog: state.at(position).catalog.clone() };

@@ -240,7 +240,9 @@ async fn run(mode: Mode, seed: u64) -> (u64, u64) {
     let disks: Vec<_> = (0..count).map(|_| MemoryDisk::default()).collect();
     let folder = (mode == Mode::Threads).then(|| tempfile::tempdir().unwrap());
     for disk in &disks {
-        let real = folder.as_ref().map(|folder| Arc::new(DirectoryDisk::new(folder.path())) as Arc<dyn Disk>);
+        let real = folder
+            .as_ref()
+            .map(|folder| Arc::new(DirectoryDisk::new(folder.path()).with_cache(200_000)) as Arc<dyn Disk>);
         cluster.add(real.unwrap_or(Arc::new(disk.clone())), ShardSet::ALL).await;
     }
     join_all((0..count).map(|node| cluster.settle(node))).await;

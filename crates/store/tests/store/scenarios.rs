@@ -1,1 +1,297 @@
+//! What the model cannot see: what the store costs the source and the disk.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use sv_log::{Position, Row};
+use sv_ports::{Priority, ShardSet, StoreCopy, StoreError, Want};
+use sv_store::{Config, Disk, MemoryDisk};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::cluster::Cluster;
+use crate::database::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+async fn alone(config: Config) -> (Arc<Cluster>, MemoryDisk) {
+    let disk = MemoryDisk::default();
+    (Cluster::on(&[Arc::new(disk.clone())], config).await, disk)
+}
+
+/// Two nodes, and ten rows in each of the groups `by_a(0..8)`.
+async fn pair() -> (Arc<Cluster>, MemoryDisk) {
+    let second = MemoryDisk::default();
+    let cluster =
+        Cluster::on(&[Arc::new(MemoryDisk::default()), Arc::new(second.clone())], Config::default()).await;
+    (0..8).for_each(|a| _ = cluster.database.put(a * 10..a * 10 + 10, a));
+    (cluster, second)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_storm_reads_each_group_from_the_source_once_even_if_it_is_empty() {
+    let (cluster, _) = alone(Config::default()).await;
+    cluster.database.put(0..10, 1);
+    for _ in 0..2 {
+        let reads =
+            join_all((0..1000).map(async |n| cluster.check_rows(0, &by_a(n % 200..n % 200 + 1)).await)).await;
+        assert_eq!(reads.into_iter().map(Result::unwrap).sum::<usize>(), 50);
+        assert_eq!(cluster.database.state.lock().fills.concat().len(), 200);
+        assert!(cluster.source_reads() <= 10);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fill_outlives_its_requester() {
+    let (cluster, _) = alone(Config::default()).await;
+    cluster.database.state.lock().fill_delay = SECOND;
+    assert!(timeout(SECOND / 2, cluster.check_rows(0, &by_a(0..1))).await.is_err());
+    sleep(SECOND).await;
+    assert_eq!((cluster.status(0).held_groups, cluster.source_reads()), (1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_does_not_queue_behind_first_syncs() {
+    let (cluster, _) = alone(Config::default()).await;
+    cluster.database.state.lock().fill_delay = SECOND * 10;
+    let first_syncs = join_all((0..30).map(async |a| {
+        sleep(SECOND / 100 * a).await;
+        cluster.check_rows(0, &by_a(a..a + 1)).await
+    }));
+    let urgent = async {
+        sleep(SECOND).await;
+        cluster.database.state.lock().fill_delay = Duration::ZERO;
+        let mut read =
+            cluster.request(&by_a(29..30), Want::Untouched { at: cluster.database.write([]) }, 100);
+        read.priority = Priority::Move;
+        timeout(SECOND, cluster.read(&[0], read)).await
+    };
+    let (first_syncs, urgent) = tokio::join!(first_syncs, urgent);
+    assert_eq!(urgent, Ok(Ok(Vec::new())));
+    assert!(first_syncs.iter().all(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_group_harms_no_other_on_its_flight() {
+    let (cluster, _) = alone(Config { max_group_bytes: 2000, ..Config::default() }).await;
+    let database = &cluster.database;
+    database.put(0..100, 0);
+    database.write([((TABLES[0], 100), Some(row(100, 1, None, "small")))]);
+    database.state.lock().bad_key = Some(by_a(2..3)[0].key.clone());
+    cluster.settle(0).await;
+    let reads = join_all((0..3).map(async |a| cluster.check_rows(0, &by_a(a..a + 1)).await)).await;
+    assert!(
+        matches!(reads[..], [Err(StoreError::Refused(_)), Ok(1), Err(StoreError::Refused(_))]),
+        "{reads:?}"
+    );
+    let before = cluster.source_reads();
+    assert!(matches!(cluster.check_rows(0, &by_a(0..1)).await, Err(StoreError::Refused(_))));
+    assert_eq!(cluster.source_reads(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_primary_key_too_long_for_the_disk_is_refused_not_skipped() {
+    let (cluster, _) = alone(Config::default()).await;
+    assert_eq!(cluster.check_rows(0, &by_a(1..2)).await, Ok(0));
+    cluster.database.write([((TABLES[0], 1), Some(Row::new([Some(&[b'x'; 70_000][..]), Some(b"1")])))]);
+    assert!(matches!(cluster.check_rows(0, &by_a(1..2)).await, Err(StoreError::Refused(_))));
+    assert_eq!(cluster.check_changes(0, &by_a(1..2), START).await, Ok(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn cold_groups_are_evicted_and_hot_ones_stay() {
+    let (cluster, _) = alone(Config { max_held_bytes: 15_000, ..Config::default() }).await;
+    for a in 0..9 {
+        cluster.database.put(a * 100..a * 100 + 100, a);
+        assert_eq!(cluster.check_rows(0, &by_a(a..a + 1)).await, Ok(100));
+        assert_eq!(cluster.check_rows(0, &by_a(0..1)).await, Ok(100));
+        sleep(SECOND * 2).await;
+        assert!(cluster.status(0).held_bytes <= 15_000);
+    }
+    assert_eq!(cluster.source_reads(), 9);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rewrite_refills_rows_and_keeps_history() {
+    let (cluster, _) = alone(Config::default()).await;
+    cluster.database.put(0..10, 1);
+    assert_eq!(cluster.check_rows(0, &by_a(1..2)).await, Ok(10));
+    cluster.database.rewrite_payloads(TABLES[0]);
+    assert_eq!(cluster.check_rows(0, &by_a(1..2)).await, Ok(10));
+    assert_eq!(cluster.check_changes(0, &by_a(1..2), START).await, Ok(10));
+    assert_eq!(cluster.source_reads(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropped_arrangements_free_their_space() {
+    let (cluster, disk) = alone(Config::default()).await;
+    cluster.database.put(0..5000, 1);
+    assert_eq!(cluster.check_rows(0, &by_a(1..2)).await, Ok(5000));
+    assert!(disk.bytes() > 400_000);
+    arrangements().into_iter().for_each(|arrangement| _ = cluster.database.toggle(arrangement));
+    sleep(SECOND * 5).await;
+    assert!(disk.bytes() < 2000, "{} bytes are left", disk.bytes());
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_ages_but_the_latest_state_does_not() {
+    let (cluster, disk) = alone(Config { retention: SECOND * 60, ..Config::default() }).await;
+    let latest = cluster.database.put(0..1000, 1);
+    sleep(SECOND * 59).await;
+    assert_eq!(cluster.check_changes(0, &by_a(1..2), START).await, Ok(1000));
+    for _ in 0..10 {
+        cluster.database.write([]);
+        sleep(SECOND * 60).await;
+    }
+    assert_eq!(cluster.check_changes(0, &by_a(1..2), START).await, Err(StoreError::TooOld));
+    assert!(disk.bytes() < 2000);
+    cluster.database.put(0..1, 1);
+    assert_eq!(cluster.check_changes(0, &by_a(1..2), latest).await, Ok(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_is_bounded_in_bytes() {
+    let (cluster, disk) = alone(Config { max_history_bytes: 200_000, ..Config::default() }).await;
+    for _ in 0..100 {
+        let position = cluster.database.put(0..100, 1);
+        sleep(SECOND).await;
+        assert!(disk.bytes() < 250_000);
+        assert_eq!(cluster.check_changes(0, &by_a(1..2), position.before()).await, Ok(100));
+    }
+    assert_eq!(cluster.check_changes(0, &by_a(1..2), START).await, Err(StoreError::TooOld));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_costs_only_the_oldest_history() {
+    let (cluster, disk) = alone(Config { retention: SECOND * 4000, ..Config::default() }).await;
+    let mut positions = Vec::new();
+    for _ in 0..6 {
+        positions.push(cluster.database.put(0..100, 1));
+        sleep(SECOND * 600).await;
+    }
+    let before = disk.bytes();
+    disk.set_full(true);
+    cluster.database.put(0..100, 1);
+    sleep(SECOND * 60).await;
+    assert!(matches!(cluster.check_rows(0, &by_a(1..2)).await, Err(StoreError::Unavailable(_))));
+    assert!(disk.bytes() < before);
+    disk.set_full(false);
+    assert_eq!(cluster.check_changes(0, &by_a(1..2), positions[2]).await, Ok(400));
+    assert_eq!(cluster.check_changes(0, &by_a(1..2), START).await, Err(StoreError::TooOld));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_repeats_its_tail_costs_nothing_but_a_new_epoch_costs_all() {
+    let (cluster, _) = alone(Config::default()).await;
+    let positions = [1, 2, 1].map(|a| cluster.database.put(0..10, a));
+    assert_eq!(cluster.check_rows(0, &by_a(1..2)).await, Ok(10));
+    cluster.database.state.lock().rewind_to = Some(positions[0]);
+    cluster.database.state.lock().hostile = true;
+    cluster.database.put(0..5, 2);
+    assert_eq!(cluster.check_changes(0, &by_a(1..2), START).await, Ok(35));
+    assert_eq!((cluster.check_rows(0, &by_a(1..2)).await, cluster.source_reads()), (Ok(5), 1));
+
+    let old = cluster.request(&by_a(1..2), Want::Rows { at: positions[2] }, 100);
+    cluster.database.state.lock().epoch.number += 1;
+    cluster.database.write([]);
+    cluster.settle(0).await;
+    assert!(matches!(cluster.read(&[0], old).await, Err(StoreError::Unavailable(_))));
+    assert_eq!(cluster.check_changes(0, &by_a(1..2), START).await, Err(StoreError::TooOld));
+    assert_eq!(cluster.status(0).held_groups, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_position_is_waited_for_but_not_for_ever() {
+    let (cluster, _) = alone(Config::default()).await;
+    let (began, groups) = (Instant::now(), by_a(1..2));
+    let far = cluster.check(0, &groups, Want::Changes { after: START, through: Position(9999) }).await;
+    assert!(
+        matches!(far, Err(StoreError::Unavailable(_))) && began.elapsed() >= cluster.config.position_timeout
+    );
+}
+
+/// The bytes read to page through a huge transaction, and through a group from before it.
+async fn paging_costs(rows: u32) -> [usize; 2] {
+    let (cluster, disk) = alone(Config { chunk_bytes: 64 << 10, ..Config::default() }).await;
+    let (before, groups) = (cluster.database.put(0..rows, 1), by_a(1..2));
+    assert_eq!(cluster.check_rows(0, &groups).await, Ok(rows as usize));
+    cluster.database.put(0..rows, 1);
+    sleep(SECOND * 2).await;
+    let start = disk.bytes_read();
+    assert_eq!(cluster.check_changes(0, &groups, before).await, Ok(rows as usize));
+    let middle = disk.bytes_read();
+    assert_eq!(cluster.check(0, &groups, Want::Rows { at: before }).await, Ok(rows as usize));
+    [middle - start, disk.bytes_read() - middle]
+}
+
+#[tokio::test(start_paused = true)]
+async fn paging_is_not_quadratic() {
+    for (small, large) in paging_costs(4000).await.into_iter().zip(paging_costs(32_000).await) {
+        assert!(large < small * 16, "eight times the rows cost {large} bytes against {small}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_second_copy_comes_to_hold_what_the_first_filled() {
+    let (cluster, _) = pair().await;
+    assert_eq!(cluster.check_rows(0, &by_a(0..9)).await, Ok(80));
+    sleep(SECOND).await;
+    cluster.kill(0).await;
+    cluster.database.put(0..1, 8);
+    assert_eq!((cluster.check_rows(1, &by_a(0..9)).await, cluster.source_reads()), (Ok(80), 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_waits_for_its_peers_fill_but_not_for_a_dead_peer() {
+    let (cluster, _) = pair().await;
+    cluster.database.state.lock().fill_delay = SECOND;
+    let read = async |node, delay| {
+        sleep(delay).await;
+        cluster.check_rows(node, &by_a(0..4)).await
+    };
+    assert_eq!(tokio::join!(read(0, Duration::ZERO), read(1, SECOND / 2)), (Ok(40), Ok(40)));
+    assert_eq!(cluster.source_reads(), 1);
+
+    let hedge = cluster.request(&by_a(4..5), Want::Rows { at: cluster.database.head_now() }, 100);
+    let hedged = cluster.call(1, async |node| node.read_held(hedge).await).await.unwrap();
+    assert!(matches!(hedged, Err(StoreError::Unavailable(_))) && cluster.source_reads() == 1);
+    cluster.kill(0).await;
+    assert_eq!(timeout(SECOND * 3 / 2, cluster.check_rows(1, &by_a(4..5))).await, Ok(Ok(10)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_old_or_damaged_disk_is_rebuilt_from_the_peer_and_not_the_source() {
+    for harm in ["empty", "old", "damaged"] {
+        let (cluster, disk) = pair().await;
+        assert_eq!(cluster.check_rows(0, &by_a(0..9)).await, Ok(80));
+        cluster.stop(1).await;
+        let head = cluster.database.put(0..5, 8);
+        cluster.settle(0).await;
+        match harm {
+            "empty" => disk.wipe().unwrap(),
+            "old" => cluster.database.state.lock().replay_from = head,
+            _ => disk.rot(100),
+        }
+        cluster.start(1).await;
+        cluster.settle(1).await;
+        cluster.kill(0).await;
+        assert_eq!(cluster.check_changes(1, &by_a(0..9), START).await, Ok(90), "{harm}");
+        assert_eq!((cluster.check_rows(1, &by_a(0..9)).await, cluster.source_reads()), (Ok(80), 1), "{harm}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_regained_shard_is_unavailable_until_a_peer_fills_its_gap_or_cannot() {
+    let (cluster, _) = pair().await;
+    cluster.assign(1, ShardSet::default());
+    cluster.settle(1).await;
+    cluster.database.put(0..5, 8);
+    cluster.settle(1).await;
+    cluster.kill(0).await;
+    cluster.assign(1, ShardSet::ALL);
+    sleep(SECOND * 10).await;
+    assert!(matches!(cluster.check_changes(1, &by_a(8..9), START).await, Err(StoreError::Unavailable(_))));
+    cluster.assign(0, ShardSet::default());
+    cluster.settle(1).await;
+    assert_eq!(cluster.check_changes(1, &by_a(8..9), START).await, Err(StoreError::TooOld));
+}
