@@ -4,7 +4,7 @@
 //! first, so a stranger who connects learns nothing to guess the secret from. Under TLS the proofs also
 //! cover the session's keys, so they cannot be relayed.
 
-use std::io::{self, Error};
+use std::io::{self, Error, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -64,6 +64,10 @@ impl Tls {
     }
 }
 
+fn hung_up(guess: &str) -> Error {
+    Error::new(ErrorKind::UnexpectedEof, format!("it hung up, and {guess}"))
+}
+
 /// Who this node is, and how it proves that it belongs.
 #[derive(Clone)]
 pub struct Credentials {
@@ -121,8 +125,9 @@ impl Credentials {
         socket.write_all(&ours).await?;
         socket.flush().await?;
         let mut theirs = Hello::default();
-        if socket.read_exact(&mut theirs).await.is_err() || !theirs.starts_with(MAGIC) {
-            return Err(Error::other("it hung up, is not a sharedview node, or differs in using TLS"));
+        socket.read_exact(&mut theirs).await.map_err(|_| hung_up("may differ in using TLS"))?;
+        if !theirs.starts_with(MAGIC) {
+            return Err(Error::other("it is not a sharedview node, or differs in using TLS"));
         }
         let (oldest, newest) = (theirs[6], theirs[7]);
         if oldest > VERSION || newest < OLDEST_VERSION {
@@ -142,9 +147,10 @@ impl Credentials {
 
     async fn check(&self, socket: &mut dyn Socket, side: &[u8], transcript: &[u8]) -> io::Result<()> {
         let mut proof = [0; 32];
+        socket.read_exact(&mut proof).await.map_err(|_| hung_up("may not have the same peer secret"))?;
         // Hashes compare in constant time.
-        if socket.read_exact(&mut proof).await.is_err() || self.secret.sign(side, transcript) != proof {
-            return Err(Error::other("it hung up or does not have the same peer secret"));
+        if self.secret.sign(side, transcript) != proof {
+            return Err(Error::other("it does not have the same peer secret"));
         }
         Ok(())
     }

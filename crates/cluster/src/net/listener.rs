@@ -1,5 +1,6 @@
 //! The answering side.
 
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,7 +49,11 @@ pub async fn listen(listener: TcpListener, credentials: Credentials, node: Arc<N
 
 async fn converse(tcp: TcpStream, credentials: Credentials, node: Arc<Node>) -> Result<(), String> {
     let admitted = timeout(PATIENCE, credentials.admit(tcp)).await.map_err(|_| "it said nothing")?;
-    let socket = admitted.map_err(|error| error.to_string())?;
+    let socket = match admitted {
+        // A probe of the port, or a caller that gave up while this node was paused.
+        Err(error) if matches!(error.kind(), UnexpectedEof | BrokenPipe | ConnectionReset) => return Ok(()),
+        admitted => admitted.map_err(|error| error.to_string())?,
+    };
     let service = service_fn(move |call: hyper::Request<Incoming>| {
         let node = node.clone();
         async move {

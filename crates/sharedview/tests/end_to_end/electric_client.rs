@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use sv_checker::{Refetches, now};
+use sv_checker::{Position, Refetches, now};
 use sv_testbed::{Process, eventually, install};
 
-use crate::scene::{PATIENCE, Scene, TEAMS, tiny_pages, visible_to};
+use crate::scene::{PATIENCE, Processes, Scene, TEAMS, tiny_pages, visible_to};
 
 const FILES: [(&str, &str); 3] = [
     ("package.json", include_str!("../../../../tests/clients/package.json")),
@@ -17,12 +17,12 @@ const FILES: [(&str, &str); 3] = [
 ];
 const TRANSPORTS: [&str; 2] = ["long-poll", "sse"];
 
-async fn start_clients(scene: &Scene) -> Result<Vec<Process>> {
+pub async fn start_clients(scene: &Scene<impl Processes>) -> Result<Vec<Process>> {
     let script = install::built(&FILES, "npm ci --ignore-scripts --no-audit")?.join("follow.mjs");
     let (mut clients, log) = (Vec::new(), scene.folder.join("node.log"));
     for transport in TRANSPORTS {
         let mut node = Command::new("node");
-        node.arg(&script).arg(scene.engine.url()).arg(scene.folder.path()).arg(transport);
+        node.arg(&script).arg(scene.urls.join(",")).arg(scene.folder.path()).arg(transport);
         clients.push(Process::spawn(node.arg(serde_json::to_string(&visible_to(1))?), &log)?);
         let ready = || async {
             ensure!(scene.folder.join(format!("{transport}.ready")).exists(), std::fs::read_to_string(&log)?);
@@ -57,16 +57,17 @@ async fn change_rows_and_memberships(scene: &Scene, random: &mut StdRng) -> Resu
 }
 
 /// The last transaction concerns the clients, so they must reach its position with no prompting.
-async fn finish(scene: &mut Scene, clients: Vec<Process>) -> Result<()> {
+pub async fn finish(scene: &mut Scene<impl Processes>, clients: Vec<Process>) -> Result<Position> {
     scene.commit("INSERT INTO team_projects VALUES (1, 9); INSERT INTO tasks VALUES (90, 9)").await?;
-    std::fs::write(scene.folder.join("finish"), scene.finish_history().await?.to_string())?;
+    let end = scene.finish_history().await?;
+    std::fs::write(scene.folder.join("finish"), end.to_string())?;
     for mut client in clients {
         let ended = || std::future::ready(client.exit_status().context("it has not reached the end"));
         let status = eventually("a client", PATIENCE, ended).await;
         let log = std::fs::read_to_string(scene.folder.join("node.log"))?;
         ensure!(status.as_ref().is_ok_and(|status| status.success()), "{status:?}: {log}");
     }
-    Ok(())
+    Ok(end)
 }
 
 #[tokio::test]

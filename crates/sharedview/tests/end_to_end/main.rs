@@ -1,6 +1,7 @@
-//! The single process from outside: a real Postgres on one side, HTTP on the other, and the checker as judge.
+//! The engine from outside: a real Postgres on one side, HTTP on the other, and the checker as judge.
 
 mod bad_input;
+mod cluster;
 mod electric_client;
 mod large;
 mod migrations;

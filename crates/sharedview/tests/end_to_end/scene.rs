@@ -36,10 +36,22 @@ pub fn tiny_pages() -> EngineOptions {
     EngineOptions::default().flag("--page-bytes", "60")
 }
 
-pub struct Scene {
+/// One process, or a cluster of them.
+pub trait Processes {
+    fn any_failed(&mut self) -> bool;
+}
+
+impl Processes for Engine {
+    fn any_failed(&mut self) -> bool {
+        self.exit_status().is_some()
+    }
+}
+
+pub struct Scene<E = Engine> {
     pub crowd: Crowd,
     pub nodes: Nodes,
-    pub engine: Engine,
+    pub engine: E,
+    pub urls: Vec<String>,
     pub postgres: Postgres,
     pub folder: Scratch,
     recorder: Recorder,
@@ -54,12 +66,27 @@ impl Scene {
     pub async fn start_with(schema: &str, options: EngineOptions) -> Result<Self> {
         let postgres = Postgres::start().await?;
         postgres.execute(schema).await?;
-        let capture = Some(Capture::begin(&postgres.url()).await?);
+        let capture = Capture::begin(&postgres.url()).await?;
         let engine = Engine::start_with(options.flag("--database-url", postgres.url())).await?;
+        Self::around(vec![engine.url()], engine, postgres, capture)
+    }
+}
+
+impl<E: Processes> Scene<E> {
+    pub fn around(urls: Vec<String>, engine: E, postgres: Postgres, capture: Capture) -> Result<Self> {
         let folder = Scratch::new("record")?;
         let recorder = Recorder::create(folder.path())?;
-        let nodes = Nodes::new(vec![engine.url()], recorder.clone())?;
-        Ok(Self { crowd: Crowd::default(), nodes, engine, postgres, folder, recorder, capture })
+        let nodes = Nodes::new(urls.clone(), recorder.clone())?;
+        Ok(Self {
+            crowd: Crowd::default(),
+            nodes,
+            engine,
+            urls,
+            postgres,
+            folder,
+            recorder,
+            capture: Some(capture),
+        })
     }
 
     /// One transaction. Returns a position that is at or after its commit's, and that the engine can reach.
@@ -126,7 +153,7 @@ impl Scene {
         let record = Record::read(self.folder.path())?;
         let report =
             judge(&record, &self.postgres.url(), Limits { latency: LATENCY }).await?.into_result()?;
-        ensure!(self.engine.exit_status().is_none(), "the engine ended");
+        ensure!(!self.engine.any_failed(), "the engine ended");
         println!("{report}");
         Ok(report)
     }
@@ -134,7 +161,7 @@ impl Scene {
     /// A request outside the record: the query's parameters, then `more`.
     pub async fn ask(&self, method: &str, query: &Query, more: &[(&str, &str)]) -> Result<reqwest::Response> {
         let http = reqwest::Client::builder().no_proxy().read_timeout(PATIENCE).build()?;
-        let request = http.request(method.parse()?, format!("{}/v1/shape", self.engine.url()));
+        let request = http.request(method.parse()?, format!("{}/v1/shape", self.urls[0]));
         Ok(request.query(&query.url_parameters()).query(more).send().await?)
     }
 

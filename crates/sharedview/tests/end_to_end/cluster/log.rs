@@ -1,0 +1,105 @@
+//! The ingest leader and NATS fail.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use sv_checker::{Refetches, now};
+use sv_testbed::{ClusterOptions, eventually};
+use tokio::time::sleep;
+
+use super::{Stage, small, total};
+use crate::scene::PATIENCE;
+
+async fn number(stage: &Stage, sql: &str) -> Result<i64> {
+    Ok(stage.scene.postgres.connect().await?.query_one(sql, &[]).await?.get(0))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_takes_over_from_a_leader_that_is_killed_paused_or_stopped() -> Result<()> {
+    let mut stage = Stage::start(ClusterOptions { ingest: 2, ..small() }).await?;
+    let first = stage.cluster().leader().await?;
+    stage.cluster().ingest[first].wipe()?;
+    stage.flows().await?;
+    stage.cluster().ingest[first].restart().await?;
+
+    let second = stage.cluster().leader().await?;
+    stage.cluster().ingest[second].pause();
+    // A group that nobody has read yet needs the new leader's pool as well as its log.
+    let unread = "INSERT INTO tasks VALUES (7000, 700); INSERT INTO team_projects VALUES (1, 700)";
+    stage.scene.commit(unread).await?;
+    stage.flows().await?;
+    stage.cluster().ingest[second].resume();
+    stage.flows().await?;
+
+    let third = stage.cluster().leader().await?;
+    assert!(total(&stage.cluster().ingest, "sharedview_ingest_evictions_total").await? >= 1.0);
+    assert!(stage.cluster().ingest[third].stop().await?.success());
+    stage.flows().await?;
+    assert_eq!(number(&stage, "SELECT count(*) FROM pg_stat_replication").await?, 1);
+    assert_eq!(stage.judge().await?.refetches, 0);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_is_lost_with_the_jetstream_leader_or_with_every_process_at_once() -> Result<()> {
+    let mut stage = Stage::start(ClusterOptions { nats_servers: 3, ingest: 2, ..small() }).await?;
+    let leader = stage.cluster().nats.stream_leader().await?;
+    stage.cluster().nats.kill(leader);
+    stage.flows().await?;
+    // Incompressible, and twice what a NATS message holds.
+    let large = "(SELECT string_agg(md5(random()::text), '') FROM generate_series(1, 70000))";
+    stage.scene.commit_for_all(&format!("UPDATE tasks SET title = {large} WHERE id = 10")).await?;
+    stage.scene.commit_for_all("UPDATE tasks SET title = 'small' WHERE id = 10").await?;
+
+    let from = now();
+    (0..3).for_each(|server| stage.cluster().nats.kill(server));
+    stage.cluster().nodes().for_each(|node| node.kill());
+    // The nodes come up first, and find no NATS.
+    stage.cluster().nodes().try_for_each(|node| node.respawn())?;
+    for server in 0..3 {
+        stage.cluster().nats.restart(server).await?;
+    }
+    stage.flows().await?;
+    stage.scene.excuse(from, Refetches::None);
+    assert_eq!(stage.judge().await?.refetches, 0);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn without_nats_the_slot_stands_still_and_an_emptied_log_starts_an_epoch() -> Result<()> {
+    const ACKNOWLEDGED: &str =
+        "SELECT (confirmed_flush_lsn - '0/0')::int8 FROM pg_replication_slots WHERE slot_name <> 'checker'";
+    let (mut stage, from) = (Stage::start(small()).await?, now());
+    stage.cluster().nats.kill(0);
+    let unsaved = stage.scene.commit("UPDATE tasks SET title = 'unsaved' WHERE id = 10").await?;
+    let unwell = || async {
+        for node in stage.scene.engine.serve.iter().chain(&stage.scene.engine.store) {
+            ensure!(node.get("/v1/health").await?.0 == 503, "a node says that it is well");
+        }
+        Ok(())
+    };
+    eventually("the health checks to fail", PATIENCE, unwell).await?;
+    assert!(number(&stage, ACKNOWLEDGED).await? <= unsaved as i64);
+    stage.cluster().nats.restart(0).await?;
+    stage.flows().await?;
+    stage.scene.excuse(from, Refetches::None);
+
+    let acknowledged = || async {
+        ensure!(number(&stage, ACKNOWLEDGED).await? > unsaved as i64);
+        Ok(())
+    };
+    eventually("the slot to move on", PATIENCE, acknowledged).await?;
+    let from = now();
+    stage.cluster().nats.wipe(0)?;
+    stage.cluster().nats.restart(0).await?;
+    let ingest = &stage.scene.engine.ingest;
+    let began = || async {
+        ensure!(total(ingest, "sharedview_ingest_epochs_total").await? >= 2.0);
+        Ok(())
+    };
+    eventually("a new epoch", PATIENCE, began).await?;
+    sleep(Duration::from_millis(500)).await;
+    stage.flows().await?;
+    stage.scene.excuse(from, Refetches::All);
+    stage.judge().await.map(drop)
+}

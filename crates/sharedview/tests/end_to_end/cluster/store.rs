@@ -1,0 +1,129 @@
+//! Store nodes die, pause, lose their disks, join and leave.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use sv_checker::{Refetches, Transport, now};
+use sv_testbed::{ClusterOptions, eventually};
+use tokio::time::{sleep, timeout};
+
+use super::{Stage, small, total};
+use crate::scene::{PATIENCE, catch_up, visible_to};
+
+const READ_FROM_SOURCE: &str = "sharedview_source_groups_read_total";
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_other_copy_answers_for_a_node_that_is_killed_paused_or_wiped() -> Result<()> {
+    let mut stage = Stage::start(small()).await?;
+    stage.flows().await?;
+    let read = total(&stage.cluster().ingest, READ_FROM_SOURCE).await?;
+    assert!(read > 100.0);
+
+    stage.cluster().store[0].kill();
+    stage.flows().await?;
+    stage.cluster().store[0].restart().await?;
+    stage.cluster().wait_until_placed(3).await?;
+
+    stage.cluster().store[1].pause();
+    stage.flows().await?;
+    stage.cluster().store[1].resume();
+
+    // In turn, until no disk that saw the start is left.
+    for index in 0..3 {
+        stage.cluster().store[index].wipe()?;
+        stage.cluster().store[index].restart().await?;
+        stage.flows().await?;
+        stage.cluster().wait_until_placed(3).await?;
+    }
+    assert_eq!(total(&stage.cluster().ingest, READ_FROM_SOURCE).await?, read);
+    assert_eq!(stage.judge().await?.refetches, 0);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nodes_that_are_all_stopped_at_once_hand_their_history_to_a_new_one() -> Result<()> {
+    let mut stage = Stage::start(small()).await?;
+    stage.flows().await?;
+    let newcomer = stage.cluster().spawn("store")?;
+    stage.cluster().store.push(newcomer);
+    stage.flows().await?;
+    stage.cluster().wait_until_placed(4).await?;
+
+    let stopped = stage.cluster().store[..3].iter_mut().map(|node| node.stop());
+    assert!(futures::future::try_join_all(stopped).await?.iter().all(|status| status.success()));
+    stage.flows().await?;
+    assert_eq!(stage.judge().await?.refetches, 0);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn while_the_last_copy_of_a_history_is_down_its_clients_wait() -> Result<()> {
+    let engine = small().engine.flag("--peer-patience", "10m");
+    let mut stage = Stage::start(ClusterOptions { store: 2, engine, ..small() }).await?;
+    let mut early = stage.scene.synced(&visible_to(6), Transport::LongPoll).await?;
+    stage.flows().await?;
+
+    let from = now();
+    stage.cluster().store[0].kill();
+    stage.cluster().store[1].wipe()?;
+    // Not even the serve nodes remember the one that is down.
+    for node in &mut stage.cluster().serve {
+        node.respawn()?;
+    }
+    stage.cluster().store[1].respawn()?;
+    stage.cluster().wait_until_healthy().await?;
+    let head = stage.scene.commit("").await?;
+    assert!(timeout(Duration::from_secs(6), early.catch_up(head)).await.is_err(), "from what history?");
+
+    stage.cluster().store[0].restart().await?;
+    catch_up(&mut early, head).await?;
+    early.leave();
+    stage.flows().await?;
+    stage.scene.excuse(from, Refetches::None);
+    assert_eq!(stage.judge().await?.refetches, 0);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn when_both_copies_are_lost_clients_refetch() -> Result<()> {
+    let engine = small().engine.flag("--peer-patience", "5s");
+    let mut stage = Stage::start(ClusterOptions { store: 2, engine, ..small() }).await?;
+    stage.flows().await?;
+    let from = now();
+    stage.cluster().store.iter_mut().try_for_each(|node| node.wipe())?;
+    stage.cluster().store.iter_mut().try_for_each(|node| node.respawn())?;
+    stage.flows().await?;
+    stage.scene.excuse(from, Refetches::All);
+    assert!(stage.judge().await?.refetches >= 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nodes_that_missed_more_than_the_log_keeps_rebuild_themselves() -> Result<()> {
+    let engine = small().engine.flag("--replay-age", "2s");
+    let mut stage = Stage::start(ClusterOptions { engine, proxied: true, ..small() }).await?;
+    stage.flows().await?;
+    let (from, cluster) = (now(), stage.cluster());
+    let starts = cluster.serve[0].metric("sharedview_log_starts_total").await?;
+    cluster.store[0].kill();
+    cluster.serve[0].set_nats_link(sv_testbed::Link::CUT);
+    cluster.serve[0].nats_proxies[0].reset();
+    sleep(Duration::from_secs(8)).await;
+    // The leader remembers more than JetStream does here, and would repair the gap.
+    cluster.ingest[0].restart().await?;
+    cluster.serve[0].set_nats_link(Default::default());
+    cluster.store[0].restart().await?;
+    let rebuilt = || async {
+        ensure!(cluster.store[0].metric("sharedview_log_starts_total").await? > 0.0, "the store has not");
+        ensure!(cluster.serve[0].metric("sharedview_log_starts_total").await? > starts, "serve has not");
+        Ok(())
+    };
+    eventually("both to start afresh", PATIENCE, rebuilt).await?;
+    cluster.wait_until_placed(3).await?;
+    // What it copied is now all that there is of the shards that these two shared.
+    cluster.store[1].kill();
+    stage.flows().await?;
+    stage.scene.excuse(from, Refetches::None);
+    assert_eq!(stage.judge().await?.refetches, 0);
+    Ok(())
+}
