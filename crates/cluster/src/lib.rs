@@ -70,7 +70,10 @@ impl Cluster {
 impl Peers for Cluster {
     fn holders(&self, shard: Shard) -> Option<Vec<NodeId>> {
         let placement = self.roster.is_settled().then(|| self.roster.placement())?;
-        Some(placement.of(shard).holders.iter().map(|member| member.id).filter(|id| *id != self.id).collect())
+        let Places { holders, awake, complete, .. } = placement.of(shard);
+        // A silent node is worth waiting for only while no complete copy can be had without it.
+        let count = if complete.iter().any(|member| member.id != self.id) { *awake } else { holders.len() };
+        Some(holders[..count].iter().map(|member| member.id).filter(|id| *id != self.id).collect())
     }
 
     async fn ask(&self, node: NodeId, urgent: bool, request: Bytes) -> Result<Bytes, String> {

@@ -10,8 +10,8 @@ use sv_log::Position;
 use sv_ports::{Ingest, IngestError, NodeId, Page, StoreCopy, StoreError};
 use tokio::time::{Instant, sleep};
 
-use crate::Roster;
 use crate::wire::{ANNOUNCE_EVERY, Announcement, Holdings, Reply, Request};
+use crate::{Places, Roster};
 
 /// How soon a change of leader or of shards is announced.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -80,7 +80,7 @@ impl Node {
         }
     }
 
-    /// Tells everyone that this node is leaving, and waits until it has no shard's only complete copy, or
+    /// Tells everyone that this node is leaving, and waits until its shards have complete copies that stay, or
     /// there is nobody to take it. The caller bounds the wait.
     pub async fn leave(&self) {
         self.leaving.store(true, Ordering::Relaxed);
@@ -88,8 +88,9 @@ impl Node {
         sleep(NOTICE).await;
         loop {
             let placement = self.roster.placement();
-            let mut places = store.status().complete.iter().map(|shard| placement.of(shard));
-            if places.all(|places| places.safe || places.owners.iter().all(|owner| owner.id == self.id)) {
+            let mut places = store.status().kept.iter().map(|shard| placement.of(shard));
+            let safe = |places: &Places| places.complete.iter().any(|member| !member.leaving);
+            if places.all(|places| safe(places) || places.owners.iter().all(|owner| owner.id == self.id)) {
                 return;
             }
             sleep(LOOK_EVERY).await;

@@ -68,8 +68,10 @@ pub struct Places {
     pub owners: Vec<Member>,
     /// The owners and every other node that may have some of it, in the order to ask them.
     pub holders: Vec<Member>,
-    /// Whether a complete copy is on a node that is well and is staying.
-    pub safe: bool,
+    /// How many of the holders, from the first, have been heard lately.
+    pub awake: usize,
+    /// Those of them whose copy is complete.
+    pub complete: Vec<Member>,
     /// Whether it may have a copy on a node that has never been heard from.
     pub doubted: bool,
 }
@@ -82,8 +84,8 @@ impl Placement {
     /// What a store node owns, and what it has that the owners have not finished copying.
     pub fn to_keep(&self, id: NodeId, kept: ShardSet) -> ShardSet {
         let keeps = |shard: &Shard| {
-            let owners = &self.of(*shard).owners;
-            let handed_over = owners.len() == COPIES && owners.iter().all(|owner| owner.holds(*shard).1);
+            let Places { owners, complete, .. } = self.of(*shard);
+            let handed_over = owners.len() == COPIES && owners.iter().all(|owner| complete.contains(owner));
             owners.iter().any(|owner| owner.id == id) || kept.contains(*shard) && !handed_over
         };
         Shard::all().filter(keeps).collect()
@@ -230,13 +232,9 @@ fn places(nodes: &BTreeMap<NodeId, Node>, shard: Shard, newcomer: bool) -> Place
     let owners: Vec<_> = staying.take(COPIES).map(|node| node.member.clone()).collect();
     ranked.retain(|node| node.member.holds(shard).0 || owners.iter().any(|owner| owner.id == node.member.id));
     ranked.sort_by_key(|node| (node.standing, !node.member.holds(shard).1, node.member.leaving));
-    let is_safe =
-        |node: &&Node| node.standing < Standing::Quiet && !node.member.leaving && node.member.holds(shard).1;
+    let awake = ranked.partition_point(|node| node.standing < Standing::Quiet);
+    let holders: Vec<_> = ranked.iter().map(|node| node.member.clone()).collect();
+    let complete = holders[..awake].iter().filter(|member| member.holds(shard).1).cloned().collect();
     let vouches = |node: &Node| node.standing < Standing::Quiet && !node.member.doubted.contains(shard);
-    Places {
-        owners,
-        holders: ranked.iter().map(|node| node.member.clone()).collect(),
-        safe: ranked.iter().any(is_safe),
-        doubted: newcomer && !nodes.values().any(vouches),
-    }
+    Places { owners, holders, awake, complete, doubted: newcomer && !nodes.values().any(vouches) }
 }

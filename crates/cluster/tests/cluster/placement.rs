@@ -247,6 +247,20 @@ async fn nodes_that_leave_together_wait_to_hand_over_the_last_copy() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_copy_waits_for_a_silent_node_only_if_no_other_is_complete() {
+    let (world, _, cluster) = World::with_stores(2).await;
+    let holders = || cluster.holders(Shard(0)).map(|holders| holders.len());
+    world.pause(&[0]);
+    sleep(2 * SECOND).await;
+    assert_eq!(holders(), Some(1));
+    world.pause(&[0, 1]);
+    world.start(2, Some(Arc::new(ModelIngest::default()).ingester()), None);
+    sleep(2 * SECOND).await;
+    assert_eq!(holders(), Some(2));
+    assert_eq!(world.serve().holders(Shard(0)), None, "it has not listened yet");
+}
+
+#[tokio::test(start_paused = true)]
 async fn calls_follow_the_leader() {
     let world = World::default();
     let ingesters = [0, 1].map(|head| Arc::new(ModelIngest { head, ..Default::default() }));
