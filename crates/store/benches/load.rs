@@ -229,6 +229,23 @@ async fn time(
     println!("{name:<48} p50 {p50:>9.1?}  p99 {p99:>9.1?}  {:>8} items", items / repeats);
 }
 
+/// Moves as a serve node makes them, the moment that their batch is out, so the wait for the log counts.
+async fn time_fresh_moves(node: &StoreNode, source: &Source, name: &str, seconds: u64) {
+    let (began, mut times) = (Instant::now(), Vec::new());
+    while began.elapsed().as_secs() < seconds {
+        let last = source.position();
+        while source.position() == last {
+            std::thread::sleep(Duration::from_micros(50));
+        }
+        let (asked, want) = (Instant::now(), Want::Untouched { at: source.position() });
+        read(node, groups(PROJECT, [rand::random_range(1..PROJECTS / 10) * 10].into_iter()), want).await;
+        times.push(asked.elapsed());
+    }
+    times.sort();
+    let [p50, p99, worst] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
+    println!("{name:<48} p50 {p50:>9.1?}  p99 {p99:>9.1?}  worst {worst:.1?}");
+}
+
 async fn time_reads(node: &StoreNode, seconds: u64) {
     let any = |count, step| (0..count).map(move |_| rand::random_range(1..PROJECTS / step) * step);
     let quiet = |count| any(count, 1).map(|project| project + 2 * PROJECTS);
@@ -281,6 +298,13 @@ async fn main() {
     let (stop, reader) = (done.clone(), node.clone());
     let writing = std::thread::spawn(move || writer.write(|_| !stop.load(Relaxed)));
     tokio::spawn(async move { time_reads(&reader, seconds).await }).await.unwrap();
+    time_fresh_moves(&node, &source, "move, with the wait for its batch", 20).await;
+    let reader = node.clone();
+    let cold = |at| (groups(PROJECT, (1..PROJECTS).step_by(10)), Want::Rows { at });
+    let filling =
+        tokio::spawn(async move { time(&reader, "fill and read 10,000 groups under load", 1, cold).await });
+    time_fresh_moves(&node, &source, "the same, beside that fill", 4).await;
+    filling.await.unwrap();
     done.store(true, Relaxed);
     writing.join().unwrap();
 

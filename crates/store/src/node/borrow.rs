@@ -104,8 +104,7 @@ async fn copy(
 }
 
 /// Tells the other copies to borrow these, so that losing this node costs the source nothing.
-pub async fn offer(session: &Session, groups: &[Group]) {
-    let offer =
-        |(node, groups)| timeout(PROMPT, ask::<()>(session, node, Lane::Copy, Request::Offer(groups)));
+pub async fn offer(session: &Session, lane: Lane, groups: &[Group]) {
+    let offer = |(node, groups)| timeout(PROMPT, ask::<()>(session, node, lane, Request::Offer(groups)));
     join_all(by_holder(session, groups).into_iter().map(offer)).await;
 }

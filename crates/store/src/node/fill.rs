@@ -35,7 +35,7 @@ async fn run_lane(session: &Arc<Session>, lane: Lane) -> Infallible {
         let from_source = outcome.is_ok() && lane != Lane::Copy;
         session.flights.land(&flight, outcome);
         if from_source {
-            offer(session, &groups).await;
+            offer(session, lane, &groups).await;
         }
     }
 }

@@ -44,7 +44,6 @@ struct FlightState {
     groups: Vec<Group>,
     /// Whether the groups of other readers may be added.
     open: bool,
-    requests: usize,
     departed: bool,
     at_source: bool,
 }
@@ -54,11 +53,12 @@ impl Flight {
         self.state.lock().at_source = true;
     }
 
-    async fn wait(&self) -> Result<(), StoreError> {
+    /// `own` is how many of its groups the caller wants.
+    async fn wait(&self, own: usize) -> Result<(), StoreError> {
         let outcome = self.outcome.subscribe().wait_for(Option::is_some).await.map(|outcome| outcome.clone());
         match outcome.ok().flatten().expect("the flight has the sender") {
-            // The source may have objected to another reader's key. This reader is to try again alone.
-            Err(StoreError::Refused(_)) if self.state.lock().requests > 1 => Ok(()),
+            // The objection may be to another reader's key. This reader is to try again alone.
+            Err(StoreError::Refused(_)) if own < self.state.lock().groups.len() => Ok(()),
             outcome => outcome,
         }
     }
@@ -73,18 +73,19 @@ impl Flights {
         lane: impl Fn(&Group) -> Lane,
         alone: bool,
     ) -> Result<(), StoreError> {
-        for flight in self.book(groups, lane, alone)? {
-            flight.wait().await?;
+        for (flight, own) in self.book(groups, lane, alone)? {
+            flight.wait(own).await?;
         }
         Ok(())
     }
 
+    /// Returns each flight with how many of the groups are on it.
     pub fn book(
         &self,
         groups: Vec<Group>,
         lane: impl Fn(&Group) -> Lane,
         alone: bool,
-    ) -> Result<Vec<Arc<Flight>>, StoreError> {
+    ) -> Result<Vec<(Arc<Flight>, usize)>, StoreError> {
         let mut board = self.board.lock();
         board.refused.retain(|_, (at, _)| at.elapsed() < REFUSAL_MEMORY);
         if let Some((_, refusal)) = groups.iter().find_map(|group| board.refused.get(group)) {
@@ -93,7 +94,8 @@ impl Flights {
         if board.flights.len() > MAX_GROUPS {
             return Err(unavailable("the store has too many groups to fill"));
         }
-        let mut booked: Vec<Arc<Flight>> = Vec::new();
+        let mut booked: Vec<(Arc<Flight>, usize)> = Vec::new();
+        let mut own = None;
         for group in groups {
             let lane = lane(&group);
             // A group that is still waiting for a slower lane changes to this one, and none waits for a copy.
@@ -102,11 +104,14 @@ impl Flights {
             };
             let flight = match board.flights.get(&group).filter(will_do) {
                 Some(flight) => flight.clone(),
-                None => self.seat(&mut board, group, lane, alone, booked.last()),
+                None => {
+                    let flight = self.seat(&mut board, group, lane, alone, own.as_ref());
+                    own.insert(flight).clone()
+                }
             };
-            if !booked.iter().rev().any(|other| Arc::ptr_eq(other, &flight)) {
-                flight.state.lock().requests += 1;
-                booked.push(flight);
+            match booked.iter_mut().rfind(|(other, _)| Arc::ptr_eq(other, &flight)) {
+                Some((_, count)) => *count += 1,
+                None => booked.push((flight, 1)),
             }
         }
         Ok(booked)
@@ -162,9 +167,9 @@ impl Flights {
 
     pub fn land(&self, flight: &Arc<Flight>, outcome: Result<(), StoreError>) {
         let mut board = self.board.lock();
-        for group in std::mem::take(&mut flight.state.lock().groups) {
-            if board.flights.get(&group).is_some_and(|seat| Arc::ptr_eq(seat, flight)) {
-                board.flights.remove(&group);
+        for group in &flight.state.lock().groups {
+            if board.flights.get(group).is_some_and(|seat| Arc::ptr_eq(seat, flight)) {
+                board.flights.remove(group);
             }
         }
         flight.outcome.send_replace(Some(outcome));

@@ -15,17 +15,17 @@ use super::flights::Flights;
 use crate::DiskError;
 use crate::replica::{Answer, Failure, Range, Replica, unavailable};
 
-/// A catch-up on more groups than this is too much work for the caller's thread, even if it is empty.
-const MAX_INLINE_GROUPS: usize = 256;
+/// A read of more groups is too much work for the caller's thread, and for the lane of moves.
+const FEW_GROUPS: usize = 256;
 /// A read gives up if its groups are released this often between their fill and its turn.
-const MAX_FILLS: usize = 4;
+const MAX_ATTEMPTS: usize = 5;
 
 /// Each kind of work queues on its own, so that none can crowd out another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lane {
     Move,
     FirstSync,
-    /// Whole tables, and pages after the first.
+    /// Whole tables, and long roll-backs.
     Scan,
     /// What peers have and nobody here is waiting for.
     Copy,
@@ -38,7 +38,8 @@ impl Lane {
     pub fn width(self) -> usize {
         match self {
             Lane::Move | Lane::FirstSync => 8,
-            Lane::Scan | Lane::Copy => 2,
+            Lane::Scan => 4,
+            Lane::Copy => 2,
         }
     }
 
@@ -165,7 +166,9 @@ impl Session {
 
     pub async fn read(self: &Arc<Self>, read: Read, may_fill: bool) -> Result<Page, StoreError> {
         let scan = !matches!(read.want, Want::Changes { .. }) && read.groups.iter().any(is_whole_table);
-        self.read_in(Lane::of(read.priority, scan || read.after.is_some()), read, may_fill).await
+        let bulky = read.after.is_some() || read.groups.len() > FEW_GROUPS;
+        let priority = if bulky { Priority::FirstSync } else { read.priority };
+        self.read_in(Lane::of(priority, scan), read, may_fill).await
     }
 
     pub async fn read_in(
@@ -182,7 +185,7 @@ impl Session {
         };
         let answer = async {
             self.reach(mark, self.context.config.position_timeout).await?;
-            if read.groups.len() <= MAX_INLINE_GROUPS && self.replica.is_empty(&read) {
+            if read.groups.len() <= FEW_GROUPS && self.replica.is_empty(&read) {
                 return Ok(Page::default());
             }
             self.read_from_disk(lane, Arc::new(read), may_fill).await
@@ -194,14 +197,14 @@ impl Session {
 
     async fn read_from_disk(
         self: &Arc<Self>,
-        lane: Lane,
+        mut lane: Lane,
         read: Arc<Read>,
         may_fill: bool,
     ) -> Result<Page, StoreError> {
         let deadline = Instant::now() + self.context.config.fill_timeout;
-        for attempt in 0..MAX_FILLS {
+        for attempt in 0..MAX_ATTEMPTS {
             let shared = read.clone();
-            match self.work_in(lane, move |replica| replica.read(&shared)).await? {
+            match self.work_in(lane, move |replica| replica.read(&shared, lane >= Lane::Scan)).await? {
                 Answer::Page(page) => return Ok(page),
                 Answer::Missing(groups) if may_fill || groups.is_empty() => {
                     let lane = |group: &Group| Lane::of(read.priority, is_whole_table(group));
@@ -210,6 +213,7 @@ impl Session {
                     tokio::time::timeout_at(deadline, filled).await.map_err(late)??;
                 }
                 Answer::Missing(_) => break,
+                Answer::Slow => lane = Lane::Scan,
             }
         }
         Err(unavailable("the store does not hold those rows"))

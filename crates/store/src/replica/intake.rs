@@ -18,6 +18,8 @@ use crate::history::Query;
 
 /// How often the history is chased before the log is held up for the rest.
 const OVERLAY_PASSES: usize = 3;
+/// The log's own writes wait behind each of a fill's.
+const ROWS_PER_WRITE: usize = 256;
 
 pub struct Intake {
     pub arrangement: Arrangement,
@@ -74,6 +76,19 @@ impl Replica {
     }
 
     pub fn take_rows(&self, intake: &mut Intake, rows: &[Row]) -> Result<(), Failure> {
+        rows.chunks(ROWS_PER_WRITE).try_for_each(|rows| self.write_taken(intake, rows))?;
+        let kept = intake.sizes.iter().zip(&intake.refusals).filter(|(_, refusal)| refusal.is_none());
+        if kept.map(|(size, _)| size).sum::<u64>() > self.config.max_held_bytes {
+            let advice = "narrow the query, or raise the store's limit on held rows";
+            return Err(StoreError::Refused(format!(
+                "this needs more rows than the store can hold: {advice}"
+            ))
+            .into());
+        }
+        Ok(())
+    }
+
+    fn write_taken(&self, intake: &mut Intake, rows: &[Row]) -> Result<(), Failure> {
         let limit = self.config.max_group_bytes.min(self.config.max_held_bytes);
         let mut writes = Writes::new();
         for row in rows {

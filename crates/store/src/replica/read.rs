@@ -20,6 +20,8 @@ pub enum Answer {
     Page(Page),
     /// These must be filled first.
     Missing(Vec<Group>),
+    /// It needs a long roll-back, which the caller did not allow.
+    Slow,
 }
 
 /// A stretch of a group in primary key order, with `None` for a row that is known to be absent.
@@ -91,7 +93,7 @@ impl Replica {
         covered() && self.history.is_quiet(&read.groups, after) && after >= self.history.floor()
     }
 
-    pub fn read(&self, read: &Read) -> Result<Answer, Failure> {
+    pub fn read(&self, read: &Read, may_be_slow: bool) -> Result<Answer, Failure> {
         let after = history_start(read);
         let catalog = &self.check_history(&read.groups, after)?.catalog;
         let mut page =
@@ -118,9 +120,12 @@ impl Replica {
                     Err(missing) => return Ok(Answer::Missing(missing)),
                 };
                 for (index, space) in (first..).zip(&spaces) {
-                    let rollback = Rollback { catalog, group: &read.groups[index], at, after };
-                    if self.read_group(read, index, *space, &rollback, &mut page)?.is_break() {
-                        break;
+                    let rollback =
+                        Rollback { catalog, group: &read.groups[index], at, after, may_spill: may_be_slow };
+                    match self.read_group(read, index, *space, &rollback, &mut page)? {
+                        None => return Ok(Answer::Slow),
+                        Some(ControlFlow::Break(())) => break,
+                        Some(ControlFlow::Continue(())) => {}
                     }
                 }
                 // A group that was released meanwhile may have lost rows to the sweep.
@@ -143,6 +148,7 @@ impl Replica {
         Err(groups.iter().filter(|group| held.get(group).is_none()).cloned().collect())
     }
 
+    /// Adds to the page, and says whether that is full. `None` is [`Answer::Slow`].
     fn read_group(
         &self,
         read: &Read,
@@ -150,14 +156,15 @@ impl Replica {
         space: Space,
         rollback: &Rollback<'_>,
         page: &mut PageBuilder,
-    ) -> Result<ControlFlow<()>, Failure> {
+    ) -> Result<Option<ControlFlow<()>>, Failure> {
         let Rollback { group, at, .. } = *rollback;
         let cursor = read.after.as_ref().filter(|cursor| (cursor.position, &cursor.group) == (at, group));
         let from = cursor.map(|cursor| cursor.primary_key.clone()).unwrap_or_default();
         let limit = page.limit - page.bytes;
         let mut newest = Stretch::default();
         space::scan(&*self.volume, space, &from, &mut |key, row| newest.push(key, Some(row), &from, limit))?;
-        let undone = self.undo(rollback, &from, limit, cursor.is_some() || newest.end.is_some())?;
+        let paged = cursor.is_some() || newest.end.is_some();
+        let Some(undone) = self.undo(rollback, &from, limit, paged)? else { return Ok(None) };
         let end = newest.end.into_iter().chain(undone.end).min();
         newest.rows.extend(undone.rows);
         for (key, row) in
@@ -165,9 +172,9 @@ impl Replica {
         {
             let item = Item { position: at, group: index as u32, xid: 0, old: None, new: row };
             if item.new.is_some() && page.push(item, group, key).is_break() {
-                return Ok(ControlFlow::Break(()));
+                return Ok(Some(ControlFlow::Break(())));
             }
         }
-        Ok(end.map_or(ControlFlow::Continue(()), |end| page.end(at, group, end)))
+        Ok(Some(end.map_or(ControlFlow::Continue(()), |end| page.end(at, group, end))))
     }
 }

@@ -28,6 +28,7 @@ pub struct Rollback<'a> {
     pub at: Position,
     /// `at`, or just before it to leave out the rows that were written there.
     pub after: Position,
+    pub may_spill: bool,
 }
 
 /// Keyed by primary key and then position. An empty value is a row that was absent.
@@ -67,16 +68,20 @@ impl Undos {
 
 impl Replica {
     /// What to put in place of the newest rows after the key `from`. `paged` says that the group takes
-    /// more than one page, so that work which is not kept will be done again.
+    /// more than one page, so that work which is not kept will be done again. It is `None` if it would
+    /// take a spill, and may not.
     pub(super) fn undo(
         &self,
         rollback: &Rollback<'_>,
         from: &Key,
         limit: usize,
         paged: bool,
-    ) -> Result<Stretch, Failure> {
+    ) -> Result<Option<Stretch>, Failure> {
         if let Some(spill) = { self.undos.lock().get(rollback) } {
-            return self.undo_on_disk(rollback, &mut spill.lock(), from, limit);
+            return rollback
+                .may_spill
+                .then(|| self.undo_on_disk(rollback, &mut spill.lock(), from, limit))
+                .transpose();
         }
         let (mut undone, mut cost) = (Stretch::default(), 0);
         for undo in self.undo_each(rollback, rollback.after) {
@@ -93,11 +98,14 @@ impl Replica {
             }
         }
         if cost <= self.config.chunk_bytes {
-            return Ok(undone);
+            return Ok(Some(undone));
+        }
+        if !rollback.may_spill {
+            return Ok(None);
         }
         metrics::counter!("sharedview_store_spills_total").increment(1);
         let spill = self.undos.lock().begin(rollback, self.spaces.lease(1));
-        self.undo_on_disk(rollback, &mut spill.lock(), from, limit)
+        self.undo_on_disk(rollback, &mut spill.lock(), from, limit).map(Some)
     }
 
     fn undo_on_disk(

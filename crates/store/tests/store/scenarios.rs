@@ -84,6 +84,8 @@ async fn a_refused_group_harms_no_other_on_its_flight() {
         matches!(reads[..], [Err(StoreError::Refused(_)), Ok(1), Err(StoreError::Refused(_))]),
         "{reads:?}"
     );
+    let crowd = join_all((0..5).map(async |_| cluster.check_rows(0, &by_a(2..3)).await)).await;
+    assert!(crowd.iter().all(|read| matches!(read, Err(StoreError::Refused(_)))));
     let before = cluster.source_reads();
     assert!(matches!(cluster.check_rows(0, &by_a(0..1)).await, Err(StoreError::Refused(_))));
     assert_eq!(cluster.source_reads(), before);
@@ -109,6 +111,7 @@ async fn cold_groups_are_evicted_and_hot_ones_stay() {
         assert!(cluster.status(0).held_bytes <= 15_000);
     }
     assert_eq!(cluster.source_reads(), 9);
+    assert!(matches!(cluster.check_rows(0, &by_a(1..7)).await, Err(StoreError::Refused(_))));
 }
 
 #[tokio::test(start_paused = true)]
