@@ -21,7 +21,7 @@ pub use params::Params;
 pub use plan::{Index, Keys, Path, Plan, Select, SelectId, Subqueries, Term};
 pub use query::{Query, QueryError, Replica, Shape};
 
-/// An error that Postgres would raise too, such as a division by zero.
+/// An error that Postgres would raise too, such as a division by zero, or a row that we cannot judge exactly.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[error("{0}")]
 pub struct EvalError(pub &'static str);

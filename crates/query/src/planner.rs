@@ -14,6 +14,8 @@ use crate::{Index, Params, Path, Plan, Query, Replica, Select, SelectId, Term, d
 
 /// The parser allows fewer, but an operand that is repeated repeats its subqueries.
 const MAX_SELECTS: usize = 33;
+/// Every node may be evaluated for every change to the table, at the cost of all other subscribers.
+const MAX_NODES: usize = 10_000;
 const MAX_PARAMS_BYTES: usize = 2 << 20;
 
 pub fn plan(
@@ -25,10 +27,10 @@ pub fn plan(
 ) -> Checked<(Plan, Params)> {
     let mut planner = Planner::default();
     planner.select(&table, filter, KeySpec::default(), None);
-    let Planner { selects, tables, constants } = planner;
+    let Planner { selects, tables, constants, nodes } = planner;
     let params = Params::new(constants);
-    if selects.len() > MAX_SELECTS || params.bytes() > MAX_PARAMS_BYTES {
-        return Err("the filter is too large: use fewer subqueries or shorter lists".into());
+    if selects.len() > MAX_SELECTS || nodes > MAX_NODES || params.bytes() > MAX_PARAMS_BYTES {
+        return Err("the filter is too large: use fewer terms and subqueries, or shorter lists".into());
     }
 
     let returned: Vec<&Column> = columns.iter().filter_map(|slot| table.column(*slot)).collect();
@@ -80,6 +82,7 @@ struct Planner {
     selects: Vec<Select>,
     tables: Vec<Arc<Table>>,
     constants: Vec<Vec<Key>>,
+    nodes: usize,
 }
 
 impl Planner {
@@ -126,6 +129,7 @@ impl Planner {
     }
 
     fn lift(&mut self, expr: &mut Expr, select: SelectId, positive: bool) {
+        self.nodes += 1;
         let stays_positive = positive && matches!(expr.op, Op::And | Op::Or);
         for argument in &mut expr.arguments {
             self.lift(argument, select, stays_positive);

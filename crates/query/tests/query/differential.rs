@@ -33,6 +33,10 @@ const VERDICTS: &str = "
         END LOOP;
     END $$";
 
+fn version() -> u32 {
+    setting("SV_QUERY_POSTGRES", 18) as u32
+}
+
 pub struct Oracle {
     client: Client,
     _server: Postgres,
@@ -43,8 +47,8 @@ type Cells = Vec<Vec<Option<String>>>;
 impl Oracle {
     pub async fn start() -> Oracle {
         let initdb_arguments = vec!["--locale=C.UTF-8".into()];
-        let version = setting("SV_QUERY_POSTGRES", 18) as u32;
-        let options = PostgresOptions { version, initdb_arguments, ..Default::default() };
+
+        let options = PostgresOptions { version: version(), initdb_arguments, ..Default::default() };
         let server = Postgres::start_with(options.set("log_min_messages", "fatal")).await.unwrap();
         let oracle = Oracle { client: server.connect().await.unwrap(), _server: server };
         let setup = format!(
@@ -191,6 +195,9 @@ impl<'a> Round<'a> {
         let model = std::panic::catch_unwind(run).unwrap_or_else(|_| panic!("the plan of {sql} is wrong"));
         match self.oracle.verdicts(&sql).await {
             Ok(verdicts) => self.compare(&sql, &model.answers, &verdicts),
+            Err(error) if error.ends_with("near \"COLLATE\"") => {
+                self.findings.count("filters with COLLATE inside BETWEEN")
+            }
             Err(error) if error.starts_with("42P21") => {
                 self.findings.count("filters with clashing collations")
             }
@@ -219,6 +226,11 @@ impl<'a> Round<'a> {
                     "rows on which we have an answer that Postgres lacks"
                 }
                 (Ok(_), Err(_)) if may_skip => "rows on which only Postgres fails",
+                (Err(error), Ok(_)) if error.0.ends_with("not supported") => "rows that we refuse by name",
+                // Version 15 does not notice that the difference of two timestamps has overflowed.
+                (Err(_), Ok(_)) if version() == 15 && format!("{sql}{row:?}").contains("294276") => {
+                    "rows on which Postgres overflows"
+                }
                 (Err(_), Ok(_)) if may_skip => "rows on which only we fail",
                 _ => {
                     let cells = SAMPLES.iter().zip(row.cells().skip(1));

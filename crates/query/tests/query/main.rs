@@ -1,4 +1,3 @@
-mod casing;
 mod differential;
 mod fuzz;
 mod generate;
@@ -7,6 +6,7 @@ mod plans;
 mod refusals;
 mod samples;
 mod schema;
+mod sweeps;
 
 /// A number from the environment, for longer rounds than `make test` has time for.
 fn setting(name: &str, default: u64) -> u64 {

@@ -3,7 +3,7 @@
 use sv_query::{Query, Shape};
 
 use crate::fuzz::on_small_stack;
-use crate::schema::{altered, kestrel, libc, plan, shape};
+use crate::schema::{altered, catalog, kestrel, libc, plan, shape, table};
 
 #[track_caller]
 fn assert_refused(shape: &Shape, parameter: &str, words: &str) {
@@ -128,4 +128,24 @@ fn hostile_nesting_and_repetition_are_bounded() {
             }
         }
     });
+}
+
+#[test]
+fn a_word_that_postgres_does_not_reserve_can_name_a_column() {
+    let words = "time timestamp date interval text zone at escape unknown precision character double varying without position trim type name value key top map";
+    for word in words.split(' ') {
+        let catalog = catalog([table(1, word, &["id int4", &format!("{word} int4")])]);
+        for filter in [
+            "# > '1' AND NOT # IS NULL",
+            "1 = # OR # IN (1, 2) OR #.# BETWEEN # AND 2",
+            "# IN (SELECT # FROM # WHERE # = 1)",
+        ] {
+            let planned = plan(&catalog, &shape(word, &filter.replace('#', word), &[]));
+            assert_eq!(
+                planned.map(|(plan, _)| plan.selects[0].reads.clone()),
+                Ok(vec![1]),
+                "{word} in {filter}"
+            );
+        }
+    }
 }
