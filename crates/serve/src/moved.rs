@@ -17,7 +17,7 @@ use crate::subscription::Shared;
 use crate::{Candidate, Event};
 
 /// A touch that reaches more subscriptions than this is routed by its rows, if it can be.
-const CROWD: usize = 1 << 30;
+const CROWD: usize = 16;
 const SPREAD_LIMIT: usize = 1024;
 /// Every subscription of a plan looks at its deferred touches, so there must be few.
 const DEFERRED_LIMIT: usize = 64;
@@ -114,8 +114,7 @@ impl State {
         let Some(shared_plan) = self.routing.plan(plan).filter(|plan| plan.has_own_groups()) else {
             return false;
         };
-        if self.subscriptions.len() <= CROWD
-            || self.moves.deferred.get(&plan).is_some_and(|deferred| deferred.len() >= DEFERRED_LIMIT)
+        if self.moves.deferred.get(&plan).is_some_and(|deferred| deferred.len() >= DEFERRED_LIMIT)
             || self.routing.route_key(&self.views, plan, path, key, CROWD + 1).len() <= CROWD
         {
             return false;
