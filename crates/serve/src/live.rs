@@ -135,7 +135,7 @@ impl State {
         let &Transaction { position, xid, .. } = transaction;
         let touch = Arc::new(Touch { position, xid, select: path.select, value: change.value.clone() });
         let shared_plan = self.routing.plan(plan).expect("routing named it");
-        let covered = self.views.still_covers(shared_plan, &touch) && position == Position::default();
+        let covered = self.views.still_covers(shared_plan, &touch);
         if covered && !split && self.defer(plan, path, &change.key, &touch) {
             return;
         }
