@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 use crate::control::{Part, Peer};
 
 /// Processes in these roles are measured, but are not the engine's.
-pub const OUTSIDE_ENGINE: [&str; 4] = ["postgres", "walsender", "clients", "writers"];
+pub const OUTSIDE_ENGINE: [&str; 5] = ["postgres", "walsender", "clients", "writers", OTHERS];
+/// The rest of the machine, which shows whether the run had it to itself.
+const OTHERS: &str = "others";
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
@@ -51,6 +53,13 @@ impl Meter {
         }
         let mut reading = Reading::new();
         self.processes.values().for_each(|(role, usage)| add(&mut reading, role, *usage));
+        if let Some(mut others) = machine_usage() {
+            for usage in reading.values() {
+                others.user_seconds -= usage.user_seconds;
+                others.system_seconds -= usage.system_seconds;
+            }
+            add(&mut reading, OTHERS, others);
+        }
         for (role, folder) in folders {
             add(&mut reading, role, Usage { disk_bytes: disk_bytes(folder), ..Usage::default() });
         }
@@ -76,6 +85,17 @@ pub fn usage_of(pid: u32) -> Option<Usage> {
         resident_bytes: field(24)? * sysconf(SysconfVar::PAGE_SIZE).ok()?? as u64,
         ..Usage::default()
     })
+}
+
+fn machine_usage() -> Option<Usage> {
+    let stat = fs::read_to_string("/proc/stat").ok()?;
+    let ticks = sysconf(SysconfVar::CLK_TCK).ok()?? as f64;
+    let seconds: Vec<f64> = stat.split_whitespace().skip(1).map_while(|field| field.parse().ok()).collect();
+    let &[user, nice, system, _idle, _disk, interrupts, soft_interrupts, ..] = &seconds[..] else {
+        return None;
+    };
+    let system_seconds = (system + interrupts + soft_interrupts) / ticks;
+    Some(Usage { user_seconds: (user + nice) / ticks, system_seconds, ..Usage::default() })
 }
 
 fn disk_bytes(folder: &Path) -> u64 {

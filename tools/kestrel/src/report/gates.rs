@@ -233,10 +233,12 @@ fn stalled(results: &Results) -> Vec<Check> {
     let third = samples.len() / 3;
     let total = |from: usize| samples[from..from + third].iter().map(engine_bytes).sum::<Option<f64>>();
     let (middle, last) = (total(third), total(samples.len() - third));
+    let evicted = results.counters.get(r#"sharedview_evictions_total{reason="stalled"}"#).copied();
+    let evicted = evicted.or((!results.counters.is_empty()).then_some(0.0));
     let change = middle.zip(last).map(|(middle, last)| (last / middle - 1.0).abs() * 100.0);
     vec![
         at_most("memory, middle to last third, %", change, 10.0),
-        at_least("readers cut loose", results.evictions, 1.0),
+        at_least("readers cut loose", evicted, 1.0),
     ]
 }
 

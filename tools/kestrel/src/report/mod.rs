@@ -19,6 +19,9 @@ use crate::run::faults::Injected;
 use crate::run::options::Options;
 use crate::source::History;
 
+/// The engine's own, by Prometheus series.
+pub type Counters = std::collections::BTreeMap<String, f64>;
+
 /// The run at the start of one of its seconds.
 pub struct Sample {
     pub at: i64,
@@ -43,7 +46,8 @@ pub struct Results {
     pub first_syncs: Vec<FirstSync>,
     pub recoveries: Vec<Recovery>,
     pub refetched_at: Vec<i64>,
-    pub evictions: Option<f64>,
+    /// Summed over the nodes.
+    pub counters: Counters,
     pub source_connections: Option<i64>,
     pub idle_connection_bytes: Option<f64>,
     pub gathered_seconds: f64,
@@ -104,6 +108,7 @@ impl Results {
                 "asked": column(|row| row.2),
                 "gates": gates,
                 "details": details,
+                "counters": self.counters,
             });
             std::fs::write(path, format!("{json:#}\n"))?;
         }

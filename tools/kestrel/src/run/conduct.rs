@@ -12,7 +12,7 @@ use crate::meter::{self, Reading};
 use crate::model::crowd::Subscription;
 use crate::model::profile::SECOND;
 use crate::model::traffic::WARM_UP;
-use crate::report::{Sample, engine_bytes, engine_cores};
+use crate::report::{Counters, Sample, engine_bytes, engine_cores};
 use crate::source::{History, ProducerRequest};
 use crate::{now, sleep_until};
 
@@ -28,7 +28,7 @@ pub struct Conducted {
     pub injected: Vec<Injected>,
     pub history: History,
     pub last: Progress,
-    pub evictions: Option<f64>,
+    pub counters: Counters,
     pub source_connections: Option<i64>,
     pub real: RealOutcome,
 }
@@ -98,7 +98,7 @@ impl Stage {
         let start = now() + WARM_UP + SECOND / 2;
         let writing = self.start_writing(start - WARM_UP, start + i64::from(seconds) * SECOND)?;
         let (mut samples, mut injected) = (Vec::new(), Vec::<Injected>::new());
-        let (mut evictions, mut source_connections) = (Vec::new(), None);
+        let (mut counted, mut source_connections) = (Vec::new(), None);
         for second in 0..=seconds {
             sleep_until(start + i64::from(second) * SECOND).await;
             let progress =
@@ -106,7 +106,7 @@ impl Stage {
             samples.push(Sample { at: now(), usage: self.read_meters().await?, progress });
             self.show(second, &samples);
             if second == self.load.profile.seconds {
-                evictions = self.deployment.evictions().await;
+                counted = self.deployment.counters().await;
                 if let Some(database) = &self.database {
                     source_connections = database.engine_connections().await.ok();
                 }
@@ -130,13 +130,16 @@ impl Stage {
         self.producer = producer;
         let last = self.drain().await?;
         // A node that has since been killed counts with what it said before.
-        let counts = self.deployment.evictions().await.into_iter().zip(evictions);
-        let evictions = counts.filter_map(|(now, before)| now.or(before)).reduce(|sum, count| sum + count);
+        let nodes = self.deployment.counters().await.into_iter().zip(counted);
+        let mut counters = Counters::new();
+        for (series, value) in nodes.filter_map(|(now, before)| now.or(before)).flatten() {
+            *counters.entry(series).or_default() += value;
+        }
         let real = match real {
             Some(real) => real.finish().await?,
             None => RealOutcome::default(),
         };
-        Ok(Conducted { start, samples, injected, history, last, evictions, source_connections, real })
+        Ok(Conducted { start, samples, injected, history, last, counters, source_connections, real })
     }
 
     async fn drain(&mut self) -> Result<Progress> {

@@ -13,6 +13,7 @@ use tokio::net::TcpStream;
 
 use super::options::Options;
 use crate::client::worker::MOST_SOCKETS;
+use crate::report::Counters;
 
 #[derive(Default)]
 pub struct Deployment {
@@ -123,14 +124,18 @@ impl Deployment {
         Ok(())
     }
 
-    /// Each serve node's count of stalled readers that it cut loose, or `None` if it does not answer.
-    pub async fn evictions(&self) -> Vec<Option<f64>> {
-        let count = |text: String| {
-            let stalled =
-                |line: &&str| line.starts_with("sharedview_evictions_total") && line.contains("stalled");
-            text.lines().filter(stalled).filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum()
+    /// Each node's counters, or `None` if it does not answer.
+    pub async fn counters(&self) -> Vec<Option<Counters>> {
+        let counter = |line: &str| {
+            let (series, value) = line.rsplit_once(' ')?;
+            let name = series.split('{').next().filter(|name| name.starts_with("sharedview_"))?;
+            let counts = ["_total", "_sum", "_count"].iter().any(|ending| name.ends_with(ending));
+            counts.then_some((series.to_owned(), value.parse().ok()?))
         };
-        join_all(self.nodes.iter().map(async |node| get(*node, "/metrics").await.ok().map(count))).await
+        let others = self.store.iter().chain(&self.ingest).map(|node| ([127, 0, 0, 1], node.port()).into());
+        let scrape =
+            async |node| Some(get(node, "/metrics").await.ok()?.lines().filter_map(counter).collect());
+        join_all(self.nodes.iter().copied().chain(others).map(scrape)).await
     }
 
     /// The nodes that nothing listens at any more.

@@ -18,7 +18,7 @@ const ASKED_OF_POSTGRES: usize = 100;
 
 impl Stage {
     pub(super) async fn gather_results(mut self, conducted: Conducted) -> Result<Results> {
-        let Conducted { start, samples, injected, mut history, last, evictions, source_connections, real } =
+        let Conducted { start, samples, injected, mut history, last, counters, source_connections, real } =
             conducted;
         let mut killed_nodes = self.deployment.dead_nodes().await;
         killed_nodes
@@ -74,7 +74,7 @@ impl Stage {
             timings,
             verdict,
             real,
-            evictions,
+            counters,
             source_connections,
             subscriptions,
             clients_checked,
