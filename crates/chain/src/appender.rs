@@ -13,7 +13,7 @@ use serde::Serialize;
 use sv_log::{Catalog, Epoch, Mark, Position};
 use sv_ports::LogError;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::backlog::Backlog;
 use crate::chain::Shared;
@@ -68,19 +68,29 @@ pub struct Appender {
     saved: Mark,
     end: Option<End>,
     catalog: Option<SavedCatalog>,
+    next_append: Instant,
     /// When the log passed some sequences, oldest first.
     milestones: VecDeque<(Instant, u64)>,
 }
 
 enum Step {
     Appended,
+    Early,
     Idle,
     Lost(&'static str),
 }
 
 impl Appender {
     pub fn new(shared: Arc<Shared>, epoch: Epoch, saved: Mark) -> Appender {
-        Appender { shared, epoch, saved, end: None, catalog: None, milestones: VecDeque::new() }
+        Appender {
+            shared,
+            epoch,
+            saved,
+            end: None,
+            catalog: None,
+            next_append: Instant::now(),
+            milestones: VecDeque::new(),
+        }
     }
 
     pub async fn run(
@@ -93,6 +103,7 @@ impl Appender {
         loop {
             match self.step(backlog, &released).await {
                 Ok(Step::Appended) => (sightings, failures) = (0, 0),
+                Ok(Step::Early) => sleep_until(self.next_append).await,
                 Ok(Step::Idle) => {
                     (sightings, failures) = (0, 0);
                     if timeout(IDLE_CHECK, published.notified()).await.is_err() {
@@ -137,13 +148,13 @@ impl Appender {
                 (_, None) => return Ok(Step::Lost("the saved log has been emptied or damaged")),
             },
         };
-        let tip = end.summary.tip;
+        let (tip, limit_bytes) = (end.summary.tip, piece_bytes(records.max_record_bytes()));
         self.saved = self.saved.max(tip.to);
         let group = {
             let mut backlog = backlog.lock();
             backlog.settle(tip.to);
             gauge!("sharedview_log_unsaved_bytes").set(backlog.unsaved_bytes() as f64);
-            backlog.after(tip.to, piece_bytes(records.max_record_bytes()))
+            backlog.after(tip.to, limit_bytes)
         };
         if group.as_ref().map_or(self.saved, |(links, _)| links[0].from) > tip.to {
             return Ok(Step::Lost("the saved log has lost its end"));
@@ -154,7 +165,13 @@ impl Appender {
             return Ok(Step::Idle);
         };
 
+        if Instant::now() < self.next_append && backlog.lock().unsaved_bytes() < limit_bytes {
+            self.end = Some(end);
+            return Ok(Step::Early);
+        }
+
         let started = Instant::now();
+        self.next_append = started + self.shared.config.save_interval;
         let bytes = links.iter().map(|link| link.bytes() as u64).sum();
         let catalog = Some(self.save_catalog(&mut end, catalog, bytes).await?);
         let tip = links.iter().fold(tip, |tip, link| tip.merge(link.tip));

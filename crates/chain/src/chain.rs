@@ -29,13 +29,20 @@ pub struct Config {
     /// How much is kept for replay. A reader that misses more starts afresh.
     pub max_age: Duration,
     pub max_bytes: u64,
+    /// The least time between appends, unless they are full. No reader waits for one.
+    pub save_interval: Duration,
     /// Tells this process from all others, and makes the random part of its epochs.
     pub seed: u64,
 }
 
 impl Default for Config {
     fn default() -> Config {
-        Config { max_age: Duration::from_secs(3600), max_bytes: 2 << 30, seed: rand::random() }
+        Config {
+            max_age: Duration::from_secs(3600),
+            max_bytes: 2 << 30,
+            save_interval: Duration::from_millis(50),
+            seed: rand::random(),
+        }
     }
 }
 
@@ -78,7 +85,8 @@ impl Chain {
     /// The log of a process that is alone, kept in a directory of its own.
     pub fn on_disk(directory: impl AsRef<Path>, config: Config) -> io::Result<Arc<Chain>> {
         let records = DiskRecords::open(directory.as_ref(), config.max_bytes)?;
-        Ok(Chain::new(Arc::new(records), None, config))
+        // After a crash nobody remembers what was broadcast and not saved, so keep that as short as can be.
+        Ok(Chain::new(Arc::new(records), None, Config { save_interval: Duration::ZERO, ..config }))
     }
 }
 

@@ -33,7 +33,11 @@ fn cpu_time(process: u32) -> f64 {
 }
 
 async fn connect(urls: String) -> Result<Arc<Chain>> {
-    Ok(Nats::connect(Options::new(urls)).await?.log(sv_chain::Config::default()))
+    let mut config = sv_chain::Config::default();
+    if let Ok(millis) = std::env::var("SAVE_MILLIS") {
+        config.save_interval = Duration::from_millis(millis.parse()?);
+    }
+    Ok(Nats::connect(Options::new(urls)).await?.log(config))
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -41,7 +45,9 @@ async fn main() -> Result<()> {
     if let Ok(urls) = std::env::var("FOLLOW") {
         return read(urls).await;
     }
-    for (interval_millis, fault) in [(2, "none"), (10, "none"), (25, "none"), (10, "kill"), (10, "pause")] {
+    let runs = [(10, "none"), (2, "none"), (25, "none"), (10, "kill"), (10, "pause")];
+    let count = std::env::var("RUNS").map_or(Ok(runs.len()), |count| count.parse())?;
+    for (interval_millis, fault) in runs.into_iter().take(count) {
         write(interval_millis, fault).await?;
     }
     Ok(())

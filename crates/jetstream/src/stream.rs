@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use sv_chain::{Freshness, Records, Stored};
 use sv_ports::LogError;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::max_message_bytes;
 
@@ -145,6 +145,8 @@ impl Records for StreamRecords {
     async fn append(&self, after: u64, record: Bytes) -> Result<u64, LogError> {
         if after == 0 {
             within(CREATION_PATIENCE, self.create()).await?;
+            // The other servers learn a moment later where to send to a new stream.
+            sleep(Duration::from_millis(100)).await;
         }
         let message = PublishMessage::build().payload(record).expected_last_subject_sequence(after);
         let append = async {
