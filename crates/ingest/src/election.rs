@@ -129,7 +129,10 @@ impl Candidate {
                 self.evictions += 1;
                 // This starts the other standbys' wait again, so that they do not evict this one in turn.
                 self.log.pulse();
-                return Ok(self.source.open(true).await?);
+                match self.source.open(true).await {
+                    Err(IngestError::NotLeader) => patience = self.patience(),
+                    opened => return Ok(opened?),
+                }
             } else if patience.is_zero() {
                 patience = self.patience();
             }
