@@ -121,7 +121,7 @@ impl Follower {
             link.tip.epoch == *epoch && (link.from == *mark || link.continues(*mark))
         };
         let Some((epoch, mark)) = self.place.filter(fits) else { return Ok(None) };
-        let batch = arrival.batch().map_err(|error| error.to_string())?;
+        let batch = arrival.batch().as_ref().map_err(|error| error.to_string())?;
         // A leader proves the source against all that it knows was broadcast. This reader may have heard
         // more from the last one, which a restored source no longer has.
         let behind = batch.transactions.iter().take_while(|it| it.position <= mark.position).last();
@@ -133,7 +133,7 @@ impl Follower {
         }
         self.last = batch.transactions.last().map(Anchor::of).or(previous).or(self.last);
         (self.place, self.failures) = (Some((epoch, batch.to)), 0);
-        Ok(Some(if batch.from == mark { batch } else { Arc::new(batch.after(mark)) }))
+        Ok(Some(if batch.from == mark { batch.clone() } else { Arc::new(batch.after(mark)) }))
     }
 
     /// While this epoch is being broadcast there is no need to ask about it. A newer one will be heard again.

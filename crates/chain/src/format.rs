@@ -42,13 +42,15 @@ pub struct Link {
     /// The last transaction at or before `from`, unless the writer began without knowing it.
     pub previous: Option<Anchor>,
     pub tip: Tip,
+    pub decoded_bytes: u32,
     pub encoded: Bytes,
 }
 
 impl Link {
     pub fn new(batch: &Batch, previous: Option<Anchor>, anchor: Anchor) -> Link {
         let tip = Tip { epoch: batch.epoch, to: batch.to, anchor };
-        Link { from: batch.from, previous, tip, encoded: batch.encode() }
+        let decoded_bytes = batch.bytes().try_into().unwrap_or(u32::MAX);
+        Link { from: batch.from, previous, tip, decoded_bytes, encoded: batch.encode() }
     }
 
     /// Whether a reader at `mark` can take this next.

@@ -1,53 +1,39 @@
-//! The latest broadcasts, shared by a process's followers, so that those who keep up share one decoding.
+//! The latest broadcasts, shared by a process's followers, so that each batch is decoded once at most.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use sv_log::{Batch, DecodeError, Epoch, Mark};
 use tokio::time::Instant;
 
 use crate::format::{Link, Tip};
 
-/// About three seconds at full load. A follower that falls further behind replays.
-const MAX_BYTES: usize = 16 << 20;
+/// About two seconds at full load. A follower that falls further behind replays.
+const MAX_BYTES: usize = 32 << 20;
 const MAX_ARRIVALS: usize = 4096;
-/// Decoded batches are three times the size, and rows that are freed while still in the cache cost less.
-const KEPT_DECODED: usize = 4;
 /// An older heartbeat no longer shows that the source is there.
 const HEARTBEAT_LIFE: Duration = Duration::from_secs(1);
-
-enum Decoded {
-    NotYet,
-    Shared(Arc<Batch>),
-    /// A follower that is this far behind decodes for itself.
-    Forgotten,
-}
 
 pub struct Arrival {
     pub link: Link,
     at: Instant,
-    decoded: Mutex<Decoded>,
+    batch: OnceLock<Result<Arc<Batch>, DecodeError>>,
 }
 
 impl Arrival {
     /// The publisher's own process has the batch already.
     pub fn new(link: Link, batch: Option<Arc<Batch>>) -> Arc<Arrival> {
-        let decoded = Mutex::new(batch.map_or(Decoded::NotYet, Decoded::Shared));
-        Arc::new(Arrival { link, at: Instant::now(), decoded })
+        let batch = batch.map_or_else(OnceLock::new, |batch| Ok(batch).into());
+        Arc::new(Arrival { link, at: Instant::now(), batch })
     }
 
-    pub fn batch(&self) -> Result<Arc<Batch>, DecodeError> {
-        let mut decoded = self.decoded.lock();
-        if let Decoded::NotYet = *decoded {
-            *decoded = Decoded::Shared(Arc::new(self.link.decode()?));
-        }
-        if let Decoded::Shared(batch) = &*decoded {
-            return Ok(batch.clone());
-        }
-        drop(decoded);
-        self.link.decode().map(Arc::new)
+    pub fn batch(&self) -> &Result<Arc<Batch>, DecodeError> {
+        self.batch.get_or_init(|| self.link.decode().map(Arc::new))
+    }
+
+    fn bytes(&self) -> usize {
+        self.link.bytes() + self.link.decoded_bytes as usize
     }
 }
 
@@ -76,16 +62,13 @@ pub struct Heard {
 impl Heard {
     pub fn push(&mut self, arrival: Arc<Arrival>) {
         self.note(arrival.link.tip);
-        while self.arrivals.len() >= MAX_ARRIVALS || self.bytes + arrival.link.bytes() > MAX_BYTES {
+        while self.arrivals.len() >= MAX_ARRIVALS || self.bytes + arrival.bytes() > MAX_BYTES {
             let Some(oldest) = self.arrivals.pop_front() else { break };
-            self.bytes -= oldest.link.bytes();
+            self.bytes -= oldest.bytes();
             self.dropped += 1;
         }
-        self.bytes += arrival.link.bytes();
+        self.bytes += arrival.bytes();
         self.arrivals.push_back(arrival);
-        if let Some(older) = self.arrivals.iter().nth_back(KEPT_DECODED) {
-            *older.decoded.lock() = Decoded::Forgotten;
-        }
     }
 
     pub fn note(&mut self, tip: Tip) {
