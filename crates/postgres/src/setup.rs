@@ -166,12 +166,10 @@ pub async fn drop_slot(connection: &mut Connection, slot: &str) -> Result<()> {
 pub async fn evict(connection: &mut Connection, slot: &str, holder: u32) -> Result<()> {
     let holding = "FROM pg_replication_slots WHERE slot_name = $1 AND active_pid = $2";
     let parameters = [slot, &holder.to_string()];
-    connection.execute(&format!("SELECT pg_terminate_backend(active_pid) {holding}"), &parameters).await?;
+    // Once is not enough: a walsender whose socket is full blocks again, on telling its client why it ends.
+    let terminate = format!("SELECT to_json(count(pg_terminate_backend(active_pid)) > 0) {holding}");
     for _ in 0..400 {
-        if !connection
-            .json::<bool>(&format!("SELECT to_json(EXISTS (SELECT {holding}))"), &parameters)
-            .await?
-        {
+        if !connection.json::<bool>(&terminate, &parameters).await? {
             return Ok(());
         }
         tokio::time::sleep(Duration::from_millis(5)).await;
