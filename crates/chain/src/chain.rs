@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use sv_log::{Checkpoint, DecodeError, Epoch, Mark};
-use sv_ports::{Anchor, Log, LogError, LogEvent, LogWriter, Publisher, Saved, Tail};
+use sv_ports::{Anchor, Log, LogError, LogEvent, LogWriter, Publisher, Saved, SharedReading, Tail};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -23,6 +23,9 @@ use crate::format::{Assembler, Broadcast, Link, Payload, Summary, Tip, seal, uns
 use crate::heard::{Arrival, Heard};
 use crate::publisher::ChainPublisher;
 use crate::{Freshness, Network, Records, replay};
+
+/// Each reading fetches a whole record, and every client of a dead node may ask for one at once.
+const EPOCH_READING_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -52,6 +55,7 @@ pub struct Shared {
     pub network: Option<Arc<dyn Network>>,
     pub heard: watch::Sender<Heard>,
     pulses: Arc<AtomicU64>,
+    current_epoch: SharedReading<Result<Option<Epoch>, LogError>>,
     _listener: JoinSet<()>,
 }
 
@@ -79,7 +83,9 @@ impl Chain {
         if let Some(network) = &network {
             listener.spawn(listen(network.listen(), config.seed, heard.clone(), pulses.clone()));
         }
-        Arc::new(Chain(Arc::new(Shared { config, records, network, heard, pulses, _listener: listener })))
+        let current_epoch = SharedReading::new(EPOCH_READING_INTERVAL);
+        let shared = Shared { config, records, network, heard, pulses, current_epoch, _listener: listener };
+        Arc::new(Chain(Arc::new(shared)))
     }
 
     /// The log of a process that is alone, kept in a directory of its own.
@@ -130,8 +136,11 @@ impl Log for Chain {
     }
 
     async fn current_epoch(&self) -> Result<Option<Epoch>, LogError> {
-        let (_, summary) = replay::end(&*self.0.records, Freshness::Latest).await?;
-        Ok(summary.map(|summary| summary.tip.epoch))
+        let read = async {
+            let (_, summary) = replay::end(&*self.0.records, Freshness::Latest).await?;
+            Ok(summary.map(|summary| summary.tip.epoch))
+        };
+        self.0.current_epoch.get(read).await
     }
 }
 

@@ -2,14 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use sv_log::{Arrangement, ArrangementId, Batch, Catalog, Epoch, Position, TableId, TableName};
-use sv_ports::{Fact, IngestError, SourceSession};
+use sv_ports::{Fact, IngestError, SharedReading, SourceSession};
 use tokio::sync::{Semaphore, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Config;
 use crate::facts::{MAX_ARRANGEMENTS_PER_TABLE, arrangement_count, earliest_start};
@@ -55,13 +54,6 @@ struct Usage {
     abandoning: BTreeSet<ArrangementId>,
 }
 
-/// The last reading of the source's head, and which reading it was.
-struct Head {
-    round: u64,
-    position: Result<Position, IngestError>,
-    next_at: Instant,
-}
-
 pub struct Term {
     pub epoch: Epoch,
     pub session: Arc<dyn SourceSession>,
@@ -74,8 +66,7 @@ pub struct Term {
     arrangings: Flights<Vec<Arrangement>>,
     deletions: Flights<(TableId, Option<u64>)>,
     usage: Mutex<Usage>,
-    head: tokio::sync::Mutex<Head>,
-    head_rounds: AtomicU64,
+    head: SharedReading<Result<Position, IngestError>>,
 }
 
 impl Term {
@@ -93,8 +84,7 @@ impl Term {
             arrangings: Flights::new(),
             deletions: Flights::new(),
             usage: Mutex::default(),
-            head: Head { round: 0, position: Ok(Position::default()), next_at: Instant::now() }.into(),
-            head_rounds: AtomicU64::new(0),
+            head: SharedReading::new(HEAD_INTERVAL),
             epoch,
             session,
             config,
@@ -215,18 +205,8 @@ impl Term {
         self.deletions.share((id, query), delete).await
     }
 
-    /// Callers share a reading, but only one that began after they called.
     pub async fn head(&self) -> Result<Position, IngestError> {
-        let begun = self.head_rounds.load(Ordering::SeqCst);
-        let mut head = self.head.lock().await;
-        if head.round <= begun {
-            sleep_until(head.next_at).await;
-            head.next_at = Instant::now() + HEAD_INTERVAL;
-            let round = self.head_rounds.fetch_add(1, Ordering::SeqCst) + 1;
-            head.position = self.while_leading(self.session.head()).await;
-            head.round = round;
-        }
-        head.position.clone()
+        self.head.get(self.while_leading(self.session.head())).await
     }
 
     /// The slot stays behind the newest transaction, so an idle source needs one now and then. One at

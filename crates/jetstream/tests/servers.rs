@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use script::{Reader, Writer};
 use sv_chain::{Chain, Config};
 use sv_jetstream::{Nats, Options};
-use sv_ports::{LogError, LogEvent, LogWriter};
+use sv_ports::{Log, LogError, LogEvent, LogWriter};
 use sv_testbed::{NatsOptions, eventually};
 use tokio::time::{sleep, timeout};
 
@@ -38,6 +38,10 @@ async fn rows_larger_than_a_message_pass_and_a_reader_that_missed_too_much_start
     writer.row_bytes = 5 << 20;
     writer.save(3).await;
     live.reach(4).await;
+    // As when a dead node's clients arrive. Asking for each would be gigabytes.
+    let log = process(servers.url()).await?;
+    let epochs = futures::future::try_join_all((0..15_000).map(|_| log.current_epoch())).await?;
+    assert!(epochs.iter().all(|epoch| *epoch == Some(writer.epoch)));
     drop(writer);
     Reader::new(&*process(servers.url()).await?, start).reach(4).await;
 

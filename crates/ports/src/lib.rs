@@ -9,12 +9,14 @@
 
 mod ingest;
 mod log;
+mod reading;
 mod shard;
 mod source;
 mod store;
 
 pub use ingest::{Fill, FillPart, FillRequest, Ingest, IngestError, Priority};
 pub use log::{Anchor, Log, LogError, LogEvent, LogWriter, Publisher, Saved, Tail};
+pub use reading::SharedReading;
 pub use shard::{CopyStatus, NoPeers, NodeId, Peers, SHARDS, Shard, ShardSet, StoreCopy, group_hash};
 pub use source::{Fact, Opened, Rewritten, Source, SourceEvent, SourceSession};
 pub use store::{Cursor, Item, Page, Read, Store, StoreError, Want};
