@@ -29,9 +29,7 @@ async fn main() -> Result<()> {
 }
 
 async fn ingest(database: String, nats: String) -> Result<()> {
-    let config =
-        sv_postgres::Config { slot: std::env::var("SLOT").ok(), ..sv_postgres::Config::new(database) };
-    let source = Arc::new(PostgresSource::new(config)?);
+    let source = Arc::new(PostgresSource::new(sv_postgres::Config::new(database))?);
     let log = Nats::connect(Options::new(nats)).await?.log(sv_chain::Config::default());
     let ingester = Ingester::start(sv_ingest::Config::default(), source, log);
     loop {
@@ -51,16 +49,12 @@ async fn write(url: String) -> Result<()> {
 }
 
 async fn run(pause: bool) -> Result<()> {
-    let own_slots = std::env::var("OWN_SLOTS").is_ok();
     let (postgres, nats) = (Postgres::start().await?, sv_testbed::Nats::start(3).await?);
     postgres.execute("CREATE TABLE tasks (id bigserial PRIMARY KEY, title text)").await?;
     let (scratch, mut ingesters) = (Scratch::new("failover")?, Vec::new());
     for name in ["first", "second"] {
         let mut command = Command::new(std::env::current_exe()?);
         command.env("DATABASE", postgres.url()).env("NATS", nats.url());
-        if own_slots {
-            command.env("SLOT", name);
-        }
         ingesters.push(Process::spawn(&mut command, &scratch.join(name))?);
         sleep(Duration::from_secs(5)).await;
     }
