@@ -51,7 +51,8 @@ pub fn spawn(
     tokio::spawn(async move {
         let mut status = interval(STATUS_INTERVAL);
         status.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut stream = Stream { connection, session: &shared, status, position: shared.held.start };
+        let mut stream =
+            Stream { connection, session: &shared, status, position: shared.held.start, last_read: 0 };
         let error = tokio::select! {
             Err(error) = shared.during(stream.run(&sender)) => error,
             () = sender.closed() => Error::SlotTaken,
@@ -69,6 +70,7 @@ struct Stream<'a> {
     status: Interval,
     /// Everything up to here has been decoded.
     position: Position,
+    last_read: usize,
 }
 
 impl Stream<'_> {
@@ -132,11 +134,18 @@ impl Stream<'_> {
 
     async fn read(&mut self) -> Result<()> {
         *self.session.heard.lock() = Instant::now();
+        let pause = crate::knob("pause");
+        if pause > 0 {
+            // Go on while the last read was large, since more is then queued behind it.
+            if self.last_read < crate::knob("large").max(1) as usize * 1024 {
+                tokio::time::sleep(Duration::from_millis(pause - 1)).await;
+            }
+        }
         loop {
             tokio::select! {
                 biased;
                 _ = self.status.tick() => self.send_status().await?,
-                count = self.connection.read_more() => return count.map(drop),
+                count = self.connection.read_more() => return count.map(|count| self.last_read = count),
             }
             if self.session.heard.lock().elapsed() > SILENCE_LIMIT {
                 return Err(Error::Unavailable("the replication connection has gone silent".into()));
@@ -160,7 +169,11 @@ impl Stream<'_> {
         let acknowledged = Position(self.session.acknowledged.load(Ordering::Relaxed));
         let forgettable = acknowledged.min(self.session.doubts.lock().visible_through());
         // Postgres names the first byte that is still wanted.
-        let [written, flushed] = [self.position, forgettable].map(|position| (position.0 + 1).to_be_bytes());
+        let [written, flushed] = [
+            if crate::knob("quiet") > 0 { Position(self.position.0 + (1 << 30)) } else { self.position },
+            forgettable,
+        ]
+        .map(|position| (position.0 + 1).to_be_bytes());
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
         let (time, reply) = ((now - POSTGRES_EPOCH_MICROS).to_be_bytes(), [1]);
         self.connection

@@ -2,6 +2,7 @@
 //! text together with bound parameters, and a statement with its commit in one round trip.
 
 mod address;
+mod paced;
 mod reader;
 mod startup;
 mod tls;

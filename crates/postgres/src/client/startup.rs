@@ -1,9 +1,12 @@
 //! Opening a connection: the socket, the session's settings and authentication.
 
+use std::time::Duration;
+
 use postgres_protocol::authentication::{md5_hash, sasl};
 use postgres_protocol::message::frontend;
 use tokio::net::{TcpStream, UnixStream};
 
+use super::paced::Paced;
 use super::{Address, Connection, Reader, Socket, answered};
 use crate::error::{Error, Result, code};
 
@@ -37,16 +40,21 @@ const SETTINGS: &[(&str, &str)] = &[
 
 impl Connection {
     pub async fn open(address: &Address) -> Result<Connection> {
-        Connection::open_with(address, None).await
+        Connection::open_with(address, None, Duration::ZERO).await
     }
 
     pub async fn open_for_replication(address: &Address) -> Result<Connection> {
-        Connection::open_with(address, Some(("replication", "database"))).await
+        Connection::open_with(
+            address,
+            Some(("replication", "database")),
+            Duration::from_millis(crate::knob("rest")),
+        )
+        .await
     }
 
-    async fn open_with(address: &Address, extra: Option<(&str, &str)>) -> Result<Connection> {
+    async fn open_with(address: &Address, extra: Option<(&str, &str)>, rest: Duration) -> Result<Connection> {
         let open = async {
-            let (socket, binding) = open_socket(address).await?;
+            let (socket, binding) = open_socket(address, rest).await?;
             let mut connection = Connection::new(socket);
             let login = [("user", &*address.user), ("database", &*address.database)];
             let options = address.options.as_deref().map(|options| ("options", options));
@@ -108,13 +116,17 @@ impl Connection {
     }
 }
 
-async fn open_socket(address: &Address) -> Result<(Box<dyn Socket>, Option<Vec<u8>>)> {
+async fn open_socket(address: &Address, rest: Duration) -> Result<(Box<dyn Socket>, Option<Vec<u8>>)> {
     if address.host.starts_with('/') {
         let socket = UnixStream::connect(format!("{}/.s.PGSQL.{}", address.host, address.port)).await?;
         return Ok((Box::new(socket), None));
     }
     let socket = TcpStream::connect((&*address.host, address.port)).await?;
     socket.set_nodelay(true)?;
+    if crate::knob("window") > 0 {
+        socket2::SockRef::from(&socket).set_recv_buffer_size(crate::knob("window") as usize * 1024)?;
+    }
+    let socket = Paced::new(socket, rest);
     match &address.tls {
         Some(tls) => tls.negotiate(socket, &address.host).await,
         None => Ok((Box::new(socket), None)),

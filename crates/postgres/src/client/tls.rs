@@ -11,10 +11,10 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use super::Socket;
+use super::paced::Paced;
 use crate::error::{Error, Result};
 
 pub struct Tls {
@@ -51,7 +51,7 @@ impl Tls {
     /// Also returns the data that binds a SCRAM exchange to this channel, if it is encrypted.
     pub async fn negotiate(
         &self,
-        mut socket: TcpStream,
+        mut socket: Paced,
         host: &str,
     ) -> Result<(Box<dyn Socket>, Option<Vec<u8>>)> {
         let mut request = bytes::BytesMut::new();

@@ -1,0 +1,167 @@
+//! How fast single-row commits get from Postgres to the source's events, and at what cost to each side.
+//!
+//! `cargo bench -p sv-postgres`. Each argument after `--` is added to the URL for a run of its own, as in
+//! `-- sslmode=disable sslmode=require`. CPU times need Linux.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use futures::StreamExt;
+use sv_log::{Catalog, TableName};
+use sv_ports::{Fact, Opened, Source, SourceEvent};
+use sv_postgres::{Config, PostgresSource};
+use sv_testbed::{Postgres, PostgresOptions, eventually};
+
+const BACKLOG: u32 = 200_000;
+const RATE: u32 = 25_000;
+const LIVE_SECONDS: u32 = 4;
+const WRITERS: u32 = 8;
+const ROUNDS: usize = 3;
+
+/// Each writer keeps to a schedule of its own, inside the server.
+const SCHEMA: &str = "
+    CREATE TABLE tasks (id int8 PRIMARY KEY, project_id int8, assignee_id int8, label_id int8, title text,
+        status text, priority int, updated_at timestamptz) WITH (fillfactor = 70, autovacuum_enabled = off);
+    INSERT INTO tasks SELECT g, g / 100, g % 977, g % 13, repeat(md5(g::text), 3), 'open', 0, now()
+        FROM generate_series(0, 99999) g;
+    CREATE PROCEDURE write(writer int, commits int, rate float8) LANGUAGE plpgsql AS $$
+    DECLARE started timestamptz := clock_timestamp(); ahead float8;
+    BEGIN
+        FOR step IN 1..commits LOOP
+            UPDATE tasks SET priority = step, updated_at = now() WHERE id = writer * 10000 + step * 37 % 10000;
+            COMMIT;
+            ahead := step / rate - date_part('epoch', clock_timestamp() - started);
+            IF ahead > 0 THEN PERFORM pg_sleep(ahead); END IF;
+        END LOOP;
+    END $$";
+
+/// One thread, so that its CPU time is the engine's.
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<()> {
+    let mut variants: Vec<String> = std::env::args().filter(|argument| argument.contains('=')).collect();
+    if variants.is_empty() {
+        variants = vec!["sslmode=disable".into(), "sslmode=require".into()];
+    }
+    let options = PostgresOptions { tls: true, ..Default::default() }.set("max_wal_size", "10GB");
+    let postgres = Postgres::start_with(options).await?;
+    postgres.execute(SCHEMA).await?;
+    let catalog = join(&postgres).await?;
+
+    write(&postgres, BACKLOG, u32::MAX).await?;
+    for variant in variants.iter().cycle().take(ROUNDS * variants.len()) {
+        let mut opened = open(&postgres, variant, &catalog).await?;
+        if variant.contains("sql=") {
+            drop(opened);
+            println!("drain {variant}: {}", poll_through_sql(&postgres, "peek", BACKLOG).await?.0);
+            continue;
+        }
+        println!("drain {variant}: {}", consume(&postgres, &mut opened, BACKLOG).await?.0);
+    }
+    for variant in variants.iter().cycle().take(ROUNDS * variants.len()) {
+        eventually("the slot", Duration::from_secs(10), || {
+            postgres.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+        })
+        .await?;
+        let mut opened = open(&postgres, variant, &catalog).await?;
+        let commits = RATE * LIVE_SECONDS;
+        let reading = async {
+            if variant.contains("sql=") {
+                drop(opened);
+                return poll_through_sql(&postgres, "get", commits).await;
+            }
+            consume(&postgres, &mut opened, commits).await
+        };
+        let ((), (costs, mut lags)) = tokio::try_join!(write(&postgres, commits, RATE), reading)?;
+        lags.sort_unstable();
+        let [p50, p99] = [50, 99].map(|percent| lags[lags.len() * percent / 100] as f64 / 1e3);
+        println!("live {variant}: {costs}, lag p50 {p50:.1} ms, p99 {p99:.1} ms");
+    }
+    Ok(())
+}
+
+async fn open(postgres: &Postgres, variant: &str, catalog: &Arc<Catalog>) -> Result<Opened> {
+    let source = PostgresSource::new(Config::new(format!("{}?{variant}", postgres.url())))?;
+    sv_postgres::experiment(variant);
+    let opened = source.open(true).await?;
+    opened.session.follow(catalog.clone());
+    Ok(opened)
+}
+
+async fn join(postgres: &Postgres) -> Result<Arc<Catalog>> {
+    let mut opened = open(postgres, "", &Arc::default()).await?;
+    opened.session.join(TableName { schema: "public".into(), name: "tasks".into() }).await?;
+    loop {
+        for event in opened.events.next().await.context("the stream ended")?? {
+            if let SourceEvent::Fact(Fact::Joined(table)) = event {
+                return Ok(Arc::new(Catalog {
+                    tables: [(table.id, Arc::new(table))].into(),
+                    ..Default::default()
+                }));
+            }
+        }
+    }
+}
+
+async fn write(postgres: &Postgres, commits: u32, rate: u32) -> Result<()> {
+    let writer = async |writer| {
+        postgres.execute(&format!("CALL write({writer}, {}, {})", commits / WRITERS, rate / WRITERS)).await
+    };
+    futures::future::try_join_all((0..WRITERS).map(writer)).await.map(drop)
+}
+
+/// Returns the rate and costs, and each commit's lag in microseconds.
+async fn consume(postgres: &Postgres, opened: &mut Opened, commits: u32) -> Result<(String, Vec<i64>)> {
+    let client = postgres.connect().await?;
+    let walsender: i32 = client.query_one("SELECT active_pid FROM pg_replication_slots", &[]).await?.get(0);
+    let (started, engine_before) = (Instant::now(), cpu_micros("thread-self")?);
+    let (mut lags, mut committed_at) = (Vec::new(), 0);
+    while lags.len() < commits as usize {
+        let events = opened.events.next().await.context("the stream ended")??;
+        let now = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as i64;
+        for event in events {
+            match event {
+                SourceEvent::Begin(anchor) => committed_at = anchor.committed_at,
+                SourceEvent::Change(_) => lags.push(now - committed_at),
+                _ => {}
+            }
+        }
+    }
+    let commits = f64::from(commits);
+    let rate = commits / started.elapsed().as_secs_f64();
+    let engine = (cpu_micros("thread-self")? - engine_before) / commits;
+    let walsender = cpu_micros(&walsender.to_string())? / commits;
+    Ok((format!("{rate:.0} commits/s, µs of CPU each: walsender {walsender:.1}, engine {engine:.2}"), lags))
+}
+
+/// The alternative to a walsender. It only counts the messages, which flatters the engine's share.
+async fn poll_through_sql(postgres: &Postgres, verb: &str, commits: u32) -> Result<(String, Vec<i64>)> {
+    let client = postgres.connect().await?;
+    while client.query_one("SELECT active FROM pg_replication_slots", &[]).await?.get(0) {}
+    let backend: i32 = client.query_one("SELECT pg_backend_pid()", &[]).await?.get(0);
+    let sql = format!(
+        "SELECT data FROM pg_logical_slot_{verb}_binary_changes('sharedview_5', NULL, NULL, \
+        'proto_version', '1', 'publication_names', 'sharedview')"
+    );
+    let (started, mut lags, mut committed_at, mut calls) = (Instant::now(), Vec::new(), 0, 0);
+    while lags.len() < commits as usize {
+        let rows = client.query(&sql, &[]).await?;
+        let now = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as i64 - 946_684_800_000_000;
+        for row in &rows {
+            match row.get::<_, &[u8]>(0) {
+                begin @ [b'B', ..] => committed_at = i64::from_be_bytes(begin[9..17].try_into()?),
+                [b'U', ..] => lags.push(now - committed_at),
+                _ => {}
+            }
+        }
+        calls += 1;
+    }
+    let rate = f64::from(commits) / started.elapsed().as_secs_f64();
+    let backend = cpu_micros(&backend.to_string())? / f64::from(commits);
+    Ok((format!("{rate:.0} commits/s in {calls} calls, µs of CPU each: backend {backend:.1}"), lags))
+}
+
+fn cpu_micros(process: &str) -> Result<f64> {
+    let statistics = std::fs::read_to_string(format!("/proc/{process}/schedstat"))?;
+    Ok(statistics.split(' ').next().unwrap_or_default().parse::<f64>()? / 1e3)
+}
