@@ -51,11 +51,6 @@ async fn main() -> Result<()> {
     write(&postgres, BACKLOG, u32::MAX).await?;
     for variant in variants.iter().cycle().take(ROUNDS * variants.len()) {
         let mut opened = open(&postgres, variant, &catalog).await?;
-        if variant.contains("sql=") {
-            drop(opened);
-            println!("drain {variant}: {}", poll_through_sql(&postgres, "peek", BACKLOG).await?.0);
-            continue;
-        }
         println!("drain {variant}: {}", consume(&postgres, &mut opened, BACKLOG).await?.0);
     }
     for variant in variants.iter().cycle().take(ROUNDS * variants.len()) {
@@ -65,14 +60,8 @@ async fn main() -> Result<()> {
         .await?;
         let mut opened = open(&postgres, variant, &catalog).await?;
         let commits = RATE * LIVE_SECONDS;
-        let reading = async {
-            if variant.contains("sql=") {
-                drop(opened);
-                return poll_through_sql(&postgres, "get", commits).await;
-            }
-            consume(&postgres, &mut opened, commits).await
-        };
-        let ((), (costs, mut lags)) = tokio::try_join!(write(&postgres, commits, RATE), reading)?;
+        let ((), (costs, mut lags)) =
+            tokio::try_join!(write(&postgres, commits, RATE), consume(&postgres, &mut opened, commits))?;
         lags.sort_unstable();
         let [p50, p99] = [50, 99].map(|percent| lags[lags.len() * percent / 100] as f64 / 1e3);
         println!("live {variant}: {costs}, lag p50 {p50:.1} ms, p99 {p99:.1} ms");
@@ -82,7 +71,6 @@ async fn main() -> Result<()> {
 
 async fn open(postgres: &Postgres, variant: &str, catalog: &Arc<Catalog>) -> Result<Opened> {
     let source = PostgresSource::new(Config::new(format!("{}?{variant}", postgres.url())))?;
-    sv_postgres::experiment(variant);
     let opened = source.open(true).await?;
     opened.session.follow(catalog.clone());
     Ok(opened)
@@ -132,33 +120,6 @@ async fn consume(postgres: &Postgres, opened: &mut Opened, commits: u32) -> Resu
     let engine = (cpu_micros("thread-self")? - engine_before) / commits;
     let walsender = cpu_micros(&walsender.to_string())? / commits;
     Ok((format!("{rate:.0} commits/s, µs of CPU each: walsender {walsender:.1}, engine {engine:.2}"), lags))
-}
-
-/// The alternative to a walsender. It only counts the messages, which flatters the engine's share.
-async fn poll_through_sql(postgres: &Postgres, verb: &str, commits: u32) -> Result<(String, Vec<i64>)> {
-    let client = postgres.connect().await?;
-    while client.query_one("SELECT active FROM pg_replication_slots", &[]).await?.get(0) {}
-    let backend: i32 = client.query_one("SELECT pg_backend_pid()", &[]).await?.get(0);
-    let sql = format!(
-        "SELECT data FROM pg_logical_slot_{verb}_binary_changes('sharedview_5', NULL, NULL, \
-        'proto_version', '1', 'publication_names', 'sharedview')"
-    );
-    let (started, mut lags, mut committed_at, mut calls) = (Instant::now(), Vec::new(), 0, 0);
-    while lags.len() < commits as usize {
-        let rows = client.query(&sql, &[]).await?;
-        let now = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as i64 - 946_684_800_000_000;
-        for row in &rows {
-            match row.get::<_, &[u8]>(0) {
-                begin @ [b'B', ..] => committed_at = i64::from_be_bytes(begin[9..17].try_into()?),
-                [b'U', ..] => lags.push(now - committed_at),
-                _ => {}
-            }
-        }
-        calls += 1;
-    }
-    let rate = f64::from(commits) / started.elapsed().as_secs_f64();
-    let backend = cpu_micros(&backend.to_string())? / f64::from(commits);
-    Ok((format!("{rate:.0} commits/s in {calls} calls, µs of CPU each: backend {backend:.1}"), lags))
 }
 
 fn cpu_micros(process: &str) -> Result<f64> {

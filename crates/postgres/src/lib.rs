@@ -27,17 +27,3 @@ pub use config::Config;
 pub use doctor::{Finding, Severity, doctor};
 pub use setup::uninstall;
 pub use source::PostgresSource;
-
-static EXPERIMENT: parking_lot::Mutex<String> = parking_lot::Mutex::new(String::new());
-
-/// Chooses how the stream is read, for `benches/walsender.rs` to compare: `pause=MS`, `rest=MS`, `window=KB`, `quiet=1`.
-#[doc(hidden)]
-pub fn experiment(variant: &str) {
-    *EXPERIMENT.lock() = variant.to_owned();
-}
-
-fn knob(name: &str) -> u64 {
-    let variant = EXPERIMENT.lock();
-    let value = variant.split('&').find_map(|pair| pair.strip_prefix(name)?.strip_prefix('='));
-    value.and_then(|value| value.parse().ok()).unwrap_or(0)
-}

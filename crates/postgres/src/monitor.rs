@@ -4,11 +4,12 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use serde::Deserialize;
 use sv_log::TableId;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::client::{Connection, answered, array};
 use crate::doctor::counts_us_as_standby;
@@ -95,7 +96,7 @@ impl Monitor<'_> {
         self.session.doubts.lock().settle(&survey.snapshot);
         // Decoding a huge transaction can keep it from answering for a long time.
         if survey.walsender_is_busy {
-            *self.session.heard.lock() = Instant::now();
+            self.session.unanswered.store(0, Ordering::Relaxed);
         }
 
         self.checked.retain(|table, _| tables.binary_search(table).is_ok());

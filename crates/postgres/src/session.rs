@@ -1,6 +1,6 @@
 //! One tenure of the slot. When any part of it fails, all of it ends.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use sv_log::{Arrangement, Catalog, Key, Position, Table, TableName};
 use sv_ports::{Fact, Fill, IngestError, Priority, SourceSession};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::client::answered;
@@ -49,8 +49,8 @@ pub struct Shared {
     pub acknowledged: AtomicU64,
     pub decoded: watch::Sender<Position>,
     pub doubts: Mutex<Doubts>,
-    /// When the walsender was last known to be alive.
-    pub heard: Mutex<Instant>,
+    /// How many statuses have gone out since the walsender was last known to be alive.
+    pub unanswered: AtomicU32,
     ended: CancellationToken,
     reason: OnceLock<IngestError>,
 }
@@ -65,7 +65,7 @@ impl Shared {
             acknowledged: AtomicU64::new(held.start.0),
             decoded: watch::Sender::new(held.start),
             doubts: Mutex::new(Doubts::new(held.start)),
-            heard: Mutex::new(Instant::now()),
+            unanswered: AtomicU32::new(0),
             ended: CancellationToken::new(),
             reason: OnceLock::new(),
             held,

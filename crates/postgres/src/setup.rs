@@ -125,7 +125,13 @@ impl Server {
 
 /// Makes whatever is missing, apart from the slot. Ingesters that start together take turns.
 pub async fn install(connection: &mut Connection, target: &Target) -> Result<Installation> {
-    connection.script(&target.sql("BEGIN; SELECT pg_advisory_xact_lock(hashtext('@name@'))")).await?;
+    connection
+        .script(
+            &target.sql(
+                "BEGIN; SET LOCAL lock_timeout = '8s'; SELECT pg_advisory_xact_lock(hashtext('@name@'))",
+            ),
+        )
+        .await?;
     let server = Server::inspect(connection, target).await?;
     let found = server.installation(connection, target).await?;
     if found.as_ref().is_none_or(Installation::is_outdated) {

@@ -9,7 +9,7 @@ use futures::stream::BoxStream;
 use sv_log::{Position, Xid};
 use sv_ports::{IngestError, SourceEvent};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
+use tokio::time::{Interval, MissedTickBehavior, interval};
 
 use crate::client::{Connection, Reader};
 use crate::decoder::Decoder;
@@ -20,7 +20,8 @@ use crate::session::Shared;
 
 /// Each status asks for a reply, which is how an idle source shows that it is alive.
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
-const SILENCE_LIMIT: Duration = Duration::from_secs(5);
+/// Five seconds' worth. It is a count, so that a pause of our own is not blamed on Postgres.
+const MAX_UNANSWERED: u32 = 25;
 /// Each is one read of the socket. When they are all waiting, the walsender waits too.
 const QUEUED_READS: usize = 16;
 /// 16 MB. It is reached only if the monitor is not answered, and reading then stops until it is.
@@ -51,8 +52,7 @@ pub fn spawn(
     tokio::spawn(async move {
         let mut status = interval(STATUS_INTERVAL);
         status.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut stream =
-            Stream { connection, session: &shared, status, position: shared.held.start, last_read: 0 };
+        let mut stream = Stream { connection, session: &shared, status, position: shared.held.start };
         let error = tokio::select! {
             Err(error) = shared.during(stream.run(&sender)) => error,
             () = sender.closed() => Error::SlotTaken,
@@ -70,7 +70,6 @@ struct Stream<'a> {
     status: Interval,
     /// Everything up to here has been decoded.
     position: Position,
-    last_read: usize,
 }
 
 impl Stream<'_> {
@@ -133,21 +132,14 @@ impl Stream<'_> {
     }
 
     async fn read(&mut self) -> Result<()> {
-        *self.session.heard.lock() = Instant::now();
-        let pause = crate::knob("pause");
-        if pause > 0 {
-            // Go on while the last read was large, since more is then queued behind it.
-            if self.last_read < crate::knob("large").max(1) as usize * 1024 {
-                tokio::time::sleep(Duration::from_millis(pause - 1)).await;
-            }
-        }
+        self.session.unanswered.store(0, Ordering::Relaxed);
         loop {
             tokio::select! {
                 biased;
                 _ = self.status.tick() => self.send_status().await?,
-                count = self.connection.read_more() => return count.map(|count| self.last_read = count),
+                count = self.connection.read_more() => return count.map(drop),
             }
-            if self.session.heard.lock().elapsed() > SILENCE_LIMIT {
+            if self.session.unanswered.fetch_add(1, Ordering::Relaxed) >= MAX_UNANSWERED {
                 return Err(Error::Unavailable("the replication connection has gone silent".into()));
             }
         }
@@ -169,11 +161,7 @@ impl Stream<'_> {
         let acknowledged = Position(self.session.acknowledged.load(Ordering::Relaxed));
         let forgettable = acknowledged.min(self.session.doubts.lock().visible_through());
         // Postgres names the first byte that is still wanted.
-        let [written, flushed] = [
-            if crate::knob("quiet") > 0 { Position(self.position.0 + (1 << 30)) } else { self.position },
-            forgettable,
-        ]
-        .map(|position| (position.0 + 1).to_be_bytes());
+        let [written, flushed] = [self.position, forgettable].map(|position| (position.0 + 1).to_be_bytes());
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
         let (time, reply) = ((now - POSTGRES_EPOCH_MICROS).to_be_bytes(), [1]);
         self.connection

@@ -18,14 +18,13 @@ pub struct Paced {
     awake: Option<TcpStream>,
     resting: Option<std::net::TcpStream>,
     rest: Duration,
-    burst: usize,
     timer: Pin<Box<Sleep>>,
 }
 
 impl Paced {
     /// With no rest, it is an ordinary socket.
     pub fn new(socket: TcpStream, rest: Duration) -> Paced {
-        Paced { awake: Some(socket), resting: None, rest, burst: 0, timer: Box::pin(sleep(Duration::ZERO)) }
+        Paced { awake: Some(socket), resting: None, rest, timer: Box::pin(sleep(Duration::ZERO)) }
     }
 
     fn wake(&mut self) -> io::Result<Pin<&mut TcpStream>> {
@@ -45,13 +44,7 @@ impl AsyncRead for Paced {
         if self.resting.is_some() {
             ready!(self.timer.as_mut().poll(context));
         }
-        let before = buffer.remaining();
         ready!(self.wake()?.poll_read(context, buffer))?;
-        self.burst += before - buffer.remaining();
-        let large = crate::knob("large") as usize * 1024;
-        if buffer.remaining() > 0 && large > 0 && std::mem::take(&mut self.burst) >= large {
-            return Poll::Ready(Ok(()));
-        }
         // A read that fills the buffer has more behind it.
         if buffer.remaining() > 0 && !self.rest.is_zero() {
             self.resting = self.awake.take().map(TcpStream::into_std).transpose()?;

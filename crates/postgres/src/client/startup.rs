@@ -10,6 +10,9 @@ use super::paced::Paced;
 use super::{Address, Connection, Reader, Socket, answered};
 use crate::error::{Error, Result, code};
 
+/// See `journal/walsender.md`.
+const STREAM_REST: Duration = Duration::from_millis(1);
+
 /// These outrank whatever the role or the database sets.
 const SETTINGS: &[(&str, &str)] = &[
     ("application_name", "sharedview"),
@@ -44,12 +47,7 @@ impl Connection {
     }
 
     pub async fn open_for_replication(address: &Address) -> Result<Connection> {
-        Connection::open_with(
-            address,
-            Some(("replication", "database")),
-            Duration::from_millis(crate::knob("rest")),
-        )
-        .await
+        Connection::open_with(address, Some(("replication", "database")), STREAM_REST).await
     }
 
     async fn open_with(address: &Address, extra: Option<(&str, &str)>, rest: Duration) -> Result<Connection> {
@@ -123,9 +121,6 @@ async fn open_socket(address: &Address, rest: Duration) -> Result<(Box<dyn Socke
     }
     let socket = TcpStream::connect((&*address.host, address.port)).await?;
     socket.set_nodelay(true)?;
-    if crate::knob("window") > 0 {
-        socket2::SockRef::from(&socket).set_recv_buffer_size(crate::knob("window") as usize * 1024)?;
-    }
     let socket = Paced::new(socket, rest);
     match &address.tls {
         Some(tls) => tls.negotiate(socket, &address.host).await,

@@ -75,6 +75,11 @@ async fn harmless_migrations_rewrite_nothing(options: PostgresOptions) -> Result
         follower.rechecked(&postgres).await?;
         assert_eq!(follower.news().await?, [""; 0], "{sql}");
     }
+    // This rewrites the catalogs too.
+    postgres.execute("VACUUM FULL").await?;
+    follower.rechecked(&postgres).await?;
+    assert_eq!(follower.news().await?, [""; 0]);
+
     let table = follower.table("moved.renamed");
     let columns: Vec<_> = table.columns.iter().map(|column| (column.slot, &*column.name)).collect();
     assert_eq!(columns, [(0, "id"), (1, "b"), (2, "a"), (3, "m"), (4, "p"), (7, "c"), (8, "d")]);

@@ -48,7 +48,8 @@ async fn reads_and_the_stream_print_alike(mut options: PostgresOptions) -> Resul
     options.initdb_arguments.push("--encoding=LATIN1".into());
     let schema = r#"ALTER DATABASE postgres SET bytea_output = escape; ALTER DATABASE postgres SET DateStyle = German;
         ALTER ROLE postgres SET TimeZone = 'Asia/Tokyo'; ALTER ROLE postgres SET extra_float_digits = -5;
-        CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE TYPE pair AS (x int, y text); CREATE DOMAIN short AS varchar(5);
+        CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE TYPE pair AS (x int, y text);
+        CREATE DOMAIN short AS varchar(5) NOT NULL;
         CREATE TABLE "é""t" (id int PRIMARY KEY, b bool, y bytea, z timestamptz, d date, i interval, f float8,
             n numeric(6, 2), c char(3), m mood[], p pair, "ü" short COLLATE "POSIX", j jsonb)"#;
     let (postgres, mut follower) = start(options, schema).await?;

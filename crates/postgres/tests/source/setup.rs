@@ -25,7 +25,7 @@ async fn refused_to_open(url: &str) -> String {
 }
 
 async fn tls_modes(options: PostgresOptions) -> Result<()> {
-    let postgres = Postgres::start_with(PostgresOptions { tls: true, ..options }).await?;
+    let mut postgres = Postgres::start_with(PostgresOptions { tls: true, ..options }).await?;
     let root = postgres.root_certificate().display().to_string();
     let trusting = |mode: &str| format!("{}?sslmode={mode}&sslrootcert={root}", postgres.url());
     // The resolver takes this for 127.0.0.1, but it is not a name in the certificate.
@@ -44,7 +44,15 @@ async fn tls_modes(options: PostgresOptions) -> Result<()> {
     until(&postgres, "SELECT NOT active FROM pg_replication_slots").await?;
     assert!(refused_to_open(&misnamed(trusting("verify-full"))).await.contains("not trusted"));
     assert!(refused_to_open(&(postgres.url() + "?sslmode=verify-ca")).await.contains("not trusted"));
-    Ok(())
+
+    // With no extensions, which before OpenSSL 3.2 makes it version 1.
+    let plain = "openssl req -new -key server.key -subj /CN=x | openssl x509 -req -signkey server.key -out server.crt";
+    let folder = postgres.root_certificate().with_file_name("");
+    assert!(
+        std::process::Command::new("sh").args(["-c", plain]).current_dir(folder).output()?.status.success()
+    );
+    postgres.restart().await?;
+    Follower::open(&(postgres.url() + "?sslmode=require"), Catalog::default()).await.map(drop)
 }
 
 async fn a_misconfigured_server_is_refused_with_the_fix(options: PostgresOptions) -> Result<()> {

@@ -14,7 +14,7 @@ on_each_version!(
     a_slot_that_cannot_go_on_is_replaced,
     a_restart_keeps_the_history_and_a_failover_does_not,
     a_silent_connection_is_noticed,
-    a_stalled_reader_keeps_the_stream,
+    a_stalled_reader_keeps_the_stream_until_evicted,
 );
 
 const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY, a text); CREATE TABLE other (a text)";
@@ -136,7 +136,7 @@ async fn a_silent_connection_is_noticed(options: PostgresOptions) -> Result<()> 
     Ok(())
 }
 
-async fn a_stalled_reader_keeps_the_stream(options: PostgresOptions) -> Result<()> {
+async fn a_stalled_reader_keeps_the_stream_until_evicted(options: PostgresOptions) -> Result<()> {
     let (postgres, mut follower) = start(options, SCHEMA).await?;
     follower.join("t").await?;
     postgres.execute("INSERT INTO t SELECT g, repeat('x', 10000) FROM generate_series(1, 10000) g").await?;
@@ -146,5 +146,10 @@ async fn a_stalled_reader_keeps_the_stream(options: PostgresOptions) -> Result<(
     postgres.execute("INSERT INTO other VALUES (now())").await?;
     until(&postgres, heard_while_waiting).await?;
     assert_eq!(follower.news().await?.len(), 10_000);
+
+    // A walsender that is stuck writing to a paused leader can still be evicted.
+    postgres.execute("DELETE FROM t; UPDATE other SET a = now()").await?;
+    until(&postgres, heard_while_waiting).await?;
+    PostgresSource::new(Config::new(postgres.url()))?.open(true).await?;
     Ok(())
 }
