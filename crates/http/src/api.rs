@@ -53,14 +53,21 @@ pub struct Api {
 }
 
 /// All that is kept of a request for a shape while it waits.
-struct Asked {
+pub struct Asked {
     shape: Shape,
     place: Place,
     wishes: Wishes,
     grant: Option<Grant>,
 }
 
-enum Routed {
+impl Asked {
+    pub fn is_live(&self) -> bool {
+        self.place.mode != Mode::CatchUp
+    }
+}
+
+/// Routing is apart from answering, so that a connection can put its buffers away before a long wait.
+pub enum Routed {
     Answered(Response),
     Asked(Box<Asked>),
 }
@@ -74,19 +81,26 @@ impl Api {
     }
 
     /// A `crowded` connection is one too many, and is given nothing that would keep it open.
-    pub async fn respond(&self, request: Request, crowded: bool) -> Response {
-        let response = match Box::pin(self.route(request, crowded)).await {
-            Ok(Routed::Answered(response)) => Ok(response),
-            Ok(Routed::Asked(asked)) => self.answer(*asked).await,
-            Err(problem) => Err(problem),
-        };
-        let mut response = response.unwrap_or_else(Problem::into_response);
-        response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, ANY);
-        response.headers_mut().insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, ANY);
-        response
+    pub async fn route(&self, request: Request, crowded: bool) -> Routed {
+        match self.dispatch(request, crowded).await {
+            Ok(Routed::Answered(response)) => Routed::Answered(finish(Ok(response))),
+            Ok(asked) => asked,
+            Err(problem) => Routed::Answered(finish(Err(problem))),
+        }
     }
 
-    async fn route(&self, request: Request, crowded: bool) -> Result<Routed, Problem> {
+    pub async fn answer(&self, mut asked: Box<Asked>) -> Response {
+        let expiry = asked.grant.as_ref().map(|grant| grant.expiry);
+        let reply = async { self.serving()?.0.answer(&asked.shape, &asked.place, expiry).await }.await;
+        let response =
+            finish(reply.map(|reply| reply.into_response(&asked.place, &asked.wishes, &self.config)));
+        match asked.grant.take() {
+            Some(grant) => response.map(|body| body.holding(grant)),
+            None => response,
+        }
+    }
+
+    async fn dispatch(&self, request: Request, crowded: bool) -> Result<Routed, Problem> {
         let name = request.uri().path().strip_prefix("/v1/shapes/");
         let response = match (request.method(), request.uri().path()) {
             (&Method::OPTIONS, _) => preflight(request.headers()),
@@ -140,16 +154,6 @@ impl Api {
             .ok_or_else(|| Problem::Unavailable("this node does not have the serve role".into()))
     }
 
-    async fn answer(&self, Asked { shape, place, wishes, grant }: Asked) -> Result<Response, Problem> {
-        let expiry = grant.as_ref().map(|grant| grant.expiry);
-        let reply = self.serving()?.0.answer(&shape, &place, expiry).await?;
-        let response = reply.into_response(&place, &wishes, &self.config);
-        Ok(match grant {
-            Some(grant) => response.map(|body| body.holding(grant)),
-            None => response,
-        })
-    }
-
     /// The body of a POST can only describe a subset. Without one it is as good as a GET.
     async fn refuse_subset(&self, body: Incoming) -> Result<(), Problem> {
         let body = timeout(self.config.request_timeout, Limited::new(body, MAX_POST_BYTES).collect()).await;
@@ -201,6 +205,13 @@ impl Api {
             .insert(header::CONTENT_TYPE, HeaderValue::from_static("text/plain; version=0.0.4"));
         response
     }
+}
+
+fn finish(outcome: Result<Response, Problem>) -> Response {
+    let mut response = outcome.unwrap_or_else(Problem::into_response);
+    response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, ANY);
+    response.headers_mut().insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, ANY);
+    response
 }
 
 fn preflight(request: &header::HeaderMap) -> Response {

@@ -24,8 +24,6 @@ const WORTH_COMPRESSING_BYTES: usize = 2048;
 pub enum Body {
     Whole(Bytes),
     Pieces(Pieces),
-    /// Server-sent events, which go on for as long as the client stays.
-    Endless(Pieces),
 }
 
 impl Body {
@@ -72,7 +70,6 @@ impl Body {
         match self {
             Body::Whole(_) => self,
             Body::Pieces(pieces) => Body::Pieces(map(pieces)),
-            Body::Endless(pieces) => Body::Endless(map(pieces)),
         }
     }
 }
@@ -97,7 +94,7 @@ impl hyper::body::Body for Body {
         match self.get_mut() {
             Body::Whole(bytes) if bytes.is_empty() => Poll::Ready(None),
             Body::Whole(bytes) => Poll::Ready(Some(Ok(Frame::data(std::mem::take(bytes))))),
-            Body::Pieces(pieces) | Body::Endless(pieces) => pieces.poll_next_unpin(cx).map_ok(Frame::data),
+            Body::Pieces(pieces) => pieces.poll_next_unpin(cx).map_ok(Frame::data),
         }
     }
 

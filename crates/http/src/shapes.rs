@@ -179,7 +179,7 @@ impl Shapes {
             // Read before the headers go, so that a refusal can still be a status.
             let first = feed.next().await?;
             let framer = Framer::new(subscription.plan(), Format::Events);
-            let body = Body::Endless(events(feed, first, framer, self.heartbeat, expiry, draining));
+            let body = Body::Pieces(events(feed, first, framer, self.heartbeat, expiry, draining));
             // Clients adopt this offset at once, so any later one would skip rows if the stream broke.
             return Ok((Offset::Through(after), false, body));
         }

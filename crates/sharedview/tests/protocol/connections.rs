@@ -137,3 +137,26 @@ async fn tls_with_either_version_of_http() {
     }
     assert!(world.engine.get("/v1/health").await.is_err());
 }
+
+#[tokio::test]
+async fn one_connection_goes_live_and_back_and_pipelining_loses_nothing_silently() {
+    let world = World::new(TASKS, &["--heartbeat", "100ms"]).await;
+    let first = world.client.get(&format!("{PATH}&offset=-1")).await;
+    let get = |query: &str| format!("GET {PATH}&{query} HTTP/1.1\r\nhost: localhost\r\n\r\n");
+    let (sync, poll) = (get("offset=-1"), get(&format!("{}&live=true", first.place())));
+    let mut socket = TcpStream::connect(("127.0.0.1", world.engine.port())).await.unwrap();
+    let pipelined = format!("{poll}{sync}");
+    for request in [&poll, &sync, &poll, &poll, &pipelined] {
+        socket.write_all(request.as_bytes()).await.unwrap();
+        let mut response = Vec::new();
+        while !response.ends_with(b"}}]") {
+            assert_ne!(timeout(PATIENCE, socket.read_buf(&mut response)).await.unwrap().unwrap(), 0);
+        }
+        let (head, body) = str::from_utf8(&response).unwrap().split_once("\r\n\r\n").unwrap();
+        assert!(
+            head.starts_with("HTTP/1.1 200 OK") && head.contains(&format!("content-length: {}", body.len()))
+        );
+        assert_eq!(head.contains("connection: close"), *request == pipelined);
+    }
+    assert_eq!(socket.read(&mut [0]).await.unwrap(), 0);
+}
