@@ -77,7 +77,7 @@ pub struct Disturbance {
     pub refetches: Refetches,
 }
 
-/// Which of the clients that began before a disturbance ended may be told to refetch because of it.
+/// Who may be told to refetch because of a disturbance, unless they have been served since it ended.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Refetches {
     #[default]

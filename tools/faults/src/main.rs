@@ -156,7 +156,9 @@ async fn main() -> Result<()> {
         }
         Command::Read { nodes, part } => {
             let (recorder, span) = (Recorder::create(&part.record)?, Duration::from_secs(part.seconds));
-            let crowd = part.workload.subscribe(&Nodes::new(nodes, recorder.clone())?, span).await;
+            let nodes = Nodes::new(nodes, recorder.clone())?;
+            let mut crowd = part.workload.subscribe(&nodes, span);
+            part.workload.add_sleepers(&nodes, &mut crowd).await;
             tokio::time::sleep(span).await;
             crowd.finish(0, Duration::from_secs(60)).await?;
             recorder.flush()

@@ -73,12 +73,13 @@ impl Round {
         self.world.writers = workload.write(&self.world.postgres.url(), seed);
         let nodes = Nodes::new(self.world.cluster.serve_urls(), self.world.recorder.clone())?;
         let span = episodes.iter().map(|episode| episode.duration + CALM * 2).sum::<Duration>() + CALM;
-        self.world.crowd = workload.subscribe(&nodes, span).await;
+        self.world.crowd = workload.subscribe(&nodes, span);
         let mut recovered =
             self.recover(&Episode { faults: Vec::new(), duration: Duration::ZERO }, from).await;
         let mut done = Vec::new();
         for episode in episodes {
             if recovered {
+                workload.add_sleepers(&nodes, &mut self.world.crowd).await;
                 recovered = self.disturb(episode).await?;
                 done.extend(&episode.faults);
             }

@@ -4,9 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::StreamExt;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use sv_checker::{Crowd, Nodes, Query, Transport};
+use sv_checker::{Client, Crowd, Nodes, Query, Transport};
 use sv_testbed::connect;
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use tokio::task::JoinSet;
@@ -16,8 +15,6 @@ const TEAMS_OF_USER: &str = "SELECT team_id FROM team_members WHERE user_id = $1
 const WRITERS: u32 = 16;
 const DEPENDENCY_EVERY: Duration = Duration::from_millis(250);
 const STORM_EVERY: Duration = Duration::from_secs(4);
-/// Clients stay away at most this long, which is longer than any run.
-const FOR_GOOD: Duration = Duration::from_secs(86_400);
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Workload {
@@ -95,25 +92,31 @@ impl Workload {
         query.predicate.as_ref().is_some_and(|predicate| predicate.starts_with("project_id IN"))
     }
 
-    /// Starts the clients. Latecomers arrive over `span`. A few others sync now, and resume only at the end.
-    pub async fn subscribe(self, nodes: &Nodes, span: Duration) -> Crowd {
-        let client = |user| {
-            let transport = if user % 3 == 0 { Transport::LongPoll } else { Transport::Sse };
-            nodes.client(&Self::query(user), transport)
-        };
+    fn client(nodes: &Nodes, user: u32) -> Client {
+        let transport = if user.is_multiple_of(3) { Transport::LongPoll } else { Transport::Sse };
+        nodes.client(&Self::query(user), transport)
+    }
+
+    /// Starts the clients. Latecomers arrive over `span`.
+    pub fn subscribe(self, nodes: &Nodes, span: Duration) -> Crowd {
         let mut crowd = Crowd::default();
         for user in 0..self.users() {
             let lateness = (user + 1).saturating_sub(self.subscriptions);
-            crowd.add_later(client(user), span * lateness / (self.users() - self.subscriptions));
+            crowd.add_later(Self::client(nodes, user), span * lateness / (self.users() - self.subscriptions));
         }
-        let sync = |user| async move {
-            let mut sleeper = client(user);
-            let _ = timeout(Duration::from_secs(60), sleeper.catch_up(0)).await;
-            sleeper
-        };
-        let sleepers = futures::stream::iter((0..self.subscriptions).step_by(41)).map(sync).buffered(64);
-        sleepers.collect::<Vec<_>>().await.into_iter().for_each(|sleeper| crowd.add_later(sleeper, FOR_GOOD));
         crowd
+    }
+
+    /// Adds clients that sync now, and then stay away for between 5 s and three minutes, or until the end.
+    pub async fn add_sleepers(self, nodes: &Nodes, crowd: &mut Crowd) {
+        let sync = |index: u32| async move {
+            let mut sleeper = Self::client(nodes, rand::random_range(0..self.users()));
+            let _ = timeout(Duration::from_secs(10), sleeper.catch_up(0)).await;
+            (sleeper, Duration::from_secs(5 << (index % 6)))
+        };
+        for (sleeper, away) in futures::future::join_all((0..24).map(sync)).await {
+            crowd.add_later(sleeper, away);
+        }
     }
 
     fn task_write(self, random: &mut StdRng) -> String {

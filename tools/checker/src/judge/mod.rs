@@ -98,7 +98,8 @@ impl<'a> Case<'a> {
             report.merge(reading.report);
             if matches!(ending, Event::Refetch) {
                 report.refetches += 1;
-                let verdict = self.judge_refetch(session[0].0, *ended_at, is_last);
+                let last_heard = session.iter().rfind(|(_, event)| matches!(event, Event::Messages(_)));
+                let verdict = self.judge_refetch(last_heard.unwrap_or(&session[0]).0, *ended_at, is_last);
                 report.violations.extend(self.violation(verdict, session));
             }
         }
@@ -130,14 +131,14 @@ impl<'a> Case<'a> {
         reading
     }
 
-    fn judge_refetch(&self, began_at: Micros, at: Micros, is_last: bool) -> Verdict {
+    fn judge_refetch(&self, last_heard_at: Micros, at: Micros, is_last: bool) -> Verdict {
         let explains = |disturbance: &Disturbance| {
             let concerned = match &disturbance.refetches {
                 Refetches::None => false,
                 Refetches::Reading(table) => self.query.table == *table || self.query.mentions(table),
                 Refetches::All => true,
             };
-            concerned && disturbance.from <= at && began_at <= disturbance.until
+            concerned && disturbance.from <= at && last_heard_at <= disturbance.until
         };
         require!(self.disturbances.iter().any(explains), NeedlessRefetch, "nothing had lost its history");
         require!(!is_last, NoRecovery, "it ended with a refetch");
