@@ -124,8 +124,11 @@ async fn delays_and_refetches_need_a_disturbance_to_excuse_them() -> Result<()> 
 
     let cases = [
         (1, Refetches::Reading("other".into()), &[Kind::Late, Kind::NeedlessRefetch][..]),
-        (4, Refetches::None, &[Kind::NeedlessRefetch]),
-        (4, Refetches::Reading("projects".into()), &[]),
+        (5, Refetches::None, &[Kind::NeedlessRefetch]),
+        (5, Refetches::Reading("other".into()), &[Kind::NeedlessRefetch]),
+        // It was served after this one ended.
+        (4, Refetches::All, &[Kind::NeedlessRefetch]),
+        (5, Refetches::Reading("projects".into()), &[]),
     ];
     for (seconds, refetches, expected) in cases {
         let until = committed_at + seconds * SECOND;
