@@ -22,6 +22,7 @@ use record::Order;
 pub use record::{Filed, Record, each_group};
 pub use retention::Manifest;
 use segment::Segment;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use sv_log::{Group, Position};
 use sv_ports::group_hash;
@@ -73,8 +74,15 @@ struct Appending {
     seen_at: Option<Duration>,
 }
 
-/// A file and a block. It means nothing once the history has been closed.
-pub type Bookmark = (u64, u32);
+/// How far an export has come. It means nothing once the history has been closed.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Bookmark {
+    file: u64,
+    block: u32,
+    /// Files begun since the export did are left out. Otherwise two nodes that copy from each other would
+    /// each go on exporting what it had just imported.
+    end: Option<u64>,
+}
 
 impl History {
     pub fn append(&self, origin: Origin, mut records: Vec<Filed>) -> Result<(), DiskError> {
@@ -169,15 +177,16 @@ impl History {
         let mut segments: Vec<_> =
             self.reaching_past(after).into_iter().map(|s| (s.extent().file, s.clone())).collect();
         segments.sort_by_key(|(file, _)| *file);
-        for (file, segment) in segments.into_iter().filter(|(file, _)| *file >= from.0) {
-            for block in if file == from.0 { from.1 } else { 0 }.. {
+        let end = from.end.unwrap_or_else(|| self.segments.read().next_file);
+        for (file, segment) in segments.into_iter().filter(|(file, _)| (from.file..end).contains(file)) {
+            for block in if file == from.file { from.block } else { 0 }.. {
                 let mut records = segment.read(&self.files, block)?;
                 if records.first().is_none_or(|first| first.position > through) {
                     break;
                 }
                 records.retain(|record| after < record.position && record.position <= through);
                 if visit(records).is_break() {
-                    return Ok(Some((file, block + 1)));
+                    return Ok(Some(Bookmark { file, block: block + 1, end: Some(end) }));
                 }
             }
         }

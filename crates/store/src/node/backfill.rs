@@ -13,6 +13,7 @@ use tokio::time::timeout;
 
 use super::peer::{Export, PeerError, Request, ask};
 use super::session::{Lane, Session};
+use crate::history::Bookmark;
 use crate::replica::{Coverage, Range, Reach, Wanted, unavailable};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -104,7 +105,7 @@ async fn copy_history(
     let wanted = Wanted { shards, after: session.replica.floor(), through };
     // The copy is good from the latest start that the peer had at any time during it.
     let mut reach: Reach = ask(session, node, Lane::Copy, Request::Reach).await?;
-    let (mut next, mut peer_session) = (Some((0, 0)), None);
+    let (mut next, mut peer_session) = (Some(Bookmark::default()), None);
     while let Some(from) = next {
         let export: Export = ask(session, node, Lane::Copy, Request::Export(wanted, from)).await?;
         if *peer_session.get_or_insert(export.session) != export.session {

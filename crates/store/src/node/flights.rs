@@ -7,10 +7,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sv_log::{ArrangementId, Group};
 use sv_ports::StoreError;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::session::Lane;
+use super::signal::Signal;
 use crate::replica::unavailable;
 
 const MAX_GROUPS_PER_FLIGHT: usize = 65_536;
@@ -36,7 +37,7 @@ pub struct Flight {
     pub lane: Lane,
     pub arrangement: ArrangementId,
     state: Mutex<FlightState>,
-    outcome: watch::Sender<Option<Result<(), StoreError>>>,
+    outcome: Signal<Option<Result<(), StoreError>>>,
 }
 
 #[derive(Default)]
@@ -55,8 +56,7 @@ impl Flight {
 
     /// `own` is how many of its groups the caller wants.
     async fn wait(&self, own: usize) -> Result<(), StoreError> {
-        let outcome = self.outcome.subscribe().wait_for(Option::is_some).await.map(|outcome| outcome.clone());
-        match outcome.ok().flatten().expect("the flight has the sender") {
+        match self.outcome.until(Option::clone).await {
             // The objection may be to another reader's key. This reader is to try again alone.
             Err(StoreError::Refused(_)) if own < self.state.lock().groups.len() => Ok(()),
             outcome => outcome,
@@ -133,7 +133,7 @@ impl Flights {
         };
         let flight = queue.iter().rev().find(has_room).cloned().unwrap_or_else(|| {
             let state = Mutex::new(FlightState { open: !alone, ..FlightState::default() });
-            let outcome = watch::Sender::new(None);
+            let outcome = Signal::new(None);
             let flight = Arc::new(Flight { lane, arrangement: group.arrangement, state, outcome });
             queue.push_back(flight.clone());
             self.queued[lane as usize].notify_one();
@@ -172,7 +172,7 @@ impl Flights {
                 board.flights.remove(group);
             }
         }
-        flight.outcome.send_replace(Some(outcome));
+        flight.outcome.set(Some(outcome));
     }
 
     pub fn refuse(&self, refusals: impl Iterator<Item = (Group, StoreError)>) {

@@ -6,6 +6,7 @@ mod fill;
 mod flights;
 mod peer;
 mod session;
+mod signal;
 mod supervise;
 
 use std::sync::Arc;
@@ -13,9 +14,10 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use session::Session;
+use signal::Signal;
+use supervise::Life;
 use sv_log::Epoch;
 use sv_ports::{CopyStatus, Ingest, Log, Page, Peers, Read, ShardSet, Store, StoreCopy, StoreError};
-use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
@@ -24,9 +26,7 @@ use crate::{Config, Disk, DiskError};
 
 /// Runs until it is dropped, which is as abrupt as a crash.
 pub struct StoreNode {
-    context: Arc<Context>,
-    session: watch::Receiver<Option<Arc<Session>>>,
-    stop: watch::Sender<bool>,
+    life: Arc<Life>,
     task: AbortHandle,
 }
 
@@ -36,7 +36,7 @@ struct Context {
     log: Arc<dyn Log>,
     ingest: Arc<dyn Ingest>,
     peers: Arc<dyn Peers>,
-    shards: watch::Sender<Option<ShardSet>>,
+    shards: Signal<Option<ShardSet>>,
 }
 
 impl Context {
@@ -63,31 +63,29 @@ impl StoreNode {
         ingest: Arc<dyn Ingest>,
         peers: Arc<dyn Peers>,
     ) -> Result<StoreNode, DiskError> {
-        let shards = watch::Sender::new(config.shards);
+        let shards = Signal::new(config.shards);
         let context = Arc::new(Context { config, disk, log, ingest, peers, shards });
         let recovered = match supervise::recover(&context).await {
             Err(error @ (DiskError::Version { .. } | DiskError::Io(_))) => return Err(error),
             other => other,
         };
-        let (current, session) = watch::channel(None);
-        let stop = watch::Sender::new(false);
-        let task = tokio::spawn(supervise::run(context.clone(), recovered, current, stop.subscribe()));
-        Ok(StoreNode { context, session, stop, task: task.abort_handle() })
+        let life = Arc::new(Life::new(context));
+        let task = tokio::spawn(life.clone().run(recovered)).abort_handle();
+        Ok(StoreNode { life, task })
     }
 
     /// Saves, and closes the disk.
     pub async fn shutdown(&self) {
-        self.stop.send_replace(true);
-        self.stop.closed().await;
+        self.life.stop().await;
     }
 
     async fn session(&self, epoch: Epoch) -> Result<Arc<Session>, StoreError> {
-        let mut sessions = self.session.clone();
-        let current = sessions.wait_for(|session| session.as_ref().is_some_and(|s| s.replica.epoch == epoch));
-        let session = timeout(self.context.config.position_timeout, current).await.ok().and_then(Result::ok);
-        session
-            .and_then(|session| session.clone())
-            .ok_or_else(|| unavailable("the store is not in that epoch"))
+        let current = self
+            .life
+            .current
+            .until(|session| session.clone().filter(|session| session.replica.epoch == epoch));
+        let session = timeout(self.life.context.config.position_timeout, current).await;
+        session.map_err(|_| unavailable("the store is not open in that epoch"))
     }
 }
 
@@ -107,11 +105,11 @@ impl Store for StoreNode {
 #[async_trait]
 impl StoreCopy for StoreNode {
     fn keep(&self, shards: ShardSet) {
-        self.context.shards.send_replace(Some(shards));
+        self.life.context.shards.set(Some(shards));
     }
 
     fn status(&self) -> CopyStatus {
-        self.session.borrow().as_ref().map(|session| session.replica.status()).unwrap_or_default()
+        self.life.current.get().map(|session| session.replica.status()).unwrap_or_default()
     }
 
     async fn read_held(&self, read: Read) -> Result<Page, StoreError> {
@@ -119,7 +117,6 @@ impl StoreCopy for StoreNode {
     }
 
     async fn answer(&self, request: Bytes) -> Bytes {
-        let session = self.session.borrow().clone();
-        peer::answer(session, &request).await
+        peer::answer(self.life.current.get(), &request).await
     }
 }

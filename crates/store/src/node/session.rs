@@ -7,11 +7,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use sv_log::{Group, Mark};
 use sv_ports::{Page, Priority, Read, Shard, ShardSet, StoreError, Want};
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Context;
 use super::flights::Flights;
+use super::signal::Signal;
 use crate::DiskError;
 use crate::replica::{Answer, Failure, Range, Replica, unavailable};
 
@@ -63,9 +64,9 @@ pub struct Session {
     pub id: [u8; 8],
     pub flights: Flights,
     pub shards_changed: Notify,
-    mark: watch::Sender<Mark>,
+    mark: Signal<Mark>,
     /// Set when the session must end.
-    failure: watch::Sender<Option<DiskError>>,
+    failure: Signal<Option<DiskError>>,
     lanes: [Arc<Semaphore>; 4],
 }
 
@@ -73,12 +74,12 @@ impl Session {
     pub fn new(context: Arc<Context>, replica: Replica) -> Arc<Session> {
         Arc::new(Session {
             context,
-            mark: watch::Sender::new(replica.coverage().mark),
+            mark: Signal::new(replica.coverage().mark),
             replica,
             id: RandomState::new().hash_one(()).to_le_bytes(),
             flights: Flights::default(),
             shards_changed: Notify::new(),
-            failure: watch::Sender::new(None),
+            failure: Signal::new(None),
             lanes: Lane::ALL.map(|lane| Arc::new(Semaphore::new(lane.width()))),
         })
     }
@@ -121,12 +122,11 @@ impl Session {
     }
 
     fn fail(&self, error: DiskError) {
-        self.failure.send_modify(|failure| _ = failure.get_or_insert(error));
+        self.failure.update(|failure| _ = failure.get_or_insert(error));
     }
 
     pub async fn failed(&self) -> DiskError {
-        let failure = self.failure.subscribe().wait_for(Option::is_some).await.map(|failure| failure.clone());
-        failure.ok().flatten().expect("the session has the sender")
+        self.failure.until(Option::clone).await
     }
 
     /// Everything that has the session while it waits must run under this, or the disk could not be closed.
@@ -155,13 +155,12 @@ impl Session {
     }
 
     pub fn announce_mark(&self) {
-        self.mark.send_replace(self.replica.coverage().mark);
+        self.mark.set(self.replica.coverage().mark);
     }
 
     pub async fn reach(&self, mark: Mark, patience: Duration) -> Result<(), StoreError> {
-        let mut marks = self.mark.subscribe();
-        let reached = timeout(patience, marks.wait_for(|applied| *applied >= mark)).await;
-        reached.map(drop).map_err(|_| unavailable("the store has not reached that position"))
+        let reached = self.mark.until(|applied| (*applied >= mark).then_some(()));
+        timeout(patience, reached).await.map_err(|_| unavailable("the store has not reached that position"))
     }
 
     pub async fn read(self: &Arc<Self>, read: Read, may_fill: bool) -> Result<Page, StoreError> {

@@ -8,10 +8,10 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use sv_log::{Checkpoint, Mark};
 use sv_ports::{LogEvent, ShardSet};
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::session::Session;
+use super::signal::Signal;
 use super::{Context, backfill, fill};
 use crate::DiskError;
 use crate::replica::Replica;
@@ -40,36 +40,39 @@ async fn create(context: &Context, start: Checkpoint) -> Result<Replica, DiskErr
     context.blocking(move || disk.wipe().and_then(|()| Replica::create(disk.open()?, &config, start))).await
 }
 
-pub async fn run(
-    context: Arc<Context>,
-    recovered: Result<Option<Replica>, DiskError>,
-    current: watch::Sender<Option<Arc<Session>>>,
-    stop: watch::Receiver<bool>,
-) {
-    let life = Life { context, current, stop };
-    let mut ending = life.resume(recovered).await;
-    loop {
-        ending = match ending {
-            Ending::Stopped => return,
-            Ending::Outdated(start, events) => match create(&life.context, start).await {
-                Ok(replica) => life.serve(replica, events).await,
-                Err(error) => Ending::Failed(error),
-            },
-            Ending::Failed(error) => life.repair(error).await,
-        };
-    }
-}
-
-struct Life {
-    context: Arc<Context>,
-    current: watch::Sender<Option<Arc<Session>>>,
-    stop: watch::Receiver<bool>,
+pub struct Life {
+    pub context: Arc<Context>,
+    pub current: Signal<Option<Arc<Session>>>,
+    stopping: Signal<bool>,
+    ended: Signal<bool>,
 }
 
 impl Life {
+    pub fn new(context: Arc<Context>) -> Life {
+        Life { context, current: Signal::default(), stopping: Signal::default(), ended: Signal::default() }
+    }
+
+    pub async fn run(self: Arc<Self>, recovered: Result<Option<Replica>, DiskError>) {
+        let mut ending = self.resume(recovered).await;
+        loop {
+            ending = match ending {
+                Ending::Stopped => return self.ended.set(true),
+                Ending::Outdated(start, events) => match create(&self.context, start).await {
+                    Ok(replica) => self.serve(replica, events).await,
+                    Err(error) => Ending::Failed(error),
+                },
+                Ending::Failed(error) => self.repair(error).await,
+            };
+        }
+    }
+
+    pub async fn stop(&self) {
+        self.stopping.set(true);
+        self.ended.until(|ended| ended.then_some(())).await;
+    }
+
     async fn stopped(&self) -> Ending {
-        let _ = self.stop.clone().wait_for(|stop| *stop).await;
-        Ending::Stopped
+        self.stopping.until(|stopping| stopping.then_some(Ending::Stopped)).await
     }
 
     async fn resume(&self, recovered: Result<Option<Replica>, DiskError>) -> Ending {
@@ -109,9 +112,11 @@ impl Life {
 
     async fn serve(&self, replica: Replica, events: Events) -> Ending {
         let session = Session::new(self.context.clone(), replica);
-        let mut shards = self.context.shards.subscribe();
-        keep(&session, &mut shards).await;
-        self.current.send_replace(Some(session.clone()));
+        let shards = self.context.shards.get();
+        if let Some(shards) = shards {
+            keep(&session, shards).await;
+        }
+        self.current.set(Some(session.clone()));
         let ending = tokio::select! {
             biased;
             error = session.failed() => Ending::Failed(error),
@@ -123,7 +128,7 @@ impl Life {
             never = save(&session) => match never {},
             never = sweep(&session) => match never {},
         };
-        self.current.send_replace(None);
+        self.current.set(None);
         if let Ending::Stopped = ending {
             let _ = session.work(|replica| replica.save(Duration::ZERO)).await;
         }
@@ -154,18 +159,16 @@ async fn follow(session: &Arc<Session>, mut events: Events) -> Ending {
     }
 }
 
-async fn keep(session: &Arc<Session>, shards: &mut watch::Receiver<Option<ShardSet>>) {
-    let wanted = *shards.borrow_and_update();
-    if let Some(wanted) = wanted {
-        let _ = session.work(move |replica| replica.keep(wanted)).await;
-        session.shards_changed.notify_one();
-    }
+async fn keep(session: &Arc<Session>, shards: ShardSet) {
+    let _ = session.work(move |replica| replica.keep(shards)).await;
+    session.shards_changed.notify_one();
 }
 
-async fn keep_shards(session: &Arc<Session>, mut shards: watch::Receiver<Option<ShardSet>>) -> Infallible {
+async fn keep_shards(session: &Arc<Session>, mut kept: Option<ShardSet>) -> Infallible {
     loop {
-        shards.changed().await.expect("the context has the sender");
-        keep(session, &mut shards).await;
+        let shards = session.context.shards.until(|wanted| wanted.filter(|_| *wanted != kept)).await;
+        keep(session, shards).await;
+        kept = Some(shards);
     }
 }
 

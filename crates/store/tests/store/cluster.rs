@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use sv_log::{Group, Position};
 use sv_ports::*;
 use sv_store::{Config, Disk, StoreNode};
+use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::database::Database;
@@ -24,7 +25,7 @@ struct Member {
     shards: ShardSet,
     node: Option<Arc<StoreNode>>,
     /// Wakes those who are calling the node when it is killed.
-    alive: tokio::sync::watch::Sender<()>,
+    killed: Arc<Notify>,
 }
 
 struct Link(Weak<Cluster>, usize);
@@ -63,7 +64,7 @@ impl Cluster {
     }
 
     pub async fn add(self: &Arc<Self>, disk: Arc<dyn Disk>, shards: ShardSet) -> usize {
-        self.members.lock().push(Member { disk, shards, node: None, alive: Default::default() });
+        self.members.lock().push(Member { disk, shards, node: None, killed: Arc::default() });
         let index = self.members.lock().len() - 1;
         self.start(index).await;
         index
@@ -79,7 +80,7 @@ impl Cluster {
 
     pub async fn kill(&self, index: usize) {
         let node = self.members.lock()[index].node.take().unwrap();
-        self.members.lock()[index].alive.send_replace(());
+        self.members.lock()[index].killed.notify_waiters();
         while Arc::strong_count(&node) > 1 {
             tokio::task::yield_now().await;
         }
@@ -98,13 +99,13 @@ impl Cluster {
         index: usize,
         call: impl FnOnce(Arc<StoreNode>) -> F,
     ) -> Option<T> {
-        let (node, mut alive) = {
+        let (node, killed) = {
             let member = &self.members.lock()[index];
-            (member.node.clone()?, member.alive.subscribe())
+            (member.node.clone()?, member.killed.clone())
         };
         tokio::select! {
             biased;
-            _ = alive.changed() => None,
+            () = killed.notified() => None,
             result = call(node) => Some(result),
         }
     }

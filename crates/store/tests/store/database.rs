@@ -13,7 +13,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use sv_log::*;
 use sv_ports::*;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 /// A row is `(id, a, b, payload)`.
@@ -98,13 +98,15 @@ pub struct State {
     pub bad_key: Option<Key>,
     /// The next event of the log takes its readers back to here.
     pub rewind_to: Option<Position>,
+    /// The log stops in the middle of the transaction at this position.
+    pub stall_in: Option<Position>,
     random: SmallRng,
 }
 
 #[derive(Clone)]
 pub struct Database {
     pub state: Arc<Mutex<State>>,
-    changed: watch::Sender<()>,
+    changed: Arc<Notify>,
 }
 
 impl State {
@@ -170,7 +172,10 @@ impl State {
             let mut part = commit.transaction.clone();
             let start = if part.position == from.position { from.changes as usize } else { 0 };
             let (mut end, mut to) = (part.changes.len(), Mark::whole(part.position));
-            if self.hostile && start + 1 < end && self.random.random_bool(0.5) {
+            if self.stall_in == Some(part.position) {
+                end /= 2;
+                to.changes = end as u32;
+            } else if self.hostile && start + 1 < end && self.random.random_bool(0.5) {
                 end = self.random.random_range(start + 1..end);
                 to.changes = end as u32;
             }
@@ -222,10 +227,11 @@ impl Database {
             fill_delay: Duration::from_millis(5),
             fills: Vec::new(),
             bad_key: None,
+            stall_in: None,
             rewind_to: None,
             random: SmallRng::seed_from_u64(seed),
         };
-        Database { state: Arc::new(Mutex::new(state)), changed: watch::Sender::new(()) }
+        Database { state: Arc::new(Mutex::new(state)), changed: Arc::default() }
     }
 
     pub fn head_now(&self) -> Position {
@@ -265,7 +271,7 @@ impl Database {
         let transaction =
             Transaction { position, xid: position.0 as u32, committed_at: 0, catalog: changed, changes };
         state.commits.push(Commit { transaction, at: Instant::now(), catalog, rows: rows.into() });
-        self.changed.send_replace(());
+        self.changed.notify_waiters();
         position
     }
 
@@ -302,8 +308,8 @@ impl Database {
     }
 
     async fn next_event(&self, at: Option<(Epoch, Mark)>) -> (LogEvent, (Epoch, Mark)) {
-        let mut changed = self.changed.subscribe();
         loop {
+            let changed = self.changed.notified();
             let delay = self.state.lock().random.random_range(0..3);
             sleep(Duration::from_millis(delay)).await;
             {
@@ -316,13 +322,13 @@ impl Database {
                     let start = Checkpoint { epoch, position, catalog: state.at(position).catalog.clone() };
                     return (LogEvent::Start(start), (epoch, Mark::whole(position)));
                 };
-                if from < Mark::whole(position) {
+                if from < Mark::whole(position) && state.stall_in != Some(from.position) {
                     let batch = state.batch(from);
                     let to = batch.to;
                     return (LogEvent::Batch(batch.into()), (epoch, to));
                 }
             }
-            changed.changed().await.unwrap();
+            changed.await;
         }
     }
 }

@@ -1,7 +1,8 @@
-//! The store against a plain reference: at random in `model`, and case by case in `scenarios` and `disks`.
+//! The store against a plain reference: at random in `model`, and case by case elsewhere.
 
 mod cluster;
 mod database;
 mod disks;
 mod model;
+mod peers;
 mod scenarios;

@@ -252,18 +252,28 @@ async fn run(mode: Mode, seed: u64) -> (u64, u64) {
     (run.items.into_inner(), run.too_old.into_inner())
 }
 
+fn run_paused(mode: Mode, seed: u64) -> (u64, u64) {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    runtime.unwrap().block_on(run(mode, seed))
+}
+
 fn simulate(mode: Mode) {
     let variable = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let seeds = variable("SEED").map_or(0..variable("SEEDS").unwrap_or(24), |seed| seed..seed + 1);
     let (mut items, mut too_old) = (0, 0);
     for seed in seeds.clone() {
-        let runtime =
-            tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
-        let counts = runtime.block_on(run(mode, seed));
+        let counts = run_paused(mode, seed);
         (items, too_old) = (items + counts.0, too_old + counts.1);
     }
     println!("{mode:?}: {items} items checked, {too_old} reads too old");
     assert!(items > 1000 * seeds.count() as u64 && too_old > 0);
+}
+
+#[test]
+fn a_seed_repeats_itself() {
+    for seed in [1, 628] {
+        assert_eq!(run_paused(Mode::Lossy, seed), run_paused(Mode::Lossy, seed));
+    }
 }
 
 #[test]

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use sv_log::{Position, Row};
-use sv_ports::{Priority, ShardSet, StoreCopy, StoreError, Want};
-use sv_store::{Config, Disk, MemoryDisk};
+use sv_ports::{Priority, StoreError, Want};
+use sv_store::{Config, MemoryDisk};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
@@ -17,15 +17,6 @@ const SECOND: Duration = Duration::from_secs(1);
 async fn alone(config: Config) -> (Arc<Cluster>, MemoryDisk) {
     let disk = MemoryDisk::default();
     (Cluster::on(&[Arc::new(disk.clone())], config).await, disk)
-}
-
-/// Two nodes, and ten rows in each of the groups `by_a(0..8)`.
-async fn pair() -> (Arc<Cluster>, MemoryDisk) {
-    let second = MemoryDisk::default();
-    let cluster =
-        Cluster::on(&[Arc::new(MemoryDisk::default()), Arc::new(second.clone())], Config::default()).await;
-    (0..8).for_each(|a| _ = cluster.database.put(a * 10..a * 10 + 10, a));
-    (cluster, second)
 }
 
 #[tokio::test(start_paused = true)]
@@ -232,69 +223,4 @@ async fn paging_is_not_quadratic() {
     for (small, large) in paging_costs(4000).await.into_iter().zip(paging_costs(32_000).await) {
         assert!(large < small * 16, "eight times the rows cost {large} bytes against {small}");
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_second_copy_comes_to_hold_what_the_first_filled() {
-    let (cluster, _) = pair().await;
-    assert_eq!(cluster.check_rows(0, &by_a(0..9)).await, Ok(80));
-    sleep(SECOND).await;
-    cluster.kill(0).await;
-    cluster.database.put(0..1, 8);
-    assert_eq!((cluster.check_rows(1, &by_a(0..9)).await, cluster.source_reads()), (Ok(80), 1));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_copy_waits_for_its_peers_fill_but_not_for_a_dead_peer() {
-    let (cluster, _) = pair().await;
-    cluster.database.state.lock().fill_delay = SECOND;
-    let read = async |node, delay| {
-        sleep(delay).await;
-        cluster.check_rows(node, &by_a(0..4)).await
-    };
-    assert_eq!(tokio::join!(read(0, Duration::ZERO), read(1, SECOND / 2)), (Ok(40), Ok(40)));
-    assert_eq!(cluster.source_reads(), 1);
-
-    let hedge = cluster.request(&by_a(4..5), Want::Rows { at: cluster.database.head_now() }, 100);
-    let hedged = cluster.call(1, async |node| node.read_held(hedge).await).await.unwrap();
-    assert!(matches!(hedged, Err(StoreError::Unavailable(_))) && cluster.source_reads() == 1);
-    cluster.kill(0).await;
-    assert_eq!(timeout(SECOND * 3 / 2, cluster.check_rows(1, &by_a(4..5))).await, Ok(Ok(10)));
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_empty_old_or_damaged_disk_is_rebuilt_from_the_peer_and_not_the_source() {
-    for harm in ["empty", "old", "damaged"] {
-        let (cluster, disk) = pair().await;
-        assert_eq!(cluster.check_rows(0, &by_a(0..9)).await, Ok(80));
-        cluster.stop(1).await;
-        let head = cluster.database.put(0..5, 8);
-        cluster.settle(0).await;
-        match harm {
-            "empty" => disk.wipe().unwrap(),
-            "old" => cluster.database.state.lock().replay_from = head,
-            _ => disk.rot(100),
-        }
-        cluster.start(1).await;
-        cluster.settle(1).await;
-        cluster.kill(0).await;
-        assert_eq!(cluster.check_changes(1, &by_a(0..9), START).await, Ok(90), "{harm}");
-        assert_eq!((cluster.check_rows(1, &by_a(0..9)).await, cluster.source_reads()), (Ok(80), 1), "{harm}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_regained_shard_is_unavailable_until_a_peer_fills_its_gap_or_cannot() {
-    let (cluster, _) = pair().await;
-    cluster.assign(1, ShardSet::default());
-    cluster.settle(1).await;
-    cluster.database.put(0..5, 8);
-    cluster.settle(1).await;
-    cluster.kill(0).await;
-    cluster.assign(1, ShardSet::ALL);
-    sleep(SECOND * 10).await;
-    assert!(matches!(cluster.check_changes(1, &by_a(8..9), START).await, Err(StoreError::Unavailable(_))));
-    cluster.assign(0, ShardSet::default());
-    cluster.settle(1).await;
-    assert_eq!(cluster.check_changes(1, &by_a(8..9), START).await, Err(StoreError::TooOld));
 }
