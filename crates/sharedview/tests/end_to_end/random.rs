@@ -8,8 +8,8 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use sv_checker::{Query, Transport};
-use sv_testbed::EngineOptions;
+use sv_checker::{Query, Refetches, Transport, now};
+use sv_testbed::{EngineOptions, Postgres};
 
 use crate::scene::{PATIENCE, Scene, catch_up, tiny_pages};
 
@@ -65,6 +65,9 @@ impl Dice {
             ));
             statements.extend((0..self.below(25)).map(|_| self.insert(table)));
         }
+        statements
+            .push("CREATE TABLE ballast AS SELECT generate_series(1, 1000) AS id, '' AS load".to_owned());
+        statements.push("ALTER TABLE ballast ADD PRIMARY KEY (id)".to_owned());
         statements.join(";")
     }
 
@@ -85,7 +88,11 @@ impl Dice {
     }
 
     fn transaction(&mut self) -> String {
-        let statements: Vec<_> = (0..=self.below(4)).map(|_| self.statement()).collect();
+        let mut statements: Vec<_> = (0..=self.below(4)).map(|_| self.statement()).collect();
+        if self.below(30) == 0 {
+            // Too large for one batch of the log, with changes on both sides of the cut.
+            statements.insert(1, "UPDATE ballast SET load = repeat(md5(random()::text), 50)".to_owned());
+        }
         format!(
             "BEGIN; {}; {}",
             statements.join("; "),
@@ -181,8 +188,8 @@ impl Dice {
     }
 }
 
-async fn write(scene: &Scene, transactions: Vec<String>) -> Result<()> {
-    let source = scene.postgres.connect().await?;
+async fn write(postgres: &Postgres, transactions: Vec<String>) -> Result<()> {
+    let source = postgres.connect().await?;
     // Two writers make commit order differ from the order of transaction ids. They also deadlock.
     source.batch_execute("SET deadlock_timeout = '5ms'").await?;
     for transaction in transactions {
@@ -194,11 +201,21 @@ async fn write(scene: &Scene, transactions: Vec<String>) -> Result<()> {
     Ok(())
 }
 
+/// Tight limits send the engine down its rare paths.
+fn options(seed: u64) -> EngineOptions {
+    let options = if seed.is_multiple_of(2) { tiny_pages() } else { EngineOptions::default() };
+    match seed % 5 {
+        1 => options.flag("--buffer-bytes", "2KiB").flag("--linger", "1ms"),
+        2 => options.flag("--held-bytes", "48KiB").flag("--batch-interval", "100ms"),
+        _ => options,
+    }
+}
+
 async fn run(seed: u64) -> Result<()> {
     let mut dice =
         Dice { random: StdRng::seed_from_u64(seed), null_share: [0.05, 0.15, 0.3][seed as usize % 3] };
-    let options = if seed.is_multiple_of(2) { tiny_pages() } else { EngineOptions::default() };
-    let mut scene = Scene::start_with(&dice.schema(), options).await?;
+    let mut scene = Scene::start_with(&dice.schema(), options(seed)).await?;
+    scene.follow(&Query::new("ballast", "id = 500").columns(&["id"])).await?;
     let queries: Vec<_> = std::iter::repeat_with(|| dice.queries()).flatten().take(QUERIES).collect();
     // Half the queries are live before the writes. The others, and a second client of each, arrive during them.
     for (index, query) in queries.iter().enumerate() {
@@ -213,7 +230,15 @@ async fn run(seed: u64) -> Result<()> {
         scene.crowd.add_later(scene.nodes.client(query, Transport::Sse), delay());
     }
     let scripts = (0..WRITERS).map(|_| (0..TRANSACTIONS_EACH).map(|_| dice.transaction()).collect());
-    futures::future::try_join_all(scripts.map(|script| write(&scene, script))).await?;
+    let writing = futures::future::try_join_all(scripts.map(|script| write(&scene.postgres, script)));
+    let killing = async {
+        tokio::time::sleep(Duration::from_millis(600)).await;
+        if seed % 7 == 3 { scene.engine.restart().await.map(|()| true) } else { Ok(false) }
+    };
+    let from = now();
+    if tokio::try_join!(writing, killing)?.1 {
+        scene.excuse(from, Refetches::None);
+    }
 
     let end = scene.finish_history().await?;
     let clients = std::mem::take(&mut scene.crowd).finish(end, PATIENCE).await?;
