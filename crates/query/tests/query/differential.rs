@@ -210,7 +210,7 @@ impl<'a> Round<'a> {
 
     fn compare(&mut self, sql: &str, ours: &[Result<bool, EvalError>], theirs: &[Result<bool, String>]) {
         // SQL leaves open whether an operand that cannot change the result is evaluated at all.
-        let may_skip = ["AND", "OR", "IN ", "NULL", "ANY", "ALL", "SELECT", "ROW", "[", "->", "#>"]
+        let may_skip = ["AND", "OR", "IN ", "IN(", "NULL", "ANY", "ALL", "SELECT", "ROW", "[", "->", "#>"]
             .iter()
             .any(|word| sql.to_uppercase().contains(word));
         self.findings.count("filters compared");
@@ -310,9 +310,15 @@ impl<'a> Round<'a> {
 
 /// Errors that newer versions no longer raise, and one for a date that we need not convert to compute with.
 fn is_lenient(error: &str) -> bool {
-    ["cannot cast jsonb null", "cannot subtract infinite timestamps", "date out of range for timestamp"]
-        .iter()
-        .any(|known| error.starts_with(known))
+    [
+        "cannot cast jsonb null",
+        "invalid input syntax for type interval: \"-inf",
+        "invalid input syntax for type interval: \"inf",
+        "cannot subtract infinite timestamps",
+        "date out of range for timestamp",
+    ]
+    .iter()
+    .any(|known| error.starts_with(known))
 }
 
 #[tokio::test]
