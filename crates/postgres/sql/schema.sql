@@ -48,9 +48,9 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.watchers() RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT string_agg(xmin::text, ',' ORDER BY evtname) FROM pg_event_trigger
-    WHERE evtname IN ('@name@_altered', '@name@_dropped', '@name@_rewriting') AND evtenabled = 'A'
-      AND current_setting('event_triggers', true) IS DISTINCT FROM 'off'
-    HAVING count(*) = 3);
+    WHERE evtname IN ('@name@_altered', '@name@_dropped', '@name@_rewriting', '@name@_detaching')
+      AND evtenabled = 'A' AND current_setting('event_triggers', true) IS DISTINCT FROM 'off'
+    HAVING count(*) = 4);
 END $$;
 
 -- Changes with the insides of the composites, enums and the like that the table's columns are made of.
@@ -171,8 +171,6 @@ BEGIN
       WHEN current_setting('server_version_num')::int < 180000 AND EXISTS (SELECT FROM pg_constraint, pg_attribute
           WHERE conrelid = c.oid AND contype = 'p' AND attrelid = c.oid AND attnum = ANY (conkey) AND attgenerated <> '')
         THEN 'the primary key of %s has a generated column, and those are not streamed before Postgres 18'
-      WHEN EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND inhdetachpending)
-        THEN '%1$s is half detached. Fix: ALTER TABLE %2$s DETACH PARTITION %1$s FINALIZE'
       WHEN relkind = 'p' AND @name@.watchers() IS NULL
         THEN '%s is partitioned, which needs event triggers: `sharedview doctor` prints the SQL for a superuser'
       END, c.oid::regclass, pg_partition_root(c.oid), root::regclass) AS problem

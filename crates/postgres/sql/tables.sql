@@ -15,10 +15,14 @@ BEGIN
   IF problem IS NOT NULL THEN RAISE USING ERRCODE = 'SV001', MESSAGE = problem; END IF;
 END $$;
 
+CREATE OR REPLACE FUNCTION @name@.is_detaching(root oid) RETURNS bool LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_inherits WHERE inhdetachpending AND inhrelid = ANY (@name@.members(root)))
+$$;
+
 -- Whether every change has reached the log since the table was published.
 CREATE OR REPLACE FUNCTION @name@.is_intact(joined oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN @name@.unfit(joined) IS NULL AND @name@.preparations(joined) = '{}'
+  RETURN @name@.unfit(joined) IS NULL AND NOT @name@.is_detaching(joined) AND @name@.preparations(joined) = '{}'
     AND EXISTS (SELECT FROM @name@.followed WHERE member = joined AND stamp = @name@.stamp(joined))
     AND @name@.members(joined) = ARRAY(SELECT member FROM @name@.followed WHERE root = joined ORDER BY 1);
 END $$;
@@ -36,6 +40,9 @@ BEGIN
     PERFORM @name@.refuse(format('the table %I.%I does not exist', schema_name, table_name));
   END IF;
   PERFORM @name@.refuse(coalesce(@name@.unfit(joining), @name@.unreadable(joining)));
+  IF @name@.is_detaching(joining) THEN
+    RAISE object_in_use USING MESSAGE = format('%s cannot join until DETACH PARTITION ends, or is finalized', joining::regclass);
+  END IF;
   PERFORM pg_advisory_xact_lock('@name@.followed'::regclass::oid::int, joining::int);
   IF @name@.is_intact(joining) THEN RETURN to_json(joining::int8); END IF;
 

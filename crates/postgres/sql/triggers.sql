@@ -122,12 +122,12 @@ EXCEPTION WHEN OTHERS THEN
   PERFORM @name@.lost_track(SQLERRM);
 END $$;
 
--- False only if the ALTER TABLE that is running certainly does not name the column. `context` is the call stack
+-- False only if the ALTER TABLE that is running certainly does not use the name. `context` is the call stack
 -- of the trigger, which quotes the statement if a function ran it.
-CREATE OR REPLACE FUNCTION @name@.may_name(column_name text, context text) RETURNS bool LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION @name@.may_name(wanted text, context text) RETURNS bool LANGUAGE sql AS $$
   SELECT CASE WHEN statement ~* 'alter\s+table' AND statement !~* 'u&|extension' AND plain ~ '^[A-Za-z0-9_]{1,59}$'
     THEN statement ~* ('\m' || plain || '\M') ELSE true END
-  FROM (SELECT column_name COLLATE "C", CASE WHEN strpos(context, chr(10)) = 0 THEN current_query()
+  FROM (SELECT wanted COLLATE "C", CASE WHEN strpos(context, chr(10)) = 0 THEN current_query()
     WHEN split_part(context, chr(10), 2) LIKE 'SQL statement "%' THEN context END COLLATE "C") s(plain, statement)
 $$;
 
@@ -151,6 +151,18 @@ BEGIN
       AND age(part.xmin) <= 0 AND @name@.may_name(part.attname, context)
       AND NOT (is_current AND EXISTS (SELECT FROM pg_stats s
         WHERE schemaname = nspname AND tablename = relname AND s.attname = part.attname))))));
+EXCEPTION WHEN OTHERS THEN
+  PERFORM @name@.lost_track(SQLERRM);
+END $$;
+
+-- DETACH PARTITION CONCURRENTLY hides the partition in a first transaction, in which no other trigger fires.
+-- It cannot run inside a function, so its text is the client's query.
+CREATE OR REPLACE FUNCTION @name@.on_alter_table() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  IF current_query() COLLATE "C" !~* '\mdetach\M.*\mpartition\M.*\mconcurrently\M' THEN RETURN; END IF;
+  PERFORM @name@.emit_fact('Left', to_json(root::int8)) FROM (SELECT DISTINCT root FROM @name@.followed
+    JOIN pg_class c ON c.oid = member WHERE relispartition AND @name@.may_name(relname, '')) named;
 EXCEPTION WHEN OTHERS THEN
   PERFORM @name@.lost_track(SQLERRM);
 END $$;

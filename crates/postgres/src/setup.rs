@@ -134,10 +134,11 @@ pub async fn install(connection: &mut Connection, target: &Target) -> Result<Ins
         .await?;
     let server = Server::inspect(connection, target).await?;
     let found = server.installation(connection, target).await?;
-    if found.as_ref().is_none_or(Installation::is_outdated) {
+    let is_outdated = found.as_ref().is_none_or(Installation::is_outdated);
+    if is_outdated {
         connection.script(&server.render(target, &SCRIPTS.concat())).await?;
     }
-    if found.is_none_or(|found| found.watchers.is_none()) {
+    if is_outdated || found.is_some_and(|found| found.watchers.is_none()) {
         match connection.script(&format!("SAVEPOINT watch; {}", target.sql(WATCH))).await {
             Err(error) if error.is(code::INSUFFICIENT_PRIVILEGE) => {
                 connection.script("ROLLBACK TO watch").await?

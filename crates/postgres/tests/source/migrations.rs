@@ -1,9 +1,10 @@
 //! Every migration ends in right answers or a refetch, and a harmless one disturbs nothing.
 
 use anyhow::Result;
+use sv_ports::IngestError;
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, show, start};
+use crate::follower::{Follower, name, show, start, until};
 
 on_each_version!(
     harmless_migrations_rewrite_nothing,
@@ -184,10 +185,19 @@ async fn partitions(options: PostgresOptions) -> Result<()> {
     }
     postgres.execute("ALTER TABLE s.backwards SET LOGGED").await?;
     follower.join("s.t").await?;
-    // The monitor may see it half done.
-    let news = migrate(&postgres, &mut follower, "ALTER TABLE t DETACH PARTITION empty CONCURRENTLY").await?;
-    assert!(news == ["Everything"] || news == ["left"], "{news:?}");
-    Ok(())
+
+    // This reader keeps the detach half done, with the partition already hidden from new reads.
+    let (reader, detacher) = (postgres.connect().await?, postgres.connect().await?);
+    reader.batch_execute("BEGIN; SELECT FROM s.t").await?;
+    let detach = detacher.batch_execute("ALTER TABLE s.t DETACH PARTITION s.empty CONCURRENTLY");
+    let meanwhile = async {
+        until(&postgres, "SELECT bool_or(inhdetachpending) FROM pg_inherits").await?;
+        assert_eq!(follower.news().await?, ["left"]);
+        assert!(matches!(follower.opened.session.join(name("s.t")).await, Err(IngestError::Unavailable(_))));
+        anyhow::Ok(reader.batch_execute("COMMIT").await?)
+    };
+    tokio::try_join!(async { Ok(detach.await?) }, meanwhile)?;
+    follower.join("s.t").await
 }
 
 async fn changes_are_decoded_with_the_definition_of_their_time(options: PostgresOptions) -> Result<()> {

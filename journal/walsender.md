@@ -1,0 +1,45 @@
+# Reading the slot
+
+**The problem.** One walsender carries every commit, and an early trial had it at 47,000 commits/s over TCP and 34,000 with TLS,
+against a target of 25,000 live and 75,000 for making up an outage. It sends each of a commit's three messages with a `send` of its own.
+
+**How it was measured.** `cargo bench -p sv-postgres`: Postgres 18 on loopback, single-row updates of 8 columns with whole old rows. *Drain*
+is a backlog of 200,000 commits. *Live* is 25,000/s for 4 s. Variants alternate, three runs each, and the ranges are below. **The 32-core machine had a load
+average of 70–120 throughout**, so rates swing by a factor of two between runs. CPU time per commit, from `schedstat`, is steadier. Compare only within a table.
+The losing variants are in commit `595889d`.
+
+| | drain, 1,000/s | walsender µs, drain | walsender µs, live | engine µs, live | lag p50 / p99 ms |
+|---|--:|--:|--:|--:|--:|
+| read whenever readable | 68–93 | 8.8–13.3 | 17–21 | 11.3–13.2 | 0.3 / 3–7 |
+| **rest 1 ms, out of epoll** | 70–118 | 8.5–14.4 | 16–19 | **2.6–2.7** | 3.3 / 7–9 |
+| rest 4 ms | 72–142 | 7.1–13.9 | 16–21 | 1.5–2.4 | 6–8 / 12–13 |
+| rest 1 ms, keepalives suppressed | 64–91 | 11.0–15.7 | 15–20 | 2.3–2.5 | 3.3 / 6–9 |
+| `pg_logical_slot_get_binary_changes` in a loop | 96–177 | 5.3–8.8 | 39–41 | not measured | 57–67 / 140–264 |
+| TLS, whenever readable | 40–56 | 15–23 | 22–28 | 11.8–15.6 | 0.4 / 7–45 |
+| **TLS, rest 1 ms** | 46–68 | 15–22 | 19–23 | **4.0–5.2** | 3–4 / 9–10 |
+
+**The first guess was wrong**: that sleeping between reads would spare both sides their wakeups. With a plain 5 ms sleep the engine still paid
+7.4–9.3 µs a commit, against 10.1–12.5 without. The task slept, but its socket was still in epoll, so the runtime's thread woke for every packet.
+Taking the socket out of the runtime while it rests (`client/paced.rs`) cut the engine's cost from 0.3 core to 0.07 at the target rate, for 3 ms
+of lag. The walsender's own cost did not change by more than the noise.
+
+**Decoding through SQL** drains fastest, since it sends in bulk. But each call starts again from the slot's restart point, so live it took a whole core
+and lagged twenty times as much. Using it only for backlogs would need a second path, and would give up the slot, which is the leader lock, between calls.
+
+**Suppressing keepalives**, by reporting a written position far ahead, changed nothing measurable, and would have put a false figure in `pg_stat_replication`.
+
+**What does help the walsender is a closed TCP window.** Its sends then only append to a buffer. From a later run:
+
+| | drain, 1,000/s | walsender µs, drain | live p99 ms |
+|---|--:|--:|--:|
+| rest 1 ms | 120–165 | 6.1–8.3 | 6–9 |
+| rest 3 ms, 64 KB receive buffer | 101–161 | 6.2–10.0 | 9–16 |
+| TLS, rest 1 ms | 47–68 | 15–21 | 8–10 |
+| TLS, rest 3 ms, 64 KB receive buffer | 78–111 | 9.1–12.8 | 8–9 |
+
+It was left out all the same. With a 16 KB buffer the live p99 was 244–250 ms in all three runs, which looks like TCP's 200 ms timer, and in one run of 64 KB it was 70 ms.
+A real network card charges more buffer for each small packet than loopback does, so that cliff may well be nearer there, and a fixed buffer also caps a
+long link at its size per round trip. Neither could be tested here.
+
+**Where that leaves it.** Live, the walsender uses about half a core. Without TLS a backlog drains at 70,000–165,000/s, over the aim in five runs of six.
+**With TLS it drains at 46,000–68,000/s, which misses the aim.** The next thing to try is `TCP_WINDOW_CLAMP`, only while behind: unlike a small buffer, it can be undone.
