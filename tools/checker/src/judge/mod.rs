@@ -160,11 +160,11 @@ impl<'a> Case<'a> {
         let mut verdict = None;
         for &(at, &Step { position, committed_at, .. }) in &reading.received {
             let (latency, calm) = (at.saturating_sub(committed_at), calm_time(committed_at, at, &excuses));
+            let met = self.disturbances.iter().find(|d| d.from < at && committed_at < d.until);
             if calm == latency {
                 report.calm_latencies.push(latency);
-            } else if let Some(met) = self.disturbances.iter().find(|d| d.from < at && committed_at < d.until)
-            {
-                report.note_latency_during(&met.what, calm_time(committed_at, at, &absences));
+            } else if let Some(met) = met.filter(|_| calm_time(committed_at, at, &absences) == latency) {
+                report.note_latency_during(&met.what, latency);
             }
             if calm > self.limits.latency.as_micros() as u64 && verdict.is_none() {
                 let detail =
