@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const TEAMS_OF_USER: &str = "SELECT team_id FROM team_members WHERE user_id = $1";
-const WRITERS: u32 = 16;
+const WRITERS: u32 = 48;
 const DEPENDENCY_EVERY: Duration = Duration::from_millis(250);
 const STORM_EVERY: Duration = Duration::from_secs(4);
 
