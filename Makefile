@@ -27,7 +27,7 @@ PROFILE ?= smoke
 RELEASE = $(or $(CARGO_TARGET_DIR),target)/release
 .PHONY: bench
 bench:
-	cargo build --release --locked -p sharedview -p kestrel
-	-cargo bench --locked -q -p sv-serve > $(RELEASE)/inside.json
+	cargo build --release --locked -p sharedview -p kestrel -p kestrel-producer
+	-cargo bench --locked -q -p sv-serve --bench subscriptions -- quick > $(RELEASE)/inside.json
 	$(RELEASE)/kestrel run --profile $(PROFILE) --inside $(RELEASE)/inside.json $(if $(JSON),--json $(JSON)) \
 		$(if $(filter smoke,$(PROFILE)),--serve-nodes 2) $(ARGS)

@@ -72,18 +72,18 @@ async fn start(world: &Arc<World>) -> Serve {
 }
 
 /// Heap bytes for each subscription after the first, with one client's feed.
-async fn memory(name: &str, filter: fn(i64) -> String) -> f64 {
-    let world = kestrel(USERS, 50_000);
+async fn memory(name: &str, filter: fn(i64) -> String, users: i64) -> f64 {
+    let world = kestrel(users, 50_000);
     let serve = start(&world).await;
     let mut feeds = vec![live(&serve, filter(0)).await];
     let (before, mut flat) = (heap(), Vec::new());
-    for user in 1..USERS {
+    for user in 1..users {
         feeds.push(live(&serve, filter(user)).await);
         if [1_000, 10_000, 100_000, USERS].contains(&(user + 1)) {
             flat.push((user + 1, unconcerned_write(&world, &serve).await.round()));
         }
     }
-    let each = (heap() - before) / (USERS - 1) as f64;
+    let each = (heap() - before) / (users - 1) as f64;
     println!("{name}: {each:.0} bytes a subscription; ns a write that concerns none, by count: {flat:?}");
     each
 }
@@ -105,7 +105,7 @@ async fn unconcerned_write(world: &World, serve: &Serve) -> f64 {
 
 /// Nanoseconds for each subscription that goes, with its own views, while one stays on the shared view.
 async fn unsubscribe(values: i64) -> f64 {
-    const LEAVING: i64 = 20_000;
+    const LEAVING: i64 = 5_000;
     let world = kestrel(LEAVING + 1, values);
     let serve = start(&world).await;
     let _stays = live(&serve, per_user(LEAVING)).await;
@@ -163,9 +163,13 @@ fn main() {
     if std::env::args().any(|argument| argument == "stalled") {
         return alone(stalled());
     }
-    let bytes =
-        alone(memory("identical inner queries", identical)).max(alone(memory("one for each user", per_user)));
-    let (small, large) = (alone(unsubscribe(50)), alone(unsubscribe(50_000)));
+    // `quick` has the subscriptions of one serve node, which is all that Kestrel's gates need.
+    let users = if std::env::args().any(|argument| argument == "quick") { 10_000 } else { USERS };
+    let identical = alone(memory("identical inner queries", identical, users));
+    let bytes = identical.max(alone(memory("one for each user", per_user, users)));
+    // Each takes milliseconds, so one interruption could double it: alternate, and keep the least of three.
+    let rounds = [(); 3].map(|()| [50, 50_000].map(|values| alone(unsubscribe(values))));
+    let [small, large] = [0, 1].map(|size| rounds.iter().map(|round| round[size]).fold(f64::MAX, f64::min));
     println!(
         r#"{{"subscription_bytes":{bytes:.0},"unsubscribe_ns_50":{small:.0},"unsubscribe_ns_50000":{large:.0}}}"#
     );

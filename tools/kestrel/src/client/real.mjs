@@ -1,11 +1,16 @@
 // Follows shapes with the real client, and prints their rows now and then and when it is told to end.
-import { Shape, ShapeStream } from '@electric-sql/client'
+import { BackoffDefaults, Shape, ShapeStream } from '@electric-sql/client'
 
 const { url, columns, shapes } = JSON.parse(process.argv[2])
 const print = (line) => console.log(JSON.stringify(line))
 
+// The clients whose connection has failed, and that have not been up to date since.
+const behind = new Set()
+
 const reporters = shapes.map((params, index) => {
-  const stream = new ShapeStream({ url, params, liveSse: index % 4 !== 3, onError: () => ({}) })
+  const failed = () => (behind.add(index), {})
+  const backoffOptions = { ...BackoffDefaults, onFailedAttempt: failed }
+  const stream = new ShapeStream({ url, params, liveSse: index % 4 !== 3, onError: failed, backoffOptions })
   const shape = new Shape(stream)
   let state
   let printedAt = 0
@@ -14,6 +19,7 @@ const reporters = shapes.map((params, index) => {
     if (messages.some(({ headers }) => headers.control === 'must-refetch')) print({ index, refetch: true })
     const { control, global_last_seen_lsn: position } = messages.at(-1)?.headers ?? {}
     if (control !== 'up-to-date') return
+    behind.delete(index)
     state = { index, position, rows: shape.currentRows }
     if (Date.now() - printedAt > 5000) report(false)
   })
@@ -24,7 +30,11 @@ const reporters = shapes.map((params, index) => {
   return report
 })
 
-process.on('SIGTERM', () => {
+// After an outage a client backs off for up to 32 s. It gets as long to come back as the crowd does.
+process.on('SIGTERM', async () => {
+  if (behind.size > 0) console.log(`waiting for ${behind.size} that are backing off`)
+  const deadline = Date.now() + 90_000
+  while (behind.size > 0 && Date.now() < deadline) await new Promise((resolve) => setTimeout(resolve, 100))
   reporters.forEach((report) => report(true))
   process.exit()
 })

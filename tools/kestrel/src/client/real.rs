@@ -71,7 +71,7 @@ impl RealClients {
     pub async fn finish(mut self) -> Result<RealOutcome> {
         self.process.terminate();
         let ended = || std::future::ready(self.process.exit_status().context("it still runs"));
-        eventually("the real clients", Duration::from_secs(30), ended).await?;
+        eventually("the real clients", Duration::from_secs(120), ended).await?;
         let mut outcome = RealOutcome { lost: self.subscriptions.len() as u64, ..RealOutcome::default() };
         for text in fs::read_to_string(self.scratch.join("log"))?.lines() {
             let Ok(line) = serde_json::from_str::<Line>(text) else {
