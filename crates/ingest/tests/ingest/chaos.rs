@@ -21,7 +21,7 @@ async fn run(seed: u64) {
     let (world, first, reader) = World::running(Config { seed, ..tiny() }).await;
     world.memory.medium().max_message_bytes = 2048;
     let mut readers = vec![reader];
-    let mut ingesters = vec![(1, first), (3, world.ingester()), (4, world.ingester())];
+    let mut ingesters = [(1, first), (3, world.ingester()), (4, world.ingester())];
     let (mut rows, mut expected) = (Rows::new(), Vec::new());
     for _ in 0..300 {
         let (before, count) = (rows.clone(), *[1, 1, 1, 5, 300].choose(&mut random).unwrap());
