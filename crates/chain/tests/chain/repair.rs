@@ -4,7 +4,7 @@ use std::time::Duration;
 use rand::prelude::*;
 use sv_chain::memory::Memory;
 use sv_chain::{Chain, Config};
-use sv_ports::LogEvent;
+use sv_ports::{LogEvent, LogWriter};
 use tokio::time::{Instant, sleep};
 
 use crate::script::*;
@@ -165,4 +165,21 @@ async fn two_writers_on_a_lossy_network_make_one_chain() {
         reader.reach(end).await;
         Reader::new(&*process(&memory, 4), place).reach(end).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_is_still_in_the_last_epoch_is_not_taken_for_a_loss_either() {
+    let (memory, _, mut reader) = pair().await;
+    let log = process(&memory, 3);
+    log.begin_epoch(log.tail().await.unwrap().revision, "source".into(), anchor(1)).await.unwrap();
+    let mut writer = Writer::take_over(&*log).await.unwrap();
+    reader.start().await;
+    writer.save(1).await;
+    reader.reach(2).await;
+    memory.medium().cut_off.push(2);
+    writer.save(5).await;
+    drop(writer);
+    memory.medium().replica_lag = 12;
+    memory.medium().cut_off.clear();
+    reader.reach(7).await;
 }

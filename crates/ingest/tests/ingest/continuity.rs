@@ -1,5 +1,6 @@
 use sv_ingest::Config;
 use sv_log::Position;
+use sv_ports::{Fact, SourceEvent};
 use tokio::time::{Instant, sleep};
 
 use crate::database::*;
@@ -183,4 +184,21 @@ async fn a_reader_ends_the_epoch_if_it_alone_heard_what_a_restore_undid() {
         let _newcomer = world.ingester();
         assert_new_epoch(&world, &reader).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_starts_inside_a_transaction_gets_all_of_it_and_the_catalog_before_it() {
+    let (world, leader, reader) = World::running(Config { backlog_bytes: 2000, ..tiny() }).await;
+    let arrange = SourceEvent::Fact(Fact::Arranged(vec![by(&[1])]));
+    let position =
+        world.database.commit((0..2000).map(|key| write("", &format!("{key} a"))).chain([arrange]));
+    reader.until(|seen| (500..2000).contains(&seen.place.unwrap().1.changes)).await;
+    drop(leader);
+    let late = world.reader();
+    late.reach(Position(0)).await;
+    assert_eq!(late.seen().starts[0].position, position.before());
+    assert!(late.seen().starts[0].catalog.arrangements.is_empty());
+    let _leader = world.ingester();
+    assert_eq!(late.transaction(position).await, reader.transaction(position).await);
+    assert_eq!(late.seen().catalog.arrangements.len(), 1);
 }

@@ -14,6 +14,8 @@ use tokio::time::{sleep, timeout};
 pub const TASKS: TableId = TableId(1);
 /// Events are streamed this many at a time, whatever the transactions.
 const EVENTS_AT_ONCE: usize = 50;
+/// Long enough for every other standby to lose its patience too.
+const EVICTION_TIME: Duration = Duration::from_millis(600);
 
 pub fn name(name: &str) -> TableName {
     TableName { schema: "public".into(), name: name.into() }
@@ -143,6 +145,9 @@ impl Connection {
 impl Source for Connection {
     async fn open(&self, evict: bool) -> Result<Opened, IngestError> {
         self.call(if evict { "evict" } else { "open" }).await;
+        if evict {
+            sleep(EVICTION_TIME).await;
+        }
         if self.database.state().holder.is_some() && !evict {
             return Err(IngestError::NotLeader);
         }

@@ -112,7 +112,9 @@ async fn a_disk_that_cannot_take_a_spill_stops_the_log_and_says_so() {
     let (world, leader, reader) =
         World::running(sv_ingest::Config { spill_directory: blocker.clone(), ..tiny() }).await;
     let position = world.database.commit((0..100).map(|key| write("", &format!("{key} a"))));
+    let started = tokio::time::Instant::now();
     while !format!("{:?}", leader.status()).contains("cannot spill") {
+        assert!(started.elapsed() < seconds(10));
         tokio::time::sleep(millis(1)).await;
     }
     std::fs::remove_file(blocker).unwrap();

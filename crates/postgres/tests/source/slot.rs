@@ -10,6 +10,7 @@ use crate::follower::{Follower, start, until};
 
 on_each_version!(
     the_slot_is_a_lock_that_can_be_broken,
+    a_holder_that_has_stopped_reading_can_be_evicted,
     the_stream_resumes_exactly_after_what_was_acknowledged,
     a_slot_that_cannot_go_on_is_replaced,
     a_restart_keeps_the_history_and_a_failover_does_not,
@@ -42,6 +43,19 @@ async fn the_slot_is_a_lock_that_can_be_broken(options: PostgresOptions) -> Resu
 
     drop(new.opened.events);
     Follower::open(&postgres.url(), Catalog::default()).await.map(drop)
+}
+
+async fn a_holder_that_has_stopped_reading_can_be_evicted(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start(options, SCHEMA).await?;
+    follower.join("t").await?;
+    postgres.execute("INSERT INTO t SELECT generate_series(1, 600), repeat('x', 100000)").await?;
+    let client = postgres.connect().await?;
+    let blocked = "SELECT FROM pg_stat_activity WHERE wait_event ~* 'WalSenderWriteData'";
+    let full = || async { Ok(client.query_one(blocked, &[]).await.map(drop)?) };
+    sv_testbed::eventually("a full socket", std::time::Duration::from_secs(60), full).await?;
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    PostgresSource::new(Config::new(postgres.url()))?.open(true).await?;
+    Ok(())
 }
 
 async fn the_stream_resumes_exactly_after_what_was_acknowledged(options: PostgresOptions) -> Result<()> {
