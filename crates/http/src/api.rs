@@ -26,8 +26,10 @@ use crate::{Access, Config};
 pub type Request = hyper::Request<Incoming>;
 
 const METHODS: HeaderValue = HeaderValue::from_static("GET, POST, HEAD, DELETE, OPTIONS");
-/// The wildcard is understood only by requests without credentials, and so is the origin's.
-const ANY: HeaderValue = HeaderValue::from_static("*");
+/// Named one by one, since a wildcard would mean nothing behind a proxy that allows credentials.
+const EXPOSED: HeaderValue = HeaderValue::from_static(
+    "electric-handle,electric-offset,electric-schema,electric-cursor,electric-up-to-date,retry-after",
+);
 const MAX_POST_BYTES: usize = 64 << 10;
 
 /// The process behind the listener, whatever roles it runs.
@@ -209,8 +211,8 @@ impl Api {
 
 fn finish(outcome: Result<Response, Problem>) -> Response {
     let mut response = outcome.unwrap_or_else(Problem::into_response);
-    response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, ANY);
-    response.headers_mut().insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, ANY);
+    response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
+    response.headers_mut().insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, EXPOSED);
     response
 }
 

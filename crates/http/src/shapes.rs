@@ -139,10 +139,7 @@ impl Shapes {
             return Err(Refusal::Unavailable("too many first syncs are under way".into()));
         };
         let first = after.is_none();
-        let mut page = subscription.first_sync(at, after).await?;
-        while page.rows.is_empty() && page.more.is_some() {
-            page = subscription.first_sync(at, page.more).await?;
-        }
+        let page = subscription.first_sync(at, after).await?;
         let bytes: usize = page.rows.iter().map(|row| row.encoded().len()).sum();
         drop(memory.split(memory.num_permits().saturating_sub(bytes)));
         metrics::counter!("sharedview_first_sync_rows_total").increment(page.rows.len() as u64);

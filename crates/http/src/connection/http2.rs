@@ -1,42 +1,32 @@
 //! HTTP/2, which lets a browser follow more than six shapes.
 
+use std::cell::Cell;
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::task::Poll;
 use std::time::Duration;
 
-use async_stream::try_stream;
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt, stream};
 use hyper::server::conn::http2::Builder;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo};
-use sv_serve::Refusal;
-use tokio::sync::mpsc;
+use hyper_util::rt::TokioIo;
 use tokio::time::sleep;
 
 use super::{BUFFER_BYTES, Transport, draining};
 use crate::api::{Api, Request, Routed};
 use crate::body::Pieces;
+use crate::reply::Response;
 use crate::socket::count_stalled;
 
-const MAX_STREAMS: u32 = 256;
+const MAX_STREAMS: u32 = 128;
 
 pub async fn speak(api: &Arc<Api>, transport: impl Transport, crowded: bool) {
-    // Each request holds a clone until its body is done, so that an idle connection can be told.
-    let requests = Arc::new(());
-    let (shared, counted) = (api.clone(), Arc::downgrade(&requests));
-    let service = service_fn(move |request: Request| {
-        let (api, request_guard) = (shared.clone(), counted.upgrade());
-        async move {
-            let response = match Box::pin(api.route(request, crowded)).await {
-                Routed::Asked(asked) => api.answer(asked).await,
-                Routed::Answered(response) => response,
-            };
-            let lease = |pieces| leased(pieces, api.config.lease);
-            Ok::<_, Infallible>(response.map(|body| body.holding(request_guard).map_pieces(lease)))
-        }
-    });
-    let connection = Builder::new(TokioExecutor::new())
+    let streams = Arc::new(());
+    let shared = api.clone();
+    let service = service_fn(move |request| respond(shared.clone(), request, crowded));
+    let connection = Builder::new(Leases { lease: api.config.lease, streams: Arc::downgrade(&streams) })
         .max_concurrent_streams(MAX_STREAMS)
         .max_header_list_size(BUFFER_BYTES as u32)
         .max_send_buf_size(BUFFER_BYTES)
@@ -47,7 +37,7 @@ pub async fn speak(api: &Arc<Api>, transport: impl Transport, crowded: bool) {
         let mut idle_checks = 0;
         while idle_checks < 2 {
             sleep(api.config.request_timeout / 2).await;
-            idle_checks = if Arc::strong_count(&requests) == 1 { idle_checks + 1 } else { 0 };
+            idle_checks = if Arc::strong_count(&streams) == 1 { idle_checks + 1 } else { 0 };
         }
     };
     tokio::select! {
@@ -62,28 +52,64 @@ pub async fn speak(api: &Arc<Api>, transport: impl Transport, crowded: bool) {
     }
 }
 
-/// In HTTP/2 a client can stall one stream while its socket flows. Then nothing polls that body, so a
-/// task of its own makes the pieces and watches the lease.
-fn leased(mut pieces: Pieces, lease: Duration) -> Pieces {
-    let (sender, mut receiver) = mpsc::channel(1);
-    tokio::spawn(async move {
-        loop {
-            let piece = tokio::select! {
-                piece = pieces.next() => piece,
-                () = sender.closed() => return,
-            };
-            let last = piece.is_none();
-            match sender.send_timeout(piece, lease).await {
-                Ok(()) if !last => {}
-                Err(mpsc::error::SendTimeoutError::Timeout(_)) => return count_stalled(),
-                _ => return,
+async fn respond(api: Arc<Api>, request: Request, crowded: bool) -> Result<Response, Infallible> {
+    let response = match Box::pin(api.route(request, crowded)).await {
+        Routed::Asked(asked) => Box::pin(api.answer(asked)).await,
+        Routed::Answered(response) => response,
+    };
+    note(Turn::Client);
+    Ok(response.map(|body| body.map_pieces(noting_turns)))
+}
+
+/// Whom a stream is waiting for.
+#[derive(Clone, Copy)]
+enum Turn {
+    Engine,
+    Client,
+}
+
+tokio::task_local! {
+    /// Set whenever a stream's turn changes or begins again.
+    static TURN: Cell<Option<Turn>>;
+}
+
+fn note(turn: Turn) {
+    TURN.with(|latest| latest.set(Some(turn)));
+}
+
+fn noting_turns(mut pieces: Pieces) -> Pieces {
+    Box::pin(stream::poll_fn(move |cx| {
+        let piece = pieces.poll_next_unpin(cx);
+        note(if piece.is_ready() { Turn::Client } else { Turn::Engine });
+        piece
+    }))
+}
+
+/// Runs each stream as a task, and resets one whose client keeps it waiting for a lease. A client can
+/// stall one stream while its socket flows, and the others may belong to other people behind a proxy.
+#[derive(Clone)]
+struct Leases {
+    lease: Duration,
+    /// Each task holds it, so that an idle connection can be told.
+    streams: Weak<()>,
+}
+
+impl<F: Future + Send + 'static> hyper::rt::Executor<F> for Leases {
+    fn execute(&self, stream: F) {
+        let (lease, counted) = (self.lease, self.streams.upgrade());
+        let (mut stream, mut blocked) = (Box::pin(stream), None);
+        let leased = poll_fn(move |cx| {
+            let _counted = &counted;
+            if stream.poll_unpin(cx).is_ready() {
+                return Poll::Ready(());
             }
-        }
-    });
-    let stalled = || Refusal::Unavailable("the client stopped reading".into());
-    Box::pin(try_stream! {
-        while let Some(piece) = receiver.recv().await.ok_or_else(stalled)? {
-            yield piece?;
-        }
-    })
+            match TURN.with(Cell::take) {
+                Some(Turn::Engine) => blocked = None,
+                Some(Turn::Client) => blocked = Some(Box::pin(sleep(lease))),
+                None => {}
+            }
+            blocked.as_mut().map_or(Poll::Pending, |timer| timer.poll_unpin(cx)).map(|()| count_stalled())
+        });
+        tokio::spawn(TURN.scope(Cell::new(None), leased));
+    }
 }

@@ -123,7 +123,8 @@ async fn browsers_and_caches() {
     assert_eq!((preflight.status, preflight.header("access-control-allow-headers")), (204, "authorization"));
     let head = world.client.request("HEAD", path, "").await;
     assert!(head.body.is_empty() && head.headers.contains_key("electric-handle"));
-    assert_eq!(head.header("access-control-expose-headers"), "*");
+    let mut ours = head.headers.keys().map(|name| name.as_str()).filter(|name| name.starts_with("electric-"));
+    assert!(ours.all(|name| head.header("access-control-expose-headers").contains(name)));
 
     for (filter, last) in [("true", 2000), ("id+BETWEEN+1+AND+50", 50)] {
         let page = world
