@@ -55,6 +55,10 @@ impl Leased {
         Leased { stream, lease, blocked: None }
     }
 
+    pub fn stream(&self) -> &TcpStream {
+        &self.stream
+    }
+
     pub fn is_blocked(&self) -> bool {
         self.blocked.is_some()
     }

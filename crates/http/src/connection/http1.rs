@@ -18,7 +18,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::{BUFFER_BYTES, Transport, draining};
+use super::{BUFFER_BYTES, Transport, draining, patiently};
 use crate::api::{Api, Asked, Request, Routed};
 use crate::body::Body;
 use crate::reply::Response;
@@ -32,6 +32,8 @@ pub async fn speak<T: Transport>(api: &Arc<Api>, mut transport: T, crowded: bool
             return bare.transport.shutdown().await;
         }
         transport = bare.transport;
+        // A change that wakes a crowd would otherwise give every one of them hyper's buffers at once.
+        patiently(api, transport.socket().stream().readable()).await?;
     }
     Ok(())
 }
@@ -65,7 +67,7 @@ async fn until_live<T: Transport>(
     let parts = connection.into_parts();
     let bare = Bare { transport: parts.io.into_inner(), last: close || !parts.read_buf.is_empty() };
     // If it is blocked, the client pipelines, and hyper still had part of an earlier response.
-    (!bare.transport.is_blocked()).then_some((bare, asked))
+    (!bare.transport.socket().is_blocked()).then_some((bare, asked))
 }
 
 /// A live request, and whether its client wants the connection closed afterwards.

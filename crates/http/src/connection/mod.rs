@@ -23,18 +23,18 @@ const BUFFER_BYTES: usize = 96 << 10;
 const CROWDED_TIME: Duration = Duration::from_secs(2);
 
 trait Transport: AsyncRead + AsyncWrite + Unpin + Send + 'static {
-    fn is_blocked(&self) -> bool;
+    fn socket(&self) -> &Leased;
 }
 
 impl Transport for Leased {
-    fn is_blocked(&self) -> bool {
-        Leased::is_blocked(self)
+    fn socket(&self) -> &Leased {
+        self
     }
 }
 
 impl Transport for Box<TlsStream<Leased>> {
-    fn is_blocked(&self) -> bool {
-        self.get_ref().0.is_blocked()
+    fn socket(&self) -> &Leased {
+        self.get_ref().0
     }
 }
 
@@ -56,10 +56,7 @@ async fn negotiate(api: &Arc<Api>, tls: Option<Tls>, stream: TcpStream, crowded:
         return speak(api, stream, http2, crowded).await;
     }
     let mut start = [0; 3];
-    tokio::select! {
-        peeked = Box::pin(timeout(patience, stream.peek(&mut start))) => peeked??,
-        () = Box::pin(draining(api)) => return Ok(()),
-    };
+    Box::pin(patiently(api, stream.peek(&mut start))).await?;
     speak(api, Leased::new(stream, lease), start == *b"PRI", crowded).await
 }
 
@@ -70,6 +67,15 @@ async fn speak(api: &Arc<Api>, transport: impl Transport, http2: bool, crowded: 
         return Ok(());
     }
     Box::pin(http1::speak(api, transport, crowded)).await
+}
+
+/// Waits for a client that is between requests, though not for ever, nor through a drain.
+async fn patiently<T>(api: &Api, arrival: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    tokio::select! {
+        biased;
+        arrived = timeout(api.config.request_timeout, arrival) => arrived?,
+        () = draining(api) => Err(io::ErrorKind::Interrupted.into()),
+    }
 }
 
 async fn draining(api: &Api) {
