@@ -18,7 +18,7 @@ Rows in a published table would need no signature, but would stop arriving just 
    Each of the three checks only ever excludes, and when the text cannot be trusted it is ignored.
 3. *A slot can be stuck for good.* Before 18, a change from a time when the publication did not exist fails decoding on every attempt. The slot is replaced on that error, but at first the monitor could notice
    the dead walsender before the stream read the reason, and then nothing was replaced.
-4. *One signal does not evict a walsender whose socket is full.* It blocks again, on telling its client why it ends. This crate's own test of eviction passed without the fix.
+4. *One signal does not evict a walsender whose socket is full.* It blocks again, on telling its client why it ends. The first test of this passed without the fix, since the socket still had room for that one message. It now streams a 30 MB row.
 
 `DETACH PARTITION CONCURRENTLY` hides rows in a first transaction in which only `ddl_command_start` fires, and that trigger is told no table. It goes by the statement's text.
 

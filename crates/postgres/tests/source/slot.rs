@@ -161,9 +161,14 @@ async fn a_stalled_reader_keeps_the_stream_until_evicted(options: PostgresOption
     until(&postgres, heard_while_waiting).await?;
     assert_eq!(follower.news().await?.len(), 10_000);
 
-    // A walsender that is stuck writing to a paused leader can still be evicted.
-    postgres.execute("DELETE FROM t; UPDATE other SET a = now()").await?;
+    // A session that is never told what to follow reads nothing, like a paused leader. Its walsender has
+    // more left to write than the socket can take, and must still be evicted.
+    follower.acknowledge(&postgres, follower.position).await?;
+    let source = PostgresSource::new(Config::new(postgres.url()))?;
+    let _paused = source.open(true).await?;
+    let huge = "INSERT INTO t VALUES (0, repeat('x', 30000000)); UPDATE other SET a = clock_timestamp()";
+    postgres.execute(huge).await?;
     until(&postgres, heard_while_waiting).await?;
-    PostgresSource::new(Config::new(postgres.url()))?.open(true).await?;
+    source.open(true).await?;
     Ok(())
 }
