@@ -80,7 +80,7 @@ impl Round {
         for episode in episodes {
             if recovered {
                 workload.add_sleepers(&nodes, &mut self.world.crowd).await;
-                recovered = self.disturb(episode).await?;
+                recovered = self.disturb(episode).await.with_context(|| format!("{episode:?}"))?;
                 done.extend(&episode.faults);
             }
         }
@@ -100,7 +100,10 @@ impl Round {
             sleep(episode.duration / 10).await;
         }
         sleep(episode.duration).await;
-        for &fault in episode.faults.iter().rev() {
+        // A store node that is told to stop waits while it has the only copy, so that comes last.
+        let mut order: Vec<_> = episode.faults.iter().rev().copied().collect();
+        order.sort_by_key(|fault| matches!(fault, Fault::Restart(_)));
+        for fault in order {
             self.world.heal(fault).await.with_context(|| format!("healing {fault:?}"))?;
         }
         Ok(self.recover(episode, from).await)
@@ -119,7 +122,7 @@ impl Round {
         let what = format!("{:?} for {:?}", episode.faults, episode.duration);
         println!("at {from}: {what}, recovered: {recovered} after {:.1?}", healed.elapsed());
         if !recovered {
-            let reason = reason.map_or("shards lack copies".to_owned(), |error| format!("{error:#}"));
+            let reason = reason.map(|error| format!("{error:#}")).unwrap_or_default();
             self.violations.push(Violation {
                 kind: Kind::NoRecovery,
                 at: now(),
@@ -144,8 +147,10 @@ impl Round {
                 self.world.node(node).get("/v1/health").await.with_context(|| format!("{node:?}"))?;
             ensure!(status == 200, "{node:?}: {body}");
         }
-        self.world.cluster.nats.wait_until_ready().await?;
-        self.world.cluster.wait_until_placed(3).await?;
+        timeout(CALM, self.world.cluster.nats.wait_until_ready())
+            .await
+            .context("JetStream is not healthy")??;
+        timeout(CALM, self.world.cluster.wait_until_placed(3)).await.context("shards lack copies")??;
         let source = self.world.postgres.connect().await?;
         let head: i64 = source.query_one("SELECT (pg_current_wal_lsn() - '0/0')::int8", &[]).await?.get(0);
         sleep(PULSE).await;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use sv_checker::{Capture, Crowd, Entry, Position, Recorder, migrate};
 use sv_testbed::{Cluster, ClusterOptions, Link, NatsOptions, Postgres, PostgresOptions, Proxy, eventually};
@@ -25,6 +25,8 @@ pub struct World {
     postgres_proxies: Vec<Proxy>,
     /// In the order of [`NODES`].
     machines: Vec<Machine>,
+    /// The processes that have been sent SIGTERM.
+    stopping: Vec<u32>,
     random: StdRng,
 }
 
@@ -72,6 +74,7 @@ impl World {
             capture,
             postgres_proxies,
             machines,
+            stopping: Vec::new(),
             random,
         })
     }
@@ -114,7 +117,11 @@ impl World {
         match fault {
             Fault::Kill(node) | Fault::CorruptDisk(node) => self.node(node).kill(),
             Fault::Pause(node) => self.node(node).pause(),
-            Fault::Restart(node) => drop(self.node(node).stop().await.context("SIGTERM")?),
+            Fault::Restart(node) => {
+                self.node(node).terminate();
+                let pid = self.node(node).pid();
+                self.stopping.extend(pid);
+            }
             Fault::KillNats(server) => self.cluster.nats.kill(server),
             Fault::PauseNats(server) => {
                 self.cluster.nats.process(server).iter().for_each(|server| server.pause())
@@ -154,7 +161,8 @@ impl World {
 
     pub async fn heal(&mut self, fault: Fault) -> Result<()> {
         match fault {
-            Fault::Kill(node) | Fault::Restart(node) | Fault::EmptyDisk(node) => self.node(node).respawn()?,
+            Fault::Restart(node) => self.restart_once_stopped(node).await?,
+            Fault::Kill(node) | Fault::EmptyDisk(node) => self.node(node).respawn()?,
             Fault::Pause(node) => self.node(node).resume(),
             Fault::KillNats(server) | Fault::WipeNats(server) => self.cluster.nats.restart(server).await?,
             Fault::PauseNats(server) => {
@@ -196,6 +204,16 @@ impl World {
             | Fault::ReconnectWave => {}
         }
         Ok(())
+    }
+
+    /// Another fault may have killed the process meanwhile, and then there is nothing to wait for.
+    async fn restart_once_stopped(&mut self, node: Node) -> Result<()> {
+        if self.node(node).pid().is_some_and(|pid| self.stopping.contains(&pid)) {
+            let ended = || std::future::ready(self.node(node).exit_status().context("it still runs"));
+            let status = eventually("SIGTERM to work", Duration::from_secs(60), ended).await?;
+            ensure!(status.success(), "SIGTERM ended it with {status}");
+        }
+        self.node(node).respawn()
     }
 
     /// Copies the disk of a frozen node. Half the time an earlier copy is kept instead.

@@ -112,9 +112,14 @@ impl Engine {
         self.process = None;
     }
 
+    /// SIGTERM.
+    pub fn terminate(&self) {
+        self.process.iter().for_each(Process::terminate);
+    }
+
     /// SIGTERM, and waits for it to end.
     pub async fn stop(&mut self) -> Result<ExitStatus> {
-        self.process.iter().for_each(Process::terminate);
+        self.terminate();
         let ended = || std::future::ready(self.exit_status().context("it still runs"));
         eventually("the engine to stop", Duration::from_secs(60), ended).await
     }
