@@ -40,7 +40,8 @@ struct State {
     clock: Duration,
     last_heard: Option<Instant>,
     nodes: BTreeMap<NodeId, Node>,
-    met_a_store: bool,
+    /// Every shard that some node has ever said that it keeps.
+    covered: ShardSet,
     /// Worked out on first use after a change.
     placement: Option<Arc<Placement>>,
 }
@@ -116,12 +117,14 @@ impl Roster {
 
     pub fn hear(&self, announcement: Announcement) {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        let State { clock, last_heard, nodes, met_a_store, placement } = &mut *state;
+        let State { clock, last_heard, nodes, covered, placement } = &mut *state;
         let was_new = *clock < self.patience;
         *clock += last_heard.replace(now).map_or(Duration::ZERO, |last| (now - last).min(ANNOUNCE_EVERY));
         let mut changed = was_new && *clock >= self.patience;
 
-        *met_a_store |= announcement.shards.is_some();
+        if let Some(holdings) = announcement.shards.filter(|_| *covered != ShardSet::ALL) {
+            holdings.kept.iter().for_each(|shard| covered.insert(shard));
+        }
         let member = Arc::new(announcement);
         let node = nodes.entry(member.id).or_insert_with(|| {
             tracing::info!(node = %format_args!("{:016x}", member.id.0), member.address, "a node has joined");
@@ -170,8 +173,9 @@ impl Roster {
         self.state.lock().clock >= SETTLED
     }
 
-    pub fn has_met_a_store(&self) -> bool {
-        self.state.lock().met_a_store
+    /// Until then some shard has no history, so an offset handed out now could not be resumed from.
+    pub fn has_seen_every_shard(&self) -> bool {
+        self.state.lock().covered == ShardSet::ALL
     }
 
     /// Whether no announcement has come for a long while, not even this node's own.

@@ -198,7 +198,7 @@ fn period(text: &str) -> Result<Duration, String> {
     Some(period).filter(|period| !period.is_zero()).ok_or("it must be more than zero".into())
 }
 
-pub fn size(text: &str) -> Result<usize, String> {
+fn size(text: &str) -> Result<usize, String> {
     let bytes = usize::try_from(text.parse::<bytesize::ByteSize>()?.as_u64()).ok();
     bytes.filter(|bytes| *bytes > 0).ok_or("it must be more than zero".into())
 }

@@ -4,12 +4,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use bytesize::ByteSize;
 use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, ValueEnum};
 use humantime::parse_duration;
 use sv_jetstream::{Nats, Options};
-
-use crate::arguments::size;
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Role {
@@ -54,10 +53,9 @@ pub struct ClusterArguments {
     #[arg(long, env = "SHAREDVIEW_HANDOVER_TIMEOUT", value_name = "TIME", default_value = "10m")]
     #[arg(value_parser = parse_duration)]
     pub handover_timeout: Duration,
-    /// Memory for a serve node's copies of the groups that it reads most.
+    /// Memory for a serve node's copies of the groups that it reads most, or 0 for none.
     #[arg(long, env = "SHAREDVIEW_HOT_GROUP_BYTES", value_name = "SIZE", default_value = "64MiB")]
-    #[arg(value_parser = size)]
-    pub hot_group_bytes: usize,
+    pub hot_group_bytes: ByteSize,
 }
 
 impl ClusterArguments {

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use sv_cluster::net::{self, Channel, Credentials, Dialer, Tls};
 use sv_cluster::wire::Secret;
 use sv_cluster::{Cluster, HotGroups, Ingester, Node, Roster};
-use sv_ports::{Ingest, NodeId};
+use sv_ports::{Ingest, NodeId, Store};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
@@ -34,7 +34,7 @@ pub struct Membership {
 impl Membership {
     pub fn health(&self, roles: &Roles) -> Result<(), String> {
         match roles.serve {
-            Some(_) if !self.roster.has_met_a_store() => Err("no store node has announced itself".into()),
+            Some(_) if !self.roster.has_seen_every_shard() => Err("waiting for store nodes".into()),
             None if self.roster.is_cut_off() => Err("this node is cut off from NATS".into()),
             _ => Ok(()),
         }
@@ -66,7 +66,10 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Membership)> {
             Some(start_store(arguments, None, log.clone(), cluster.clone(), cluster.clone()).await?);
     }
     if flags.has(Role::Serve) {
-        let store = Arc::new(HotGroups::start(cluster.clone(), &*log, flags.hot_group_bytes));
+        let store: Arc<dyn Store> = match flags.hot_group_bytes.as_u64() {
+            0 => cluster.clone(),
+            bytes => Arc::new(HotGroups::start(cluster.clone(), &*log, bytes as usize)),
+        };
         roles.serve = Some((start_serve(arguments, log, store, cluster.clone()), cluster as Arc<dyn Ingest>));
     }
 
