@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use fjall::compaction::Leveled;
+use fjall::config::FilterPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::{Mutex, RwLock};
 
@@ -20,7 +22,7 @@ const FORMAT_PREFIX: &str = "sharedview store format ";
 const DEFAULT_CACHE_BYTES: u64 = 64 << 20;
 const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
-const MAX_OPEN_FILES: usize = 256;
+const MAX_OPEN_FILES: usize = 1024;
 /// The first byte of the key that counts writes. The store's own keys are all above it.
 const COUNT: u8 = 0;
 
@@ -71,8 +73,14 @@ impl Disk for DirectoryDisk {
             .manual_journal_persist(true)
             .worker_threads(2)
             .open()?;
+        let memtable_bytes = MAX_MEMTABLE_BYTES.min(self.cache_bytes / 4);
+        // The first level is rewritten by every compaction into it, and its size follows from that of a table.
+        // Filters would go unused, since every read is a scan.
         let options = || {
-            KeyspaceCreateOptions::default().max_memtable_size(MAX_MEMTABLE_BYTES.min(self.cache_bytes / 4))
+            KeyspaceCreateOptions::default()
+                .max_memtable_size(memtable_bytes)
+                .compaction_strategy(Arc::new(Leveled::default().with_table_target_size(memtable_bytes / 2)))
+                .filter_policy(FilterPolicy::disabled())
         };
         let directory = Directory {
             map: database.keyspace("map", options)?,

@@ -82,8 +82,12 @@ async fn damage_to_any_file_is_never_served() {
         fs::write(path, bytes).unwrap();
     };
     for damage in [flip, |path| fs::write(path, []).unwrap(), |path| fs::remove_file(path).unwrap()] {
-        let outcomes = futures::future::join_all((0..24).map(|nth| survive_damage(nth, damage))).await;
-        assert!(outcomes.contains(&Some(true)) && outcomes.contains(&None), "{outcomes:?}");
+        let mut outcomes = Vec::new();
+        while !outcomes.contains(&None) {
+            let next = (outcomes.len()..).take(8).map(|nth| survive_damage(nth, damage));
+            outcomes.extend(futures::future::join_all(next).await);
+        }
+        assert!(outcomes.contains(&Some(true)), "no damage was noticed");
     }
 }
 

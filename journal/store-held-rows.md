@@ -1,0 +1,54 @@
+# Held rows: written blindly, read backwards
+
+## The problem
+
+A move needs one group at the newest position, fast, because live clients wait for it. A paged first sync needs
+a group at one fixed position for as long as the paging lasts. And nothing may hold up the log.
+
+## Options
+
+**A snapshot from the fill, plus the history since.** Following the log would then never touch a held group. It
+was not built, because two measurements bound it. In a profile of the benchmark (`perf`, 24 s, busy machine), the
+tree's memtable and its compaction were about a seventh of the node's 0.12 cores: that is all there is to save.
+And reading history costs 12–15 µs a change, so a group that changed 100 times since its snapshot would take
+about 1.4 ms instead of 0.15, and one that changed 100,000 times over a second. Every snapshot would also have to be
+rewritten before its history aged out.
+
+**Blind writes** (kept). Each change to a held group overwrites the row, unread. A read at an earlier position
+undoes what came later, which for a move is nothing or nearly. Changes reach the history before the rows, and
+readers look in the other order, so they need neither a snapshot nor the writer's lock.
+
+Undoing afresh for every page is quadratic when a huge group is busy. Past 1 MiB the undo is sorted once into a
+space on disk, extended for each page, and moved out of the lane that serves moves. A test counts the bytes read
+for 4,000 and for 32,000 rows.
+
+## Compaction was half the cost of filling
+
+The benchmark with six times the projects fills and reads 12 million rows, 2.3 GB. One run each, load average 70–115:
+
+| | fjall's defaults | 8 MiB tables, no filters |
+|---|--:|--:|
+| written, whole run | 15.7 GB | 9.8 GB |
+| CPU of the tree's threads | 90 s | 56 s |
+| CPU in all | 184 s | 130 s |
+| move of 100 rows, p50 | 502 µs | 203 µs |
+| peak resident | 290 MB | 280 MB |
+
+The guess was that fills, whose keys ascend, would be moved down the tree without being rewritten. But every
+memtable also has bookkeeping at both ends of the key range, and so overlaps the whole first level, which by
+default is four times the size of what is merged into it. Smaller tables shrink that level.
+
+Filling is still the store's dearest work, at about 10 µs a row all told. Packing a small group's rows into one
+value is the next thing to try; its difficulty is deleting a row from a pack without reading it.
+
+## What the tree does not notice
+
+Damaging each file in turn, and reading its recovery code, showed that fjall takes a bad tag in a journal for a
+torn tail and carries on, and reports some lost files as "invalid argument" or "file exists". Each write now
+replaces a numbered key left by the one before, so a hole in the sequence is seen on opening.
+
+## Still open
+
+The save's `fsync` holds the tree's journal, so a slow disk delays the log's row writes once a second. A move
+made the moment its batch was published took 1.4 ms at p50, 6.4 ms at p99 and 34 ms at worst; beside a fill of a
+million rows, 1.9, 34 and 94 ms. That is one run at a load average of 114, which cannot tell the two causes apart.
