@@ -34,6 +34,8 @@ impl Server {
         node: Arc<dyn Node>,
     ) -> io::Result<Server> {
         let listener = socket::listen(address, config.lease)?;
+        // A series that first appears at one shows no increase.
+        socket::stalled().increment(0);
         Ok(Server { listener, tls, api: Arc::new(Api::new(config, access, node)) })
     }
 

@@ -38,8 +38,8 @@ pub fn listen(address: SocketAddr, lease: Duration) -> io::Result<TcpListener> {
     TcpListener::from_std(socket.into())
 }
 
-pub fn count_stalled() {
-    metrics::counter!("sharedview_evictions_total", "reason" => "stalled").increment(1);
+pub fn stalled() -> metrics::Counter {
+    metrics::counter!("sharedview_evictions_total", "reason" => "stalled")
 }
 
 /// A socket whose writes fail once they have been blocked for a lease.
@@ -78,7 +78,7 @@ impl Leased {
 /// The kernel may be the first to see the lease run out, and says so to a read or to a write.
 fn note(error: io::Error) -> io::Error {
     if error.kind() == io::ErrorKind::TimedOut {
-        count_stalled();
+        stalled().increment(1);
     }
     error
 }

@@ -18,7 +18,7 @@ use super::{BUFFER_BYTES, Transport, draining};
 use crate::api::{Api, Request, Routed};
 use crate::body::Pieces;
 use crate::reply::Response;
-use crate::socket::count_stalled;
+use crate::socket::stalled;
 
 const MAX_STREAMS: u32 = 128;
 
@@ -108,7 +108,10 @@ impl<F: Future + Send + 'static> hyper::rt::Executor<F> for Leases {
                 Some(Turn::Client) => blocked = Some(Box::pin(sleep(lease))),
                 None => {}
             }
-            blocked.as_mut().map_or(Poll::Pending, |timer| timer.poll_unpin(cx)).map(|()| count_stalled())
+            blocked
+                .as_mut()
+                .map_or(Poll::Pending, |timer| timer.poll_unpin(cx))
+                .map(|()| stalled().increment(1))
         });
         tokio::spawn(TURN.scope(Cell::new(None), leased));
     }

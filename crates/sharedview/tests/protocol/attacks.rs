@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::client::Client;
+use crate::program::run;
 use crate::{TASKS, World, ids};
 
 const SECRET: &str = "the-secret-of-the-engine";
@@ -71,6 +72,19 @@ fn user(world: &World, changes: Value) -> Client {
 
 async fn status(client: &Client) -> u16 {
     client.get(&format!("{MINE}&offset=-1")).await.status
+}
+
+#[test]
+fn a_mistake_in_the_file_stops_the_node_instead_of_opening_the_table() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for (right, wrong) in
+        [("where =", "were ="), ("owner = $1", "owner = = $1"), ("$2", "$3"), ("require", "requires")]
+    {
+        std::fs::write(&file, SHAPES.replace(right, wrong)).unwrap();
+        let shapes = file.path().to_str().unwrap();
+        let (succeeded, said) = run(&["serve", "--secret", SECRET, "--jwt-secret", KEY, "--shapes", shapes]);
+        assert!(!succeeded && said.contains("cannot read the shapes"), "{wrong}: {said}");
+    }
 }
 
 #[tokio::test]

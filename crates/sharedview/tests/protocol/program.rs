@@ -9,7 +9,7 @@ use crate::client::PATIENCE;
 use crate::{TASKS, World, options};
 
 /// Whether it succeeded, and all that it printed.
-fn run(arguments: &[&str]) -> (bool, String) {
+pub fn run(arguments: &[&str]) -> (bool, String) {
     let folder = tempfile::tempdir().unwrap();
     let output =
         Command::new(env!("CARGO_BIN_EXE_sharedview")).args(arguments).current_dir(&folder).output().unwrap();
