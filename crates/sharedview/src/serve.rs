@@ -15,7 +15,7 @@ use crate::cluster::{self, Membership};
 use crate::roles::Roles;
 use crate::{process, telemetry};
 
-/// Idle workers spin and steal, which costs more than they give back: `journal/fan-out.md`.
+/// With 32, a delivery cost more CPU and a client more memory: `journal/fan-out.md`.
 const DEFAULT_THREADS: usize = 4;
 
 pub fn run(arguments: &ServeArguments) -> Result<()> {
