@@ -32,7 +32,7 @@ hash and a checksum. They are not signed: that would need a key shared by all no
   and each client's framer closes it when it sees what comes next.
 - **Every live response says `up-to-date`,** even to a client that is still behind. `Shape` shows its rows after any live response, and TanStack only at
   `up-to-date`. Without it, a TanStack client whose last chunk was not marked current would sit on it until the next heartbeat.
-- **A first sync of one page says `up-to-date`,** which saves a round trip. The price is that it can be cached for only a second, and seven of Electric's tests,
+- **A first sync of one page says `up-to-date`,** which saves a round trip. The price is that it can be cached for only a second, and some of Electric's tests,
   which count requests or expect its lifetimes, fail (`docs/compatibility.md`).
 
 ## Compression
