@@ -38,3 +38,20 @@ gets 503s before its 409. A copy that stays down for longer is given up, because
 with different rosters cannot all drop one shard, since the one that ranks highest always counts itself an owner. A
 node that is told to stop waits only while it has some shard's last complete copy, so a rolling restart is quick and
 removing two nodes at once loses nothing.
+
+**A wrong first choice.** A new copy at first waited for every holder, silent ones included, so after a death no shard was
+complete again for 30 s. It now waits for a silent node only if no live one is complete.
+
+**Measured**, with `kestrel run --seed 1 --serve-nodes 3 --store-nodes 3 --commits-per-second 5000 --faults all`: one run,
+1,500 clients, on a shared machine at a load of about 100 on 32 cores. There were no refetches and no wrong states.
+
+| a store node is | slowest delivery, ms | p99, ms | groups read from Postgres again |
+|---|--:|--:|--:|
+| killed | 342 | 102 | 0 |
+| paused | 578 | 227 | 0 |
+| wiped | 1,221 | 159 | 0 |
+
+The same command with 100 serve nodes of one thread each, 30 s and no fault but one serve node's death, was exact too. The
+serve nodes took 1.4 cores together and NATS 0.26. Postgres saw 9 connections, as it did with three serve nodes. Its p99 was
+913 ms and its slowest delivery 2.5 s, at a load of 116, so it shows that they keep up and not how fast. A thousand
+nodes have not been run.
