@@ -52,6 +52,6 @@ complete again for 30 s. It now waits for a silent node only if no live one is c
 | wiped | 1,221 | 159 | 0 |
 
 The same command with 100 serve nodes of one thread each, 30 s and no fault but one serve node's death, was exact too. The
-serve nodes took 1.4 cores together and NATS 0.26. Postgres saw 9 connections, as it did with three serve nodes. Its p99 was
+serve nodes took 1.4 cores together and NATS 0.26. Postgres saw 9 connections, as in the three-node runs of [hot groups](hot-groups.md). Its p99 was
 913 ms and its slowest delivery 2.5 s, at a load of 116, so it shows that they keep up and not how fast. A thousand
 nodes have not been run.
