@@ -147,10 +147,12 @@ impl Round {
                 self.world.node(node).get("/v1/health").await.with_context(|| format!("{node:?}"))?;
             ensure!(status == 200, "{node:?}: {body}");
         }
-        timeout(CALM, self.world.cluster.nats.wait_until_ready())
+        timeout(RECOVERY / 6, self.world.cluster.nats.wait_until_ready())
             .await
             .context("JetStream is not healthy")??;
-        timeout(CALM, self.world.cluster.wait_until_placed(3)).await.context("shards lack copies")??;
+        timeout(RECOVERY / 6, self.world.cluster.wait_until_placed(3))
+            .await
+            .context("shards lack copies")??;
         let source = self.world.postgres.connect().await?;
         let head: i64 = source.query_one("SELECT (pg_current_wal_lsn() - '0/0')::int8", &[]).await?.get(0);
         sleep(PULSE).await;
