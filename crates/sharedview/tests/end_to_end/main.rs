@@ -9,3 +9,4 @@ mod moves;
 mod random;
 mod restarts;
 mod scene;
+mod source;

@@ -1,0 +1,105 @@
+//! Where what Postgres shows and what it streams differ.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use sv_checker::{Query, Refetches, Transport, now};
+use sv_testbed::eventually;
+use tokio::time::sleep;
+
+use crate::scene::{PATIENCE, Scene, TEAMS, visible_to};
+
+const TOUCH: &str = "UPDATE tasks SET title = md5(random()::text)";
+
+#[tokio::test]
+async fn a_write_from_before_its_table_joined_is_not_lost_when_it_commits_after() -> Result<()> {
+    let (mut scene, from) = (Scene::start(TEAMS).await?, now());
+    let writer = scene.postgres.connect().await?;
+    writer
+        .batch_execute("BEGIN; UPDATE tasks SET priority = 9; INSERT INTO team_members VALUES (2, 1)")
+        .await?;
+    scene.crowd.add(scene.nodes.client(&visible_to(1), Transport::Sse));
+    sleep(Duration::from_secs(2)).await;
+    writer.batch_execute("COMMIT").await?;
+    scene.commit_for_all(TOUCH).await?;
+    scene.excuse(from, Refetches::None);
+    scene.judge().await.map(drop)
+}
+
+/// The commit waits for a standby that never comes, so it is in the log but no read can see it.
+#[tokio::test]
+async fn rows_read_while_a_commit_is_streamed_but_invisible_include_it() -> Result<()> {
+    let mut scene = Scene::start(TEAMS).await?;
+    scene.follow(&visible_to(1)).await?;
+    let (writer, source) = (scene.postgres.connect().await?, scene.postgres.connect().await?);
+    source.batch_execute("ALTER SYSTEM SET synchronous_commit = local").await?;
+    source.batch_execute("ALTER SYSTEM SET synchronous_standby_names = absent").await?;
+    source.batch_execute("SELECT pg_reload_conf(), pg_sleep(1)").await?;
+    let write =
+        format!("SET synchronous_commit = on; {TOUCH}; INSERT INTO team_projects VALUES (2, 6), (1, 5)");
+    let meanwhile = async {
+        let waits = || async {
+            Ok(source.query_one("SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'", &[]).await?)
+        };
+        eventually("the commit to wait", PATIENCE, waits).await?;
+        scene.follow(&visible_to(2)).await?;
+        // This arrangement's history begins after the commit, so all that it can do is wait.
+        scene.crowd.add(scene.nodes.client(&Query::new("tasks", "priority = 3"), Transport::Sse));
+        sleep(Duration::from_secs(2)).await;
+        let release = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+        ensure!(source.execute(release, &[]).await? == 1, "the commit was no longer waiting");
+        Ok(())
+    };
+    tokio::try_join!(async { Ok(writer.batch_execute(&write).await?) }, meanwhile)?;
+    scene.judge().await.map(drop)
+}
+
+/// The checker's history has only what survives, so a row from an erased commit would be a wrong state.
+#[tokio::test]
+async fn a_commit_that_is_visible_and_then_erased_by_a_crash_reaches_nobody() -> Result<()> {
+    let (mut scene, from) = (Scene::start(TEAMS).await?, now());
+    scene.postgres.set("wal_writer_delay", "10s");
+    scene.postgres.restart().await?;
+    scene.follow(&visible_to(1)).await?;
+    for (project, milliseconds) in (3..).zip([0, 2, 10, 50]) {
+        scene.commit(&format!("SET synchronous_commit = off; {TOUCH}")).await?;
+        scene
+            .crowd
+            .add(scene.nodes.client(&Query::new("tasks", "project_id = $1").param(project), Transport::Sse));
+        sleep(Duration::from_millis(milliseconds)).await;
+        scene.postgres.crash();
+        scene.postgres.restart().await?;
+        scene.commit_for_all("UPDATE tasks SET priority = priority + 1").await?;
+    }
+    scene.excuse(from, Refetches::None);
+    scene.judge().await.map(drop)
+}
+
+#[tokio::test]
+async fn a_replica_identity_that_is_set_back_gives_no_wrong_answer() -> Result<()> {
+    let (mut scene, from) = (Scene::start(TEAMS).await?, now());
+    scene.follow(&visible_to(1)).await?;
+    scene
+        .commit_for_all(
+            "ALTER TABLE tasks REPLICA IDENTITY DEFAULT; UPDATE tasks SET project_id = project_id % 6 + 1",
+        )
+        .await?;
+    scene.commit_for_all(TOUCH).await?;
+    scene.excuse(from, Refetches::Reading("tasks".to_owned()));
+    scene.judge().await.map(drop)
+}
+
+#[tokio::test]
+async fn a_row_that_makes_a_filter_fail_ends_that_subscription_and_no_other() -> Result<()> {
+    let mut scene = Scene::start(TEAMS).await?;
+    scene.follow(&visible_to(1)).await?;
+    let fragile = Query::new("tasks", "project_id = 1 AND 10 / (priority - 7) < 0");
+    let (handle, offset) = scene.place(&fragile).await?;
+    scene.commit_for_all("UPDATE tasks SET priority = 7 WHERE id = 10").await?;
+    let response =
+        scene.ask("GET", &fragile, &[("handle", &handle), ("offset", &offset), ("live", "true")]).await?;
+    let (status, body) = (response.status(), response.text().await?);
+    assert!(status.is_client_error(), "{status}: {body}");
+    scene.commit_for_all(TOUCH).await?;
+    scene.judge().await.map(drop)
+}
