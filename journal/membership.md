@@ -42,6 +42,10 @@ removing two nodes at once loses nothing.
 **A wrong first choice.** A new copy at first waited for every holder, silent ones included, so after a death no shard was
 complete again for 30 s. It now waits for a silent node only if no live one is complete.
 
+**Another.** Hedges were at first limited to 64 at a time, which does not limit their share. A full-size Kestrel run that was
+starved of CPU sent 598,000, each a second read on a store that was already behind. Now ten reads earn one hedge. The
+figures below were taken before that change.
+
 **Measured**, with `kestrel run --seed 1 --serve-nodes 3 --store-nodes 3 --commits-per-second 5000 --faults all`: one run,
 1,500 clients, on a shared machine at a load of about 100 on 32 cores. There were no refetches and no wrong states.
 

@@ -15,13 +15,13 @@ mod sharded;
 pub mod wire;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use sv_ports::{NodeId, Peers, Shard};
-use tokio::sync::Semaphore;
 
 pub use hot::HotGroups;
 pub use node::{Ingester, Node};
@@ -46,12 +46,13 @@ pub struct Cluster {
     id: NodeId,
     roster: Arc<Roster>,
     transport: Arc<dyn Transport>,
-    hedges: Semaphore,
+    /// What is left to spend on hedges.
+    credits: AtomicU32,
 }
 
 impl Cluster {
     pub fn new(id: NodeId, roster: Arc<Roster>, transport: Arc<dyn Transport>) -> Cluster {
-        Cluster { id, roster, transport, hedges: Semaphore::new(sharded::CONCURRENT_HEDGES) }
+        Cluster { id, roster, transport, credits: sharded::MOST_CREDITS.into() }
     }
 
     fn call(&self, to: &Announcement, request: Request) -> Replies {

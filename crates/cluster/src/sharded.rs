@@ -1,6 +1,7 @@
 //! The store, as serve nodes see it: a read is split by node, hedged to the other copy, and merged.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -18,8 +19,10 @@ use crate::{Cluster, Unreachable};
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
 /// A node that answers pings but not this read is taken to be stuck, and the other copy may fill.
 const STUCK_AFTER: Duration = Duration::from_secs(20);
-/// So that a slow cluster is not made slower by twice the reads.
-pub(crate) const CONCURRENT_HEDGES: usize = 64;
+/// Each read earns one credit, so that a cluster which is slow everywhere gets a tenth more reads, not twice
+/// as many. A read that cannot afford its hedge still fails over, once the pings find a node paused.
+const HEDGE_COST: u32 = 10;
+pub(crate) const MOST_CREDITS: u32 = 64 * HEDGE_COST;
 const CONCURRENT_SHARDS: usize = 16;
 
 /// Indexes into the read's groups, by shard.
@@ -28,6 +31,7 @@ type Shards = BTreeMap<Shard, Vec<u32>>;
 #[async_trait]
 impl Store for Cluster {
     async fn read(&self, read: Read) -> Result<Page, StoreError> {
+        self.credits.fetch_update(Relaxed, Relaxed, |credits| Some(MOST_CREDITS.min(credits + 1))).ok();
         let mut shards = Shards::new();
         for (index, group) in (0..).zip(&read.groups) {
             shards.entry(Shard::of(group)).or_default().push(index);
@@ -130,7 +134,10 @@ impl<'a> Search<'a> {
     async fn hedge(&self, shards: &Shards) -> Option<Vec<Part>> {
         sleep(HEDGE_AFTER).await;
         let held = async {
-            let _permit = self.cluster.hedges.acquire().await.ok()?;
+            self.cluster
+                .credits
+                .fetch_update(Relaxed, Relaxed, |credits| credits.checked_sub(HEDGE_COST))
+                .ok()?;
             metrics::counter!("sharedview_hedges_total").increment(1);
             Search { may_fill: false, ..self.clone() }.gather(shards.clone()).await.ok()
         };

@@ -146,6 +146,17 @@ async fn a_slow_fill_is_not_doubled_by_its_hedge() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn hedges_add_little_to_a_cluster_that_is_slow_everywhere() {
+    let (_world, copies, cluster) = World::with_stores(2).await;
+    copies.iter().for_each(|copy| copy.state.lock().delay = SECOND);
+    for key in 0..2000 {
+        cluster.read(read_of(groups([key]), Want::Rows { at: Position(0) })).await.unwrap();
+    }
+    let reads: usize = copies.iter().map(|copy| copy.state.lock().reads).sum();
+    assert!((2200..2300).contains(&reads), "{reads}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn history_is_too_old_only_if_no_copy_of_some_shard_has_it() {
     let (world, copies, cluster) = World::with_stores(2).await;
     for (half, copy) in (0..).zip(&copies) {
