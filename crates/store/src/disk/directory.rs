@@ -22,6 +22,8 @@ const FORMAT_PREFIX: &str = "sharedview store format ";
 const DEFAULT_CACHE_BYTES: u64 = 64 << 20;
 const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
+/// The tree's first worker never compacts, and spins while it has no idle worker to hand that to.
+const WORKER_THREADS: usize = 4;
 const MAX_OPEN_FILES: usize = 1024;
 /// The first byte of the key that counts writes. The store's own keys are all above it.
 const COUNT: u8 = 0;
@@ -71,7 +73,7 @@ impl Disk for DirectoryDisk {
             .max_journaling_size(JOURNAL_BYTES)
             .max_cached_files(Some(MAX_OPEN_FILES))
             .manual_journal_persist(true)
-            .worker_threads(2)
+            .worker_threads(WORKER_THREADS)
             .open()?;
         let memtable_bytes = MAX_MEMTABLE_BYTES.min(self.cache_bytes / 4);
         // The first level is rewritten by every compaction into it, and its size follows from that of a table.

@@ -137,21 +137,24 @@ impl Session {
         tokio::select! {
             biased;
             result = work => result,
-            error = self.failed() => Err(unavailable(error)),
+            _ = self.failed() => Err(unavailable("the store is restarting")),
         }
     }
 
     pub async fn close(self: Arc<Self>) {
-        self.fail(DiskError::Io("it is being closed".into()));
+        self.fail(DiskError::Io("closed".into()));
+        let began = Instant::now();
         while Arc::strong_count(&self) > 1 {
             sleep(Duration::from_millis(2)).await;
         }
+        let work_ended_after = began.elapsed();
         let (context, full) = (self.context.clone(), self.failed().await == DiskError::Full);
         let shed =
             context.blocking(move || Arc::into_inner(self).filter(|_| full).map(|last| last.replica.shed()));
         if let Some(Err(error)) = shed.await {
             tracing::error!(%error, "old history could not be removed from the full disk");
         }
+        tracing::info!(?work_ended_after, closed_after = ?began.elapsed(), "the store has closed its disk");
     }
 
     pub fn announce_mark(&self) {
