@@ -22,23 +22,28 @@ Undoing afresh for every page is quadratic when a huge group is busy. Past 1 MiB
 space on disk, extended for each page, and moved out of the lane that serves moves. A test counts the bytes read
 for 4,000 and for 32,000 rows.
 
-## Compaction was half the cost of filling
+## The tree's threads were half the cost of filling
 
-The benchmark with six times the projects fills and reads 12 million rows, 2.3 GB. One run each, load average 70–115:
+The benchmark with six times the projects fills and reads 12 million rows, 2.3 GB. One run each, at load averages
+of 70, 115 and 150, so the wall times mostly measure the machine:
 
-| | fjall's defaults | 8 MiB tables, no filters |
-|---|--:|--:|
-| written, whole run | 15.7 GB | 9.8 GB |
-| CPU of the tree's threads | 90 s | 56 s |
-| CPU in all | 184 s | 130 s |
-| move of 100 rows, p50 | 502 µs | 203 µs |
-| peak resident | 290 MB | 280 MB |
+| | default tables, 2 workers | 8 MiB tables, no filters | and 4 workers (kept) |
+|---|--:|--:|--:|
+| written, whole run | 15.7 GB | 9.8 GB | 10.2 GB |
+| CPU of the tree's threads | 90 s | 56 s | 32 s in the busiest three |
+| CPU in all | 184 s | 130 s | 106 s |
+| wall time of the fills | 130 s | 104 s | 160 s |
+| move of 100 rows, p50 | 502 µs | 203 µs | 188 µs |
+| peak resident | 290 MB | 280 MB | 332 MB |
 
 The guess was that fills, whose keys ascend, would be moved down the tree without being rewritten. But every
 memtable also has bookkeeping at both ends of the key range, and so overlaps the whole first level, which by
 default is four times the size of what is merged into it. Smaller tables shrink that level.
 
-Filling is still the store's dearest work, at about 10 µs a row all told. Packing a small group's rows into one
+Two workers were chosen to be frugal, and cost more than four. Their CPU times were suspiciously equal: fjall's first
+worker never compacts, and puts the request back on the queue in a loop for as long as the other is busy.
+
+Filling is still the store's dearest work, at about 9 µs a row with the benchmark's own generating and reading. Packing a small group's rows into one
 value is the next thing to try; its difficulty is deleting a row from a pack without reading it.
 
 ## What the tree does not notice

@@ -10,13 +10,13 @@ never read. So the cost of writing matters most, then the catch-up that finds no
 
 **A. One entry per arrangement** (`2bbb47a`, removed in `c42a90a`). The key is `(group hash, position, primary
 key)` and the value is both rows, in the same fjall tree as the held rows. A table of four million "last touched"
-positions answers some empty catch-ups from memory. 200 lines. Retention is a sweep that writes a tombstone for
+positions answers some empty catch-ups from memory. About 200 lines. Retention is a sweep that writes a tombstone for
 every entry; no run was long enough to pay for it, which flatters A.
 
 **B. Segments** (kept). Changes are appended once, in 8 KiB LZ4 blocks. The index maps 32 bits of a group's hash to
 the blocks it appears in: in memory while the segment is open, sorted pages after it is sealed, with a Bloom
 filter in memory for recent ones. Readers recompute the key from the row, so a collision costs only time.
-Retention removes files. About 900 lines.
+Retention removes files. About 1,000 lines.
 
 ## Numbers
 
