@@ -50,7 +50,8 @@ pub fn plan(
     // left out because gaining it is harmless, and losing it starts a generation.
     let schema = returned.iter().map(|it| (&it.name, &it.ty.name, it.ty.dimensions, it.ty.modifier));
     let schema = (&table.name, Basis::of(&table, columns.iter().copied()), schema.collect::<Vec<_>>());
-    let digest = digest(&(schema, replica == Replica::Full, parts));
+    // A list of all the columns is not the same as no list, since only one of them gains a new column.
+    let digest = digest(&(schema, query.lists_columns(), replica == Replica::Full, parts));
     Ok((Plan { digest, since, table, columns, replica, selects, tables, query }, params))
 }
 

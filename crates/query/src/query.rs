@@ -83,6 +83,10 @@ impl Query {
         self.0.hash
     }
 
+    pub(crate) fn lists_columns(&self) -> bool {
+        self.0.columns.is_some()
+    }
+
     /// A pure function of the query and the catalog's tables.
     pub fn plan(&self, catalog: &Catalog) -> Result<(Plan, Params), QueryError> {
         let find = |(place, name): (usize, &TableName)| {

@@ -150,7 +150,17 @@ impl Findings {
             failures[..failures.len().min(40)].join("\n")
         );
         let count = |what: &str| self.counts.get(what).copied().unwrap_or(0);
-        assert!(count("rows on which only we fail") * 500 <= count("rows that agree"));
+        // Each allowance is for something rare, so a bug that hid behind one would show in its share.
+        for (allowance, one_in) in [
+            ("rows on which only we fail", 500),
+            ("rows on which only Postgres fails", 500),
+            ("rows on which we have an answer that Postgres lacks", 500),
+            ("rows that we refuse by name", 500),
+            ("rows on which Postgres overflows", 500),
+            ("rows with clashing collations", 100),
+        ] {
+            assert!(count(allowance) * one_in <= count("rows that agree"), "too many {allowance}");
+        }
         for what in expected {
             assert!(self.counts.contains_key(*what), "never counted: {what}");
         }
@@ -210,9 +220,10 @@ impl<'a> Round<'a> {
 
     fn compare(&mut self, sql: &str, ours: &[Result<bool, EvalError>], theirs: &[Result<bool, String>]) {
         // SQL leaves open whether an operand that cannot change the result is evaluated at all.
-        let may_skip = ["AND", "OR", "IN ", "IN(", "NULL", "ANY", "ALL", "SELECT", "ROW", "[", "->", "#>"]
-            .iter()
-            .any(|word| sql.to_uppercase().contains(word));
+        let words: Vec<&str> = sql.split(|it: char| !it.is_alphanumeric()).collect();
+        let lazy = ["AND", "OR", "IN", "NULL", "NULLIF", "ANY", "ALL", "SELECT", "ROW"];
+        let may_skip = words.iter().any(|word| lazy.contains(&&*word.to_uppercase()))
+            || ["[", "->", "#>"].iter().any(|symbol| sql.contains(symbol));
         self.findings.count("filters compared");
         if ours.contains(&Ok(true)) && ours.contains(&Ok(false)) {
             self.findings.count("filters that split the rows");
@@ -221,20 +232,25 @@ impl<'a> Round<'a> {
             let outcome = match pair {
                 (Ok(ours), Ok(theirs)) if ours == theirs => "rows that agree",
                 (Err(_), Err(_)) => "rows on which both fail",
-                (Ok(_), Err(error)) if error.contains("collation") => "rows with clashing collations",
+                (Ok(_), Err(error)) if error.starts_with("could not determine which collation") => {
+                    "rows with clashing collations"
+                }
                 (Ok(_), Err(error)) if is_lenient(error) => {
                     "rows on which we have an answer that Postgres lacks"
                 }
                 (Ok(_), Err(_)) if may_skip => "rows on which only Postgres fails",
                 (Err(error), Ok(_)) if error.0.ends_with("not supported") => "rows that we refuse by name",
                 // Version 15 does not notice that the difference of two timestamps has overflowed.
-                (Err(_), Ok(_)) if version() == 15 && format!("{sql}{row:?}").contains("294276") => {
+                (Err(error), Ok(_))
+                    if version() == 15
+                        && error.0.contains("out of range")
+                        && format!("{sql}{row:?}").contains("294276") =>
+                {
                     "rows on which Postgres overflows"
                 }
                 (Err(_), Ok(_)) if may_skip => "rows on which only we fail",
                 _ => {
                     let cells = SAMPLES.iter().zip(row.cells().skip(1));
-                    let words: Vec<&str> = sql.split(|it: char| !it.is_alphanumeric()).collect();
                     let used = cells.filter(|(sample, _)| words.contains(&sample.name));
                     let used: Vec<_> =
                         used.map(|(sample, cell)| (sample.name, cell.map(String::from_utf8_lossy))).collect();
@@ -310,15 +326,14 @@ impl<'a> Round<'a> {
 
 /// Errors that newer versions no longer raise, and one for a date that we need not convert to compute with.
 fn is_lenient(error: &str) -> bool {
-    [
+    let older = [
         "cannot cast jsonb null",
         "invalid input syntax for type interval: \"-inf",
         "invalid input syntax for type interval: \"inf",
         "cannot subtract infinite timestamps",
-        "date out of range for timestamp",
-    ]
-    .iter()
-    .any(|known| error.starts_with(known))
+    ];
+    error.starts_with("date out of range for timestamp")
+        || version() < 18 && older.iter().any(|known| error.starts_with(known))
 }
 
 #[tokio::test]

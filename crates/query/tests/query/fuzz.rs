@@ -94,6 +94,7 @@ async fn damaged_filters_are_refused_or_agree_with_postgres() {
     // Such as `1AND`. With no answer from Postgres there is none to differ from.
     let lenient = std::mem::take(&mut findings.only_we_accept);
     println!("{} were accepted although Postgres refuses them", lenient.len());
+    assert!(lenient.len() as u64 * 500 <= inputs, "too many were accepted that Postgres refuses");
     lenient.iter().filter(|_| setting("SV_QUERY_REFUSALS", 0) == 1).for_each(|filter| println!("{filter}"));
     findings.conclude(&["filters that split the rows"]);
 }

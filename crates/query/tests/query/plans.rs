@@ -149,3 +149,13 @@ fn a_plan_explains_itself() {
         ["CREATE INDEX CONCURRENTLY ON \"public\".\"projects\" (\"org_id\");"]
     );
 }
+
+#[test]
+fn a_list_of_all_the_columns_does_not_share_a_plan_with_no_list() {
+    let (catalog, all) = (kestrel(), shape("projects", "true", &[]));
+    let (plan, _) = schema::plan(&catalog, &all).unwrap();
+    let names: Vec<_> = plan.table.columns.iter().map(|column| column.name.as_str()).collect();
+    let (listed, _) = schema::plan(&catalog, &Shape { columns: Some(names.join(",")), ..all }).unwrap();
+    assert_eq!(listed.columns, plan.columns);
+    assert_ne!(listed.digest, plan.digest, "a new column must end one of them, and only one");
+}
