@@ -11,8 +11,8 @@ use metrics::{counter, gauge, histogram};
 use parking_lot::Mutex;
 use serde::Serialize;
 use sv_log::{Catalog, Epoch, Mark, Position};
-use sv_ports::LogError;
-use tokio::sync::{Notify, watch};
+use sv_ports::{LogError, watch};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::backlog::Backlog;

@@ -11,8 +11,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use sv_log::{Checkpoint, DecodeError, Epoch, Mark};
-use sv_ports::{Anchor, Log, LogError, LogEvent, LogWriter, Publisher, Saved, SharedReading, Tail};
-use tokio::sync::watch;
+use sv_ports::{Anchor, Log, LogError, LogEvent, LogWriter, Publisher, Saved, SharedReading, Tail, watch};
 use tokio::task::JoinSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 

@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use metrics::counter;
 use sv_log::{Batch, Checkpoint, Epoch, Mark};
-use sv_ports::{Anchor, LogError, LogEvent};
-use tokio::sync::watch;
+use sv_ports::{Anchor, LogError, LogEvent, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::chain::Shared;
@@ -246,9 +245,13 @@ impl Attempt<'_> {
 
     async fn start(&self) -> Result<Found, LogError> {
         let records = &*self.shared.records;
-        let (_, Some(summary)) = replay::end(records, Freshness::Latest).await? else {
+        let (last, Some(mut summary)) = replay::end(records, Freshness::Latest).await? else {
             return Ok(Found::Nothing);
         };
+        // A store node that was away when the epoch changed still owes its shards a copy of the history.
+        if self.place.is_some_and(|(epoch, _)| epoch != summary.tip.epoch) {
+            summary = replay::opening(records, summary.tip.epoch, last).await?.unwrap_or(summary);
+        }
         // In the middle of a transaction that outgrew the log there is nowhere better to start yet.
         let start = Mark::whole(summary.tip.to.frontier());
         if self.place.is_some_and(|(epoch, mark)| epoch == summary.tip.epoch && start <= mark) {

@@ -70,6 +70,11 @@ impl Memory {
         let port = Arc::new(Port { memory: self.clone(), process: config.seed });
         Chain::new(port.clone(), Some(port), config)
     }
+
+    /// The records alone, for a caller that has a network of its own.
+    pub fn records(&self, process: u64) -> Arc<dyn Records> {
+        Arc::new(Port { memory: self.clone(), process })
+    }
 }
 
 struct Port {

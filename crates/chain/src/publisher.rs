@@ -6,8 +6,8 @@ use async_trait::async_trait;
 use metrics::counter;
 use parking_lot::Mutex;
 use sv_log::{Batch, Catalog, Epoch, Mark, Position};
-use sv_ports::{Anchor, LogError, Publisher, Saved};
-use tokio::sync::{Notify, watch};
+use sv_ports::{Anchor, LogError, Publisher, Saved, watch};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 use crate::appender::Appender;

@@ -137,3 +137,17 @@ pub async fn read_on(
     }
     Ok((!stretch.links.is_empty()).then_some(stretch))
 }
+
+/// The summary with which an epoch began, unless that has been trimmed. Its records end at `last`.
+pub async fn opening(records: &dyn Records, epoch: Epoch, last: u64) -> Result<Option<Summary>, LogError> {
+    let (mut low, mut high, mut first) = (0, last.saturating_add(1), None);
+    while low + 1 < high {
+        let probe = low.midpoint(high);
+        let record = records.first_from(probe, Freshness::Latest).await?.as_ref().map(open).transpose()?;
+        match record.flatten().filter(|record| record.summary.tip.epoch == epoch) {
+            Some(record) => (high, first) = (probe, Some(record.summary)),
+            None => low = probe,
+        }
+    }
+    Ok(first.filter(|summary| summary.catalog.is_none()))
+}

@@ -1,5 +1,5 @@
 //! Feeds the decoders mutated input with correct checksums, which is what a faulty peer would send.
-//! `INPUTS=5000000 cargo test -p sv-chain --test fuzz` runs more.
+//! `make fuzz` runs more.
 //!
 //! It is a program of its own because it watches the allocator.
 
@@ -154,8 +154,8 @@ async fn records(random: &mut SmallRng, inputs: usize) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_input_makes_a_decoder_panic_or_allocate_without_bound() {
-    let inputs = std::env::var("INPUTS").map_or(200_000, |inputs| inputs.parse().unwrap());
+async fn no_fuzzed_input_makes_a_decoder_panic_or_allocate_without_bound() {
+    let inputs = std::env::var("FUZZ_INPUTS").map_or(200_000, |inputs| inputs.parse().unwrap());
     let mut random = SmallRng::seed_from_u64(inputs as u64);
     batches(&mut random, inputs);
     records(&mut random, inputs / 50).await;

@@ -11,8 +11,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use sv_log::{Epoch, Group, Position};
-use sv_ports::{Log, LogEvent, Page, Priority, Read, Store, StoreError, Want};
-use tokio::sync::watch;
+use sv_ports::{Log, LogEvent, Page, Priority, Read, Store, StoreError, Want, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::merge::{Part, merge, narrow};

@@ -9,8 +9,7 @@ use futures::StreamExt;
 use metrics::counter;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use sv_ports::{IngestError, LogError, LogWriter, Opened, Saved, Source, SourceEvent};
-use tokio::sync::watch;
+use sv_ports::{IngestError, LogError, LogWriter, Opened, Saved, Source, SourceEvent, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::Config;

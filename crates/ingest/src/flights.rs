@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sv_log::Position;
-use sv_ports::IngestError;
-use tokio::sync::watch;
+use sv_ports::{IngestError, watch};
 
 const MAX_FLIGHTS: usize = 256;
 

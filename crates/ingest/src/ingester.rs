@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use sv_log::{Arrangement, Epoch, Position, TableId, TableName};
-use sv_ports::{Fill, FillRequest, Ingest, IngestError, LogWriter, Source};
-use tokio::sync::watch;
+use sv_ports::{Fill, FillRequest, Ingest, IngestError, LogWriter, Source, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 

@@ -6,8 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use metrics::{counter, gauge, histogram};
 use sv_log::{Batch, Checkpoint, Position};
-use sv_ports::{Anchor, Opened, Publisher, SourceEvent, SourceSession};
-use tokio::sync::watch;
+use sv_ports::{Anchor, Opened, Publisher, SourceEvent, SourceSession, watch};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep_until};
 

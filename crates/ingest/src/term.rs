@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sv_log::{Arrangement, ArrangementId, Batch, Catalog, Epoch, Position, TableId, TableName};
-use sv_ports::{Fact, IngestError, SharedReading, SourceSession};
-use tokio::sync::{Semaphore, watch};
+use sv_ports::{Fact, IngestError, SharedReading, SourceSession, watch};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Config;

@@ -13,6 +13,7 @@ mod reading;
 mod shard;
 mod source;
 mod store;
+pub mod watch;
 
 pub use ingest::{Fill, FillPart, FillRequest, Ingest, IngestError, Priority};
 pub use log::{Anchor, Log, LogError, LogEvent, LogWriter, Publisher, Saved, Tail};

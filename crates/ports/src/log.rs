@@ -29,7 +29,7 @@ pub enum LogError {
 #[async_trait]
 pub trait Log: Send + Sync + 'static {
     /// An endless stream without gaps or overlap. It resumes after `from` if it can, and otherwise opens
-    /// with a [`LogEvent::Start`] near the head. A slow reader delays nobody else.
+    /// with a [`LogEvent::Start`]: of a new epoch from its beginning, or else near the head. A slow reader delays nobody else.
     fn follow(&self, from: Option<(Epoch, Mark)>) -> BoxStream<'static, LogEvent>;
 
     /// Asks the authority, since this node may not have heard of the newest epoch yet.

@@ -119,7 +119,7 @@ pub struct CopyStatus {
 /// cursor that ends a page always names one of the read's groups.
 #[async_trait]
 pub trait StoreCopy: Store {
-    /// Discards every other shard. Until the first call, a node keeps what its disk has.
+    /// Discards every other shard, once its other holders have all of its history. Until the first call, a node keeps what its disk has.
     fn keep(&self, shards: ShardSet);
 
     fn status(&self) -> CopyStatus;

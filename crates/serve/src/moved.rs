@@ -124,6 +124,7 @@ impl State {
         self.moves.reading(&of);
         let deferred = Deferred { touch: touch.clone(), of, at: (path, key.clone()) };
         self.moves.deferred.entry(plan).or_default().push(deferred);
+        metrics::counter!("sharedview_moves_deferred_total").increment(1);
         true
     }
 

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use sv_log::{Catalog, Epoch, Mark, Position};
-use sv_ports::{Ingest, Log, Page, Read, Store, StoreError};
+use sv_ports::{Ingest, Log, Page, Read, Store, StoreError, watch};
 use sv_query::{Digest, Params, Plan, Query, Shape};
-use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
