@@ -1,4 +1,4 @@
-//! Mutates real messages and feeds them to every decoder. `SV_FUZZ_INPUTS=10000000` makes it a campaign.
+//! Mutates real messages and feeds them to every decoder. `make fuzz` makes it a campaign.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use sv_log::Position;
 use sv_ports::*;
 
 use crate::model::*;
+use crate::mutate::mutate;
 
 fn seeds(random: &mut StdRng, announcement: &Announcement, secret: &Secret) -> Vec<Bytes> {
     let mut history = History::default();
@@ -31,23 +32,9 @@ fn seeds(random: &mut StdRng, announcement: &Announcement, secret: &Secret) -> V
     framed.map(Result::unwrap).chain([secret.seal(announcement)]).collect()
 }
 
-fn mutate(random: &mut StdRng, input: &mut Vec<u8>) {
-    let at = random.random_range(0..=input.len());
-    let end = (at + random.random_range(0..9)).min(input.len());
-    match random.random_range(0..4) {
-        0 => input[at..end].fill_with(|| random.random()),
-        // The largest lengths that a varint can claim.
-        1 => {
-            drop(input.splice(at..end, [0xff; 8][..random.random_range(0..9)].iter().copied().chain([0x7f])))
-        }
-        2 => drop(input.drain(at..end)),
-        _ => input.extend_from_within(at..end),
-    }
-}
-
 #[tokio::test]
 async fn no_input_makes_a_decoder_panic_or_passes_for_an_announcement() {
-    let inputs = std::env::var("SV_FUZZ_INPUTS").map_or(200_000, |count| count.parse().unwrap());
+    let inputs = std::env::var("FUZZ_INPUTS").map_or(200_000, |count| count.parse().unwrap());
     let (random, secret) = (&mut StdRng::seed_from_u64(inputs), Secret::new("secret"));
     let roster = Arc::new(Roster::new(Duration::ZERO));
     let announcement = Node::new(NodeId(1), "host:1".into(), None, None, roster).announcement();

@@ -3,5 +3,6 @@
 mod fuzz;
 mod hot;
 mod model;
+mod mutate;
 mod network;
 mod placement;

@@ -13,7 +13,7 @@ use super::{Disk, DiskError, Visit, Volume, Writes};
 #[derive(Clone, Default)]
 pub struct MemoryDisk(Arc<Mutex<Contents>>);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Contents {
     map: BTreeMap<Vec<u8>, Bytes>,
     /// For each write since the last sync, the writes that take it back.
@@ -23,7 +23,7 @@ struct Contents {
     bytes_read: usize,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct File {
     bytes: Vec<u8>,
     synced: usize,
@@ -60,6 +60,11 @@ impl MemoryDisk {
             file.synced += (choice >> 16) as usize % (file.bytes.len() - file.synced + 1);
             file.bytes.truncate(file.synced);
         }
+    }
+
+    /// Another disk, with what this one has now.
+    pub fn copy(&self) -> MemoryDisk {
+        MemoryDisk(Arc::new(Mutex::new(self.0.lock().clone())))
     }
 
     /// While it is full, every write fails.

@@ -4,6 +4,7 @@ mod backfill;
 mod borrow;
 mod fill;
 mod flights;
+mod handover;
 mod peer;
 mod session;
 mod signal;
@@ -109,7 +110,10 @@ impl StoreCopy for StoreNode {
     }
 
     fn status(&self) -> CopyStatus {
-        self.life.current.get().map(|session| session.replica.status()).unwrap_or_default()
+        // While its disk is closed it still has its history, and peers must know to wait for that.
+        let closed =
+            || CopyStatus { kept: self.life.context.shards.get().unwrap_or_default(), ..Default::default() };
+        self.life.current.get().map_or_else(closed, |session| session.replica.status())
     }
 
     async fn read_held(&self, read: Read) -> Result<Page, StoreError> {

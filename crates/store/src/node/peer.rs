@@ -10,6 +10,7 @@ use sv_log::{Epoch, Group};
 use sv_ports::{NodeId, Read, Shard, ShardSet, StoreError};
 use tokio::time::timeout;
 
+use super::handover;
 use super::session::{Lane, Session};
 use crate::history::{Bookmark, Record};
 use crate::replica::{Reach, Wanted, unavailable};
@@ -33,6 +34,8 @@ pub enum Request {
     Export(Wanted, Bookmark),
     /// Some held groups, and the number to ask from next.
     ListHeld(ShardSet, u64),
+    /// The shards in which the receiver is complete, and has all the history that the sender has.
+    Compare(Reach),
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -122,6 +125,7 @@ async fn reply(session: &Arc<Session>, lane: Lane, request: Request) -> Result<B
             groups.retain(|group| coverage.range(Shard::of(group)).is_some() && !replica.holds(group));
             ok(session.flights.book(groups, |_| Lane::Copy, false).map(drop)?)
         }
+        Request::Compare(theirs) => ok(handover::answer(session, &theirs).await),
         Request::Reach => ok(replica.reach()),
         Request::Export(wanted, from) => {
             session.reach(sv_log::Mark::whole(wanted.through), TIMEOUT / 2).await?;

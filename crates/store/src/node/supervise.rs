@@ -7,12 +7,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use sv_log::{Checkpoint, Mark};
-use sv_ports::{LogEvent, ShardSet};
+use sv_ports::LogEvent;
 use tokio::time::{Instant, sleep};
 
 use super::session::Session;
 use super::signal::Signal;
-use super::{Context, backfill, fill};
+use super::{Context, backfill, fill, handover};
 use crate::DiskError;
 use crate::replica::Replica;
 
@@ -112,22 +112,22 @@ impl Life {
 
     async fn serve(&self, replica: Replica, events: Events) -> Ending {
         let session = Session::new(self.context.clone(), replica);
-        let shards = self.context.shards.get();
-        if let Some(shards) = shards {
-            keep(&session, shards).await;
-        }
+        handover::gain(&session).await;
         self.current.set(Some(session.clone()));
         let ending = tokio::select! {
             biased;
             error = session.failed() => Ending::Failed(error),
             ending = self.stopped() => ending,
             ending = follow(&session, events) => ending,
-            never = keep_shards(&session, shards) => match never {},
+            never = handover::run(&session) => match never {},
             never = fill::run(&session) => match never {},
             never = backfill::run(&session) => match never {},
             never = save(&session) => match never {},
             never = sweep(&session) => match never {},
         };
+        // Until the cluster says otherwise, a new epoch's history is kept for the same shards as the last's.
+        let kept = session.replica.status().kept;
+        self.context.shards.update(|shards| _ = shards.get_or_insert(kept));
         self.current.set(None);
         if let Ending::Stopped = ending {
             let _ = session.work(|replica| replica.save(Duration::ZERO)).await;
@@ -156,19 +156,6 @@ async fn follow(session: &Arc<Session>, mut events: Events) -> Ending {
             sleep(RETRY_DELAY).await;
             events = session.context.log.follow(Some((epoch, mark)));
         }
-    }
-}
-
-async fn keep(session: &Arc<Session>, shards: ShardSet) {
-    let _ = session.work(move |replica| replica.keep(shards)).await;
-    session.shards_changed.notify_one();
-}
-
-async fn keep_shards(session: &Arc<Session>, mut kept: Option<ShardSet>) -> Infallible {
-    loop {
-        let shards = session.context.shards.until(|wanted| wanted.filter(|_| *wanted != kept)).await;
-        keep(session, shards).await;
-        kept = Some(shards);
     }
 }
 

@@ -17,8 +17,12 @@ use crate::database::Database;
 pub struct Cluster {
     pub database: Database,
     pub config: Config,
+    /// Sees each request between nodes, and may change its reply.
+    pub tap: Mutex<Option<Tap>>,
     members: Mutex<Vec<Member>>,
 }
+
+type Tap = Box<dyn FnMut(Bytes, Bytes) -> Bytes + Send>;
 
 struct Member {
     disk: Arc<dyn Disk>,
@@ -35,20 +39,28 @@ impl Peers for Link {
     fn holders(&self, shard: Shard) -> Option<Vec<NodeId>> {
         let cluster = self.0.upgrade()?;
         let members = cluster.members.lock();
-        let holds = |index: &usize| *index != self.1 && members[*index].shards.contains(shard);
+        let keeps = |member: &Member| member.node.as_ref().is_some_and(|it| it.status().kept.contains(shard));
+        let holds = |index: &usize| {
+            *index != self.1 && (members[*index].shards.contains(shard) || keeps(&members[*index]))
+        };
         Some((0..members.len()).filter(holds).map(|index| NodeId(index as u64)).collect())
     }
 
     async fn ask(&self, node: NodeId, _: bool, request: Bytes) -> Result<Bytes, String> {
         sleep(Duration::from_millis(1)).await;
         let cluster = self.0.upgrade().ok_or("gone")?;
-        cluster.call(node.0 as usize, async |node| node.answer(request).await).await.ok_or("down".into())
+        let reply = cluster
+            .call(node.0 as usize, async |node| node.answer(request.clone()).await)
+            .await
+            .ok_or("down")?;
+        let mut tap = cluster.tap.lock();
+        Ok(tap.iter_mut().fold(reply, |reply, tap| tap(request.clone(), reply)))
     }
 }
 
 impl Cluster {
     pub fn new(database: Database, config: Config) -> Arc<Cluster> {
-        Arc::new(Cluster { database, config, members: Mutex::default() })
+        Arc::new(Cluster { database, config, tap: Mutex::default(), members: Mutex::default() })
     }
 
     /// With nodes that each keep every shard.

@@ -3,6 +3,9 @@
 mod cluster;
 mod database;
 mod disks;
+mod fuzz;
 mod model;
+#[path = "../../../cluster/tests/cluster/mutate.rs"]
+mod mutate;
 mod peers;
 mod scenarios;

@@ -13,7 +13,7 @@ use crate::database::*;
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Two nodes, and ten rows in each of the groups `by_a(0..8)`.
-async fn pair() -> (Arc<Cluster>, MemoryDisk) {
+pub async fn pair() -> (Arc<Cluster>, MemoryDisk) {
     let config = Config { chunk_bytes: 100, ..Config::default() };
     let second = MemoryDisk::default();
     let cluster = Cluster::on(&[Arc::new(MemoryDisk::default()), Arc::new(second.clone())], config).await;
@@ -150,4 +150,21 @@ async fn two_nodes_can_copy_from_each_other_at_once() {
         cluster.settle(node).await;
         assert!(cluster.check_changes(node, &by_a(0..8), START).await.is_ok());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_was_completed_without_a_peer_goes_back_for_its_history_before_that_is_discarded() {
+    let (cluster, _) = pair().await;
+    give(&cluster, 1, ShardSet::default()).await;
+    cluster.database.put(0..5, 8);
+    cluster.settle(0).await;
+    cluster.stop(0).await;
+    cluster.assign(0, ShardSet::default());
+    cluster.assign(1, ShardSet::ALL);
+    cluster.settle(1).await;
+    assert_eq!(cluster.check_changes(1, &by_a(8..9), START).await, Err(StoreError::TooOld));
+    cluster.start(0).await;
+    sleep(5 * SECOND).await;
+    assert!(cluster.status(0).kept.is_empty());
+    assert_eq!(cluster.check_changes(1, &by_a(8..9), START).await, Ok(5));
 }

@@ -1,0 +1,86 @@
+//! Gaining and giving up shards.
+//!
+//! A copy calls itself complete when no peer that it can see has older history, and it may not have seen
+//! them all. So copies keep showing each other what they have, and none is discarded on an announcement alone.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use sv_ports::{NodeId, Shard, ShardSet};
+use tokio::time::timeout;
+
+use super::peer::{Request, ask};
+use super::session::{Lane, Session};
+use crate::replica::Reach;
+
+const COMPARE_EVERY: Duration = Duration::from_secs(1);
+
+pub async fn run(session: &Arc<Session>) -> Infallible {
+    let shards = &session.context.shards;
+    loop {
+        let wanted = shards.get();
+        gain(session).await;
+        let changed = || shards.until(|now| (*now != wanted).then_some(()));
+        let spare = tokio::select! {
+            biased;
+            () = changed() => continue,
+            spare = compare(session) => spare,
+        };
+        let stays =
+            |shard: &Shard| wanted.is_none_or(|wanted| wanted.contains(*shard)) || !spare.contains(*shard);
+        keep(session, kept(session).iter().filter(stays).collect()).await;
+        let _ = timeout(COMPARE_EVERY, changed()).await;
+    }
+}
+
+pub async fn gain(session: &Arc<Session>) {
+    let wanted = session.context.shards.get().unwrap_or_default();
+    keep(session, kept(session).iter().chain(wanted.iter()).collect()).await;
+}
+
+fn kept(session: &Session) -> ShardSet {
+    session.replica.coverage().shards(|_| true)
+}
+
+async fn keep(session: &Arc<Session>, shards: ShardSet) {
+    if shards != kept(session) {
+        let _ = session.work(move |replica| replica.keep(shards)).await;
+        session.shards_changed.notify_one();
+    }
+}
+
+/// Returns the shards of which every other holder has all the history that this node has.
+async fn compare(session: &Session) -> ShardSet {
+    let holders = |shard| Some((shard, session.context.peers.holders(shard)?));
+    let shards: Vec<(Shard, Vec<NodeId>)> = kept(session).iter().filter_map(holders).collect();
+    let mut answers: BTreeMap<NodeId, ShardSet> =
+        shards.iter().flat_map(|(_, nodes)| nodes).map(|node| (*node, ShardSet::default())).collect();
+    let inquire = async |(node, covered): (&NodeId, &mut ShardSet)| {
+        let request = Request::Compare(session.replica.reach());
+        *covered = ask(session, *node, Lane::Copy, request).await.unwrap_or_default();
+    };
+    join_all(answers.iter_mut().map(inquire)).await;
+    let spare =
+        |(shard, nodes): &&(Shard, Vec<NodeId>)| nodes.iter().all(|node| answers[node].contains(*shard));
+    shards.iter().filter(spare).map(|(shard, _)| *shard).collect()
+}
+
+/// Goes back to copying wherever the peer has older history, and returns the shards where it has not.
+pub async fn answer(session: &Arc<Session>, theirs: &Reach) -> ShardSet {
+    let (coverage, floor) = (session.replica.coverage(), session.replica.floor());
+    let lacks = |shard: &Shard| {
+        theirs
+            .since(*shard)
+            .zip(coverage.range(*shard))
+            .is_some_and(|(since, own)| since.max(floor) < own.since)
+    };
+    let short: ShardSet = coverage.shards(|range| range.complete).iter().filter(lacks).collect();
+    if !short.is_empty() {
+        session.update_ranges(short, |_, range| range.complete = false).await;
+        session.shards_changed.notify_one();
+    }
+    coverage.shards(|range| range.complete).iter().filter(|shard| !lacks(shard)).collect()
+}
