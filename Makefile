@@ -31,3 +31,18 @@ bench:
 	-cargo bench --locked -q -p sv-serve --bench subscriptions -- quick > $(RELEASE)/inside.json
 	$(RELEASE)/kestrel run --profile $(PROFILE) --inside $(RELEASE)/inside.json $(if $(JSON),--json $(JSON)) \
 		$(if $(filter smoke,$(PROFILE)),--serve-nodes 2) $(ARGS)
+
+# A whole cluster in a simulated world (docs/simulation.md): make simulate SEED=10000 SEEDS=500
+.PHONY: simulate planted fuzz
+simulate:
+	cargo run --locked -p sv-simulation -- --seed $(or $(SEED),0) --seeds $(or $(SEEDS),10000)
+
+# Each deliberate bug in tools/simulation/planted must be caught: make planted BUGS=gap-accepted END_TO_END=1
+planted:
+	tools/simulation/planted/run.sh $(BUGS)
+
+# So many inputs for each decoder and parser. Where clauses get a tenth, since Postgres checks the answers.
+INPUTS ?= 2000000
+fuzz:
+	FUZZ_INPUTS=$(INPUTS) SV_QUERY_FUZZ=$$(($(INPUTS) / 10)) cargo test --locked --no-fail-fast \
+		-p sv-chain -p sv-cluster -p sv-http -p sv-query -p sv-store -- --nocapture fuzz

@@ -1,3 +1,4 @@
+#[path = "../../../../tools/simulation/src/predicate.rs"]
 mod predicate;
 mod random;
 mod stories;

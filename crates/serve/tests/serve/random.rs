@@ -41,7 +41,11 @@ impl Client {
     async fn subscribe(&mut self) -> Subscription {
         let node = self.run.nodes.choose(&mut self.rng).unwrap();
         // The comment makes each its own subscription, so that crowds form.
-        let filter = format!("{} /* {} */", self.predicate.sql(&self.params), self.rng.random_range(0..2));
+        let filter = format!(
+            "{} /* {} */",
+            self.predicate.sql(TABLES[self.table], &self.params),
+            self.rng.random_range(0..2)
+        );
         node.subscribe(&shape(TABLES[self.table], &filter)).await.unwrap()
     }
 
@@ -75,7 +79,12 @@ impl Client {
                 assert_eq!(rows.remove(&id), before, "{operation:?} at {at}");
                 rows.extend(after.map(|row| (id, row)));
             }
-            assert_eq!(*rows, self.expected(at), "{} at {at}", self.predicate.sql(&self.params));
+            assert_eq!(
+                *rows,
+                self.expected(at),
+                "{} at {at}",
+                self.predicate.sql(TABLES[self.table], &self.params)
+            );
         }
         assert!(events.next().is_none(), "an event was out of order");
     }
@@ -83,7 +92,7 @@ impl Client {
     async fn run(mut self) {
         sleep(Duration::from_millis(self.rng.random_range(0..300))).await;
         let (first, mut rows) = self.first_sync().await;
-        assert_eq!(rows, self.expected(first), "{}", self.predicate.sql(&self.params));
+        assert_eq!(rows, self.expected(first), "{}", self.predicate.sql(TABLES[self.table], &self.params));
         let (mut position, mut events) = (first, Vec::new());
         let mut feed = self.subscribe().await.follow(position);
         while self.run.last.lock().is_none_or(|last| position < last) {

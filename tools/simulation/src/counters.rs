@@ -1,0 +1,62 @@
+//! What a run learns of the engine from the side: its counters, and its panics.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Once};
+
+use metrics::{Counter, Gauge, Histogram, Key, KeyName, Metadata, Recorder, SharedString, Unit};
+
+/// By name and label values, as in `sharedview_log_repairs_total leader`.
+pub type Counts = BTreeMap<String, u64>;
+
+thread_local! {
+    static PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
+}
+
+/// The first on this thread since the last call. A runtime swallows those of its tasks.
+pub fn take_panic() -> Option<String> {
+    PANIC.take()
+}
+
+#[derive(Default)]
+pub struct Counters(RefCell<HashMap<Key, Arc<AtomicU64>>>);
+
+impl Counters {
+    /// Also begins to note panics.
+    pub fn start() -> Counters {
+        static HOOK: Once = Once::new();
+        HOOK.call_once(|| {
+            let print = std::panic::take_hook();
+            std::panic::set_hook(Box::new(move |panic| {
+                PANIC.with_borrow_mut(|first| _ = first.get_or_insert(format!("Crash: {panic}")));
+                print(panic);
+            }));
+        });
+        Counters::default()
+    }
+
+    pub fn counts(&self) -> Counts {
+        let name =
+            |key: &Key| key.labels().fold(key.name().to_owned(), |name, label| name + " " + label.value());
+        self.0.borrow().iter().map(|(key, count)| (name(key), count.load(Ordering::Relaxed))).collect()
+    }
+}
+
+impl Recorder for Counters {
+    fn register_counter(&self, key: &Key, _: &Metadata<'_>) -> Counter {
+        Counter::from_arc(self.0.borrow_mut().entry(key.clone()).or_default().clone())
+    }
+
+    fn register_gauge(&self, _: &Key, _: &Metadata<'_>) -> Gauge {
+        Gauge::noop()
+    }
+
+    fn register_histogram(&self, _: &Key, _: &Metadata<'_>) -> Histogram {
+        Histogram::noop()
+    }
+
+    fn describe_counter(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+    fn describe_gauge(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+    fn describe_histogram(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
+}

@@ -1,0 +1,147 @@
+//! Random predicates, and the slow, obvious way to evaluate them. It shares nothing with the engine.
+//! The serve role's own tests include this file too.
+
+use rand::Rng;
+
+pub const TABLES: [&str; 3] = ["t0", "t1", "t2"];
+pub const COLUMNS: [&str; 4] = ["id", "a", "b", "c"];
+pub const DOMAIN: i64 = 5;
+
+pub type Values = Vec<Option<i64>>;
+pub type Database = [Vec<Values>; 3];
+
+/// A constant is an index into the subscription's parameters, so that many subscriptions share a plan.
+pub enum Predicate {
+    Equals(usize, usize),
+    Above(usize, usize),
+    /// Equal to one of the first few parameters. With none it is written `1 = 0`.
+    Among(usize, usize),
+    In(Inner),
+    /// With no columns it is not correlated.
+    Exists(Inner),
+    Not(Box<Predicate>),
+    Unknown(Box<Predicate>),
+    And(Box<Predicate>, Box<Predicate>),
+    Or(Box<Predicate>, Box<Predicate>),
+}
+
+/// A subquery, whose `output` columns are compared with the outer row's `left`.
+pub struct Inner {
+    pub left: Vec<usize>,
+    pub table: usize,
+    pub output: Vec<usize>,
+    pub filter: Box<Predicate>,
+}
+
+impl Inner {
+    pub fn random(rng: &mut impl Rng, width: usize, filter: Predicate) -> Inner {
+        let mut columns = || (0..width).map(|_| rng.random_range(1..4)).collect();
+        Inner { left: columns(), output: columns(), table: rng.random_range(0..3), filter: filter.into() }
+    }
+
+    fn truths(&self, rows: &[Values], database: &Database, params: &[i64]) -> Vec<Truth> {
+        let result = self.filter.select(self.table, database, params);
+        let equals = |a: &Values, b: &Values| {
+            self.left.iter().zip(&self.output).map(|(l, o)| equal(a[*l], b[*o])).min().unwrap_or(TRUE)
+        };
+        rows.iter().map(|row| result.iter().map(|other| equals(row, other)).max().unwrap_or(FALSE)).collect()
+    }
+}
+
+impl Predicate {
+    pub fn random(rng: &mut impl Rng, depth: u32) -> Predicate {
+        let (column, constant) = (rng.random_range(1..4), rng.random_range(0..3));
+        let kind = rng.random_range(0..if depth == 0 { 5 } else { 24 });
+        let mut inner = || Box::new(Predicate::random(rng, depth - 1));
+        match kind {
+            0..3 => Predicate::Equals(column, constant),
+            3 => Predicate::Above(column, constant),
+            4 => Predicate::Among(column, [0, 2, 3][constant]),
+            5..7 => Predicate::Not(inner()),
+            7 => Predicate::Unknown(inner()),
+            8 => Predicate::And(inner(), inner()),
+            9..12 => Predicate::And(Box::new(Predicate::Equals(column, constant)), inner()),
+            12..14 => Predicate::Or(inner(), inner()),
+            14..17 => {
+                let filter = *inner();
+                Predicate::Exists(Inner::random(rng, [0, 1, 1, 2][constant + kind % 2], filter))
+            }
+            _ => {
+                let filter = *inner();
+                Predicate::In(Inner::random(rng, if kind == 17 { 2 } else { 1 }, filter))
+            }
+        }
+    }
+
+    /// `scope` is the name that the table being filtered goes by.
+    pub fn sql(&self, scope: &str, params: &[i64]) -> String {
+        let names = |columns: &[usize]| columns.iter().map(|c| COLUMNS[*c]).collect::<Vec<_>>().join(", ");
+        let (of, alias) = (|part: &Predicate| part.sql(scope, params), format!("{scope}x"));
+        let from = |Inner { table, filter, .. }: &Inner| {
+            format!("FROM {} {alias} WHERE ({})", TABLES[*table], filter.sql(&alias, params))
+        };
+        match self {
+            Predicate::Equals(column, constant) => format!("{} = {}", COLUMNS[*column], params[*constant]),
+            Predicate::Above(column, constant) => format!("{} > {}", COLUMNS[*column], params[*constant]),
+            Predicate::Among(_, 0) => "1 = 0".to_owned(),
+            Predicate::Among(column, count) => {
+                let list: Vec<_> = params[..*count].iter().map(i64::to_string).collect();
+                format!("{} IN ({})", COLUMNS[*column], list.join(", "))
+            }
+            Predicate::In(inner) => {
+                format!("({}) IN (SELECT {} {})", names(&inner.left), names(&inner.output), from(inner))
+            }
+            Predicate::Exists(inner) => {
+                let link =
+                    |(l, o): (&usize, &usize)| format!(" AND {} = {scope}.{}", COLUMNS[*o], COLUMNS[*l]);
+                let links: String = inner.left.iter().zip(&inner.output).map(link).collect();
+                format!("EXISTS (SELECT 1 {}{links})", from(inner))
+            }
+            Predicate::Not(inner) => format!("NOT ({})", of(inner)),
+            Predicate::Unknown(inner) => format!("({}) IS NULL", of(inner)),
+            Predicate::And(a, b) => format!("({}) AND ({})", of(a), of(b)),
+            Predicate::Or(a, b) => format!("({}) OR ({})", of(a), of(b)),
+        }
+    }
+
+    pub fn select<'a>(&self, table: usize, database: &'a Database, params: &[i64]) -> Vec<&'a Values> {
+        let truths = self.truths(&database[table], database, params);
+        database[table].iter().zip(truths).filter(|(_, truth)| *truth == TRUE).map(|(row, _)| row).collect()
+    }
+
+    fn truths(&self, rows: &[Values], database: &Database, params: &[i64]) -> Vec<Truth> {
+        let of = |inner: &Predicate| inner.truths(rows, database, params).into_iter();
+        let each = |test: &dyn Fn(&Values) -> Truth| rows.iter().map(test).collect();
+        match self {
+            Predicate::Equals(column, constant) => each(&|row| equal(row[*column], Some(params[*constant]))),
+            Predicate::Above(column, constant) => {
+                each(&|row| truth(row[*column].map(|v| v > params[*constant])))
+            }
+            Predicate::Among(column, count) => each(&|row| {
+                params[..*count].iter().map(|p| equal(row[*column], Some(*p))).max().unwrap_or(FALSE)
+            }),
+            Predicate::In(inner) => inner.truths(rows, database, params),
+            Predicate::Exists(inner) => {
+                inner.truths(rows, database, params).into_iter().map(|any| truth(Some(any == TRUE))).collect()
+            }
+            Predicate::Not(inner) => of(inner).map(|truth| TRUE - truth).collect(),
+            Predicate::Unknown(inner) => of(inner).map(|inner| truth(Some(inner == UNKNOWN))).collect(),
+            Predicate::And(a, b) => of(a).zip(of(b)).map(|(a, b)| a.min(b)).collect(),
+            Predicate::Or(a, b) => of(a).zip(of(b)).map(|(a, b)| a.max(b)).collect(),
+        }
+    }
+}
+
+/// In this order AND is the minimum and OR the maximum.
+type Truth = u8;
+const FALSE: Truth = 0;
+const UNKNOWN: Truth = 1;
+const TRUE: Truth = 2;
+
+fn truth(known: Option<bool>) -> Truth {
+    known.map_or(UNKNOWN, |known| if known { TRUE } else { FALSE })
+}
+
+fn equal(a: Option<i64>, b: Option<i64>) -> Truth {
+    truth(a.zip(b).map(|(a, b)| a == b))
+}

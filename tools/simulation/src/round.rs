@@ -1,0 +1,62 @@
+//! Many seeds, and the proof that between them they took every rare path.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use parking_lot::Mutex;
+
+use crate::run;
+
+/// Each with the counter that shows it.
+const RARE_PATHS: [(&str, &str); 17] = [
+    ("a lease cut", "sharedview_evictions_total lease"),
+    ("a group evicted from the store", "sharedview_store_evictions_total"),
+    ("a fill racing a write", "simulation_fills_raced"),
+    ("a fill from a peer", "sharedview_store_filled_groups_total peer"),
+    ("a view extended backwards", "sharedview_views_extended_total"),
+    ("a gap repaired by the leader", "sharedview_log_repairs_total leader"),
+    ("a gap repaired by replay", "sharedview_log_repairs_total replay"),
+    ("a change of epoch", "simulation_refetches epoch"),
+    ("a refetch past the history", "simulation_refetches retention"),
+    ("a refetch for a migration", "simulation_refetches shape_changed"),
+    ("a split transaction", "sharedview_pulls_forced_total large_transaction"),
+    ("a shard copied", "sharedview_store_copied_changes_total"),
+    ("a deferred move", "sharedview_moves_deferred_total"),
+    ("a leader evicted", "sharedview_ingest_evictions_total"),
+    ("a disk failure", "sharedview_store_disk_failures_total"),
+    ("a hedge that won", "sharedview_hedges_won_total"),
+    ("a read of a hot group", "sharedview_hot_group_reads_total"),
+];
+
+#[derive(Default)]
+pub struct Round {
+    pub violations: BTreeMap<u64, String>,
+    /// Each counter's sum, and the number of seeds in which it moved.
+    pub counts: BTreeMap<String, (u64, u64)>,
+}
+
+impl Round {
+    pub fn paths_never_taken(&self) -> Vec<&'static str> {
+        let never = RARE_PATHS.iter().filter(|(_, name)| self.counts.get(*name).is_none_or(|it| it.0 == 0));
+        never.map(|(path, _)| *path).collect()
+    }
+}
+
+/// It begins no more seeds once `enough` of them have failed.
+pub fn round(seeds: Range<u64>, threads: usize, enough: usize) -> Round {
+    let (seeds, round) = (Mutex::new(seeds), Mutex::new(Round::default()));
+    let next = || seeds.lock().next().filter(|_| round.lock().violations.len() < enough);
+    let work = || {
+        while let Some(seed) = next() {
+            let outcome = run(seed);
+            let mut round = round.lock();
+            round.violations.extend(outcome.violation.map(|violation| (seed, violation)));
+            for (name, count) in outcome.counts {
+                let (sum, seeds) = round.counts.entry(name).or_default();
+                (*sum, *seeds) = (*sum + count, *seeds + u64::from(count > 0));
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    round.into_inner()
+}

@@ -1,0 +1,19 @@
+//! `make simulate` is the long round.
+
+use sv_simulation::{round, run};
+
+#[test]
+fn no_promise_is_broken_and_every_rare_path_is_taken() {
+    let round = round(0..100, 4, 1);
+    assert_eq!(round.violations, [].into());
+    assert_eq!(round.paths_never_taken(), [""; 0]);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let seeds = || (100..112).map(run).collect::<Vec<_>>();
+    // Another thread has other hashers, and other tasks' ids fall between its own.
+    let (other, here) = (std::thread::spawn(seeds), seeds());
+    assert_eq!(other.join().unwrap(), here);
+    assert!(here.windows(2).all(|pair| pair[0].digest != pair[1].digest));
+}
