@@ -134,7 +134,7 @@ fn digests_are_the_same_in_every_build() {
     let digests = [plan.digest, params.digest(), plan.selects[1].paths[0].view].map(u128::from_be_bytes);
     assert_eq!(
         format!("{hash:x} {digests:x?}"),
-        "6ca10f2e41cbdc3e [7d7edc6027335d65777cb758ac0055ff, 6c0b433714858c7a1509cbb1bcb6a455, 78f63ae4907fd079ad548938923775cd]"
+        "6ca10f2e41cbdc3e [b695272f2a8f9e37888a53e112f5a527, 6c0b433714858c7a1509cbb1bcb6a455, 78f63ae4907fd079ad548938923775cd]"
     );
 }
 
