@@ -1,13 +1,14 @@
 //! A stretch of a subscription's stream, pulled from the store's history. Resuming, failing over and
 //! recovering from being cut loose are all this.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use sv_log::{Group, Position, Xid};
 use sv_ports::{Cursor, Item, Page, Priority, Read, Want};
-use sv_views::{Reach, Set, Touch};
+use sv_views::{Reach, Reader, Set, Touch};
 
-use crate::held::{Held, SLICE, Stop, persist};
+use crate::held::{Held, Stop, persist};
 use crate::node::turn;
 use crate::{Candidate, Event, Refusal, Subscription};
 
@@ -70,7 +71,7 @@ impl Subscription {
             page.read(&groups, Want::Changes { after: from, through: to }, after).await?;
         let through = more.as_ref().map_or(to, |more| more.position.before());
         if let Some(after) = more.filter(|_| through == from) {
-            page.decide(&groups, &items, None)?;
+            page.decide(&groups, &items, None).await?;
             return Ok(page.finish(after.position, Some(Within { moved_by: None, groups, after })));
         }
         let items = &items[..items.partition_point(|item| item.position <= through)];
@@ -107,7 +108,7 @@ impl CatchUp<'_> {
                 continue;
             }
             let (changed, later) = items.split_at(items.partition_point(|item| item.position <= position));
-            self.decide(groups, changed, None)?;
+            self.decide(groups, changed, None).await?;
             let within = self.moved(position, xid, moved, None).await?;
             items = later;
             if within.is_some()
@@ -117,7 +118,7 @@ impl CatchUp<'_> {
                 return Ok(self.finish(position, within));
             }
         }
-        self.decide(groups, items, None)?;
+        self.decide(groups, items, None).await?;
         Ok(self.finish(through, None))
     }
 
@@ -149,29 +150,24 @@ impl CatchUp<'_> {
         after: Option<Cursor>,
     ) -> Result<Option<Within>, Stop> {
         let Page { items, more } = self.read(&groups, Want::Untouched { at }, after).await?;
-        self.decide(&groups, &items, Some(xid))?;
+        self.decide(&groups, &items, Some(xid)).await?;
         Ok(more.map(|after| Within { moved_by: Some(xid), groups, after }))
     }
 
-    fn decide(&mut self, groups: &Reach, items: &[Item], moved_by: Option<Xid>) -> Result<(), Stop> {
+    async fn decide(&mut self, groups: &Reach, items: &[Item], moved_by: Option<Xid>) -> Result<(), Stop> {
         let plan = &self.subscription.shared.plan;
-        for items in items.chunks(SLICE) {
-            self.held.read(|reader| {
-                for Item { position, group, xid, old, new } in items {
-                    let old = if moved_by.is_some() { new } else { old };
-                    if let Some(operation) = reader.decide(*position, old.as_ref(), new.as_ref())?
-                        && groups.first_holds(plan, *group, old.iter().chain(new))
-                    {
-                        let candidate =
-                            Candidate::new(*position, moved_by.unwrap_or(*xid), old.clone(), new.clone());
-                        self.bytes += candidate.row_bytes();
-                        self.events.push(Event { operation, candidate });
-                    }
-                }
-                Ok(())
-            })?;
-        }
-        Ok(())
+        let decide = |reader: Reader<'_>, Item { position, group, xid, old, new }: &Item| {
+            let old = if moved_by.is_some() { new } else { old };
+            if let Some(operation) = reader.decide(*position, old.as_ref(), new.as_ref())?
+                && groups.first_holds(plan, *group, old.iter().chain(new))
+            {
+                let candidate = Candidate::new(*position, moved_by.unwrap_or(*xid), old.clone(), new.clone());
+                self.bytes += candidate.row_bytes();
+                self.events.push(Event { operation, candidate });
+            }
+            Ok(ControlFlow::<()>::Continue(()))
+        };
+        self.held.read_each(items, decide).await.map(drop)
     }
 
     async fn read(&self, groups: &Reach, want: Want, after: Option<Cursor>) -> Result<Page, Refusal> {

@@ -1,10 +1,13 @@
 //! A subscription's rows at one position, a page at a time.
 
-use sv_log::{Key, Position, Row};
-use sv_ports::{Cursor, Priority, Read, Want};
-use sv_query::Plan;
+use std::ops::ControlFlow;
 
-use crate::held::{SLICE, Stop, persist};
+use sv_log::{Key, Position, Row};
+use sv_ports::{Cursor, Item, Priority, Read, Want};
+use sv_query::Plan;
+use sv_views::Reader;
+
+use crate::held::{Stop, persist};
 use crate::node::turn;
 use crate::{Refusal, Subscription};
 
@@ -44,30 +47,24 @@ impl Subscription {
                 priority: Priority::FirstSync,
             };
             let page = node.read(read).await?;
-            for items in page.items.chunks(SLICE) {
-                let full = held.read(|reader| {
-                    for (group, row) in
-                        items.iter().filter_map(|i| Some((start + i.group as usize, i.new.as_ref()?)))
-                    {
-                        if !reader.at(at).includes(row)? || !reach.first_holds(plan, group as u32, [row]) {
-                            continue;
-                        }
-                        rows.push(row.clone());
-                        bytes += row.encoded().len();
-                        if bytes >= node.config.page_bytes {
-                            let primary_key = plan.plan.table.primary_key_of(row);
-                            return Ok(Some(Cursor {
-                                position: at,
-                                group: reach[group].clone(),
-                                primary_key,
-                            }));
-                        }
+            let take = |reader: Reader<'_>, item: &Item| {
+                let group = start + item.group as usize;
+                if let Some(row) = &item.new
+                    && reader.at(at).includes(row)?
+                    && reach.first_holds(plan, group as u32, [row])
+                {
+                    rows.push(row.clone());
+                    bytes += row.encoded().len();
+                    if bytes >= node.config.page_bytes {
+                        let (group, primary_key) =
+                            (reach[group].clone(), plan.plan.table.primary_key_of(row));
+                        return Ok(ControlFlow::Break(Cursor { position: at, group, primary_key }));
                     }
-                    Ok(None)
-                })?;
-                if full.is_some() {
-                    return Ok(SyncPage { rows, more: full });
                 }
+                Ok(ControlFlow::Continue(()))
+            };
+            if let Some(full) = held.read_each(&page.items, take).await? {
+                return Ok(SyncPage { rows, more: Some(full) });
             }
             // The empty key comes before every primary key.
             let next_window = |group| Cursor { position: at, group, primary_key: Key::default() };

@@ -3,8 +3,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use sv_log::Mark;
 use sv_ports::LogEvent;
 use tokio::sync::Semaphore;
@@ -17,6 +18,7 @@ use crate::upkeep::{TICK, Upkeep};
 
 /// About five milliseconds of writing to sockets.
 const DELIVERY_FUEL: usize = 8192;
+const BACKLOG_SLICE: Duration = Duration::from_millis(20);
 
 pub(crate) async fn run(node: Arc<Node>) {
     let mut log = node.log.follow(None);
@@ -35,24 +37,32 @@ pub(crate) async fn run(node: Arc<Node>) {
                 }
                 upkeep.tick();
             }
-            Some(Ok((of, moved))) = reads.join_next() => node.state.write().finish_move(of, moved),
             Some(event) = log.next() => {
-                heard = Instant::now();
                 hear(&node, event);
+                // A node that is behind takes its backlog in one go, so that each client is written to once
+                // for all of it. The busier it is, the less each change costs.
+                heard = Instant::now();
+                while heard.elapsed() < BACKLOG_SLICE && let Some(Some(event)) = log.next().now_or_never() {
+                    hear(&node, event);
+                }
             }
+            Some(Ok((of, moved))) = reads.join_next() => node.state.write().finish_move(of, moved),
             () = std::future::ready(()), if busy => {}
         }
         {
             let mut state = node.state.write();
+            while let Some(Ok((of, moved))) = reads.try_join_next() {
+                state.finish_move(of, moved);
+            }
             busy = state.deliver(DELIVERY_FUEL);
             state.expire_tails(&node.config);
             for of in std::mem::take(&mut state.moves.to_read) {
                 let (node, epoch, memory) = (node.clone(), state.epoch, move_memory.clone());
                 let plan = state.routing.plan(of.plan).cloned();
                 reads.spawn(async move {
-                    // Well inside the lease, so that the views still have the versions that it will need.
+                    // After that the views will have lost the versions that its subscriptions need.
                     let read = async { Moved::read(&node, epoch, &*plan?, of.clone(), memory).await };
-                    let moved = timeout(node.config.lease / 3, read).await.ok().flatten();
+                    let moved = timeout(node.config.lease, read).await.ok().flatten();
                     (of, moved)
                 });
             }

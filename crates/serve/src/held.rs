@@ -1,5 +1,8 @@
 //! A reader that is behind: it has a hold, and its subscription is covered from there.
 
+use std::ops::ControlFlow;
+use std::time::Duration;
+
 use sv_log::Position;
 use sv_query::EvalError;
 use sv_views::{Cover, Hold, Reader, UNCOVERED};
@@ -8,8 +11,8 @@ use tokio::time::Instant;
 use crate::state::State;
 use crate::{Refusal, Subscription};
 
-/// Rows are decided this many at a time, since the follower may be waiting for the lock.
-pub(crate) const SLICE: usize = 256;
+/// How long one reader may keep the node's lock, or its thread. A filter can be arbitrarily costly.
+pub(crate) const TURN: Duration = Duration::from_micros(500);
 
 /// Each level of nesting takes two, to load and to extend, and a value that enters meanwhile takes more.
 const LOAD_ROUNDS: usize = 64;
@@ -98,6 +101,37 @@ impl Held<'_> {
             return Err(Stop::Refused((**ended).clone()));
         }
         state.views.held(self.hold, &shared.plan, &shared.params).ok_or(Stop::CutLoose)
+    }
+
+    /// Visits the items a turn at a time, until a visit breaks.
+    pub async fn read_each<T, B>(
+        &self,
+        items: &[T],
+        mut visit: impl FnMut(Reader<'_>, &T) -> Result<ControlFlow<B>, EvalError>,
+    ) -> Result<Option<B>, Stop> {
+        let mut runs = items.chunks(8);
+        while runs.len() > 0 {
+            let started = Instant::now();
+            let broke = self.read(|reader| {
+                for run in runs.by_ref() {
+                    for item in run {
+                        if let ControlFlow::Break(broke) = visit(reader, item)? {
+                            return Ok(Some(broke));
+                        }
+                    }
+                    if started.elapsed() > TURN {
+                        break;
+                    }
+                }
+                Ok(None)
+            })?;
+            if broke.is_some() {
+                return Ok(broke);
+            } else if runs.len() > 0 {
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(None)
     }
 
     pub fn read<T>(&self, read: impl FnOnce(Reader<'_>) -> Result<T, EvalError>) -> Result<T, Stop> {

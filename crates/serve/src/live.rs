@@ -7,7 +7,9 @@ use std::sync::Arc;
 use sv_log::{Batch, Change, Position, Transaction};
 use sv_query::EvalError;
 use sv_views::{PathId, PlanId, Reader, SubscriptionId, Touch, ViewChange};
+use tokio::time::Instant;
 
+use crate::held::TURN;
 use crate::moved::{Lookup, Move, Moved, Moves};
 use crate::state::{Entry, State};
 use crate::subscription::Shared;
@@ -23,6 +25,8 @@ pub(crate) struct Live {
     inbox: Vec<Pending>,
     /// Whether it is queued, or waiting for a move that will queue it.
     scheduled: bool,
+    /// Its last turn ran out of time, so it queues behind those that are cheap to decide.
+    costly: bool,
 }
 
 #[derive(Clone)]
@@ -52,11 +56,12 @@ impl Pending {
     }
 }
 
-/// Subscriptions with something to decide. Moves queue apart, so that a storm does not delay bystanders.
+/// Subscriptions with something to decide. Moves and costly filters queue apart, so that they do not
+/// delay bystanders.
 #[derive(Default)]
 pub(crate) struct Queues {
     ordinary: VecDeque<SubscriptionId>,
-    moving: VecDeque<SubscriptionId>,
+    slow: VecDeque<SubscriptionId>,
 }
 
 impl State {
@@ -64,7 +69,7 @@ impl State {
     pub fn go_live(&mut self, id: SubscriptionId) {
         let Entry { live: live @ None, shared, .. } = &mut self.subscriptions[id] else { return };
         let after = self.views.upper();
-        *live = Some(Live { after, inbox: Vec::new(), scheduled: false });
+        *live = Some(Live { after, inbox: Vec::new(), scheduled: false, costly: false });
         shared.tail.lock().restart(Some(after));
     }
 
@@ -162,15 +167,15 @@ impl State {
         live.inbox.insert(at, pending.clone());
         if !std::mem::replace(&mut live.scheduled, true) {
             match pending {
-                Pending::Changed(_) => self.queues.ordinary.push_back(id),
-                _ => self.queues.moving.push_back(id),
+                Pending::Changed(_) if !live.costly => self.queues.ordinary.push_back(id),
+                _ => self.queues.slow.push_back(id),
             }
         }
     }
 
     /// Queues a subscription whose wait is over.
     pub fn resume(&mut self, id: SubscriptionId) {
-        self.queues.moving.push_back(id);
+        self.queues.slow.push_back(id);
     }
 
     /// The position up to which a live subscription's tail is complete.
@@ -185,9 +190,15 @@ impl State {
     /// Decides for queued subscriptions until about `fuel` rows have been handed to clients. Returns
     /// whether more are queued.
     pub fn deliver(&mut self, mut fuel: usize) -> bool {
+        let mut slow_until = None;
         while fuel > 0 {
-            let Some(id) = self.queues.ordinary.pop_front().or_else(|| self.queues.moving.pop_front()) else {
-                return false;
+            let id = match self.queues.ordinary.pop_front() {
+                Some(id) => id,
+                None if self.queues.slow.is_empty() => return false,
+                None if Instant::now() > *slow_until.get_or_insert_with(|| Instant::now() + 4 * TURN) => {
+                    break;
+                }
+                None => self.queues.slow.pop_front().expect("not empty"),
             };
             let work = self.advance(id).unwrap_or_else(|_| {
                 // If it is the query's fault, the pull will meet the same error and report it.
@@ -212,11 +223,16 @@ impl State {
             self.views.recent(first.before(), &shared.plan, &shared.params).ok_or(sv_views::UNCOVERED)?;
         let barrier = self.moves.barrier(&self.views, *plan, shared, live.after).cloned();
         let mut through = barrier.as_ref().map_or(self.views.upper(), |of| of.position.before());
-        let (mut events, mut done) = (Vec::new(), 0);
+        let (mut events, mut done, started) = (Vec::new(), 0, Instant::now());
         for transaction in live.inbox.chunk_by(|a, b| a.position() == b.position()) {
             let position = transaction[0].position();
             if let Some(of) = barrier.as_ref().filter(|_| position > through) {
                 self.moves.wait_for(of, id);
+                break;
+            }
+            if done > 0 && started.elapsed() > TURN {
+                self.queues.slow.push_back(id);
+                through = position.before();
                 break;
             }
             if !decide(transaction, *plan, shared, reader, &mut self.moves, &mut events)? {
@@ -225,6 +241,7 @@ impl State {
             }
             done += transaction.len();
         }
+        live.costly = started.elapsed() > TURN;
         live.inbox = live.inbox.split_off(done);
         live.scheduled = !live.inbox.is_empty();
         live.after = live.after.max(through);

@@ -10,9 +10,11 @@ use sv_ports::{Item, Priority, Read, Want};
 use sv_views::{Missing, ViewId};
 
 use crate::Refusal;
-use crate::held::SLICE;
 use crate::node::Node;
 use crate::state::State;
+
+/// Rows are loaded this many at a time, since the follower may be waiting for the lock.
+const SLICE: usize = 256;
 
 pub(crate) type Loading = Shared<BoxFuture<'static, Result<(), Refusal>>>;
 

@@ -14,7 +14,7 @@ use crate::live::Pending;
 use crate::node::Node;
 use crate::state::State;
 use crate::subscription::Shared;
-use crate::{Candidate, Event};
+use crate::{Candidate, Event, Refusal};
 
 /// A touch that reaches more subscriptions than this is routed by its rows, if it can be.
 const CROWD: usize = 16;
@@ -165,7 +165,7 @@ impl State {
 }
 
 impl Moved {
-    /// `None` if the store fails, or the rows do not fit in `memory`.
+    /// `None` if the store refuses, or the rows do not fit in `memory`.
     pub async fn read(
         node: &Node,
         epoch: Epoch,
@@ -186,7 +186,12 @@ impl Moved {
         };
         let mut bytes_read = 0;
         loop {
-            let page = node.read(read.clone()).await.ok()?;
+            let page = match node.read(read.clone()).await {
+                // Giving up would turn this one read into several for each subscription, just when the
+                // store is struggling.
+                Err(Refusal::Unavailable(_)) => continue,
+                outcome => outcome.ok()?,
+            };
             let mut bytes = 0;
             for (group, row) in page.items.into_iter().filter_map(|item| Some((item.group, item.new?))) {
                 bytes_read += row.encoded().len();

@@ -21,6 +21,7 @@ use crate::{Config, Refusal, Subscription, follower};
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A client's own retry starts at a second, so a short outage of the store is cheaper to wait out here.
 const STORE_RETRIES: Duration = Duration::from_secs(3);
+const SHORT_FILTER_BYTES: usize = 1024;
 
 #[derive(Clone, Debug)]
 pub struct Status {
@@ -52,6 +53,7 @@ pub(crate) struct Node {
     pub first_syncs: Semaphore,
     pub scans: Semaphore,
     pub catch_ups: Semaphore,
+    long_filters: Semaphore,
 }
 
 impl Serve {
@@ -68,6 +70,7 @@ impl Serve {
             first_syncs: Semaphore::new(128),
             scans: Semaphore::new(8),
             catch_ups: Semaphore::new(256),
+            long_filters: Semaphore::new(2),
         });
         let mut follower = JoinSet::new();
         follower.spawn(follower::run(node.clone()));
@@ -200,11 +203,13 @@ impl Node {
     }
 
     async fn subscribe(self: &Arc<Self>, name: Digest, shape: &Shape) -> Result<Arc<Shared>, Refusal> {
-        let query = Query::parse(shape)?;
+        let words = shape.filter.iter().chain(shape.params.values()).map(String::len).sum();
+        let shape = shape.clone();
+        let query = self.think(words, move || Query::parse(&shape)).await??;
         // A round ends early when it has changed the catalog, or a migration has.
         for _ in 0..8 {
             let (epoch, catalog) = self.state.read().catalog();
-            let Some((plan, params)) = self.prepare(&query, epoch, &catalog).await? else { continue };
+            let Some((plan, params)) = self.prepare(&query, words, epoch, &catalog).await? else { continue };
             let mut state = self.state.write();
             if Arc::ptr_eq(&state.catalog, &catalog) {
                 return state.subscribe(&self.config, name, query.hash(), plan, params);
@@ -217,6 +222,7 @@ impl Node {
     async fn prepare(
         &self,
         query: &Query,
+        words: usize,
         epoch: Epoch,
         catalog: &Arc<Catalog>,
     ) -> Result<Option<(Plan, Params)>, Refusal> {
@@ -227,7 +233,8 @@ impl Node {
                 futures::future::try_join_all(absent.into_iter().map(|name| self.ingest.join(name))).await?;
             return self.pass(epoch, joined.into_iter().max().unwrap_or_default()).await.map(|()| None);
         }
-        let (plan, params) = match query.plan(catalog) {
+        let (to_plan, against) = (query.clone(), catalog.clone());
+        let (plan, params) = match self.think(words, move || to_plan.plan(&against)).await? {
             Ok(planned) => planned,
             Err(_) if self.catalog_moves_on(catalog).await => return Ok(None),
             Err(error) => return Err(error.into()),
@@ -238,6 +245,19 @@ impl Node {
             return self.pass(epoch, begun).await.map(|()| None);
         }
         Ok(Some((plan, params)))
+    }
+
+    /// A long filter can take a tenth of a second to parse or plan, so it does that on another thread.
+    async fn think<T: Send + 'static>(
+        &self,
+        words: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Refusal> {
+        if words <= SHORT_FILTER_BYTES {
+            return Ok(work());
+        }
+        let _turn = turn(&self.long_filters).await?;
+        tokio::task::spawn_blocking(work).await.map_err(Refusal::unavailable)
     }
 
     /// A 400 stops a client for good, so it must not come from a migration that is still on its way here.

@@ -19,8 +19,8 @@ pub(crate) const TICK: Duration = Duration::from_millis(100);
 /// Every subscription and view is visited once in this many ticks.
 const ROUND: usize = 200;
 const COMPACTION_FUEL: usize = 50_000;
-/// Long enough for a client to come back for its next long poll.
-const TAIL_AGE: Duration = Duration::from_secs(5);
+/// Long enough for a client to come back for its next long poll, even from a struggling node.
+const TAIL_AGE: Duration = Duration::from_secs(15);
 
 /// The chunks in all tails, oldest first.
 #[derive(Default)]

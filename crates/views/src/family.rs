@@ -3,13 +3,38 @@
 use std::sync::Arc;
 
 use sv_log::{Group, Key, Row};
-use sv_query::{Keys, Path, Plan, Select, SelectId};
+use sv_query::{Digest, Keys, Path, Plan, Select, SelectId};
 
 use crate::set::Index;
 use crate::view::{TOUCH_BYTES, value_bytes};
 use crate::{Map, PathId, ViewId};
 
 slotmap::new_key_type! { pub struct FamilyId; }
+
+/// Paths with one name share a family.
+#[derive(PartialEq, Eq, Hash)]
+pub(crate) struct FamilyName {
+    view: Digest,
+    /// Whether routing a row ends here. Every write walks the holders of such a family, so it must not
+    /// also have the views of 100,000 users who are in the same team but are routed by assignee.
+    ends_routing: bool,
+}
+
+impl FamilyName {
+    pub fn of(plan: &Plan, id: PathId) -> FamilyName {
+        let mut select = id.select;
+        while let Some(term) = &plan.selects[select].term
+            && plan.selects[term.parent].paths.iter().any(|path| path.keys == Keys::Values(select))
+        {
+            select = term.parent;
+        }
+        let path = &plan.selects[id.select].paths[id.path];
+        FamilyName {
+            view: path.view,
+            ends_routing: select == Plan::OUTER && matches!(path.keys, Keys::Constant(_)),
+        }
+    }
+}
 
 pub(crate) struct Family {
     /// Any of the plans that use it will do to describe it.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use slotmap::SlotMap;
 use sv_log::{Change, Key, Position, Row, TableId, Xid};
-use sv_query::{Digest, Params, Plan, SelectId};
+use sv_query::{Params, Plan, SelectId};
 
-use crate::family::{Family, FamilyId};
+use crate::family::{Family, FamilyId, FamilyName};
 use crate::holds::Holds;
 use crate::view::{Supports, TOUCH_BYTES, View};
 use crate::{Hold, Map, PathId, Reader, SharedPlan, Support, ViewId};
@@ -34,7 +34,7 @@ pub struct ViewChange {
 pub struct Views {
     pub(crate) families: SlotMap<FamilyId, Family>,
     pub(crate) views: SlotMap<ViewId, View>,
-    by_digest: Map<Digest, FamilyId>,
+    by_name: Map<FamilyName, FamilyId>,
     by_table: Map<TableId, Vec<FamilyId>>,
     pub(crate) holds: Holds,
     /// Every transaction up to here has been applied.
@@ -71,9 +71,9 @@ impl Views {
     pub fn attach(&mut self, plan: Arc<Plan>) -> SharedPlan {
         let mut families = vec![Vec::new(); plan.selects.len()];
         for (select, subquery) in plan.selects.iter().enumerate().skip(1) {
-            for (path, digest) in subquery.paths.iter().map(|path| path.view).enumerate() {
-                let id = *self.by_digest.entry(digest).or_insert_with(|| {
-                    let (plan, path) = (plan.clone(), PathId { select, path });
+            for path in (0..subquery.paths.len()).map(|path| PathId { select, path }) {
+                let id = *self.by_name.entry(FamilyName::of(&plan, path)).or_insert_with(|| {
+                    let plan = plan.clone();
                     let (views, holders) = Default::default();
                     let id = self.families.insert(Family { plan, path, users: 0, views, holders });
                     self.by_table.entry(subquery.table).or_default().push(id);
@@ -92,7 +92,7 @@ impl Views {
             let family = &mut self.families[id];
             family.users -= 1;
             if family.users == 0 {
-                self.by_digest.remove(&family.path().view);
+                self.by_name.remove(&FamilyName::of(&family.plan, family.path));
                 self.by_table.entry(family.select().table).or_default().retain(|other| *other != id);
                 self.free_if_unused(id);
             }
