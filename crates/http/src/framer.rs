@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use sv_log::{Position, Row};
 use sv_query::Plan;
-use sv_serve::Event;
+use sv_serve::{Event, Snapshot};
 
 use crate::message;
 
@@ -67,6 +67,17 @@ impl Framer {
         self.piece.extend_from_slice(br#"{"headers":{"control":"up-to-date","global_last_seen_lsn":""#);
         message::write_number(&mut self.piece, position.0);
         self.end_message(b"\"}}");
+    }
+
+    /// Tells a client which of its own writes the first sync already holds, since no `txids` will.
+    pub fn snapshot_end(&mut self, Snapshot { next, running }: &Snapshot) {
+        let oldest = running.iter().min().unwrap_or(next);
+        let running = running.iter().map(|xid| format!(r#""{xid}""#)).collect::<Vec<_>>().join(",");
+        let ids = format!(r#""xmin":"{oldest}","xmax":"{next}","xip_list":[{running}]"#);
+        self.begin_message();
+        self.piece.extend_from_slice(br#"{"headers":{"control":"snapshot-end","#);
+        self.piece.extend_from_slice(ids.as_bytes());
+        self.end_message(b"}}");
     }
 
     /// Whether there are changes that no [`Framer::up_to_date`] has followed yet.

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use sv_log::Position;
 use sv_ports::Cursor;
 use sv_query::Shape;
-use sv_serve::{Chunk, Feed, Refusal, Serve, Subscription};
+use sv_serve::{Chunk, Feed, Refusal, Serve, Snapshot, Subscription};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -117,9 +117,12 @@ impl Shapes {
     ) -> Result<Reply, Problem> {
         let (offset, up_to_date, body) = match &place.offset {
             Offset::Through(after) => self.changes(subscription, *after, place.mode, expiry).await?,
-            Offset::Start => Box::pin(self.page(subscription, subscription.head(), None)).await?,
+            Offset::Start => {
+                let (head, snapshot) = subscription.head_with_snapshot();
+                Box::pin(self.page(subscription, head, None, snapshot)).await?
+            }
             Offset::Within(at, page) => {
-                Box::pin(self.page(subscription, *at, Some(page.after.clone()))).await?
+                Box::pin(self.page(subscription, *at, Some(page.after.clone()), None)).await?
             }
             Offset::Foreign => return Err(foreign_offset("engine")),
             Offset::Now => {
@@ -133,7 +136,13 @@ impl Shapes {
 
     /// A first sync of one page is at the head, and says so. A longer one may have taken any time, so its
     /// client catches up first.
-    async fn page(&self, subscription: &Subscription, at: Position, after: Option<Cursor>) -> Progress {
+    async fn page(
+        &self,
+        subscription: &Subscription,
+        at: Position,
+        after: Option<Cursor>,
+        snapshot: Option<Snapshot>,
+    ) -> Progress {
         let memory = timeout(QUEUE_TIME, self.first_sync_memory.clone().acquire_many_owned(self.page_bytes));
         let Ok(Ok(mut memory)) = memory.await else {
             return Err(Refusal::Unavailable("too many first syncs are under way".into()));
@@ -157,6 +166,9 @@ impl Shapes {
                     yield Ok(framer.take());
                     yield_now().await;
                 }
+            }
+            if let Some(snapshot) = &snapshot {
+                framer.snapshot_end(snapshot);
             }
             yield Ok(framer.finish(up_to_date.then_some(at)));
         };

@@ -27,6 +27,7 @@ struct Survey {
     installation: Installation,
     synchronous_standbys: String,
     retained_bytes: Option<i64>,
+    lag_bytes: Option<i64>,
     walsender_is_busy: bool,
     fingerprints: Vec<String>,
 }
@@ -36,7 +37,16 @@ pub fn spawn(connection: Connection, session: Arc<Shared>) {
         let mut monitor = Monitor { connection, session: &session, checked: HashMap::new() };
         let Err(error) = session.during(monitor.run()).await;
         session.end(error);
+        report_slot(None);
     });
+}
+
+/// `None` once the slot is another node's to report on.
+fn report_slot(survey: Option<&Survey>) {
+    let (retained, lag) = survey.map_or((None, None), |survey| (survey.retained_bytes, survey.lag_bytes));
+    metrics::gauge!("sharedview_slot_held").set(u8::from(survey.is_some()));
+    metrics::gauge!("sharedview_slot_retained_bytes").set(retained.unwrap_or_default() as f64);
+    metrics::gauge!("sharedview_slot_lag_bytes").set(lag.unwrap_or_default() as f64);
 }
 
 struct Monitor<'a> {
@@ -88,8 +98,7 @@ impl Monitor<'_> {
         let oids = array(tables.iter().map(|table| table.0.to_string()));
         let survey: Survey = self.connection.json(&sql, &[&held.slot, &held.walsender, &oids]).await?;
 
-        metrics::gauge!("sharedview_slot_retained_bytes")
-            .set(survey.retained_bytes.unwrap_or_default() as f64);
+        report_slot(Some(&survey));
         if survey.installation != held.installation || counts_us_as_standby(&survey.synchronous_standbys) {
             return Err(Error::Unavailable("the engine's setup in the database has changed".into()));
         }

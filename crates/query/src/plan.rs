@@ -30,7 +30,7 @@ pub struct Plan {
     /// The outer query, then every subquery after its parent.
     pub selects: Vec<Select>,
     /// The table of each select, as it was when planned.
-    pub(crate) tables: Vec<Arc<Table>>,
+    pub tables: Vec<Arc<Table>>,
     /// One of the queries that give this plan.
     pub(crate) query: Query,
 }

@@ -9,6 +9,7 @@
 //! a [`Feed`]: a position, and nothing else.
 
 mod catch_up;
+mod delays;
 mod event;
 mod feed;
 mod first_sync;
@@ -18,6 +19,7 @@ mod live;
 mod load;
 mod moved;
 mod node;
+mod snapshot;
 mod state;
 mod subscription;
 mod tail;
@@ -29,6 +31,7 @@ pub use event::{Candidate, Chunk, Event};
 pub use feed::Feed;
 pub use first_sync::SyncPage;
 pub use node::{Serve, Status};
+pub use snapshot::Snapshot;
 pub use subscription::{Identity, Subscription};
 use sv_ports::{IngestError, StoreError};
 use sv_query::QueryError;

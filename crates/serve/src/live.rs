@@ -91,8 +91,11 @@ impl State {
             }
             let is_split_at = |mark: sv_log::Mark| !mark.is_whole() && mark.position == transaction.position;
             self.route(transaction, is_split_at(batch.from) || is_split_at(batch.to));
-            self.committed_at = transaction.committed_at;
+            if !is_split_at(batch.to) {
+                self.committed.note(transaction.xid, transaction.position);
+            }
         }
+        self.delays.arrived(batch);
         self.views.advance(batch.to.frontier());
         self.mid_transaction = !batch.to.is_whole();
     }
@@ -250,6 +253,7 @@ impl State {
         }
         let events: Arc<[Event]> = events.into();
         self.tails.note(id, &events);
+        self.delays.handed_over(events[0].candidate.position);
         // A write to a socket costs about as much as encoding sixteen rows.
         let work = (Arc::strong_count(shared) - 1) * (16 + events.len());
         shared.tail.lock().push(through, events);

@@ -27,8 +27,6 @@ const SHORT_FILTER_BYTES: usize = 1024;
 pub struct Status {
     pub epoch: Option<Epoch>,
     pub frontier: Position,
-    /// The source's commit time of the newest transaction, in microseconds since 1970.
-    pub committed_at: i64,
     pub subscriptions: usize,
     pub view_bytes: usize,
 }
@@ -91,7 +89,6 @@ impl Serve {
         Status {
             epoch: self.node.epoch(),
             frontier: state.views.upper(),
-            committed_at: state.committed_at,
             subscriptions: state.subscriptions.len(),
             view_bytes: state.views.bytes(),
         }

@@ -9,9 +9,11 @@ use sv_query::{Digest, Params, Plan};
 use sv_views::{Map, PlanId, Routing, SubscriptionId, ViewId, Views};
 use tokio::time::Instant;
 
+use crate::delays::Delays;
 use crate::live::{Live, Queues};
 use crate::load::Loading;
 use crate::moved::Moves;
+use crate::snapshot::Committed;
 use crate::subscription::Shared;
 use crate::upkeep::Tails;
 use crate::{Config, Identity, Refusal};
@@ -22,7 +24,8 @@ pub(crate) struct State {
     pub catalog: Arc<Catalog>,
     /// Whether part of a large transaction has been applied.
     pub mid_transaction: bool,
-    pub committed_at: i64,
+    pub committed: Committed,
+    pub delays: Delays,
     pub views: Views,
     pub routing: Routing,
     pub subscriptions: SlotMap<SubscriptionId, Entry>,
@@ -115,6 +118,7 @@ impl State {
         // Even after a change of epoch: asking again is what finds out whether this one is current.
         self.clear(checkpoint.position, &Refusal::unavailable("this node is starting again from the log"));
         (self.epoch, self.catalog, self.mid_transaction) = (checkpoint.epoch, checkpoint.catalog, false);
+        (self.committed, self.delays) = Default::default();
     }
 
     /// Ends the subscriptions that the new catalog makes wrong, and disturbs no others.

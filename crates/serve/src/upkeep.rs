@@ -94,6 +94,7 @@ impl Upkeep {
         state.moves.forget_finished();
         self.compact(state, now);
         self.renew(state, now);
+        state.delays.report(now);
         report(state);
     }
 
@@ -152,6 +153,7 @@ impl Upkeep {
 fn report(state: &State) {
     let views = &state.views;
     let held_back = views.oldest_hold().map_or(0, |hold| views.upper().0.saturating_sub(hold.0));
+    metrics::gauge!("sharedview_serve_position").set(views.upper().0 as f64);
     metrics::gauge!("sharedview_subscriptions").set(state.subscriptions.len() as f64);
     metrics::gauge!("sharedview_views").set(views.count() as f64);
     metrics::gauge!("sharedview_view_bytes").set(views.bytes() as f64);

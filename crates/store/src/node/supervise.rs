@@ -167,6 +167,7 @@ async fn save(session: &Arc<Session>) -> Infallible {
         last += elapsed;
         let _ = session.work(move |replica| replica.save(elapsed)).await;
         let status = session.replica.status();
+        metrics::gauge!("sharedview_store_position").set(status.frontier.map_or(0, |(_, at)| at.0) as f64);
         metrics::gauge!("sharedview_store_shards").set(status.kept.len() as f64);
         metrics::gauge!("sharedview_store_shards_copying")
             .set((status.kept.len() - status.complete.len()) as f64);
