@@ -108,10 +108,11 @@ impl Api {
             (&Method::OPTIONS, _) => preflight(request.headers()),
             (&Method::GET | &Method::HEAD, "/v1/health") => self.health(),
             (&Method::GET | &Method::HEAD, "/metrics") => self.metrics(),
+            (&Method::GET | &Method::HEAD, "/status") => self.status(request.uri())?,
             (_, path) if path != "/v1/shape" && name.is_none() => {
                 return Err(Problem::other(
                     StatusCode::NOT_FOUND,
-                    "try GET /v1/shape, /v1/health or /metrics",
+                    "try GET /v1/shape, /v1/health, /metrics or /status",
                 ));
             }
             _ if crowded => return Err(Problem::Unavailable("this node has too many connections".into())),
@@ -201,12 +202,19 @@ impl Api {
     }
 
     fn metrics(&self) -> Response {
-        let mut response = reply::uncached(StatusCode::OK, self.node.metrics().into());
-        response
-            .headers_mut()
-            .insert(header::CONTENT_TYPE, HeaderValue::from_static("text/plain; version=0.0.4"));
-        response
+        document("text/plain; version=0.0.4", self.node.metrics())
     }
+
+    fn status(&self, uri: &Uri) -> Result<Response, Problem> {
+        self.access.check_secret(&Parameters::parse(uri.query().unwrap_or_default())?)?;
+        Ok(document("text/html; charset=utf-8", include_str!("status.html").to_owned()))
+    }
+}
+
+fn document(content_type: &'static str, text: String) -> Response {
+    let mut response = reply::uncached(StatusCode::OK, text.into());
+    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
 }
 
 fn finish(outcome: Result<Response, Problem>) -> Response {

@@ -10,6 +10,7 @@
 mod client;
 mod config;
 mod decoder;
+mod describe;
 mod doctor;
 mod error;
 mod message;
@@ -24,6 +25,7 @@ mod stream;
 mod visibility;
 
 pub use config::Config;
+pub use describe::describe;
 pub use doctor::{Finding, Severity, doctor};
 pub use setup::uninstall;
 pub use source::PostgresSource;

@@ -25,6 +25,8 @@ pub enum Command {
     Status(StatusArguments),
     /// Check a database, and print the SQL that fixes it.
     Doctor(SourceArguments),
+    /// Show how a query is routed, which views it shares, and which indexes the source lacks for it.
+    Explain(ExplainArguments),
     /// Remove the engine's slot, publication and triggers from a database.
     Uninstall(SourceArguments),
 }
@@ -57,6 +59,24 @@ pub struct ServeArguments {
     pub limits: LimitArguments,
     #[command(flatten)]
     pub cluster: ClusterArguments,
+}
+
+#[derive(Args)]
+pub struct ExplainArguments {
+    /// The shape's table.
+    #[arg(long)]
+    pub table: String,
+    /// The shape's filter.
+    #[arg(long = "where", value_name = "SQL")]
+    pub filter: Option<String>,
+    /// The value of $1. Give it again for $2, and so on.
+    #[arg(long, value_name = "VALUE", allow_hyphen_values = true)]
+    pub param: Vec<String>,
+    /// The shape's columns, separated by commas.
+    #[arg(long, value_name = "NAMES")]
+    pub columns: Option<String>,
+    #[command(flatten)]
+    pub source: SourceArguments,
 }
 
 #[derive(Clone, Copy, ValueEnum)]

@@ -1,9 +1,11 @@
 //! The commands that work on the source alone.
 
 use anyhow::{Context, Result, ensure};
+use sv_log::Catalog;
 use sv_postgres::{Config, Finding, Severity};
+use sv_query::{Query, Shape};
 
-use crate::arguments::SourceArguments;
+use crate::arguments::{ExplainArguments, SourceArguments};
 
 impl SourceArguments {
     pub fn config(&self) -> Result<Config> {
@@ -29,6 +31,22 @@ pub async fn doctor(source: &SourceArguments) -> Result<()> {
     }
     ensure!(findings.iter().all(|finding| finding.severity != Severity::Error), "this database is not ready");
     println!("-- This database is ready.");
+    Ok(())
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn explain(arguments: &ExplainArguments) -> Result<()> {
+    let query = Query::parse(&Shape {
+        table: arguments.table.clone(),
+        filter: arguments.filter.clone(),
+        params: (1..).zip(arguments.param.iter().cloned()).collect(),
+        columns: arguments.columns.clone(),
+        ..Shape::default()
+    })?;
+    let tables = sv_postgres::describe(&arguments.source.config()?, &query.tables()).await?;
+    let tables = tables.into_iter().map(|table| (table.id, table.into())).collect();
+    let (plan, params) = query.plan(&Catalog { tables, ..Catalog::default() })?;
+    print!("{}", plan.explain(&params));
     Ok(())
 }
 

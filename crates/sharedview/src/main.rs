@@ -22,6 +22,7 @@ fn main() -> ExitCode {
         Command::Serve(arguments) => serve::run(&arguments),
         Command::Status(arguments) => cluster::print_status(&arguments),
         Command::Doctor(source) => database::doctor(&source),
+        Command::Explain(arguments) => database::explain(&arguments),
         Command::Uninstall(source) => database::uninstall(&source),
     };
     outcome.map_or_else(

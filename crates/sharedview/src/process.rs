@@ -42,3 +42,10 @@ pub fn stop_signal(notice: Duration) -> Result<impl Future<Output = Duration>> {
         notice
     })
 }
+
+/// Only Linux says.
+pub fn resident_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
+    Some(line.trim_end_matches("kB").trim().parse::<u64>().ok()? * 1024)
+}

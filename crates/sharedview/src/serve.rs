@@ -112,6 +112,8 @@ impl sv_http::Node for Node {
     }
 
     fn metrics(&self) -> String {
+        metrics::gauge!("sharedview_healthy").set(u8::from(self.health().is_ok()));
+        metrics::gauge!("sharedview_memory_bytes").set(process::resident_bytes().unwrap_or_default() as f64);
         self.metrics.render()
     }
 }

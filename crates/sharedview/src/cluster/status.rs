@@ -13,6 +13,7 @@ use sv_ports::{Ingest, StoreCopy};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::arguments::NatsArguments;
+use crate::process::resident_bytes;
 use crate::roles::Roles;
 
 /// How long a node watches its own use of the processor.
@@ -95,13 +96,6 @@ pub async fn of(roles: Roles, announcement: Announcement) -> NodeStatus {
 fn processor_time() -> f64 {
     let time = clock_gettime(ClockId::ProcessCPUTime);
     time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
-}
-
-/// Only Linux says.
-fn resident_bytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
-    Some(line.trim_end_matches("kB").trim().parse::<u64>().ok()? * 1024)
 }
 
 #[tokio::main(flavor = "current_thread")]

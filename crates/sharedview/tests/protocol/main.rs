@@ -4,6 +4,7 @@ mod attacks;
 mod client;
 mod connections;
 mod messages;
+mod operations;
 mod program;
 mod streams;
 

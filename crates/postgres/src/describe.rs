@@ -1,0 +1,35 @@
+//! Tables as they would join, for planning a query with no engine running.
+
+use sv_log::{Table, TableName};
+use sv_ports::IngestError;
+
+use crate::client::Connection;
+use crate::config::Config;
+
+const FUNCTION: &str = "CREATE OR REPLACE FUNCTION";
+const DESCRIBE: &str = "SELECT coalesce((
+    SELECT CASE WHEN problem IS NULL THEN json_build_object('Ok', pg_temp.describe(c.oid))
+      ELSE json_build_object('Err', problem) END
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
+      coalesce(pg_temp.unfit(c.oid), pg_temp.unreadable(c.oid)) AS problem
+    WHERE nspname = $1::text AND relname = $2::text
+  ), json_build_object('Err', format('the table %I.%I does not exist', $1::text, $2::text)))";
+
+/// Changes nothing: it makes temporary copies of the engine's functions, in a transaction that it rolls back.
+pub async fn describe(config: &Config, names: &[TableName]) -> Result<Vec<Table>, IngestError> {
+    let target = config.validate()?;
+    let schema = include_str!("../sql/schema.sql");
+    let functions = schema[schema.find(FUNCTION).unwrap_or_default()..].replace("@name@.", "pg_temp.");
+    // Whether event triggers can be had is the doctor's question.
+    let watched = "pg_temp.watchers() RETURNS text LANGUAGE sql AS $$ SELECT 'assumed' $$";
+    let mut connection = Connection::open(&target.address).await?;
+    let begin = "BEGIN; SET LOCAL check_function_bodies = off";
+    connection.script(&target.sql(&format!("{begin}; {functions} {FUNCTION} {watched}"))).await?;
+    let mut tables = Vec::new();
+    for TableName { schema, name } in names {
+        let table: Result<Table, String> = connection.json(DESCRIBE, &[schema, name]).await?;
+        tables.push(table.map_err(IngestError::Refused)?);
+    }
+    connection.script("ROLLBACK").await?;
+    Ok(tables)
+}

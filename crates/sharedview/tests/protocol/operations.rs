@@ -1,0 +1,125 @@
+//! What an operator uses: metrics, the status page, and the commands that work on a database.
+
+use anyhow::ensure;
+use sv_testbed::{Engine, Postgres, eventually};
+
+use crate::client::{Client, PATIENCE};
+use crate::program::run;
+use crate::{TASKS, World, ids, options};
+
+const LEFT_BEHIND: &str =
+    "SELECT (SELECT count(*) FROM pg_replication_slots) + (SELECT count(*) FROM pg_publication)
+    + (SELECT count(*) FROM pg_event_trigger) + (SELECT count(*) FROM pg_proc WHERE oid >= 16384)
+    + (SELECT count(*) FROM pg_namespace WHERE oid >= 16384)";
+
+async fn left_behind(postgres: &Postgres) -> i64 {
+    postgres.connect().await.unwrap().query_one(LEFT_BEHIND, &[]).await.unwrap().get(0)
+}
+
+#[tokio::test]
+async fn the_status_page_needs_the_secret_and_the_documented_metrics_exist() {
+    let world = World::new(TASKS, &["--secret", "s"]).await;
+    for (path, status) in [("/status", 401), ("/status?secret=t", 401), ("/status?secret=s", 200)] {
+        assert_eq!(world.client.get(path).await.status, status, "{path}");
+    }
+    let shape = "table=tasks&secret=s";
+    let mut page = world.shape(&format!("{shape}&offset=-1")).await;
+    // The first poll may find the change in the store, which is a catch-up and not a delivery.
+    for title in ["caught up", "delivered"] {
+        world.sql(&format!("UPDATE tasks SET title = '{title}'")).await;
+        page = world.poll(shape, &page).await;
+    }
+    world.sql("TRUNCATE tasks").await;
+    assert_eq!(world.poll(shape, &page).await.status, 409);
+
+    let document = include_str!("../../../../docs/operations.md");
+    let always = document.split("\n### ").find(|part| part.starts_with("On the status page")).unwrap();
+    let names: Vec<_> = always.split(['`', '{']).filter(|word| word.starts_with("sharedview_")).collect();
+    assert!(names.len() > 12);
+    let exported = async || {
+        let (_, text) = world.engine.get("/metrics").await?;
+        for name in &names {
+            ensure!(text.contains(&format!("# TYPE {name} ")), "no {name}");
+        }
+        Ok(())
+    };
+    eventually("the metrics", PATIENCE, exported).await.unwrap();
+    let delivery =
+        async |part| world.engine.metric(&format!("sharedview_delivery_seconds_{part}")).await.unwrap();
+    let mean = delivery("sum").await / delivery("count").await;
+    assert!(0.0 < mean && mean < PATIENCE.as_secs_f64(), "{mean}");
+}
+
+#[tokio::test]
+async fn explain_needs_no_engine_and_leaves_nothing_behind() {
+    let postgres = Postgres::start().await.unwrap();
+    let schema = "CREATE TYPE rank AS ENUM ('low', 'high'); CREATE TABLE keyless (id int);
+        CREATE TABLE reports (boss int, person int, rank rank, PRIMARY KEY (boss, person)) PARTITION BY HASH (boss)";
+    postgres.execute(&format!("{TASKS}; {schema}")).await.unwrap();
+    let url = postgres.url();
+    let explain = |more: &[&str]| run(&[&["explain", "--database-url", &url, "--table"], more].concat());
+
+    let filter = "owner IN (SELECT person FROM reports WHERE boss = $1 AND rank > 'low')";
+    let (succeeded, said) = explain(&["tasks", "--where", filter, "--param", "7"]);
+    println!("{said}");
+    assert!(succeeded && said.contains("(\"boss\") = 7") && said.contains("through view"));
+    let index = said.lines().find(|line| line.contains("CREATE INDEX")).unwrap();
+    postgres.execute(index).await.unwrap();
+    assert!(!explain(&["tasks", "--where", filter, "--param", "7"]).1.contains("CREATE INDEX"));
+    for (arguments, advice) in [
+        (&["missing"][..], "does not exist"),
+        (&["keyless"], "ADD PRIMARY KEY"),
+        (&["tasks", "--where", "colour = 1"], "colour"),
+    ] {
+        let (succeeded, said) = explain(arguments);
+        assert!(!succeeded && said.contains(advice), "{said}");
+    }
+    assert_eq!(left_behind(&postgres).await, 0);
+}
+
+#[tokio::test]
+async fn a_role_that_owns_nothing_syncs_after_the_printed_sql_and_uninstall_removes_it_all() {
+    let postgres = Postgres::start().await.unwrap();
+    let role = "CREATE ROLE reader LOGIN PASSWORD 'p'; GRANT SELECT ON tasks TO reader";
+    postgres.execute(&format!("{TASKS}; {role}")).await.unwrap();
+    let url = format!("postgres://reader:p@{}", postgres.url().split_once('@').unwrap().1);
+    let doctor = || run(&["doctor", "--database-url", &url]);
+    let (ready, said) = doctor();
+    assert!(!ready);
+    // As psql would, but for ALTER SYSTEM, which cannot share a string with anything else.
+    let sql = said.lines().filter(|line| !line.starts_with("error:") && !line.starts_with("ALTER SYSTEM"));
+    postgres.execute(&sql.collect::<Vec<_>>().join("\n")).await.unwrap();
+    assert!(doctor().0, "{}", doctor().1);
+
+    let mut engine = Engine::start_with(options(&["--database-url", &url])).await.unwrap();
+    let client = Client::new(engine.port());
+    assert_eq!(ids(&client.get("/v1/shape?table=tasks&offset=-1").await.messages()), [1, 2]);
+    // A table that the doctor did not see.
+    postgres
+        .execute("CREATE TABLE later (id int PRIMARY KEY); GRANT SELECT ON later TO reader")
+        .await
+        .unwrap();
+    let sync = || client.get("/v1/shape?table=later&offset=-1");
+    let refusal: serde_json::Value = serde_json::from_str(sync().await.text()).unwrap();
+    let (_, fix) = refusal["errors"]["table"][0].as_str().unwrap().split_once("as a superuser:").unwrap();
+    postgres.execute(fix).await.unwrap();
+    let page = sync().await;
+    postgres.execute("INSERT INTO later VALUES (3)").await.unwrap();
+    let news = client.get(&format!("/v1/shape?table=later&live=true&{}", page.place())).await;
+    assert_eq!(ids(&news.messages()), [3]);
+
+    let uninstall = || run(&["uninstall", "--database-url", &postgres.url()]);
+    assert!(uninstall().1.contains("stop it first"));
+    engine.stop().await.unwrap();
+    let removed = async || {
+        let (succeeded, said) = uninstall();
+        ensure!(succeeded, said);
+        Ok(())
+    };
+    eventually("the slot to be free", PATIENCE, removed).await.unwrap();
+    assert_eq!(left_behind(&postgres).await, 0);
+    postgres
+        .execute("UPDATE tasks SET title = 'still writable'; ALTER TABLE tasks ADD more int")
+        .await
+        .unwrap();
+}
