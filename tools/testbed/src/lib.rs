@@ -24,4 +24,4 @@ pub use port::free_port;
 pub use postgres::{Postgres, PostgresOptions, connect};
 pub use process::{Process, Scratch};
 pub use proxy::{Link, Proxy};
-pub use wait::eventually;
+pub use wait::{eventually, until_stopped};

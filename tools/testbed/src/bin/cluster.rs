@@ -2,8 +2,7 @@
 
 use anyhow::Result;
 use clap::Parser;
-use sv_testbed::{Balancer, Cluster, ClusterOptions, Postgres, engine_binary, free_port};
-use tokio::signal::unix::{SignalKind, signal};
+use sv_testbed::{Balancer, Cluster, ClusterOptions, Postgres, engine_binary, free_port, until_stopped};
 
 const EXAMPLE: &str =
     "CREATE TABLE tasks (id serial PRIMARY KEY, project_id int NOT NULL, title text NOT NULL);
@@ -31,16 +30,7 @@ struct Options {
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let options = Options::parse();
-    let (mut interrupted, mut terminated) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    tokio::select! {
-        failed = run(options) => failed?,
-        _ = interrupted.recv() => {}
-        _ = terminated.recv() => {}
-    }
-    println!("\nStopped.");
-    Ok(())
+    until_stopped(run(Options::parse())).await
 }
 
 async fn run(options: Options) -> Result<()> {
