@@ -1,5 +1,6 @@
 //! The main job, with `@electric-sql/client` as it is published.
 
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
@@ -10,15 +11,21 @@ use sv_testbed::{Process, eventually, install};
 
 use crate::scene::{PATIENCE, Processes, Scene, TEAMS, tiny_pages, visible_to};
 
-const FILES: [(&str, &str); 3] = [
+const FILES: [(&str, &str); 5] = [
     ("package.json", include_str!("../../../../tests/clients/package.json")),
     ("package-lock.json", include_str!("../../../../tests/clients/package-lock.json")),
     ("follow.mjs", include_str!("../../../../tests/clients/follow.mjs")),
+    ("ecosystem.mjs", include_str!("../../../../tests/clients/ecosystem.mjs")),
+    ("libraries.mjs", include_str!("../../../../tests/clients/libraries.mjs")),
 ];
 const TRANSPORTS: [&str; 2] = ["long-poll", "sse"];
 
+pub fn script(name: &str) -> Result<PathBuf> {
+    Ok(install::built(&FILES, "npm ci --ignore-scripts --no-audit")?.join(name))
+}
+
 pub async fn start_clients(scene: &Scene<impl Processes>) -> Result<Vec<Process>> {
-    let script = install::built(&FILES, "npm ci --ignore-scripts --no-audit")?.join("follow.mjs");
+    let script = script("follow.mjs")?;
     let (mut clients, log) = (Vec::new(), scene.folder.join("node.log"));
     for transport in TRANSPORTS {
         let mut node = Command::new("node");
