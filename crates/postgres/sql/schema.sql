@@ -15,6 +15,8 @@ UPDATE @name@.settings SET version = @version@;
 
 -- The tables that have joined, and each of their partitions. Only a root has a stamp.
 CREATE TABLE IF NOT EXISTS @name@.followed (member oid PRIMARY KEY, root oid NOT NULL, stamp text);
+-- For unseen.sql.
+ALTER TABLE @name@.followed ADD IF NOT EXISTS storage oid, ADD IF NOT EXISTS columns text[], ADD IF NOT EXISTS premises text[];
 CREATE INDEX IF NOT EXISTS followed_root ON @name@.followed (root);
 -- In case a publication FOR ALL TABLES takes it in.
 ALTER TABLE @name@.settings REPLICA IDENTITY FULL;
@@ -66,13 +68,18 @@ BEGIN
       FROM used JOIN pg_type t ON t.oid = type_oid);
 END $$;
 
+-- Changes with the publication, and with the table's place in it.
+CREATE OR REPLACE FUNCTION @name@.membership(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT concat_ws(' ', p.xmin, r.oid) FROM pg_publication p
+    LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = root WHERE pubname = '@name@');
+END $$;
+
 -- Changes whenever the log may have missed something about the table, even if that was undone since.
 -- Without event triggers, that is any change to any of its columns or their types.
 CREATE OR REPLACE FUNCTION @name@.stamp(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN concat_ws(' ',
-    (SELECT concat_ws(' ', p.xmin, r.oid) FROM pg_publication p
-      LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = root WHERE pubname = '@name@'),
+  RETURN concat_ws(' ', @name@.membership(root),
     coalesce(@name@.watchers(), md5(concat(@name@.type_versions(root),
       ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = root AND attnum > 0 ORDER BY attnum)))));
 END $$;

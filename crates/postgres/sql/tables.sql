@@ -24,6 +24,7 @@ CREATE OR REPLACE FUNCTION @name@.is_intact(joined oid) RETURNS bool LANGUAGE pl
 BEGIN
   RETURN @name@.unfit(joined) IS NULL AND NOT @name@.is_detaching(joined) AND @name@.preparations(joined) = '{}'
     AND EXISTS (SELECT FROM @name@.followed WHERE member = joined AND stamp = @name@.stamp(joined))
+    AND NOT @name@.was_rewritten(joined)
     AND @name@.members(joined) = ARRAY(SELECT member FROM @name@.followed WHERE root = joined ORDER BY 1);
 END $$;
 
@@ -44,6 +45,8 @@ BEGIN
     RAISE object_in_use USING MESSAGE = format('%s cannot join until DETACH PARTITION ends, or is finalized', joining::regclass);
   END IF;
   PERFORM pg_advisory_xact_lock('@name@.followed'::regclass::oid::int, joining::int);
+  -- What is remembered of the table is about to be replaced, and the stream may not have looked at it yet.
+  IF @name@.watchers() IS NULL THEN PERFORM @name@.start_over_if_misled(); END IF;
   IF @name@.is_intact(joining) THEN RETURN to_json(joining::int8); END IF;
 
   statements := @name@.preparations(joining);
@@ -62,7 +65,8 @@ BEGIN
   -- Whoever still follows it has missed something.
   PERFORM @name@.emit_fact('Left', to_json(joining::int8)) FROM @name@.followed WHERE member = joining;
   DELETE FROM @name@.followed WHERE root = joining OR member = ANY (@name@.members(joining));
-  INSERT INTO @name@.followed SELECT member, joining, CASE WHEN member = joining THEN @name@.stamp(joining) END
+  INSERT INTO @name@.followed SELECT member, joining, CASE WHEN member = joining THEN @name@.stamp(joining) END,
+      @name@.storage(member), @name@.column_versions(member), CASE WHEN member = joining THEN @name@.premises(joining) END
     FROM unnest(@name@.members(joining)) member;
   RETURN to_json(joining::int8);
 END $$;
@@ -83,7 +87,7 @@ BEGIN
   IF EXISTS (SELECT FROM pg_class WHERE oid = root) AND @name@.unreadable(root) IS NULL THEN
     EXECUTE format('LOCK %s IN ACCESS SHARE MODE', root::regclass);
   END IF;
-  -- Altering a type or a schema locks no table, so the event trigger takes this lock instead.
+  -- Altering a type or a schema, or starting a concurrent detach, gets past that lock, so the triggers take this one.
   LOCK @name@.settings IN SHARE MODE NOWAIT;
 END $$;
 
@@ -103,8 +107,8 @@ BEGIN
     (SELECT concat_ws(' ', c.xmin, n.xmin) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root),
     ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = root ORDER BY attnum),
     ARRAY(SELECT oid FROM pg_constraint WHERE conrelid = root AND contype = 'p'),
-    ARRAY(SELECT xmin FROM pg_inherits WHERE inhparent IN (SELECT member FROM @name@.followed f
-      WHERE f.root = fingerprint.root) ORDER BY inhrelid)));
+    ARRAY(SELECT (i.xmin, relfilenode) FROM pg_inherits i JOIN pg_class c ON c.oid = inhrelid
+      WHERE inhparent IN (SELECT member FROM @name@.followed f WHERE f.root = fingerprint.root) ORDER BY inhrelid)));
 END $$;
 
 -- Puts the table's state in the log, where it is compared with what the log has said so far.
@@ -112,6 +116,7 @@ CREATE OR REPLACE FUNCTION @name@.recheck(root oid) RETURNS void LANGUAGE plpgsq
 BEGIN
   PERFORM @name@.hold_still(root);
   IF @name@.is_intact(root) AND @name@.unreadable(root) IS NULL THEN
+    PERFORM @name@.remember_storage(root);
     PERFORM @name@.emit(json_build_object('Checked', @name@.describe(root)));
   ELSE
     PERFORM @name@.emit_fact('Left', to_json(root::int8));

@@ -1,12 +1,14 @@
 -- What the triggers do. They run inside the application's own transactions, with the rights of whoever
--- installed them, so they trust no search path, wait for no lock for long, and let no error out.
+-- installed them, so they trust no search path, wait for no lock for long, and let no error out
+-- but the one of `disown_hidden`.
 
 -- Stops following a table. Left in the publication, it could make the application's updates fail.
 CREATE OR REPLACE FUNCTION @name@.leave(leaving oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM @name@.emit_fact('Left', to_json(leaving::int8));
   BEGIN
-    DELETE FROM @name@.followed WHERE root = leaving;
+    DELETE FROM @name@.followed WHERE member IN (
+      SELECT member FROM @name@.followed WHERE root = leaving FOR UPDATE SKIP LOCKED);
     PERFORM @name@.quietly(ARRAY(SELECT format('ALTER PUBLICATION @name@ DROP TABLE %s', leaving::regclass)
       FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = '@name@' AND prrelid = leaving));
   EXCEPTION WHEN OTHERS THEN
@@ -24,16 +26,23 @@ BEGIN
     PERFORM @name@.quietly(@name@.preparations(parent));
     INSERT INTO @name@.followed SELECT unnest(added), parent
       ON CONFLICT (member) DO UPDATE SET root = parent, stamp = NULL;
+    PERFORM @name@.remember_storage(parent);
   END IF;
   DELETE FROM @name@.followed WHERE root = parent AND member <> ALL (members);
   RETURN FOUND OR EXISTS (SELECT FROM unnest(added) member WHERE pg_relation_size(member) > 0);
 END $$;
 
 -- Puts a table's new definition in the log. `types` are the types that have just changed.
-CREATE OR REPLACE FUNCTION @name@.migrated(root oid, types oid[]) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION @name@.migrated(root oid, types oid[], tag text) RETURNS void LANGUAGE plpgsql
+SET lock_timeout = '500ms' AS $$
 DECLARE
   repartitioned bool;
 BEGIN
+  -- Migrations of a table and of its types share no other lock, and each would describe it without the other.
+  -- The write is also how an older snapshot learns that it is stale.
+  UPDATE @name@.followed SET stamp = stamp WHERE member = migrated.root;
+  -- An ALTER TABLE has looked for an unseen rewrite before making its own.
+  IF tag = 'ALTER TABLE' OR NOT @name@.was_rewritten(root) THEN PERFORM @name@.remember_storage(root); END IF;
   IF @name@.unfit(root) IS NULL THEN repartitioned := @name@.repartition(root); END IF;
   IF NOT @name@.is_intact(root) THEN
     PERFORM @name@.leave(root);
@@ -64,7 +73,7 @@ END $$;
 
 -- Finds the followed tables that a command may have changed. It describes no others: the command holds
 -- no lock on them, so their definitions could be stale by the time it commits.
-CREATE OR REPLACE FUNCTION @name@.affected(relations oid[], types oid[], schemas oid[], publication bool)
+CREATE OR REPLACE FUNCTION @name@.affected(relations oid[], types oid[], schemas oid[], publication bool, tag text)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   affected oid;
@@ -86,7 +95,7 @@ BEGIN
     relations := relations || ARRAY(SELECT root FROM @name@.followed WHERE member = root AND stamp <> @name@.stamp(root));
   END IF;
   FOR affected IN SELECT DISTINCT root FROM @name@.followed WHERE member = ANY (relations) ORDER BY root LOOP
-    PERFORM @name@.migrated(affected, types);
+    PERFORM @name@.migrated(affected, types, tag);
   END LOOP;
 END $$;
 
@@ -117,9 +126,12 @@ BEGIN
   IF current_setting('@name@.quiet', true) = (SELECT md5(secret || pg_current_xact_id()) FROM @name@.settings) THEN
     RETURN;
   END IF;
-  PERFORM @name@.affected(coalesce(relations, '{}'), coalesce(types, '{}'), coalesce(schemas, '{}'), publication);
-EXCEPTION WHEN OTHERS THEN
-  PERFORM @name@.lost_track(SQLERRM);
+  PERFORM @name@.disown_hidden();
+  PERFORM @name@.affected(coalesce(relations, '{}'), coalesce(types, '{}'), coalesce(schemas, '{}'), publication, TG_TAG);
+EXCEPTION
+  -- It cannot see the secret, so it has no way to tell the engine.
+  WHEN SQLSTATE 'SV002' THEN RAISE serialization_failure USING MESSAGE = SQLERRM;
+  WHEN OTHERS THEN PERFORM @name@.lost_track(SQLERRM);
 END $$;
 
 -- False only if the ALTER TABLE that is running certainly does not use the name. `context` is the call stack
@@ -155,12 +167,19 @@ EXCEPTION WHEN OTHERS THEN
   PERFORM @name@.lost_track(SQLERRM);
 END $$;
 
--- DETACH PARTITION CONCURRENTLY hides the partition in a first transaction, in which no other trigger fires.
--- It cannot run inside a function, so its text is the client's query.
+-- Runs before an ALTER TABLE, and is not told of which.
 CREATE OR REPLACE FUNCTION @name@.on_alter_table() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
-SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' SET jit = off AS $$
 BEGIN
+  PERFORM @name@.emit_fact('Left', to_json(root::int8)) FROM (SELECT DISTINCT root FROM @name@.followed
+    JOIN pg_class c ON c.oid = member WHERE storage NOT IN (relfilenode, reltoastrelid)) moved
+    WHERE @name@.was_rewritten(root);
+  -- DETACH PARTITION CONCURRENTLY hides the partition in a first transaction, in which no other trigger fires.
+  -- It cannot run inside a function, so its text is the client's query.
   IF current_query() COLLATE "C" !~* '\mdetach\M.*\mpartition\M.*\mconcurrently\M' THEN RETURN; END IF;
+  -- See hold_still.
+  LOCK @name@.settings IN ROW EXCLUSIVE MODE;
+  PERFORM @name@.disown_hidden();
   PERFORM @name@.emit_fact('Left', to_json(root::int8)) FROM (SELECT DISTINCT root FROM @name@.followed
     JOIN pg_class c ON c.oid = member WHERE relispartition AND @name@.may_name(relname, '')) named;
 EXCEPTION WHEN OTHERS THEN
@@ -182,7 +201,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.lost_track(reason text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   RAISE LOG '@name@ could not follow a command: %', reason;
-  PERFORM @name@.emit_fact('Left', to_json(root::int8)) FROM @name@.followed WHERE member = root;
+  PERFORM @name@.emit('{"Only": []}');
 EXCEPTION WHEN OTHERS THEN
   NULL;
 END $$;

@@ -155,6 +155,12 @@ impl Decoder {
                     self.state(Fact::Altered(migration.table, rewritten), events);
                 }
             }
+            Message::Only(seen) => {
+                let mut others: Vec<_> =
+                    self.relations.keys().filter(|id| !seen.contains(id)).copied().collect();
+                others.sort_unstable();
+                others.into_iter().for_each(|table| self.state(Fact::Left(table), events));
+            }
             Message::Checked(mut table) => {
                 if let Some(before) = self.table(table.id) {
                     inherit(&mut table, before);

@@ -3,6 +3,7 @@
 //! - `source` takes the slot, after `setup` has made whatever is missing.
 //! - `stream` reads the slot, `pgoutput` parses it, and `decoder` turns it into changes and facts.
 //! - `message` is how migrations, seen by the triggers in `sql/`, reach the decoder in log order.
+//! - `gate` stands in for those triggers where they cannot be made.
 //! - `session` joins tables and commits facts, and `read` fills groups, both through `pool`.
 //! - `visibility` relates snapshots to positions, and `monitor` watches what the stream cannot show.
 //! - `client` speaks the wire protocol.
@@ -13,6 +14,7 @@ mod decoder;
 mod describe;
 mod doctor;
 mod error;
+mod gate;
 mod message;
 mod monitor;
 mod pgoutput;

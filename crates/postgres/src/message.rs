@@ -13,6 +13,8 @@ pub enum Message {
     Migrated(Migration),
     /// The definition as the monitor found it. If it is news, a migration went unseen.
     Checked(Table),
+    /// A command could see only these tables as they are, and may have changed any other.
+    Only(Vec<TableId>),
 }
 
 /// Any role can write to the log, so a message counts only if it is signed for its own transaction.

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use serde::Deserialize;
-use sv_log::TableId;
+use sv_log::{Table, TableId};
 use tokio::time::sleep;
 
 use crate::client::{Connection, answered, array};
@@ -52,8 +52,9 @@ fn report_slot(survey: Option<&Survey>) {
 struct Monitor<'a> {
     connection: Connection,
     session: &'a Shared,
-    /// Each table's fingerprint when it was last put to the log.
-    checked: HashMap<TableId, String>,
+    /// Each table's definition and fingerprint when it was last put to the log. A new definition with an
+    /// old fingerprint is checked too, since it may be forged.
+    checked: HashMap<TableId, (Arc<Table>, String)>,
 }
 
 impl Monitor<'_> {
@@ -81,8 +82,8 @@ impl Monitor<'_> {
     async fn round(&mut self) -> Result<()> {
         let recheck = self.session.target.sql("SELECT @name@.recheck($1)");
         for (table, fingerprint) in answered(self.survey()).await? {
-            match answered(self.connection.execute(&recheck, &[&table.0.to_string()])).await {
-                Ok(()) => drop(self.checked.insert(table, fingerprint)),
+            match answered(self.connection.execute(&recheck, &[&table.id.0.to_string()])).await {
+                Ok(()) => drop(self.checked.insert(table.id, (table, fingerprint))),
                 Err(error) if error.is_contention() => {}
                 Err(error) => return Err(error),
             }
@@ -91,11 +92,11 @@ impl Monitor<'_> {
     }
 
     /// Returns the tables that may have changed since they were checked.
-    async fn survey(&mut self) -> Result<Vec<(TableId, String)>> {
+    async fn survey(&mut self) -> Result<Vec<(Arc<Table>, String)>> {
         let Shared { target, held, catalog, .. } = self.session;
-        let tables: Vec<TableId> = catalog.borrow().iter().flat_map(|it| it.tables.keys().copied()).collect();
+        let catalog = catalog.borrow().clone().unwrap_or_default();
         let sql = target.sql(&include_str!("../sql/survey.sql").replace("@installation@", INSTALLATION));
-        let oids = array(tables.iter().map(|table| table.0.to_string()));
+        let oids = array(catalog.tables.keys().map(|table| table.0.to_string()));
         let survey: Survey = self.connection.json(&sql, &[&held.slot, &held.walsender, &oids]).await?;
 
         report_slot(Some(&survey));
@@ -108,8 +109,8 @@ impl Monitor<'_> {
             self.session.unanswered.store(0, Ordering::Relaxed);
         }
 
-        self.checked.retain(|table, _| tables.binary_search(table).is_ok());
-        let is_new = |(table, fingerprint): &(TableId, String)| self.checked.get(table) != Some(fingerprint);
-        Ok(tables.into_iter().zip(survey.fingerprints).filter(is_new).collect())
+        self.checked.retain(|table, _| catalog.tables.contains_key(table));
+        let is_new = |found: &(Arc<Table>, String)| self.checked.get(&found.0.id) != Some(found);
+        Ok(catalog.tables.values().cloned().zip(survey.fingerprints).filter(is_new).collect())
     }
 }

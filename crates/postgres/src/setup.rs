@@ -10,10 +10,11 @@ use crate::config::{Config, Target};
 use crate::error::{Error, Result, code};
 
 /// Raise it whenever a script changes, and they are run again.
-const VERSION: u32 = 1;
-const SCRIPTS: [&str; 3] = [
+const VERSION: u32 = 2;
+const SCRIPTS: [&str; 4] = [
     include_str!("../sql/schema.sql"),
     include_str!("../sql/tables.sql"),
+    include_str!("../sql/unseen.sql"),
     include_str!("../sql/triggers.sql"),
 ];
 const WATCH: &str = include_str!("../sql/watch.sql");
@@ -33,6 +34,8 @@ pub struct Server {
     pub may_replicate: bool,
     pub may_create: bool,
     pub is_superuser: bool,
+    /// The other roles that can read our secret, quoted.
+    pub readers: Vec<String>,
     pub synchronous_standbys: String,
     pub slot_wal_is_limited: bool,
     pub max_slots: i64,

@@ -14,6 +14,7 @@ use tokio::time::{Interval, MissedTickBehavior, interval};
 use crate::client::{Connection, Reader};
 use crate::decoder::Decoder;
 use crate::error::{Error, Result, code};
+use crate::gate;
 use crate::message::Verifier;
 use crate::pgoutput::{Output, POSTGRES_EPOCH_MICROS};
 use crate::session::Shared;
@@ -60,6 +61,9 @@ pub fn spawn(
         stuck.note(&error);
         shared.end(error);
     });
+    if session.held.installation.watchers.is_none() {
+        receiver = gate::spawn(receiver, session.clone());
+    }
     let events = futures::stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok);
     events.chain(futures::stream::once(async move { Err(session.reason_ended()) })).boxed()
 }

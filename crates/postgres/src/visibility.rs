@@ -51,7 +51,7 @@ pub struct Snapshot {
 
 impl Snapshot {
     /// Whether it sees a transaction that has committed. The slot keeps streamed ids within 2³¹ of now.
-    fn sees(&self, xid: Xid) -> bool {
+    pub fn sees(&self, xid: Xid) -> bool {
         self.next.wrapping_sub(xid) as i32 > 0 && self.running.binary_search(&xid).is_err()
     }
 }

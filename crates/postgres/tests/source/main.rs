@@ -23,3 +23,4 @@ mod reads;
 mod rows;
 mod setup;
 mod slot;
+mod unseen;

@@ -56,6 +56,8 @@ async fn harmless_migrations_rewrite_nothing(options: PostgresOptions) -> Result
         "ALTER TABLE t ALTER b TYPE varchar(50)",
         "ALTER TABLE t ALTER b TYPE text",
         "ALTER TYPE other ADD VALUE 'first' BEFORE 'a'",
+        "ALTER TABLE t ALTER b SET STATISTICS 50",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE t ALTER b SET DEFAULT 'x'; END",
         "VACUUM FULL t",
         "CLUSTER t USING t_pkey",
         "ANALYZE t",
@@ -237,9 +239,10 @@ async fn what_the_triggers_miss_is_still_noticed(options: PostgresOptions) -> Re
     follower.join("t").await?;
     follower.join("u").await?;
     rewriter.batch_execute("ALTER TABLE t ALTER a TYPE int USING 1; COMMIT").await?;
-    assert_eq!(follower.news().await?, ["left"]);
+    assert_eq!(follower.news().await?, ["left", "left"]);
+    follower.join("u").await?;
     adder.batch_execute("ALTER TABLE u ADD b int DEFAULT 1; COMMIT").await?;
-    assert_eq!(follower.next_news().await?, ["left"]);
+    assert_eq!(follower.news().await?, ["left"]);
 
     follower.join("t").await?;
     follower.acknowledge(&postgres, follower.position).await?;

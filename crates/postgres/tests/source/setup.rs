@@ -16,7 +16,7 @@ on_each_version!(
     unfit_tables_are_refused_with_the_fix,
     a_join_waits_for_writers_without_blocking_the_application,
     a_role_that_owns_nothing_works_after_the_doctors_sql,
-    without_event_triggers_migrations_end_in_a_refetch,
+    row_level_security_fails_a_read_rather_than_filter_it,
     uninstall_leaves_nothing,
 );
 
@@ -168,38 +168,28 @@ async fn a_role_that_owns_nothing_works_after_the_doctors_sql(options: PostgresO
     follower.join("u").await
 }
 
-async fn without_event_triggers_migrations_end_in_a_refetch(options: PostgresOptions) -> Result<()> {
+async fn row_level_security_fails_a_read_rather_than_filter_it(options: PostgresOptions) -> Result<()> {
     let postgres = Postgres::start_with(options).await?;
     let schema =
-        "CREATE ROLE app LOGIN REPLICATION PASSWORD 'password'; ALTER DATABASE postgres OWNER TO app;
-        SET ROLE app; CREATE TYPE mood AS ENUM ('ok'); CREATE TYPE pair AS (x int);
-        CREATE TABLE t (id int PRIMARY KEY, a int, m mood, p pair[]); INSERT INTO t VALUES (1);
-        CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY RANGE (id)";
+        "CREATE ROLE app LOGIN REPLICATION PASSWORD 'password'; ALTER ROLE app SET row_security = on;
+        ALTER DATABASE postgres OWNER TO app; SET ROLE app; CREATE TABLE t (id int PRIMARY KEY);
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON t USING (id = 1)";
     postgres.execute(schema).await?;
-    let mut follower = Follower::open(&url_as(&postgres, "app"), Catalog::default()).await?;
-    assert!(refusal(follower.opened.session.join(name("parted")).await).contains("event triggers"));
+    let url = url_as(&postgres, "app") + "?options=-crow_security%3Don";
+    let mut follower = Follower::open(&url, Catalog::default()).await?;
     follower.join("t").await?;
-    postgres.execute("CREATE INDEX ON t (a)").await?;
-    postgres.execute("VACUUM FULL t").await?;
-    follower.rechecked(&postgres).await?;
-    assert_eq!(follower.news().await?, [""; 0]);
+    let table = follower.table("t");
+    postgres.execute("INSERT INTO t VALUES (1), (2)").await?;
+    assert_eq!(follower.scan("t").await?, ["1", "2"]);
 
-    // A change that cannot be read is never passed on.
-    for change in ["ADD b int", "ALTER a TYPE int8", "REPLICA IDENTITY DEFAULT"] {
-        postgres.execute(&format!("ALTER TABLE t {change}; UPDATE t SET a = 1")).await?;
-        assert_eq!(follower.news().await?, ["left"], "{change}");
-        follower.join("t").await?;
+    postgres.execute("ALTER TABLE t FORCE ROW LEVEL SECURITY; INSERT INTO t VALUES (3)").await?;
+    let read = follower.read_keys(table, Default::default(), vec![Default::default()]).await;
+    assert!(read.err().unwrap().to_string().contains("row-level security"));
+    while !follower.catalog.tables.is_empty() {
+        follower.step().await?;
     }
-    for sql in [
-        "ALTER TABLE t ALTER a TYPE int8 USING 5",
-        "ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'",
-        "ALTER TYPE pair ADD ATTRIBUTE y int",
-        "ALTER PUBLICATION sharedview DROP TABLE t; UPDATE t SET a = 2; ALTER PUBLICATION sharedview ADD TABLE t",
-    ] {
-        postgres.execute(sql).await?;
-        assert_eq!(follower.next_news().await?, ["left"], "{sql}");
-        follower.join("t").await?;
-    }
+    assert_eq!(follower.news().await?, ["> 1", "> 2", "> 3", "left"]);
+    assert!(refusal(follower.opened.session.join(name("t")).await).contains("BYPASSRLS"));
     Ok(())
 }
 

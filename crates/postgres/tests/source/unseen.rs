@@ -1,0 +1,284 @@
+//! Migrations that the triggers do not see, or see from an old snapshot.
+
+use anyhow::Result;
+use sv_log::Catalog;
+use sv_postgres::{Config, doctor};
+use sv_testbed::{Postgres, PostgresOptions};
+
+use crate::follower::{Follower, name, refusal, start, until, url_as};
+
+on_each_version!(
+    without_triggers_a_migration_that_changes_no_values_costs_only_its_table,
+    without_triggers_nothing_after_a_change_of_values_is_passed_on,
+    without_triggers_a_migration_that_is_not_visible_yet_is_waited_for,
+    a_migration_from_an_old_snapshot_is_noticed_in_its_own_transaction,
+    a_migration_from_before_the_installation_must_try_again,
+    a_join_cannot_slip_inside_a_concurrent_detach,
+    a_rewrite_with_the_triggers_off_is_noticed,
+    a_type_and_its_table_that_migrate_at_once_do_not_hide_each_other,
+    a_forged_definition_does_not_last,
+);
+
+const OWNER: &str = "CREATE ROLE app LOGIN REPLICATION PASSWORD 'password';
+    ALTER DATABASE postgres OWNER TO app";
+const TABLES: &str = "SET ROLE app; CREATE SCHEMA s; SET search_path = s;
+    CREATE TYPE mood AS ENUM ('ok'); CREATE TYPE pair AS (x int);
+    CREATE TABLE t (id int PRIMARY KEY, a int, m mood, p pair[], z timestamp); INSERT INTO t VALUES (1);
+    CREATE TABLE witness (id serial PRIMARY KEY);";
+
+async fn without_triggers(postgres: &Postgres) -> Result<Follower> {
+    postgres.execute(TABLES).await?;
+    let mut follower = Follower::open(&url_as(postgres, "app"), Catalog::default()).await?;
+    follower.join("s.t").await?;
+    follower.join("s.witness").await?;
+    Ok(follower)
+}
+
+async fn without_triggers_a_migration_that_changes_no_values_costs_only_its_table(
+    options: PostgresOptions,
+) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    postgres.execute(OWNER).await?;
+    let mut follower = without_triggers(&postgres).await?;
+    postgres
+        .execute("SET ROLE app; CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY RANGE (id)")
+        .await?;
+    assert!(refusal(follower.opened.session.join(name("parted")).await).contains("event triggers"));
+    postgres.execute("CREATE INDEX ON s.t (a)").await?;
+    postgres.execute("VACUUM FULL s.t").await?;
+    follower.rechecked(&postgres).await?;
+    assert_eq!(follower.news().await?, [""; 0]);
+
+    // A change that cannot be read is never passed on.
+    for change in ["ADD b text", "REPLICA IDENTITY DEFAULT"] {
+        postgres.execute(&format!("ALTER TABLE s.t {change}; UPDATE s.t SET a = 1")).await?;
+        assert_eq!(follower.news().await?, ["left"], "{change}");
+        follower.join("s.t").await?;
+    }
+    postgres.execute("ALTER TABLE s.t ALTER a SET NOT NULL, ALTER a SET DEFAULT 1").await?;
+    assert_eq!(follower.next_news().await?, ["left"]);
+    Ok(())
+}
+
+async fn without_triggers_nothing_after_a_change_of_values_is_passed_on(
+    options: PostgresOptions,
+) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    postgres.execute(OWNER).await?;
+    for (round, sql) in [
+        "ALTER TABLE t ALTER a TYPE int USING 5",
+        "ALTER TABLE t ALTER a TYPE int USING 6",
+        "ALTER TABLE t ALTER a TYPE int8; UPDATE t SET a = 1",
+        "SET timezone = UTC; ALTER TABLE t ALTER z TYPE timestamptz",
+        "ALTER TABLE t ADD b int DEFAULT 1; ALTER TABLE t ALTER b DROP DEFAULT",
+        "ALTER TABLE t ADD b float8 DEFAULT random()",
+        "ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'",
+        "ALTER TYPE pair ADD ATTRIBUTE y int",
+        "ALTER TABLE t RENAME TO old; CREATE TABLE t (LIKE old INCLUDING ALL)",
+        "DROP TABLE t",
+        "CREATE TABLE child () INHERITS (t); INSERT INTO child VALUES (2)",
+        "ALTER PUBLICATION sharedview DROP TABLE t; UPDATE t SET a = 2; ALTER PUBLICATION sharedview ADD TABLE t",
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let mut follower = without_triggers(&postgres).await?;
+        follower.acknowledge(&postgres, follower.opened.start).await?;
+        let migrate = async {
+            postgres.execute(&format!("SET search_path = s; {sql}")).await?;
+            postgres.execute("INSERT INTO s.witness DEFAULT VALUES").await
+        };
+        let identity = follower.opened.identity.clone();
+        // Once, it happens while there is no leader.
+        if round == 0 {
+            let catalog = follower.catalog.clone();
+            drop(follower);
+            migrate.await?;
+            follower = Follower::open(&url_as(&postgres, "app"), catalog).await?;
+        } else {
+            migrate.await?;
+        }
+        while follower.step().await.is_ok() {
+            assert_eq!(follower.changes, [], "{sql}");
+        }
+        drop(follower);
+        let next = Follower::open(&url_as(&postgres, "app"), Catalog::default()).await?;
+        assert_ne!(next.opened.identity, identity, "{sql}");
+        postgres.execute("DROP SCHEMA s CASCADE").await?;
+    }
+    Ok(())
+}
+
+async fn without_triggers_a_migration_that_is_not_visible_yet_is_waited_for(
+    options: PostgresOptions,
+) -> Result<()> {
+    let options = options.set("synchronous_standby_names", "absent").set("synchronous_commit", "local");
+    let postgres = Postgres::start_with(options).await?;
+    postgres.execute(OWNER).await?;
+    let mut follower = without_triggers(&postgres).await?;
+    let migration = "SET synchronous_commit = on; ALTER TABLE s.t ALTER a TYPE int USING 5;
+        INSERT INTO s.witness DEFAULT VALUES";
+    let release = async {
+        let sent = "SELECT sent_lsn >= pg_current_wal_flush_lsn() FROM pg_stat_replication";
+        until(&postgres, "SELECT bool_or(wait_event = 'SyncRep') FROM pg_stat_activity").await?;
+        until(&postgres, sent).await?;
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        postgres
+            .execute("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+            .await
+    };
+    tokio::try_join!(postgres.execute(migration), release, follower.end())?;
+    assert_eq!(follower.changes, []);
+    Ok(())
+}
+
+async fn a_migration_from_an_old_snapshot_is_noticed_in_its_own_transaction(
+    options: PostgresOptions,
+) -> Result<()> {
+    let (postgres, mut follower) = start(options, "CREATE TABLE witness (id serial PRIMARY KEY)").await?;
+    follower.join("witness").await?;
+    let client = postgres.connect().await?;
+    let schema = "CREATE SCHEMA s; SET search_path = s; CREATE TYPE mood AS ENUM ('ok');
+        CREATE TABLE t (id int PRIMARY KEY, a int, m mood) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (10)";
+    let high = "CREATE TABLE s.high PARTITION OF s.t FOR VALUES FROM (10) TO (20)";
+    // What happens after the snapshot: the join, or else another migration.
+    for (meanwhile, sql) in [
+        (None, "ALTER TABLE t ADD b int DEFAULT 1"),
+        (None, "ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'"),
+        (None, "ALTER TABLE t DETACH PARTITION low"),
+        (None, "DROP TABLE t"),
+        (Some("ALTER TYPE s.mood RENAME VALUE 'ok' TO 'fine'"), "ALTER TABLE t ALTER a SET DEFAULT 1"),
+        (Some(high), "DROP TABLE high"),
+    ] {
+        client.batch_execute(schema).await?;
+        if meanwhile.is_some() {
+            follower.join("s.t").await?;
+        }
+        client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await?;
+        match meanwhile {
+            Some(sql) => postgres.execute(sql).await?,
+            None => follower.join("s.t").await?,
+        }
+        follower.news().await?;
+        client.batch_execute(&format!("{sql}; INSERT INTO public.witness DEFAULT VALUES; COMMIT")).await?;
+        let news = follower.news().await?;
+        assert!(news.len() == 2 && news[0] == "left", "{sql}: {news:?}");
+        client.batch_execute("DROP SCHEMA s CASCADE").await?;
+    }
+    Ok(())
+}
+
+async fn a_migration_from_before_the_installation_must_try_again(options: PostgresOptions) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    postgres.execute("CREATE TABLE t (id int PRIMARY KEY)").await?;
+    let client = postgres.connect().await?;
+    let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1";
+    client.batch_execute(begin).await?;
+    let mut follower = Follower::open(&postgres.url(), Catalog::default()).await?;
+    follower.join("t").await?;
+    let migration = "ALTER TABLE t ADD a int DEFAULT 1; COMMIT";
+    let error = client.batch_execute(migration).await.unwrap_err();
+    assert_eq!(error.code().unwrap().code(), "40001");
+    client.batch_execute("ROLLBACK").await?;
+    client.batch_execute(&format!("{begin}; {migration}")).await?;
+    assert_eq!(follower.news().await?, ["Columns([1])"]);
+    Ok(())
+}
+
+async fn a_join_cannot_slip_inside_a_concurrent_detach(options: PostgresOptions) -> Result<()> {
+    // Triggers fire in order of name, so this holds the detach just after ours has looked.
+    let schema = "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (10); INSERT INTO t VALUES (1);
+        CREATE FUNCTION pause() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+            IF current_query() ~ 'DETACH' THEN PERFORM pg_advisory_xact_lock(1); END IF; END $$;
+        CREATE EVENT TRIGGER z ON ddl_command_start EXECUTE FUNCTION pause()";
+    let (postgres, mut follower) = start(options, schema).await?;
+    let (holder, session) = (postgres.connect().await?, follower.opened.session.clone());
+    holder.batch_execute("SELECT pg_advisory_lock(1)").await?;
+    let race = async {
+        until(&postgres, "SELECT bool_or(wait_event = 'advisory') FROM pg_stat_activity").await?;
+        _ = tokio::time::timeout(std::time::Duration::from_secs(3), session.join(name("t"))).await;
+        assert_eq!(follower.news().await?, [""; 0]);
+        Ok(holder.batch_execute("SELECT pg_advisory_unlock(1)").await?)
+    };
+    tokio::try_join!(postgres.execute("ALTER TABLE t DETACH PARTITION low CONCURRENTLY"), race)?;
+    follower.join("t").await
+}
+
+async fn a_rewrite_with_the_triggers_off_is_noticed(options: PostgresOptions) -> Result<()> {
+    let can_turn_off = options.version >= 17;
+    let schema = "CREATE TABLE narrow (id int PRIMARY KEY, a int DEFAULT 0);
+        CREATE TABLE wide (id int PRIMARY KEY, a int, text text);
+        CREATE TABLE parted (id int PRIMARY KEY, a int) PARTITION BY RANGE (id);
+        CREATE TABLE leaf PARTITION OF parted DEFAULT";
+    let (postgres, mut follower) = start(options, schema).await?;
+    for table in ["narrow", "wide", "parted"] {
+        follower.join(table).await?;
+        // A vacuum writes both the table and the catalog rows of columns that were added with a default.
+        postgres.execute(&format!("ALTER TABLE {table} ADD b int DEFAULT 1")).await?;
+        if table == "wide" {
+            postgres.execute("ALTER TABLE wide ALTER b DROP DEFAULT").await?;
+        }
+        postgres.execute(&format!("VACUUM FULL {table}")).await?;
+        postgres.execute(&format!("ALTER TABLE {table} ALTER a SET DEFAULT 2")).await?;
+        follower.rechecked(&postgres).await?;
+        assert!(!follower.news().await?.contains(&"left".into()), "{table}");
+        if !can_turn_off {
+            continue;
+        }
+        // Nor may a command that the triggers do see hide it.
+        for then in ["", "ALTER TABLE % ALTER a SET DEFAULT 3", "ALTER SCHEMA public OWNER TO postgres"] {
+            let sql = format!(
+                "SET event_triggers = off; ALTER TABLE % ALTER a TYPE int USING 1; RESET event_triggers; {then}"
+            );
+            postgres.execute(&sql.replace('%', table)).await?;
+            let mut news = Vec::new();
+            while !news.contains(&"left".into()) {
+                news = follower.next_news().await?;
+            }
+            follower.join(table).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn a_type_and_its_table_that_migrate_at_once_do_not_hide_each_other(
+    options: PostgresOptions,
+) -> Result<()> {
+    let schema = "CREATE TYPE mood AS ENUM ('ok'); CREATE TABLE t (id int PRIMARY KEY, m mood)";
+    let (postgres, mut follower) = start(options, schema).await?;
+    follower.join("t").await?;
+    let client = postgres.connect().await?;
+    client.batch_execute("BEGIN; ALTER TYPE mood ADD VALUE 'new'").await?;
+    // The open transaction has described the table without this.
+    postgres.execute("ALTER TABLE t ADD a int DEFAULT 1").await?;
+    client.batch_execute("COMMIT").await?;
+    assert_eq!(follower.news().await?, ["left"]);
+    follower.join("t").await
+}
+
+async fn a_forged_definition_does_not_last(options: PostgresOptions) -> Result<()> {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, a int); CREATE ROLE spy LOGIN IN ROLE pg_read_all_data";
+    let (postgres, mut follower) = start(options, schema).await?;
+    let findings = doctor(&Config::new(postgres.url())).await?;
+    assert!(findings.iter().any(|finding| finding.problem.contains("spy")));
+    follower.join("t").await?;
+    // Past the monitor's first look at the table, which would find the forgery by luck.
+    tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+    let mut forged = sv_log::Table::clone(&follower.table("t"));
+    forged.columns[1].name = "b".into();
+    let fact = serde_json::json!({ "Fact": { "Joined": forged } });
+    let forge = format!(
+        "SET ROLE spy; SELECT pg_logical_emit_message(true, 'sharedview',
+            sha256((secret || pg_current_xact_id()::xid)::bytea || sha256(body)) || body)
+        FROM sharedview.settings, convert_to('{fact}', 'UTF8') body"
+    );
+    postgres.execute(&forge).await?;
+    let mut news = follower.next_news().await?;
+    if news.len() == 1 {
+        news.extend(follower.next_news().await?);
+    }
+    assert_eq!(news, ["joined", "left"]);
+    Ok(())
+}
