@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::appender::End;
+use crate::bookmark::Bookmark;
 use crate::disk::DiskRecords;
 use crate::follower::Follower;
 use crate::format::{Assembler, Broadcast, Link, Payload, Summary, Tip, seal, unseal};
@@ -53,12 +54,23 @@ pub struct Shared {
     pub records: Arc<dyn Records>,
     pub network: Option<Arc<dyn Network>>,
     pub heard: watch::Sender<Heard>,
+    pub bookmark: Option<Bookmark>,
     pulses: Arc<AtomicU64>,
     current_epoch: SharedReading<Result<Option<Epoch>, LogError>>,
     _listener: JoinSet<()>,
 }
 
 impl Shared {
+    fn new(records: Arc<dyn Records>, network: Option<Arc<dyn Network>>, config: Config) -> Shared {
+        let (heard, pulses) = (watch::Sender::new(Heard::default()), Arc::<AtomicU64>::default());
+        let mut listener = JoinSet::new();
+        if let Some(network) = &network {
+            listener.spawn(listen(network.listen(), config.seed, heard.clone(), pulses.clone()));
+        }
+        let current_epoch = SharedReading::new(EPOCH_READING_INTERVAL);
+        Shared { config, records, network, heard, bookmark: None, pulses, current_epoch, _listener: listener }
+    }
+
     pub fn id(&self) -> u64 {
         self.config.seed
     }
@@ -77,21 +89,17 @@ pub struct Chain(Arc<Shared>);
 impl Chain {
     /// Without a network, only this process hears what it publishes.
     pub fn new(records: Arc<dyn Records>, network: Option<Arc<dyn Network>>, config: Config) -> Arc<Chain> {
-        let (heard, pulses) = (watch::Sender::new(Heard::default()), Arc::<AtomicU64>::default());
-        let mut listener = JoinSet::new();
-        if let Some(network) = &network {
-            listener.spawn(listen(network.listen(), config.seed, heard.clone(), pulses.clone()));
-        }
-        let current_epoch = SharedReading::new(EPOCH_READING_INTERVAL);
-        let shared = Shared { config, records, network, heard, pulses, current_epoch, _listener: listener };
-        Arc::new(Chain(Arc::new(shared)))
+        Arc::new(Chain(Arc::new(Shared::new(records, network, config))))
     }
 
     /// The log of a process that is alone, kept in a directory of its own.
     pub fn on_disk(directory: impl AsRef<Path>, config: Config) -> io::Result<Arc<Chain>> {
         let records = DiskRecords::open(directory.as_ref(), config.max_bytes)?;
-        // After a crash nobody remembers what was broadcast and not saved, so keep that as short as can be.
-        Ok(Chain::new(Arc::new(records), None, Config { save_interval: Duration::ZERO, ..config }))
+        let (bookmark, broadcast) = Bookmark::open(directory.as_ref())?;
+        // After a power cut nobody remembers what was broadcast and not saved, so keep that as short as can be.
+        let shared = Shared::new(Arc::new(records), None, Config { save_interval: Duration::ZERO, ..config });
+        shared.heard.send_modify(|heard| broadcast.into_iter().for_each(|tip| heard.note(tip)));
+        Ok(Arc::new(Chain(Arc::new(Shared { bookmark: Some(bookmark), ..shared }))))
     }
 }
 

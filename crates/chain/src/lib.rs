@@ -13,6 +13,7 @@
 
 mod appender;
 mod backlog;
+mod bookmark;
 mod chain;
 mod disk;
 mod follower;

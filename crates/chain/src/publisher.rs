@@ -107,6 +107,10 @@ impl Publisher for ChainPublisher {
         let link = Link::new(&batch, previous, self.anchor);
         counter!("sharedview_log_published_bytes_total").increment(link.encoded.len() as u64);
         if batch.from < batch.to {
+            if let Some(bookmark) = &self.shared.bookmark {
+                let earlier = self.shared.heard.borrow().tip(batch.epoch);
+                bookmark.write(earlier.map_or(link.tip, |earlier| earlier.merge(link.tip)));
+            }
             self.backlog.lock().push(link.clone(), self.catalog.clone());
         }
         if let Some(network) = &self.shared.network {

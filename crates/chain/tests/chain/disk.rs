@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use sv_chain::{Chain, Config};
 use sv_log::Position;
+use sv_ports::LogWriter;
 
 use crate::script::*;
 
@@ -21,6 +22,7 @@ async fn open(directory: &Path) -> Arc<Chain> {
 
 fn segments(directory: &Path) -> Vec<PathBuf> {
     let mut segments: Vec<_> = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+    segments.retain(|path| path.extension().is_some());
     segments.sort();
     segments
 }
@@ -71,6 +73,24 @@ async fn a_torn_write_costs_only_itself() {
         writer.save(2).await;
         drop(writer);
         Reader::new(&*open(directory.path()).await, place).reach(6).await;
+    }
+}
+
+#[tokio::test]
+async fn a_restart_remembers_what_was_broadcast_and_not_saved() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = Writer::take_over(&*open(directory.path()).await).await.unwrap();
+    writer.save(3).await;
+    // The appender never gets to run.
+    writer.publish(2);
+    drop(writer);
+    // Nor may a leader that has yet to get as far again make it forget.
+    for saved_through in [4, 5] {
+        let log = open(directory.path()).await;
+        let saved = log.tail().await.unwrap().saved.unwrap();
+        assert_eq!(saved.checkpoint.position, Position(saved_through));
+        assert_eq!((saved.anchor, saved.broadcast), (anchor(6), Position(6)));
+        Writer::take_over(&*log).await.unwrap().save(1).await;
     }
 }
 
