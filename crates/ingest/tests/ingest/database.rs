@@ -15,7 +15,7 @@ pub const TASKS: TableId = TableId(1);
 /// Events are streamed this many at a time, whatever the transactions.
 const EVENTS_AT_ONCE: usize = 50;
 /// Long enough for every other standby to lose its patience too.
-const EVICTION_TIME: Duration = Duration::from_millis(600);
+pub const EVICTION_TIME: Duration = Duration::from_millis(600);
 
 pub fn name(name: &str) -> TableName {
     TableName { schema: "public".into(), name: name.into() }

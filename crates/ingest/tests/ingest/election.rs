@@ -26,7 +26,8 @@ async fn one_of_several_standbys_evicts_a_paused_leader_who_wakes_as_a_standby()
     world.pause(1);
     let started = Instant::now();
     reader.transaction(world.database.commit([write("", "1 a")])).await;
-    assert!((seconds(2)..millis(3300 + 600)).contains(&started.elapsed()), "{:?}", started.elapsed());
+    let waited = started.elapsed() - EVICTION_TIME;
+    assert!((seconds(2)..millis(3300)).contains(&waited), "{waited:?}");
     sleep(seconds(20)).await;
     world.resume(1);
     sleep(seconds(60)).await;
