@@ -18,6 +18,11 @@ waiting for an anchor that will never come. For the last row, each batch names t
 remembers another one refuses the batch, and tells the leader to end the epoch. I first left that case out as too rare. But the loss of one
 zone takes the primary and the ingest leader at the same instant, with the replica a few milliseconds behind.
 
+**A process that is alone** has no standby, and its readers die with it, so a review found the last two rows open there. Saving before broadcasting would put an fsync in every change's
+path. Beginning an epoch whenever both Postgres and the engine have restarted would make every reboot a refetch. Instead the tip is written to a small file before each broadcast, and never
+synced. Such a write took 16 µs at the median, 90 µs at p99.9 and 3.6 ms at worst (3,903 of them from a script, beside a file being synced, on ext4 at a load average of 65–100).
+After a power cut it is still open, as is a restore of both source and log. Only an anchor in each client's offset could close those.
+
 **An epoch begins at an anchor.** It starts at a transaction that is committed for the purpose, and not at the slot's position.
 Then there is no moment without an anchor in which to crash. It is also the fence: a leader that was paused and lost its slot can
 never see that transaction arrive, and one that was paused after seeing it loses the compare-and-swap.

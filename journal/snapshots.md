@@ -13,6 +13,7 @@ snapshot. The hard case is a commit that was streamed to the *previous* leader, 
 
 It costs a slot that trails by up to a second. It has one trap: if Postgres counts our walsender as a synchronous standby, as `synchronous_standby_names = '*'` does, commits
 wait for our acknowledgement and that waits for them. That setting is refused, and it would have voided the user's durability in any case.
+Tried with the refusal taken out, on 18 with no standby: our walsender became `sync`, a commit to a table that we do not follow was confirmed, and one to a table that we follow was still waiting after 6 s.
 `a_streamed_commit_may_be_invisible` fails with the hold-back taken out.
 
 A read copies the doubts *before* it is sent. Another read's later snapshot may settle a doubt that this one's does not.

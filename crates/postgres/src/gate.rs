@@ -8,17 +8,19 @@ use std::time::Duration;
 use serde::Deserialize;
 use sv_ports::SourceEvent;
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::client::{Connection, answered};
 use crate::error::{Error, Result};
-use crate::session::Shared;
+use crate::session::{Held, Shared};
 use crate::visibility::Snapshot;
 
-/// Between looks. Whatever is read meanwhile shares the next one.
+/// Whatever is read between looks shares the next one. With many tables a look is slow, and the rest longer.
 const REST: Duration = Duration::from_millis(10);
+const LONGEST_REST: Duration = Duration::from_millis(200);
 const LOOK: &str = "SELECT json_build_object('snapshot', pg_current_snapshot()::text, \
-    'secret', secret, 'is_misled', @name@.is_misled()) FROM @name@.settings";
+    'secret', secret, 'is_misled', @name@.is_misled()) FROM @name@.settings, pg_get_replication_slots() \
+    WHERE slot_name = $1 AND active_pid = $2";
 
 #[derive(Deserialize)]
 struct Look {
@@ -53,6 +55,7 @@ async fn run(
             return Err(Error::SlotTaken);
         }
         let events: Vec<_> = reads.into_iter().flatten().collect();
+        let started = Instant::now();
         // A migration that is not visible yet matters only if it is among these: no other can have seen it.
         loop {
             let snapshot = look(session, &mut connection).await?;
@@ -62,17 +65,20 @@ async fn run(
             }
             sleep(REST).await;
         }
-        let _ = tokio::join!(checked.send(events), sleep(REST));
+        let _ = tokio::join!(checked.send(events), sleep((3 * started.elapsed()).clamp(REST, LONGEST_REST)));
     }
 }
 
 async fn look(session: &Shared, connection: &mut Connection) -> Result<Snapshot> {
-    let look: Look = answered(connection.json(&session.target.sql(LOOK), &[])).await?;
+    let Held { slot, walsender, installation, .. } = &session.held;
+    let look: Option<Look> = answered(connection.json(&session.target.sql(LOOK), &[slot, walsender])).await?;
+    // Another server's catalog would prove nothing.
+    let look = look.ok_or_else(|| Error::Unavailable("the walsender is gone".into()))?;
     if look.is_misled {
         answered(connection.execute(&session.target.sql("SELECT @name@.start_over_if_misled()"), &[]))
             .await?;
     }
-    if look.is_misled || look.secret != session.held.installation.secret {
+    if look.is_misled || look.secret != installation.secret {
         return Err(Error::Unavailable(
             "a migration changed values, and with no event triggers to say where, every client must refetch"
                 .into(),
