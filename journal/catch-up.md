@@ -12,7 +12,7 @@ untouched rows of the groups whose values flipped. It pages, even inside a trans
 with a single way out. On anything unusual (a view that is not loaded, a split transaction, a full inbox, a failed read,
 an error in the filter) it drops the subscription, and the clients pull. No unusual case has code of its own.
 
-Clients have no queues. Each subscription has a tail of references to its last five seconds of events, under one bound
+Clients have no queues. Each subscription has a tail of references to its last seconds of events, under one bound
 for the node, and a client is a position in it. A stalled client therefore pins nothing. A finished pull is put on the
 front of the tail, which is how clients share a catch-up: 1,000 that resume together cost 6 store reads.
 
@@ -50,3 +50,19 @@ and a source query for an unread one. Subscriptions for which it did not flip go
 
 A resume under a 50,000-value view may cross thousands of flips, nearly all of projects where the user has no task. One
 read of the user's own group says which values ever mattered, and the rest are passed over without a read.
+
+## Under overload
+
+The first full `machine` run had a quarter of the CPU that it needed, by accident. No answer was wrong, but it did not
+slow down gracefully: 90 s after the last write, 18,511 clients were still behind. There were three causes.
+
+- The follower took one batch and then yielded. The more sockets were waiting, the fewer batches it took, and each still
+  cost its own write to each client. It now takes its whole backlog first, so that overload merges writes.
+- A move's read that failed cut its subscriptions loose, 410,000 times, and each then made several reads of its own to a
+  store that was already too slow. The one shared read is now retried for as long as the views can wait.
+- Tails were five seconds long, so a client that was merely slow had to pull. They are now fifteen, within the same bytes.
+
+Reading the code for the same kind of fault found three more, none of them seen in a run. Slices of work were counted in
+rows, though one filter can cost a thousand times another, so they are now timed. Subscriptions with no key were posted every
+change one by one, and are now posted a batch at a time, behind everyone else. And a huge transaction listed a team's
+members once for each row, and now does once for each batch.

@@ -59,3 +59,13 @@ a read is an error, which the reader meets by extending the view backwards.
 
 With a reader stalled under 25,000 view changes a second, the heap stayed 75 MB above its start from 30 s to 300 s of
 simulated time (`cargo bench -p sv-serve -- stalled`).
+
+## Sharing can cost routing
+
+At first one family held every user's teams. A profile of the `machine` load put 14% of a serve node's time in routing.
+A write to one of the large team's projects walked to all of that team's members, to find that none was subscribed
+by project: they are routed by assignee. So a write's cost grew with subscriptions that it did not concern.
+
+Views at which routing a row *ends* now form a family of their own, and routing's share fell to 5%. An inner query that is
+used both ways is stored twice, never more. What remains: if two plans are both routed through one team and have different
+users, each walks past the other's, at one hash lookup a user.

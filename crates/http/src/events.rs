@@ -37,6 +37,7 @@ pub fn events(
         let mut sent = Instant::now();
         // Set once for each heartbeat, not for each message: when it fires early it is put back.
         let mut timer = pin!(sleep_until(due(sent)));
+        let mut drained = pin!(async { _ = draining.wait_for(|draining| *draining).await });
         let (mut next, mut announce) = (Some(first), true);
         while let Some(chunk) = next.take() {
             for event in chunk.events.iter() {
@@ -57,7 +58,7 @@ pub fn events(
             let outcome = loop {
                 tokio::select! {
                     biased;
-                    _ = draining.wait_for(|draining| *draining), if !inside => break None,
+                    () = &mut drained, if !inside => break None,
                     () = &mut timer, if !inside => {}
                     chunk = feed.next() => break Some(chunk),
                 }

@@ -4,7 +4,6 @@ use std::ops::ControlFlow;
 
 use sv_log::{Key, Position, Row};
 use sv_ports::{Cursor, Item, Priority, Read, Want};
-use sv_query::Plan;
 use sv_views::Reader;
 
 use crate::held::{Stop, persist};
@@ -30,8 +29,7 @@ impl Subscription {
     async fn sync_page(&self, at: Position, mut after: Option<Cursor>) -> Result<SyncPage, Stop> {
         let (node, plan) = (&self.node, &self.shared.plan);
         let (held, _) = self.hold(at).await?;
-        let is_scan = plan.plan.selects[Plan::OUTER].paths.iter().any(|path| path.index.by.0.is_empty());
-        let _turn = turn(if is_scan { &node.scans } else { &node.first_syncs }).await?;
+        let _turn = turn(if plan.is_scan() { &node.scans } else { &node.first_syncs }).await?;
         let reach = held.read(|reader| reader.at(at).reach())?;
         let (mut rows, mut bytes) = (Vec::new(), 0);
         loop {

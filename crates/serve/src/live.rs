@@ -4,19 +4,20 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use sv_log::{Batch, Change, Position, Transaction};
+use sv_log::Position;
 use sv_query::EvalError;
-use sv_views::{PathId, PlanId, Reader, SubscriptionId, Touch, ViewChange};
+use sv_views::{PlanId, Reader, SubscriptionId, Touch};
 use tokio::time::Instant;
 
 use crate::held::TURN;
-use crate::moved::{Lookup, Move, Moved, Moves};
+use crate::moved::{Move, Moved, Moves};
 use crate::state::{Entry, State};
 use crate::subscription::Shared;
 use crate::{Candidate, Event};
 
 /// A subscription with more than this waiting is better served by the store, a page at a time.
 const INBOX_LIMIT: usize = 8192;
+const SHORT_INBOX: usize = 256;
 
 pub(crate) struct Live {
     /// Everything up to here is decided, whatever is routed late.
@@ -25,13 +26,15 @@ pub(crate) struct Live {
     inbox: Vec<Pending>,
     /// Whether it is queued, or waiting for a move that will queue it.
     scheduled: bool,
-    /// Its last turn ran out of time, so it queues behind those that are cheap to decide.
+    /// It has much to decide or its last turn ran out of time, so it queues behind those that are cheap to decide.
     costly: bool,
 }
 
 #[derive(Clone)]
 pub(crate) enum Pending {
     Changed(Arc<Candidate>),
+    /// Changes of several transactions, with no touch after the first.
+    Scanned(Arc<Vec<Arc<Candidate>>>),
     Touched(Arc<Touch>),
     Moved(Arc<Moved>),
 }
@@ -40,8 +43,17 @@ impl Pending {
     fn position(&self) -> Position {
         match self {
             Pending::Changed(candidate) => candidate.position,
+            Pending::Scanned(candidates) => candidates[0].position,
             Pending::Touched(touch) => touch.position,
             Pending::Moved(moved) => moved.of.position,
+        }
+    }
+
+    fn changes(&self) -> &[Arc<Candidate>] {
+        match self {
+            Pending::Changed(candidate) => std::slice::from_ref(candidate),
+            Pending::Scanned(candidates) => candidates,
+            Pending::Touched(_) | Pending::Moved(_) => &[],
         }
     }
 
@@ -84,79 +96,6 @@ impl State {
         }
     }
 
-    pub fn apply(&mut self, batch: &Batch) {
-        for transaction in &batch.transactions {
-            if let Some(catalog) = &transaction.catalog {
-                self.migrate(catalog.clone());
-            }
-            let is_split_at = |mark: sv_log::Mark| !mark.is_whole() && mark.position == transaction.position;
-            self.route(transaction, is_split_at(batch.from) || is_split_at(batch.to));
-            if !is_split_at(batch.to) {
-                self.committed.note(transaction.xid, transaction.position);
-            }
-        }
-        self.delays.arrived(batch);
-        self.views.advance(batch.to.frontier());
-        self.mid_transaction = !batch.to.is_whole();
-    }
-
-    /// Whoever a `split` transaction concerns is cut loose, so that its size never reaches an inbox.
-    fn route(&mut self, transaction: &Transaction, split: bool) {
-        // Views first, so that a row is routed through a value that enters with it.
-        let mut changed = Vec::new();
-        for change in &transaction.changes {
-            self.views.apply(transaction.position, transaction.xid, change, &mut changed);
-        }
-        for change in changed {
-            for (plan, path) in self.routing.paths_to(&change).to_vec() {
-                self.route_touch(transaction, plan, path, &change, split);
-            }
-        }
-        for change in &transaction.changes {
-            self.route_change(transaction, change, split);
-        }
-    }
-
-    fn route_change(&mut self, transaction: &Transaction, change: &Change, split: bool) {
-        for at in 0..self.routing.plans_on(change.table).len() {
-            let found =
-                self.routing.route_rows(&self.views, self.routing.plans_on(change.table)[at], change.rows());
-            if split {
-                found.into_iter().for_each(|id| self.cut_loose(id, "large_transaction"));
-            } else if !found.is_empty() {
-                let (old, new) = (change.old.clone(), change.new.clone());
-                let pending =
-                    Pending::Changed(Candidate::new(transaction.position, transaction.xid, old, new));
-                found.into_iter().for_each(|id| self.post(id, &pending));
-            }
-        }
-    }
-
-    fn route_touch(
-        &mut self,
-        transaction: &Transaction,
-        plan: PlanId,
-        path: PathId,
-        change: &ViewChange,
-        split: bool,
-    ) {
-        let &Transaction { position, xid, .. } = transaction;
-        let touch = Arc::new(Touch { position, xid, select: path.select, value: change.value.clone() });
-        let shared_plan = self.routing.plan(plan).expect("routing named it");
-        let covered = self.views.still_covers(shared_plan, &touch);
-        if covered && !split && self.defer(plan, path, &change.key, &touch) {
-            return;
-        }
-        let pending = Pending::Touched(touch);
-        for id in self.routing.route_key(&self.views, plan, path, &change.key, usize::MAX) {
-            match (split, covered) {
-                (true, _) => self.cut_loose(id, "large_transaction"),
-                (_, false) => self.cut_loose(id, "view_not_loaded"),
-                (false, true) => self.post(id, &pending),
-            }
-        }
-    }
-
     pub fn post(&mut self, id: SubscriptionId, pending: &Pending) {
         let Some(Entry { live: Some(live), .. }) = self.subscriptions.get_mut(id) else { return };
         let position = pending.position();
@@ -164,13 +103,15 @@ impl State {
         if position <= live.after || live.inbox[..at].last().is_some_and(|last| last.repeats(pending)) {
             return;
         }
-        if live.inbox.len() >= INBOX_LIMIT {
+        let weight = if let Pending::Scanned(_) = pending { 16 } else { 1 };
+        if live.inbox.len() * weight >= INBOX_LIMIT {
             return self.cut_loose(id, "inbox_full");
         }
         live.inbox.insert(at, pending.clone());
+        live.costly |= live.inbox.len() > SHORT_INBOX;
         if !std::mem::replace(&mut live.scheduled, true) {
             match pending {
-                Pending::Changed(_) if !live.costly => self.queues.ordinary.push_back(id),
+                Pending::Changed(_) => self.queues.ordinary.push_back(id),
                 _ => self.queues.slow.push_back(id),
             }
         }
@@ -196,6 +137,10 @@ impl State {
         let mut slow_until = None;
         while fuel > 0 {
             let id = match self.queues.ordinary.pop_front() {
+                Some(id) if self.is_costly(id) => {
+                    self.queues.slow.push_back(id);
+                    continue;
+                }
                 Some(id) => id,
                 None if self.queues.slow.is_empty() => return false,
                 None if Instant::now() > *slow_until.get_or_insert_with(|| Instant::now() + 4 * TURN) => {
@@ -211,6 +156,10 @@ impl State {
             fuel = fuel.saturating_sub(4 + work);
         }
         true
+    }
+
+    fn is_costly(&self, id: SubscriptionId) -> bool {
+        self.subscriptions.get(id).and_then(|entry| entry.live.as_ref()).is_some_and(|live| live.costly)
     }
 
     /// Takes one subscription as far as it can go without waiting, and returns the work that this made.
@@ -277,21 +226,17 @@ fn decide(
             |pending| if let Pending::Touched(touch) = pending { Some((**touch).clone()) } else { None },
         )
         .collect();
-    let mut moved = None;
     if let Some(&Touch { position, xid, .. }) = touches.first() {
         let groups = reader.moves(position, &touches)?;
         if !groups.is_empty() {
-            match moves.look_up(Move { plan, position, xid, groups }, shared.id) {
-                Lookup::Read(rows) => moved = Some(rows),
-                Lookup::Waiting => return Ok(false),
-            }
+            let Some(moved) = moves.look_up(Move { plan, position, xid, groups }, shared.id) else {
+                return Ok(false);
+            };
+            moved.decide(shared, reader, events)?;
         }
     }
-    for pending in transaction {
-        if let Pending::Changed(candidate) = pending {
-            events.extend(candidate.decide(reader)?);
-        }
+    for candidate in transaction.iter().flat_map(Pending::changes) {
+        events.extend(candidate.decide(reader)?);
     }
-    moved.map_or(Ok(()), |moved| moved.decide(shared, reader, events))?;
     Ok(true)
 }

@@ -62,20 +62,16 @@ pub(crate) struct Moves {
     pub to_read: Vec<Move>,
 }
 
-pub(crate) enum Lookup {
-    Read(Arc<Moved>),
-    Waiting,
-}
-
 impl Moves {
-    pub fn look_up(&mut self, of: Move, id: SubscriptionId) -> Lookup {
+    /// The rows, or else the subscription is queued again when they arrive.
+    pub fn look_up(&mut self, of: Move, id: SubscriptionId) -> Option<Arc<Moved>> {
         if let Some(Flight::Read(moved)) = self.flights.get(&of)
             && let Some(moved) = moved.upgrade()
         {
-            return Lookup::Read(moved);
+            return Some(moved);
         }
         self.wait_for(&of, id);
-        Lookup::Waiting
+        None
     }
 
     pub fn wait_for(&mut self, of: &Move, id: SubscriptionId) {
@@ -157,10 +153,7 @@ impl State {
 
     fn route_rows(&self, moved: &Moved) -> Vec<SubscriptionId> {
         let rows = moved.rows.values().flatten().filter_map(|candidate| candidate.after.as_ref());
-        let mut found = self.routing.route_rows(&self.views, moved.of.plan, rows);
-        found.sort_unstable();
-        found.dedup();
-        found
+        self.routing.route_rows(&self.views, moved.of.plan, rows)
     }
 }
 

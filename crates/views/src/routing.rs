@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use slotmap::SlotMap;
-use sv_log::{Key, Row, TableId};
+use sv_log::{Change, Key, Row, TableId};
 use sv_query::{Digest, Keys, Params, Plan, SelectId};
 
 use crate::family::FamilyId;
@@ -18,7 +18,7 @@ slotmap::new_key_type! {
     pub struct SubscriptionId;
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PathId {
     pub select: SelectId,
     pub(crate) path: usize,
@@ -97,7 +97,7 @@ impl Routing {
         self.by_family.get(&change.family).map_or(&[], Vec::as_slice)
     }
 
-    /// The plan's subscriptions that may include any of the rows, perhaps more than once.
+    /// The plan's subscriptions that may include any of the rows, each once.
     pub fn route_rows<'r>(
         &self,
         views: &Views,
@@ -105,11 +105,51 @@ impl Routing {
         rows: impl Iterator<Item = &'r Row> + Clone,
     ) -> Vec<SubscriptionId> {
         let mut found = Vec::new();
+        for (path, outer) in self.plan(id).into_iter().flat_map(|plan| plan.paths(Plan::OUTER)) {
+            let keys: Vec<Key> = rows.clone().map(|row| outer.index.by.key(row)).collect();
+            found.extend(self.route_keys(views, id, path, keys.iter().collect()));
+        }
+        found.sort_unstable();
+        found.dedup();
+        found
+    }
+
+    /// The subscriptions whose path may reach any of the keys. It goes a level at a time, so that a team's
+    /// members are listed once however many of its projects there are among the keys.
+    pub fn route_keys<'k>(
+        &self,
+        views: &'k Views,
+        id: PlanId,
+        path: PathId,
+        mut keys: Vec<&'k Key>,
+    ) -> Vec<SubscriptionId> {
+        let Some(routes) = self.plans.get(id) else { return Vec::new() };
+        keys.sort_unstable();
+        keys.dedup();
+        match routes.keys(path) {
+            Keys::Constant(_) => {
+                keys.iter().flat_map(|key| routes.by_key[path.select][path.path].get(key)).collect()
+            }
+            Keys::Values(child) => {
+                let behind = |inner| keys.iter().flat_map(|key| routes.holders(views, inner, key)).collect();
+                routes
+                    .plan
+                    .paths(child)
+                    .flat_map(|(inner, _)| self.route_keys(views, id, inner, behind(inner)))
+                    .collect()
+            }
+        }
+    }
+
+    /// The plan's subscriptions that a change may concern, perhaps more than once. It is called for every
+    /// write, and allocates nothing for one that concerns nobody.
+    pub fn route_change(&self, views: &Views, id: PlanId, change: &Change) -> Vec<SubscriptionId> {
+        let mut found = Vec::new();
         let Some(routes) = self.plans.get(id) else { return found };
         for (path, outer) in routes.plan.paths(Plan::OUTER) {
             let mut last = None;
             // An update usually leaves its key alone.
-            for key in rows.clone().map(|row| outer.index.by.key(row)) {
+            for key in change.rows().map(|row| outer.index.by.key(row)) {
                 if last.as_ref() != Some(&key) {
                     let _ = routes.walk(views, path, last.insert(key), &mut |subscription| {
                         found.push(subscription);
@@ -176,14 +216,26 @@ impl Routes {
         }
     }
 
+    fn keys(&self, path: PathId) -> Keys {
+        self.plan.plan.selects[path.select].paths[path.path].keys
+    }
+
+    /// The keys of the path's views that have held the value.
+    fn holders<'v>(
+        &self,
+        views: &'v Views,
+        path: PathId,
+        value: &Key,
+    ) -> impl Iterator<Item = &'v Key> + use<'v> {
+        let holders = views.families[self.plan.family(path)].holders.get(value);
+        holders.filter_map(|id| views.views.get(id)).map(|view| &view.key)
+    }
+
     fn walk(&self, views: &Views, path: PathId, key: &Key, visit: Visit<'_>) -> ControlFlow<()> {
-        match self.plan.plan.selects[path.select].paths[path.path].keys {
+        match self.keys(path) {
             Keys::Constant(_) => self.by_key[path.select][path.path].get(key).try_for_each(visit),
             Keys::Values(child) => self.plan.paths(child).try_for_each(|(inner, _)| {
-                let holders = views.families[self.plan.family(inner)].holders.get(key);
-                holders
-                    .filter_map(|id| views.views.get(id))
-                    .try_for_each(|v| self.walk(views, inner, &v.key, visit))
+                self.holders(views, inner, key).try_for_each(|key| self.walk(views, inner, key, visit))
             }),
         }
     }

@@ -155,7 +155,9 @@ async fn run(seed: u64) {
         let mut database = Database::default();
         world.0.lock().rows.iter().for_each(|((table, _), row)| database[table.0 as usize].push(values(row)));
         run.states.lock().insert(position, database);
-        sleep(Duration::from_millis(rng.random_range(0..6u64).pow(3))).await;
+        if rng.random_ratio(2, 3) {
+            sleep(Duration::from_millis(rng.random_range(0..6u64).pow(3))).await;
+        }
     }
     *run.last.lock() = Some(world.commit([]));
     for _ in 0..3000 {

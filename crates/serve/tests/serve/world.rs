@@ -210,6 +210,22 @@ impl Store for World {
     }
 }
 
+/// Makes one batch of neighbours, as ingest does when it is busy.
+fn join(events: Vec<LogEvent>) -> Vec<LogEvent> {
+    let mut joined = Vec::new();
+    for event in events {
+        match (joined.last_mut(), event) {
+            (Some(LogEvent::Batch(last)), LogEvent::Batch(next)) if last.to.is_whole() => {
+                let last = Arc::make_mut(last);
+                last.to = next.to;
+                last.transactions.extend(Arc::unwrap_or_clone(next).transactions);
+            }
+            (_, event) => joined.push(event),
+        }
+    }
+    joined
+}
+
 #[async_trait]
 impl Log for World {
     fn follow(&self, _: Option<(Epoch, Mark)>) -> BoxStream<'static, LogEvent> {
@@ -219,7 +235,7 @@ impl Log for World {
             Checkpoint { epoch: Epoch::default(), position: inner.position, catalog: inner.catalog.clone() };
         sender.unbounded_send(LogEvent::Start(start)).unwrap();
         inner.followers.push(sender);
-        events.boxed()
+        events.ready_chunks(4).flat_map(|events| futures::stream::iter(join(events))).boxed()
     }
 
     async fn current_epoch(&self) -> Result<Option<Epoch>, LogError> {
