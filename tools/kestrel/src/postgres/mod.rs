@@ -11,12 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::try_join_all;
 use sv_testbed::{Postgres, PostgresOptions};
 
+use self::writer::Writer;
 use crate::model::crowd::Subscription;
 use crate::model::oracle::Claim;
 use crate::model::task::{COLUMNS, Cells, Digest};
-use crate::model::world::World;
 use crate::run::Load;
 use crate::source::{History, SourceRead};
 
@@ -33,18 +34,21 @@ pub struct Options {
     pub postgres_listen: Option<SocketAddr>,
     #[arg(long, value_name = "NAME=VALUE")]
     pub postgres_setting: Vec<String>,
-    /// The writers' connections.
-    #[arg(long, default_value_t = 64)]
-    pub writers: usize,
+    /// The writers' connections. The default is one for every 100 commits a second, since each waits for the disk.
+    #[arg(long)]
+    pub writers: Option<u32>,
 }
 
 pub struct Database {
     server: Postgres,
     options: Options,
+    /// Connected ahead of time, so that the first writes are not late.
+    writers: Vec<Writer>,
 }
 
 impl Database {
-    pub async fn load(world: &Arc<World>, options: &Options) -> Result<Database> {
+    pub async fn load(Load { world, profile, .. }: &Load, options: &Options) -> Result<Database> {
+        let connections = options.writers.unwrap_or((profile.commits_per_second / 100).max(16));
         let buffers_mib = (world.row_count() * 300 / (1 << 20)).clamp(128, 16 << 10);
         let port = options.postgres_listen.map(|address| address.port());
         let for_loading = PostgresOptions { tls: options.tls, port, ..PostgresOptions::default() }
@@ -53,7 +57,7 @@ impl Database {
             .set("max_wal_senders", 0)
             .set("max_wal_size", "4GB")
             .set("full_page_writes", "off")
-            .set("max_connections", options.writers + 100)
+            .set("max_connections", connections + 100)
             .set("max_worker_processes", 32)
             .set("max_parallel_workers", 32)
             .set("log_line_prefix", "%n %u ");
@@ -81,7 +85,9 @@ impl Database {
             server.execute(&format!("{create}; ALTER ROLE {role} SET log_statement = 'all'")).await?;
         }
         log::start_recording(&server.connect().await?).await?;
-        Ok(Database { server, options: options.clone() })
+        let url = server.url();
+        let writers = try_join_all((0..connections).map(|_| Writer::connect(&url))).await?;
+        Ok(Database { server, options: options.clone(), writers })
     }
 
     pub fn engine_url(&self, ingester: usize) -> String {
@@ -92,14 +98,14 @@ impl Database {
 
     /// Commits the load's writes. The history lacks its commits, which [`Database::complete`] adds.
     pub fn write(
-        &self,
+        &mut self,
         load: Arc<Load>,
         from: i64,
         until: i64,
     ) -> impl Future<Output = Result<History>> + use<> {
-        let (url, connections) = (self.server.url(), self.options.writers);
+        let (url, writers) = (self.server.url(), std::mem::take(&mut self.writers));
         async move {
-            let writing = writer::write(&url, connections, load, from, until);
+            let writing = writer::write(writers, load, from, until);
             let (lateness, sent) = tokio::try_join!(writing, watch_walsender(&url, until))?;
             Ok(History { lateness, sent, ..History::default() })
         }

@@ -36,14 +36,7 @@ const STATEMENTS: [&str; 11] = [
 ];
 
 /// Returns how long after it was due each write was confirmed.
-pub async fn write(
-    url: &str,
-    connections: usize,
-    load: Arc<Load>,
-    from: i64,
-    until: i64,
-) -> Result<Histogram> {
-    let writers = try_join_all((0..connections).map(|_| Writer::connect(url))).await?;
+pub async fn write(writers: Vec<Writer>, load: Arc<Load>, from: i64, until: i64) -> Result<Histogram> {
     let (lanes, tasks): (Vec<_>, Vec<_>) = (writers.into_iter())
         .map(|writer| {
             let (lane, writes) = mpsc::unbounded();
@@ -65,13 +58,13 @@ pub async fn write(
     Ok(Histogram::merged(&parts?))
 }
 
-struct Writer {
+pub struct Writer {
     client: Client,
     statements: Vec<Statement>,
 }
 
 impl Writer {
-    async fn connect(url: &str) -> Result<Writer> {
+    pub async fn connect(url: &str) -> Result<Writer> {
         let client = sv_testbed::connect(url).await?;
         // Rows are then locked in the order of their ids, so writers cannot deadlock.
         let settings = "SET enable_bitmapscan = off; SET enable_seqscan = off; SET jit = off";

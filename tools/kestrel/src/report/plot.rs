@@ -33,8 +33,8 @@ pub fn plot(results: &Results, storms: &[StormReport]) -> String {
         top: 40.0,
         title: "Commit to receipt in each second, ms",
         series: [("p50", 0.5), ("p99", 0.99), ("slowest", 1.0)].map(quantile).into(),
-        ticks: vec![1.0, 10.0, 100.0, 250.0, 2_000.0, 10_000.0],
-        scale: &|ms| (ms.log10() / 4.0).clamp(0.0, 1.0),
+        ticks: vec![1.0, 10.0, 100.0, 250.0, 2_000.0, 10_000.0, 100_000.0],
+        scale: &|ms| (ms.log10() / 5.0).clamp(0.0, 1.0),
     };
 
     let mib = |bytes: f64| bytes / f64::from(1 << 20);

@@ -89,7 +89,7 @@ impl Stage {
         stage.say(format!("seed {seed}: loading {} rows", stage.load.world.row_count()));
         let mut urls = Vec::new();
         if stage.options.engine.producer.is_none() && !stage.options.hosts.remote_producer {
-            let database = Database::load(&stage.load.world, &stage.options.postgres).await?;
+            let database = Database::load(&stage.load, &stage.options.postgres).await?;
             urls.extend((0..ENGINE_ROLES.len()).map(|ingester| database.engine_url(ingester)));
             stage.database = Some(database);
             stage.say(format!("Postgres is ready at {}", urls[0]));
