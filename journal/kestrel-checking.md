@@ -15,7 +15,7 @@ they cannot all keep.
 |---|---|
 | A timestamp in each row | Not built as the measure. It is the time at which the write was due, and a moved or deleted row carries none. It survives as the progress line. |
 | A second walsender during the run | Not built. The engine's own took 0.46 core at 25,000 commits/s, and a second would say nothing about the lag of the first. |
-| **A slot that is read after the run** | Chosen. It costs only WAL on disk during the run. Reading it took 3.4 s for 500,000 commits and 51 s for 4.8 million. |
+| **A slot that is read after the run** | Chosen. It costs only WAL on disk during the run. Reading it took 3.4 s for 500,000 commits and under 51 s for 4.8 million. |
 
 So clients note only a position and a time for each transaction, and are told the commit times afterwards. The
 walsender's share comes from polling the engine's own `sent_lsn`.
