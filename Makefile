@@ -50,7 +50,7 @@ simulate:
 
 # Each deliberate bug in tools/simulation/planted must be caught: make planted BUGS=gap-accepted END_TO_END=1
 planted:
-	tools/simulation/planted/run.sh $(BUGS)
+	END_TO_END=$(END_TO_END) tools/simulation/planted/run.sh $(BUGS)
 
 # So many inputs for each decoder and parser. Where clauses get a tenth, since Postgres checks the answers.
 INPUTS ?= 2000000

@@ -37,7 +37,8 @@ gets 503s before its 409. A copy that stays down for longer is given up, because
 **Handing over.** A node keeps a shard that it no longer owns until both owners announce complete copies. Three nodes
 with different rosters cannot all drop one shard, since the one that ranks highest always counts itself an owner. A
 node that is told to stop waits only while it has some shard's last complete copy, so a rolling restart is quick and
-removing two nodes at once loses nothing.
+removing two nodes at once loses nothing. Announcements turned out not to be enough, so the store now also asks: see
+[the simulation](simulation.md).
 
 **A wrong first choice.** A new copy at first waited for every holder, silent ones included, so after a death no shard was
 complete again for 30 s. It now waits for a silent node only if no live one is complete.

@@ -29,11 +29,13 @@ check() {
 
 check "(no bug)" 100
 [ -z "$caught" ] || exit 1
+cp "$CARGO_TARGET_DIR/debug/simulate" "$CARGO_TARGET_DIR/sound"
 survivors=0
 for bug in ${@:-$(basename -s .patch "$patches"/*.patch)}; do
     patch --quiet -p1 <"$patches/$bug.patch"
     check "$bug" "${SEEDS:-3000}"
     patch --quiet -p1 --reverse <"$patches/$bug.patch"
-    [ -n "$caught" ] || survivors=$((survivors + 1))
+    # It counts only if that seed passes without the bug.
+    [ -n "$caught" ] && "$CARGO_TARGET_DIR/sound" --seed "${caught//[^0-9]/}" >/dev/null || survivors=$((survivors + 1))
 done
 exit $((survivors > 0))
