@@ -37,7 +37,10 @@ pub async fn recover(context: &Context) -> Result<Option<Replica>, DiskError> {
 async fn create(context: &Context, start: Checkpoint) -> Result<Replica, DiskError> {
     tracing::info!(epoch = %start.epoch, position = %start.position, "the store starts empty");
     let (disk, config) = (context.disk.clone(), context.config.clone());
-    context.blocking(move || disk.wipe().and_then(|()| Replica::create(disk.open()?, &config, start))).await
+    let shards = context.shards.get().unwrap_or_default();
+    context
+        .blocking(move || disk.wipe().and_then(|()| Replica::create(disk.open()?, &config, start, shards)))
+        .await
 }
 
 pub struct Life {

@@ -21,7 +21,7 @@ use parking_lot::{Mutex, RwLock};
 pub use read::Answer;
 use serde::{Deserialize, Serialize};
 use sv_log::{Catalog, Epoch, Group, Mark, Position};
-use sv_ports::{CopyStatus, SHARDS, Shard, ShardSet, StoreError};
+use sv_ports::{CopyStatus, Shard, ShardSet, StoreError};
 pub use transfer::{Reach, Wanted};
 
 use crate::Config;
@@ -155,8 +155,4 @@ impl Replica {
             history_bytes: self.history.bytes(),
         }
     }
-}
-
-fn no_ranges() -> Arc<[Option<Range>]> {
-    Arc::new([None; SHARDS])
 }

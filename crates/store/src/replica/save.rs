@@ -8,12 +8,12 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use sv_log::{Checkpoint, Epoch, Mark, Position};
-use sv_ports::Shard;
+use sv_ports::{Shard, ShardSet};
 
 use super::apply::Writer;
 use super::held::Held;
 use super::space::Spaces;
-use super::{Coverage, Replica, no_ranges};
+use super::{Coverage, Range, Replica};
 use crate::Config;
 use crate::disk::{DiskError, FailStop, Volume, Writes};
 use crate::history::{History, Manifest};
@@ -41,10 +41,18 @@ impl Saved {
 }
 
 impl Replica {
-    /// Starts on an empty volume, with no shards.
-    pub fn create(volume: Arc<dyn Volume>, config: &Config, start: Checkpoint) -> Result<Replica, DiskError> {
-        let coverage =
-            Coverage { mark: Mark::whole(start.position), catalog: start.catalog, ranges: no_ranges() };
+    /// Starts on an empty volume. The shards are in its first save, so that after a crash the log is replayed
+    /// for them.
+    pub fn create(
+        volume: Arc<dyn Volume>,
+        config: &Config,
+        start: Checkpoint,
+        shards: ShardSet,
+    ) -> Result<Replica, DiskError> {
+        let range =
+            |shard| shards.contains(shard).then_some(Range { since: start.position, complete: false });
+        let ranges = Shard::all().map(range).collect();
+        let coverage = Coverage { mark: Mark::whole(start.position), catalog: start.catalog, ranges };
         let (coverage, history) = (Arc::new(coverage), Manifest::default());
         let saved = Saved { epoch: start.epoch, coverage, history, openings: 0, uptime: Duration::ZERO };
         Replica::open(volume, config, saved)

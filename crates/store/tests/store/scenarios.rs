@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use sv_log::{Position, Row};
-use sv_ports::{Priority, StoreError, Want};
-use sv_store::{Config, MemoryDisk};
+use sv_ports::{CopyStatus, NoPeers, Priority, ShardSet, StoreCopy, StoreError, Want};
+use sv_store::{Config, MemoryDisk, StoreNode};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
@@ -222,5 +222,22 @@ async fn paging_costs(rows: u32) -> [usize; 2] {
 async fn paging_is_not_quadratic() {
     for (small, large) in paging_costs(4000).await.into_iter().zip(paging_costs(32_000).await) {
         assert!(large < small * 16, "eight times the rows cost {large} bytes against {small}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shards_outlive_a_new_epoch_and_a_crash_just_after_it_with_nobody_to_assign_them() {
+    let (cluster, disk) = alone(Config::default()).await;
+    cluster.stop(0).await;
+    cluster.database.state.lock().epoch.number += 1;
+    for _ in 0..2 {
+        let (config, database) =
+            (Config { shards: None, ..Config::default() }, Arc::new(cluster.database.clone()));
+        let node =
+            StoreNode::start(config, Arc::new(disk.clone()), database.clone(), database, Arc::new(NoPeers));
+        let node = node.await.unwrap();
+        sleep(SECOND / 10).await;
+        let CopyStatus { frontier, kept, .. } = node.status();
+        assert_eq!((frontier.unwrap().0, kept), (cluster.database.state.lock().epoch, ShardSet::ALL));
     }
 }
