@@ -57,3 +57,9 @@ INPUTS ?= 2000000
 fuzz:
 	FUZZ_INPUTS=$(INPUTS) SV_QUERY_FUZZ=$$(($(INPUTS) / 10)) cargo test --locked --no-fail-fast \
 		-p sv-chain -p sv-cluster -p sv-http -p sv-query -p sv-store -- --nocapture fuzz
+
+# This engine beside Zero (docs/peer.md): make bench-peer ARGS='--subscriptions 200 --rounds 1'
+.PHONY: bench-peer
+bench-peer:
+	cargo build --release --locked -p sharedview -p sv-peer
+	$(RELEASE)/peer $(ARGS)

@@ -1,7 +1,7 @@
 //! Light clients that speak Electric's protocol over real sockets, and the process that holds them.
 
 mod follower;
-mod http;
+pub mod http;
 pub mod ledger;
 pub mod message;
 pub mod real;

@@ -1,0 +1,124 @@
+//! What one client holds. Both protocols parse their rows with this code and apply them here.
+
+use std::hash::BuildHasher;
+
+use anyhow::{Context, Result, ensure};
+use foldhash::HashMap;
+use foldhash::quality::FixedState;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use crate::workload::TASKS_PER_PROJECT;
+
+pub const COLUMNS: [&str; 8] =
+    ["id", "project_id", "assignee_id", "title", "status", "priority", "version", "updated_at"];
+
+/// The hash of each cell's text.
+pub type Row = [u64; COLUMNS.len()];
+
+pub fn hash(text: &str) -> u64 {
+    FixedState::default().hash_one(text)
+}
+
+/// The same for the same rows in any order.
+pub fn digest(rows: impl Iterator<Item = Row>) -> u64 {
+    rows.fold(0, |sum, row| sum.wrapping_add(FixedState::default().hash_one(row)))
+}
+
+/// A row as JSON, whole or in part. Zero sends numbers where Electric's protocol sends their text.
+#[derive(Default, Deserialize)]
+pub struct Cells<'a> {
+    #[serde(borrow)]
+    id: Option<&'a RawValue>,
+    project_id: Option<&'a RawValue>,
+    assignee_id: Option<&'a RawValue>,
+    title: Option<&'a RawValue>,
+    status: Option<&'a RawValue>,
+    priority: Option<&'a RawValue>,
+    version: Option<&'a RawValue>,
+    updated_at: Option<&'a RawValue>,
+}
+
+fn text(cell: Option<&RawValue>) -> Option<&str> {
+    cell.map(|cell| cell.get().trim_matches('"'))
+}
+
+/// A version of a task, and when it was committed or could be shown.
+#[derive(Clone, Copy)]
+pub struct Edit {
+    pub task: u32,
+    pub version: u32,
+    pub at: i64,
+}
+
+#[derive(Default)]
+pub struct Replica {
+    rows: HashMap<u32, (u32, Row)>,
+    /// Tasks and their versions that have arrived, but that a client could not show yet.
+    pending: Vec<(u32, u32)>,
+    pub shown: Vec<Edit>,
+    /// How many rows it last showed, and since when.
+    pub size: (u32, i64),
+}
+
+impl Replica {
+    /// Inserts a task, or overwrites the cells that are given.
+    pub fn put(&mut self, cells: &Cells) -> Result<()> {
+        let task: u32 = text(cells.id).context("a row without an id")?.parse()?;
+        let version: u32 = text(cells.version).context("a row without a version")?.parse()?;
+        let (held, row) = self.rows.entry(task).or_insert((version, Row::default()));
+        ensure!(version >= *held, "task {task} went back from version {held} to {version}");
+        // Zero may merge the edits of a row. Each is then delivered by the one that covers it.
+        self.pending.extend((*held + 1..=version).map(|covered| (task, covered)));
+        *held = version;
+        let Cells { id, project_id, assignee_id, title, status, priority, version, updated_at } = *cells;
+        let given = [id, project_id, assignee_id, title, status, priority, version, updated_at];
+        for (cell, given) in row.iter_mut().zip(given) {
+            *cell = text(given).map_or(*cell, hash);
+        }
+        Ok(())
+    }
+
+    /// The server has said that the rows are consistent.
+    pub fn show(&mut self, at: i64) -> Result<()> {
+        let size = self.rows.len() as u32;
+        ensure!(size.is_multiple_of(TASKS_PER_PROJECT), "{size} rows: part of a project is missing");
+        if size != self.size.0 {
+            self.size = (size, at);
+        }
+        self.shown.extend(self.pending.drain(..).map(|(task, version)| Edit { task, version, at }));
+        Ok(())
+    }
+
+    pub fn digest(&self) -> u64 {
+        digest(self.rows.values().map(|(_, row)| *row))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn replica_of(rows: &[&str]) -> Result<Replica> {
+        let mut replica = Replica::default();
+        rows.iter().try_for_each(|row| replica.put(&serde_json::from_str(row)?))?;
+        Ok(replica)
+    }
+
+    #[test]
+    fn whole_rows_and_changed_cells_agree_only_if_every_cell_does() -> Result<()> {
+        let first = r#"{"id":"7","title":"a","version":"0"}"#;
+        let merged = replica_of(&[first, r#"{"id":"7","version":"2"}"#])?;
+        assert_eq!(merged.pending, [(7, 1), (7, 2)]);
+        assert_eq!(merged.digest(), replica_of(&[r#"{"id":7,"title":"a","version":2}"#])?.digest());
+        assert_ne!(merged.digest(), replica_of(&[r#"{"id":7,"title":"b","version":2}"#])?.digest());
+        Ok(())
+    }
+
+    #[test]
+    fn an_older_version_or_part_of_a_project_is_refused() -> Result<()> {
+        assert!(replica_of(&[r#"{"id":7,"version":2}"#, r#"{"id":7,"version":1}"#]).is_err());
+        assert!(replica_of(&[r#"{"id":7,"version":2}"#])?.show(0).is_err());
+        Ok(())
+    }
+}

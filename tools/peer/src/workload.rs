@@ -1,0 +1,127 @@
+//! The data, the writes and the true answers, which are the same for both engines.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures::channel::mpsc;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
+use sv_testbed::{Postgres, PostgresOptions};
+use tokio_postgres::{Client, SimpleQueryMessage, Statement};
+
+use crate::replica::{COLUMNS, Edit, Row, digest, hash};
+
+pub const USERS: u32 = 5_000;
+pub const USERS_PER_TEAM: u32 = 5;
+pub const TASKS_PER_TEAM: u32 = 500;
+pub const TASKS_PER_PROJECT: u32 = 100;
+/// Projects from this one on are in teams without members, until a storm moves them.
+const FIRST_SPARE_PROJECT: u32 = 5_000;
+pub const SPARE_PROJECTS: u32 = 20;
+
+pub const FILTER: &str = "project_id IN (SELECT id FROM projects \
+    WHERE team_id IN (SELECT team_id FROM memberships WHERE user_id = $1))";
+
+/// Each index ends in the primary key, because Zero reads in that order and copies these indexes.
+const DATA: &str = "
+    CREATE TABLE tasks AS SELECT id, id / 100 AS project_id, id % 5000 AS assignee_id,
+        md5(id::text) || md5((-id)::text) AS title, 'open' AS status, id % 4 AS priority,
+        0 AS version, 1700000000000000 + id AS updated_at FROM generate_series(0, 501999) id;
+    CREATE TABLE projects AS SELECT id, id / 5 + 1 AS team_id FROM generate_series(0, 5019) id;
+    CREATE TABLE memberships AS SELECT user_id, unnest(ARRAY[0, user_id / 5 + 1]) AS team_id
+        FROM generate_series(0, 4999) user_id;
+    ALTER TABLE tasks ADD PRIMARY KEY (id);
+    ALTER TABLE projects ADD PRIMARY KEY (id);
+    ALTER TABLE memberships ADD PRIMARY KEY (user_id, team_id);
+    CREATE INDEX ON tasks (project_id, id);
+    CREATE INDEX ON projects (team_id, id);
+    CREATE INDEX ON memberships (team_id, user_id)";
+
+/// Latency counts from this time, which is just before the commit.
+const NOW: &str = "(date_part('epoch', clock_timestamp()) * 1e6)::bigint";
+
+const WRITERS: usize = 64;
+/// Consecutive writes share a connection, so that its backend wakes once for all of them.
+const RUN: usize = 4;
+const PIPELINE: usize = 256;
+/// Coprime with every number of tasks, so writes visit them all in turn, each in another team than the last.
+const STRIDE: u64 = 1_000_003;
+
+pub async fn load() -> Result<Postgres> {
+    let options = PostgresOptions::default()
+        .set("fsync", "on")
+        .set("full_page_writes", "off")
+        .set("shared_buffers", "4GB")
+        .set("max_wal_size", "16GB")
+        .set("checkpoint_timeout", "30min");
+    let postgres = Postgres::start_with(options).await?;
+    for statements in [DATA, "VACUUM ANALYZE", "CHECKPOINT"] {
+        postgres.execute(statements).await?;
+    }
+    Ok(postgres)
+}
+
+/// Gives a project to the team that everyone is in, and returns when.
+pub async fn storm(postgres: &Postgres, number: u32) -> Result<i64> {
+    let project = FIRST_SPARE_PROJECT + number;
+    let update = format!("UPDATE projects SET team_id = 0 WHERE id = {project} RETURNING {NOW}");
+    Ok(postgres.connect().await?.query_one(&update, &[]).await?.get(0))
+}
+
+/// The digest of what Postgres itself answers to a user's query.
+pub async fn answer(client: &Client, user: u32) -> Result<u64> {
+    let query = format!("SELECT {} FROM tasks WHERE {FILTER}", COLUMNS.join(","));
+    let messages = client.simple_query(&query.replace("$1", &user.to_string())).await?;
+    let rows = messages.iter().filter_map(|message| match message {
+        SimpleQueryMessage::Row(row) => Some(std::array::from_fn(|column| row.get(column).map_or(0, hash))),
+        _ => None::<Row>,
+    });
+    Ok(digest(rows))
+}
+
+/// Commits single-row edits over the first `tasks`, each sent when it is due whatever became of the others.
+pub async fn write(url: &str, tasks: u32, rate: u32, seconds: u32) -> Result<Vec<Edit>> {
+    let writers = try_join_all((0..WRITERS).map(|_| connect_writer(url))).await?;
+    let (lanes, writing): (Vec<_>, Vec<_>) = (writers.into_iter())
+        .map(|(client, statement)| {
+            let (lane, ids) = mpsc::unbounded();
+            (lane, tokio::spawn(edit_each(client, statement, ids)))
+        })
+        .unzip();
+    std::thread::spawn(move || {
+        let started = Instant::now();
+        for count in 0..rate * seconds {
+            while started.elapsed() < Duration::from_secs(count.into()) / rate {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            let id = u64::from(count) * STRIDE % u64::from(tasks);
+            if lanes[count as usize / RUN % WRITERS].unbounded_send(id as i32).is_err() {
+                return;
+            }
+        }
+    });
+    Ok(try_join_all(writing).await?.into_iter().collect::<Result<Vec<_>>>()?.concat())
+}
+
+async fn connect_writer(url: &str) -> Result<(Client, Statement)> {
+    let client = sv_testbed::connect(url).await?;
+    let update = format!(
+        "UPDATE tasks SET title = reverse(title), version = version + 1, updated_at = {NOW} \
+        WHERE id = $1 RETURNING version, updated_at"
+    );
+    let statement = client.prepare(&update).await?;
+    Ok((client, statement))
+}
+
+async fn edit_each(
+    client: Client,
+    update: Statement,
+    ids: mpsc::UnboundedReceiver<i32>,
+) -> Result<Vec<Edit>> {
+    let (client, update) = (&client, &update);
+    let edit = |id: i32| async move {
+        let row = client.query_one(update, &[&id]).await?;
+        Ok(Edit { task: id as u32, version: row.get::<_, i32>(0) as u32, at: row.get(1) })
+    };
+    ids.map(edit).buffer_unordered(PIPELINE).try_collect().await
+}
