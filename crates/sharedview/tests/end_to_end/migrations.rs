@@ -1,8 +1,8 @@
 //! Changes that touch no key: DDL, TRUNCATE, and `DELETE /v1/shape`.
 
 use anyhow::{Context, Result};
-use sv_checker::{Query, Refetches, migrate, now};
-use sv_testbed::EngineOptions;
+use sv_checker::{Capture, Query, Refetches, migrate, now};
+use sv_testbed::{Engine, EngineOptions, Postgres};
 
 use crate::scene::{Scene, TEAMS, header, visible_to};
 
@@ -84,6 +84,25 @@ async fn a_migration_that_changes_rows_silently_is_noticed() -> Result<()> {
         ("tasks", "ALTER TABLE tasks ALTER project_id TYPE int8"),
     ])
     .await
+}
+
+#[tokio::test]
+async fn without_event_triggers_no_client_sees_a_state_with_the_old_values() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let owner = "CREATE ROLE app LOGIN REPLICATION PASSWORD 'password'; ALTER DATABASE postgres OWNER TO app";
+    postgres.execute(&format!("{owner}; SET ROLE app; {TEAMS}")).await?;
+    let capture = Capture::begin(&postgres.url()).await?;
+    let url = postgres.url().replace("//postgres:", "//app:");
+    let engine = Engine::start_with(EngineOptions::default().flag("--database-url", url)).await?;
+    let mut scene = Scene::around(vec![engine.url()], engine, postgres, capture)?;
+    scene.follow(&visible_to(1)).await?;
+    let (source, from) = (scene.postgres.connect().await?, now());
+    for _ in 0..3 {
+        migrate(&source, "ALTER TABLE tasks ALTER priority TYPE int USING priority + 1").await?;
+        scene.commit_for_all("UPDATE tasks SET title = md5(random()::text) WHERE id = 10").await?;
+    }
+    scene.excuse(from, Refetches::All);
+    scene.judge().await.map(drop)
 }
 
 #[tokio::test]
