@@ -83,7 +83,6 @@ async fn without_triggers_nothing_after_a_change_of_values_is_passed_on(
     .enumerate()
     {
         let mut follower = without_triggers(&postgres).await?;
-        follower.acknowledge(&postgres, follower.opened.start).await?;
         let migrate = async {
             postgres.execute(&format!("SET search_path = s; {sql}")).await?;
             postgres.execute("INSERT INTO s.witness DEFAULT VALUES").await
