@@ -21,6 +21,8 @@ pub(crate) struct Delays {
     /// These two are since the last report.
     worst_lag: f64,
     hand_overs: u64,
+    /// Counted at every tick, or a scrape each second would see them in lumps.
+    uncounted: u64,
     /// The hand-overs to pass over between samples.
     stride: u64,
 }
@@ -40,6 +42,7 @@ impl Delays {
     /// A subscription's clients are being woken for changes, of which the oldest is at `position`.
     pub fn handed_over(&mut self, position: Position) {
         self.hand_overs += 1;
+        self.uncounted += 1;
         if self.hand_overs.is_multiple_of(self.stride + 1) {
             let place = self.commits.partition_point(|(commit, _)| *commit <= position).saturating_sub(1);
             if let Some((_, committed_at)) = self.commits.get(place) {
@@ -49,12 +52,12 @@ impl Delays {
     }
 
     pub fn report(&mut self, now: Instant) {
+        metrics::counter!("sharedview_deliveries_total").increment(std::mem::take(&mut self.uncounted));
         if self.reported.is_some_and(|reported| now - reported < PERIOD) {
             return;
         }
         self.reported = Some(now);
         metrics::gauge!("sharedview_lag_seconds").set(std::mem::take(&mut self.worst_lag));
-        metrics::counter!("sharedview_deliveries_total").increment(self.hand_overs);
         self.stride = std::mem::take(&mut self.hand_overs) / SAMPLES_PER_PERIOD;
     }
 }
