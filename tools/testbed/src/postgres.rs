@@ -271,9 +271,13 @@ impl Postgres {
         replica.crash();
         replica.port = self.port;
         replica.set("primary_conninfo", "");
+        // Otherwise the rest of the replay can wait 30 s for the statement that asks for promotion.
+        replica.set("max_standby_archive_delay", 0);
+        replica.set("max_standby_streaming_delay", 0);
         *self = replica;
         self.restart().await?;
-        eventually("promotion", Duration::from_secs(120), || self.execute("SELECT pg_promote()")).await
+        let promote = "SELECT pg_promote(true, 120) WHERE pg_is_in_recovery()";
+        eventually("promotion", Duration::from_secs(120), || self.execute(promote)).await
     }
 }
 
