@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use futures::future::join_all;
 use sv_log::{Position, Row};
-use sv_ports::{CopyStatus, NoPeers, Priority, ShardSet, StoreCopy, StoreError, Want};
+use sv_ports::{CopyStatus, NodeId, Peers, Priority, Shard, ShardSet, StoreCopy, StoreError, Want};
 use sv_store::{Config, MemoryDisk, StoreNode};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -225,6 +227,20 @@ async fn paging_is_not_quadratic() {
     }
 }
 
+/// The peers of a node that has only just started.
+struct Unheard;
+
+#[async_trait]
+impl Peers for Unheard {
+    fn holders(&self, _: Shard) -> Option<Vec<NodeId>> {
+        None
+    }
+
+    async fn ask(&self, _: NodeId, _: bool, _: Bytes) -> Result<Bytes, String> {
+        Err("nobody is known".into())
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn shards_outlive_a_new_epoch_and_a_crash_just_after_it_with_nobody_to_assign_them() {
     let (cluster, disk) = alone(Config::default()).await;
@@ -234,7 +250,7 @@ async fn shards_outlive_a_new_epoch_and_a_crash_just_after_it_with_nobody_to_ass
         let (config, database) =
             (Config { shards: None, ..Config::default() }, Arc::new(cluster.database.clone()));
         let node =
-            StoreNode::start(config, Arc::new(disk.clone()), database.clone(), database, Arc::new(NoPeers));
+            StoreNode::start(config, Arc::new(disk.clone()), database.clone(), database, Arc::new(Unheard));
         let node = node.await.unwrap();
         sleep(SECOND / 10).await;
         let CopyStatus { frontier, kept, .. } = node.status();
