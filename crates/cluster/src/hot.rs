@@ -125,6 +125,7 @@ async fn load(store: Arc<dyn Store>, copies: Arc<Mutex<Copies>>, group: Group, s
         epoch: start.epoch,
         groups: vec![group.clone()],
         want: Want::Rows { at: start.at },
+        heard: start.at,
         after: None,
         limit_bytes: LOAD_PAGE_BYTES,
         priority: Priority::FirstSync,

@@ -31,6 +31,9 @@ pub struct Read {
     /// Ascending and distinct, and no key has a NULL. There may be tens of thousands.
     pub groups: Vec<Group>,
     pub want: Want,
+    /// How far the reader has followed the log, if that is past what it wants. Old rows are made from new
+    /// ones, so a column that was migrated since is wrong in them, and a reader must have heard of that.
+    pub heard: Position,
     /// Only items after this one. Its group need not be among `groups`.
     pub after: Option<Cursor>,
     /// The page ends once its rows pass this size.

@@ -40,6 +40,7 @@ impl Subscription {
                 epoch: self.shared.identity.epoch,
                 groups: reach[start..end].to_vec(),
                 want: Want::Rows { at },
+                heard: Position::default(),
                 after,
                 limit_bytes: node.config.page_bytes,
                 priority: Priority::FirstSync,

@@ -148,6 +148,7 @@ impl Load {
             epoch: self.epoch,
             groups: self.views.keys().cloned().collect(),
             want,
+            heard: Position::default(),
             after: None,
             limit_bytes: self.node.config.page_bytes,
             // A view holds up every subscription that reaches it, and is small beside their rows.

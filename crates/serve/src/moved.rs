@@ -173,6 +173,7 @@ impl Moved {
             epoch,
             groups: of.groups.to_vec(),
             want: Want::Untouched { at: of.position },
+            heard: Position::default(),
             after: None,
             limit_bytes: node.config.page_bytes,
             priority: Priority::Move,

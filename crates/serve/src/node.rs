@@ -265,12 +265,14 @@ impl Node {
         !Arc::ptr_eq(&self.state.read().catalog, catalog)
     }
 
-    pub async fn read(&self, read: Read) -> Result<Page, Refusal> {
+    pub async fn read(&self, mut read: Read) -> Result<Page, Refusal> {
         if read.groups.is_empty() {
             return Ok(Page::default());
         }
         let (give_up, mut pause) = (Instant::now() + STORE_RETRIES, Duration::from_millis(20));
         loop {
+            // Any subscription that a migration up to here has made wrong has been ended.
+            read.heard = self.progress.borrow().map_or(read.heard, |(_, mark)| mark.frontier());
             match self.store.read(read.clone()).await {
                 Err(StoreError::Unavailable(_)) if Instant::now() < give_up => sleep(pause).await,
                 outcome => return Ok(outcome?),

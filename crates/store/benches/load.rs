@@ -199,7 +199,15 @@ fn proc_number(file: &str, name: &str) -> f64 {
 /// Reads every page, and counts the items.
 async fn read(node: &StoreNode, groups: Vec<Group>, want: Want) -> usize {
     let epoch = Epoch::default();
-    let mut read = Read { epoch, groups, want, after: None, limit_bytes: 1 << 20, priority: Priority::Move };
+    let mut read = Read {
+        epoch,
+        groups,
+        want,
+        heard: sv_log::Position(u64::MAX),
+        after: None,
+        limit_bytes: 1 << 20,
+        priority: Priority::Move,
+    };
     let mut items = 0;
     loop {
         let page = node.read(read.clone()).await.unwrap();

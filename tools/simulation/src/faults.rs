@@ -34,9 +34,10 @@ enum Fault {
     Failover,
     Restore,
     Migration,
+    UnheardMigration,
 }
 
-const WEIGHTS: [(Fault, u32); 22] = [
+const WEIGHTS: [(Fault, u32); 23] = [
     (Fault::Kill, 12),
     (Fault::KillEverything, 2),
     (Fault::Pause, 10),
@@ -59,6 +60,7 @@ const WEIGHTS: [(Fault, u32); 22] = [
     (Fault::Failover, 1),
     (Fault::Restore, 2),
     (Fault::Migration, 5),
+    (Fault::UnheardMigration, 5),
 ];
 
 pub type Heal = Box<dyn FnOnce(&mut Run)>;
@@ -108,6 +110,12 @@ impl Run {
             Fault::Leave => self.leave(node),
             Fault::Cut | Fault::Isolate | Fault::Loss | Fault::Delay => {
                 self.harm_network(fault, Place::Node(node))
+            }
+            Fault::UnheardMigration => {
+                let cut = (Place::Nats, Place::Node(node));
+                self.world.links.lock().cuts.push(cut);
+                self.world.database.lock().migrate(false);
+                heal(move |run| remove_one(&mut run.world.links.lock().cuts, cut))
             }
             Fault::Election => {
                 let mut medium = self.world.records.medium();

@@ -48,6 +48,7 @@ pub fn read_of(groups: Vec<Group>, want: Want) -> Read {
         epoch: Epoch::default(),
         groups,
         want,
+        heard: sv_log::Position(u64::MAX),
         after: None,
         limit_bytes: 1 << 20,
         priority: Priority::Move,

@@ -85,6 +85,7 @@ async fn copy(
         epoch,
         groups,
         want: Want::Rows { at },
+        heard: at,
         after: None,
         limit_bytes,
         priority: Priority::FirstSync,

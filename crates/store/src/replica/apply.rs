@@ -79,7 +79,7 @@ impl Replica {
         for transaction in transactions {
             if let Some(catalog) = transaction.catalog.clone() {
                 self.write(&mut writer, std::mem::take(&mut effects), mark)?;
-                self.change_catalog(&mut writer, catalog)?;
+                self.change_catalog(&mut writer, catalog, transaction.position)?;
                 coverage = self.coverage();
             }
             self.route(&coverage, transaction, &mut effects);
@@ -106,8 +106,21 @@ impl Replica {
         (fresh, mark.max(self.coverage().mark))
     }
 
-    fn change_catalog(&self, writer: &mut Writer, catalog: Arc<Catalog>) -> Result<(), DiskError> {
+    fn change_catalog(
+        &self,
+        writer: &mut Writer,
+        catalog: Arc<Catalog>,
+        at: Position,
+    ) -> Result<(), DiskError> {
         let before = self.coverage().catalog.clone();
+        if before
+            .tables
+            .iter()
+            .any(|(id, old)| catalog.tables.get(id).is_some_and(|new| new.columns != old.columns))
+        {
+            let mut migrated_at = self.migrated_at.lock();
+            *migrated_at = at.max(*migrated_at);
+        }
         let changed = |id: &&ArrangementId| Stamp::of(&before, **id) != Stamp::of(&catalog, **id);
         let spoiled: BTreeSet<_> = before.arrangements.keys().filter(changed).collect();
         if !spoiled.is_empty() {

@@ -32,6 +32,8 @@ pub struct Replica {
     pub epoch: Epoch,
     /// After a crash the rows can be ahead of the history. They cannot be read until the log is here.
     pub rows_ready_at: Mark,
+    /// No table's columns have changed since.
+    migrated_at: Mutex<Position>,
     config: Config,
     volume: Arc<dyn Volume>,
     history: History,

@@ -10,7 +10,7 @@ use sv_ports::{Cursor, Item, Page, Read, Want};
 use super::held::stored_bytes;
 use super::space::{self, Space};
 use super::undo::Rollback;
-use super::{Failure, Replica};
+use super::{Failure, Replica, unavailable};
 use crate::history::Query;
 
 /// Whatever is asked for, a page must fit in memory.
@@ -131,6 +131,9 @@ impl Replica {
                 // A group that was released meanwhile may have lost rows to the sweep.
                 if self.spaces_of(groups) != Ok(spaces) {
                     return Ok(Answer::Missing(Vec::new()));
+                }
+                if at.max(read.heard) < *self.migrated_at.lock() {
+                    return Err(unavailable("the reader has yet to hear of a migration").into());
                 }
             }
         }

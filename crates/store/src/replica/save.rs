@@ -80,6 +80,7 @@ impl Replica {
         let replica = Replica {
             epoch: saved.epoch,
             rows_ready_at: rows_mark.unwrap_or(coverage.mark),
+            migrated_at: Mutex::new(rows_mark.unwrap_or(coverage.mark).max(coverage.mark).position),
             config: config.clone(),
             volume,
             history,

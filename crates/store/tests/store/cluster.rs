@@ -151,7 +151,15 @@ impl Cluster {
 
     pub fn request(&self, groups: &[Group], want: Want, limit_bytes: usize) -> Read {
         let epoch = self.database.state.lock().epoch;
-        Read { epoch, groups: groups.to_vec(), want, after: None, limit_bytes, priority: Priority::FirstSync }
+        Read {
+            epoch,
+            groups: groups.to_vec(),
+            want,
+            heard: sv_log::Position(u64::MAX),
+            after: None,
+            limit_bytes,
+            priority: Priority::FirstSync,
+        }
     }
 
     /// Reads from one node, and compares the answer with the reference's.

@@ -257,3 +257,15 @@ async fn shards_outlive_a_new_epoch_and_a_crash_just_after_it_with_nobody_to_ass
         assert_eq!((frontier.unwrap().0, kept), (cluster.database.state.lock().epoch, ShardSet::ALL));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn rows_from_before_a_rewrite_go_only_to_a_reader_that_has_heard_of_it() {
+    let (cluster, _) = alone(Config::default()).await;
+    let at = cluster.database.put(0..10, 1);
+    let rewritten = cluster.database.rewrite_payloads(TABLES[0]);
+    cluster.settle(0).await;
+    let read = cluster.request(&by_a(1..2), Want::Rows { at }, 4096);
+    let having_heard = |heard| cluster.read(&[0], sv_ports::Read { heard, ..read.clone() });
+    assert!(matches!(having_heard(at).await, Err(StoreError::Unavailable(_))));
+    assert_eq!(having_heard(rewritten).await.unwrap().len(), 10);
+}
