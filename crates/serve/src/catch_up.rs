@@ -9,7 +9,6 @@ use sv_ports::{Cursor, Item, Page, Priority, Read, Want};
 use sv_views::{Reach, Reader, Set, Touch};
 
 use crate::held::{Held, Stop, persist};
-use crate::node::turn;
 use crate::{Candidate, Event, Refusal, Subscription};
 
 /// With more touches than this, one read of a subscription's own groups pays for itself.
@@ -58,7 +57,7 @@ impl Subscription {
         if to <= from {
             return Ok(page.finish(from, None));
         }
-        let _turn = turn(&self.node.catch_ups).await?;
+        let _turn = page.held.queue_for(&self.node.catch_ups).await?;
         let (groups, after) = match within {
             Some(Within { moved_by: Some(xid), groups, after }) => {
                 let within = page.moved(to, xid, groups, Some(after)).await?;

@@ -7,7 +7,6 @@ use sv_ports::{Cursor, Item, Priority, Read, Want};
 use sv_views::Reader;
 
 use crate::held::{Stop, persist};
-use crate::node::turn;
 use crate::{Refusal, Subscription};
 
 /// Groups are asked for this many at a time, so that a page does not wait for fills that it will not use.
@@ -28,8 +27,8 @@ impl Subscription {
 
     async fn sync_page(&self, at: Position, mut after: Option<Cursor>) -> Result<SyncPage, Stop> {
         let (node, plan) = (&self.node, &self.shared.plan);
-        let (held, _) = self.hold(at).await?;
-        let _turn = turn(if plan.is_scan() { &node.scans } else { &node.first_syncs }).await?;
+        let (mut held, _) = self.hold(at).await?;
+        let _turn = held.queue_for(if plan.is_scan() { &node.scans } else { &node.first_syncs }).await?;
         let reach = held.read(|reader| reader.at(at).reach())?;
         let (mut rows, mut bytes) = (Vec::new(), 0);
         loop {

@@ -6,8 +6,10 @@ use std::time::Duration;
 use sv_log::Position;
 use sv_query::EvalError;
 use sv_views::{Cover, Hold, Reader, UNCOVERED};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
+use crate::node::turn;
 use crate::state::State;
 use crate::{Refusal, Subscription};
 
@@ -20,7 +22,7 @@ const LOAD_ROUNDS: usize = 64;
 pub(crate) struct Held<'a> {
     subscription: &'a Subscription,
     hold: Hold,
-    taken: Instant,
+    started: Instant,
 }
 
 pub(crate) enum Stop {
@@ -85,14 +87,25 @@ impl Subscription {
     }
 
     fn take_hold(&self, position: Position) -> Held<'_> {
-        Held { subscription: self, hold: self.node.state.write().views.hold(position), taken: Instant::now() }
+        Held {
+            subscription: self,
+            hold: self.node.state.write().views.hold(position),
+            started: Instant::now(),
+        }
     }
 }
 
 impl Held<'_> {
+    /// Time spent in the queue is not the page's, or a crowded node would make pages shorter and so more.
+    pub async fn queue_for<'s>(&mut self, turns: &'s Semaphore) -> Result<SemaphorePermit<'s>, Refusal> {
+        let permit = turn(turns).await?;
+        self.started = Instant::now();
+        Ok(permit)
+    }
+
     /// A page that needs many reads ends early, so that it keeps its progress instead of losing its lease.
     pub fn time_is_up(&self) -> bool {
-        self.taken.elapsed() > self.subscription.node.config.lease / 16
+        self.started.elapsed() > self.subscription.node.config.lease / 16
     }
 
     fn reader<'a>(&'a self, state: &'a State) -> Result<Reader<'a>, Stop> {
