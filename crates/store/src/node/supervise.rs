@@ -60,11 +60,14 @@ impl Life {
         loop {
             ending = match ending {
                 Ending::Stopped => return self.ended.set(true),
-                Ending::Outdated(start, events) => match create(&self.context, start).await {
+                Ending::Outdated(start, events) => match create(&self.context, start.clone()).await {
                     Ok(replica) => self.serve(replica, events).await,
-                    Err(error) => Ending::Failed(error),
+                    // It keeps its place in the log, since the other copy may lack what comes meanwhile.
+                    Err(error) => self.repair(error, async { Ending::Outdated(start, events) }).await,
                 },
-                Ending::Failed(error) => self.repair(error).await,
+                Ending::Failed(error) => {
+                    self.repair(error, async { self.resume(recover(&self.context).await).await }).await
+                }
             };
         }
     }
@@ -97,7 +100,7 @@ impl Life {
     }
 
     /// What is in memory is forgotten, as in a crash, and the log replays what the disk did not take.
-    async fn repair(&self, error: DiskError) -> Ending {
+    async fn repair(&self, error: DiskError, then: impl Future<Output = Ending>) -> Ending {
         tracing::error!(%error, "the store is out of service until its disk works again");
         metrics::counter!("sharedview_store_disk_failures_total").increment(1);
         if let DiskError::Corrupt(_) = error {
@@ -109,7 +112,7 @@ impl Life {
         tokio::select! {
             biased;
             ending = self.stopped() => ending,
-            () = sleep(RETRY_DELAY) => self.resume(recover(&self.context).await).await,
+            () = sleep(RETRY_DELAY) => then.await,
         }
     }
 

@@ -269,3 +269,17 @@ async fn rows_from_before_a_rewrite_go_only_to_a_reader_that_has_heard_of_it() {
     assert!(matches!(having_heard(at).await, Err(StoreError::Unavailable(_))));
     assert_eq!(having_heard(rewritten).await.unwrap().len(), 10);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_is_full_when_an_epoch_begins_still_gets_all_of_its_history() {
+    let (cluster, disk) = alone(Config::default()).await;
+    cluster.database.state.lock().epoch.number += 1;
+    let start = cluster.database.write([]);
+    disk.set_full(true);
+    sleep(SECOND / 2).await;
+    cluster.database.put(0..10, 1);
+    sleep(3 * SECOND).await;
+    disk.set_full(false);
+    cluster.settle(0).await;
+    assert_eq!(cluster.check_changes(0, &by_a(1..2), start).await, Ok(10));
+}
