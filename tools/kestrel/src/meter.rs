@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::BoxFuture;
 use nix::unistd::{SysconfVar, sysconf};
 use serde::{Deserialize, Serialize};
 
@@ -105,6 +107,36 @@ fn disk_bytes(folder: &Path) -> u64 {
         Err(_) => 0,
     };
     fs::read_dir(folder).into_iter().flatten().flatten().map(bytes).sum()
+}
+
+/// The coordinator's end of [`serve`]. A machine that is slow or gone counts with what it said last.
+pub struct RemoteMeter {
+    /// Does nothing until it is awaited, and is not lost if that times out.
+    answer: Option<BoxFuture<'static, Result<(Peer, Reading)>>>,
+    last: Reading,
+}
+
+impl RemoteMeter {
+    const PATIENCE: Duration = Duration::from_millis(500);
+
+    pub fn new(peer: Peer) -> RemoteMeter {
+        RemoteMeter { answer: Some(Box::pin(Self::ask(peer))), last: Reading::new() }
+    }
+
+    async fn ask(mut peer: Peer) -> Result<(Peer, Reading)> {
+        let reading = peer.ask(&()).await?;
+        Ok((peer, reading))
+    }
+
+    pub async fn read(&mut self) -> &Reading {
+        let Some(answer) = &mut self.answer else { return &self.last };
+        match tokio::time::timeout(Self::PATIENCE, answer).await {
+            Ok(Ok((peer, last))) => *self = RemoteMeter { last, ..RemoteMeter::new(peer) },
+            Ok(Err(_)) => self.answer = None,
+            Err(_) => {}
+        }
+        &self.last
+    }
 }
 
 /// Reports on another machine's processes until the run ends.

@@ -4,7 +4,7 @@ use serde_json::{Map, Value, json};
 
 use super::gates::{failovers, first_syncs};
 use super::storms::{StormReport, group_reads};
-use super::{Results, engine_total};
+use super::{Results, Sample, engine_total};
 use crate::client::records::Count;
 use crate::meter::OUTSIDE_ENGINE;
 use crate::model::profile::SECOND;
@@ -62,6 +62,32 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
         "complaints": last.complaints,
         "flaws": flaws.collect::<Vec<_>>(),
     })
+}
+
+/// The run second by second, in which to look up faults that it did not make itself.
+pub fn seconds(results: &Results) -> Vec<Value> {
+    let mut cut_off = vec![(0, 0); results.samples.len()];
+    for recovery in results.recoveries.iter().filter(|recovery| recovery.lost_at >= results.start) {
+        if let Some((clients, longest)) =
+            cut_off.get_mut(((recovery.lost_at - results.start) / SECOND) as usize)
+        {
+            (*clients, *longest) = (*clients + 1, (recovery.current_at - recovery.lost_at).max(*longest));
+        }
+    }
+    let second = |((second, sample), (clients, longest)): ((i64, &Sample), (u64, i64))| {
+        let deliveries = results.timings.during(second..second + 1);
+        json!({
+            "second": second,
+            "current": sample.progress.current,
+            "behind": sample.progress.behind,
+            "p50_ms": deliveries.quantile(0.5),
+            "p99_ms": deliveries.quantile(0.99),
+            "slowest_ms": deliveries.quantile(1.0),
+            "clients_cut_off": clients,
+            "longest_cut_off_ms": longest / 1_000,
+        })
+    };
+    (0..).zip(&results.samples).zip(cut_off).map(second).collect()
 }
 
 fn named(name: &str, fields: Value) -> Value {

@@ -109,6 +109,8 @@ impl Results {
                 "gates": gates,
                 "details": details,
                 "counters": self.counters,
+                "start": self.start,
+                "seconds": details::seconds(self),
             });
             std::fs::write(path, format!("{json:#}\n"))?;
         }

@@ -8,7 +8,7 @@ use super::faults::{Fault, Injected};
 use crate::client::real::{RealClients, RealOutcome};
 use crate::client::records::{Count, Progress, Request};
 use crate::control::{Peer, ask_all};
-use crate::meter::{self, Reading};
+use crate::meter::{self, Reading, RemoteMeter};
 use crate::model::crowd::Subscription;
 use crate::model::profile::SECOND;
 use crate::model::traffic::WARM_UP;
@@ -48,15 +48,8 @@ impl Stage {
         processes.extend(self.children.iter().map(|(role, child)| (role.to_string(), child.pid())));
         processes.push(("writers".into(), std::process::id()));
         let mut reading = self.meter.read(&processes, &self.deployment.folders());
-        // A meter that has lost its machine reports nothing more.
-        let remote =
-            futures::future::join_all(self.meters.iter_mut().map(|meter| {
-                tokio::time::timeout(std::time::Duration::from_secs(2), meter.ask::<Reading>(&()))
-            }));
-        let remote: Vec<_> = remote.await.into_iter().map(|answer| answer.ok()?.ok()).collect();
-        remote.iter().flatten().flatten().for_each(|(role, usage)| meter::add(&mut reading, role, *usage));
-        let mut answered = remote.iter().map(Option::is_some);
-        self.meters.retain(|_| answered.next().unwrap_or(false));
+        let remote = futures::future::join_all(self.meters.iter_mut().map(RemoteMeter::read)).await;
+        remote.into_iter().flatten().for_each(|(role, usage)| meter::add(&mut reading, role, *usage));
         Ok(reading)
     }
 
@@ -86,6 +79,10 @@ impl Stage {
         if faults.is_empty() && self.deployment.serve.len() > 1 {
             return (vec![(seconds, Fault::KillServe)], seconds + FAILOVER_SECONDS);
         }
+        // On other machines, the kill is for whoever started the nodes.
+        if faults.is_empty() && self.deployment.nodes.len() > 1 {
+            return (Vec::new(), seconds + FAILOVER_SECONDS);
+        }
         ((Fault::STRIKES_AT..).step_by(Fault::SECONDS as usize).zip(faults).collect(), seconds)
     }
 
@@ -96,6 +93,8 @@ impl Stage {
         let real = (self.options.real_clients > 0).then(start_real).transpose()?;
         let (faults, seconds) = self.plan_faults();
         let start = now() + WARM_UP + SECOND / 2;
+        let end = start / SECOND + 1 + i64::from(self.load.profile.seconds);
+        self.say(format!("the measured run is over by {end}, in seconds since 1970"));
         let writing = self.start_writing(start - WARM_UP, start + i64::from(seconds) * SECOND)?;
         let (mut samples, mut injected) = (Vec::new(), Vec::<Injected>::new());
         let (mut counted, mut source_connections) = (Vec::new(), None);

@@ -20,7 +20,7 @@ use self::options::Options;
 use crate::client::idle_connection;
 use crate::client::records::Assignment;
 use crate::control::{Part, Peer};
-use crate::meter::{Meter, usage_of};
+use crate::meter::{Meter, RemoteMeter, usage_of};
 use crate::model::crowd::{Crowd, Subscription};
 use crate::model::profile::Profile;
 use crate::model::world::World;
@@ -52,7 +52,7 @@ struct Stage {
     began: i64,
     children: Vec<(&'static str, Process)>,
     workers: Vec<Peer>,
-    meters: Vec<Peer>,
+    meters: Vec<RemoteMeter>,
     producer: Option<Peer>,
     deployment: Deployment,
     database: Option<Database>,
@@ -133,7 +133,7 @@ impl Stage {
             let admitted = tokio::time::timeout(Duration::from_secs(900), Peer::admit(listener)).await;
             match admitted.with_context(|| format!("only {joined} of {expected} processes joined"))?? {
                 (Part::Worker, peer) => self.workers.push(peer),
-                (Part::Meter, peer) => self.meters.push(peer),
+                (Part::Meter, peer) => self.meters.push(RemoteMeter::new(peer)),
                 (Part::Producer, peer) => self.producer = Some(peer),
             }
         }
