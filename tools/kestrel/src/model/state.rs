@@ -50,21 +50,32 @@ impl By {
     }
 }
 
-/// Where the tasks were at the start.
+/// Where the tasks were at the start. Each stretch of projects has its own lists, so that threads share the work.
 pub struct Index {
-    by_assignee: Lists,
-    by_label: Lists,
+    by_assignee: Vec<Lists>,
+    by_label: Vec<Lists>,
 }
 
 impl Index {
+    const STRETCHES: u32 = 4;
+
     pub fn new(world: &World) -> Index {
-        let lists = |by: By, keys| {
-            Lists::new(keys, || world.tasks_in(0..world.project_count()).map(|task| (by.key(&task), task.id)))
+        let edge =
+            |stretch: u32| (world.project_count().div_ceil(Self::STRETCHES) * stretch).min(world.project_count());
+        let lists = |by: By, keys, stretch| {
+            Lists::new(keys, || {
+                world.tasks_in(edge(stretch)..edge(stretch + 1)).map(|task| (by.key(&task), task.id))
+            })
         };
         std::thread::scope(|scope| {
-            let by_label = scope.spawn(|| lists(By::Label, world.labels));
-            let by_assignee = lists(By::Assignee, world.users.cold.end);
-            Index { by_assignee, by_label: by_label.join().expect("indexing does not panic") }
+            let start = |(by, keys)| -> Vec<_> {
+                (0..Self::STRETCHES).map(|stretch| scope.spawn(move || lists(by, keys, stretch))).collect()
+            };
+            let [by_assignee, by_label] =
+                [(By::Assignee, world.users.cold.end), (By::Label, world.labels)].map(start).map(|threads| {
+                    threads.into_iter().map(|it| it.join().expect("indexing does not panic")).collect()
+                });
+            Index { by_assignee, by_label }
         })
     }
 }
@@ -126,10 +137,12 @@ impl<'a> State<'a> {
     }
 
     pub fn tasks(&self, by: By, key: u32) -> Vec<Task> {
-        let mut ids = match by {
+        let listed =
+            |stretches: &[Lists]| stretches.iter().flat_map(|lists| lists.get(key)).copied().collect();
+        let mut ids: Vec<u32> = match by {
             By::Project => self.world.task_ids(key).collect(),
-            By::Assignee => self.index.by_assignee.get(key).to_vec(),
-            By::Label => self.index.by_label.get(key).to_vec(),
+            By::Assignee => listed(&self.index.by_assignee),
+            By::Label => listed(&self.index.by_label),
         };
         if let Some(arrived) = self.arrived.get(&(by, key)) {
             ids.extend(arrived);

@@ -92,6 +92,8 @@ impl Stage {
         let start_real = || RealClients::start(self.deployment.nodes[0], secret, subscriptions);
         let real = (self.options.real_clients > 0).then(start_real).transpose()?;
         let (faults, seconds) = self.plan_faults();
+        // A meter that is late at second 0 would otherwise bring the CPU of the gathering into the run.
+        self.read_meters().await?;
         let start = now() + WARM_UP + SECOND / 2;
         let end = start / SECOND + 1 + i64::from(self.load.profile.seconds);
         self.say(format!("the measured run is over by {end}, in seconds since 1970"));
