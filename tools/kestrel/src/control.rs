@@ -1,5 +1,6 @@
 //! The connection between the coordinator and the processes that join a run. It carries load and results.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -21,6 +22,7 @@ pub enum Part {
 
 pub struct Peer {
     stream: TcpStream,
+    pub host: IpAddr,
     /// What to add to the joining process's clock to get the coordinator's.
     pub clock_offset: i64,
     /// The most by which that can be wrong: half of the best round trip.
@@ -30,7 +32,7 @@ pub struct Peer {
 impl Peer {
     fn new(stream: TcpStream) -> Result<Peer> {
         stream.set_nodelay(true)?;
-        Ok(Peer { stream, clock_offset: 0, clock_error: i64::MAX })
+        Ok(Peer { host: stream.peer_addr()?.ip(), stream, clock_offset: 0, clock_error: i64::MAX })
     }
 
     /// Waits for the coordinator, which may start later.
@@ -59,7 +61,7 @@ impl Peer {
             }
         }
         // On one machine there is one clock.
-        if peer.stream.peer_addr()?.ip().is_loopback() {
+        if peer.host.is_loopback() {
             (peer.clock_error, peer.clock_offset) = (0, 0);
         }
         let offset = peer.clock_offset;

@@ -101,9 +101,11 @@ struct Exchange {
 impl Follower {
     pub fn new(shared: &Rc<Shared>, subscription: Subscription, habit: Habit) -> Follower {
         let mut random = shared.random.borrow_mut();
-        let shared_choice = foldhash::quality::FixedState::default().hash_one(subscription);
-        let mut preference =
-            Random::new(if shared.assignment.affinity { shared_choice } else { random.bits() }, 0);
+        let mut preference = if shared.assignment.affinity {
+            shared_preference(subscription)
+        } else {
+            Random::new(random.bits(), 0)
+        };
         Follower {
             shared: shared.clone(),
             subscription,
@@ -349,6 +351,11 @@ impl Follower {
             Behind::Resuming => progress.add(Count::Woke, (self.habit == Habit::Sleeps).into()),
         }
     }
+}
+
+/// Its draws are the nodes that all clients of a subscription try, in order.
+pub fn shared_preference(subscription: Subscription) -> Random {
+    Random::new(foldhash::quality::FixedState::default().hash_one(subscription), 0)
 }
 
 /// Syncs a subscription, and returns what opens one more idle event stream on it each time it is called.

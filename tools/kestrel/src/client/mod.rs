@@ -8,4 +8,4 @@ pub mod real;
 pub mod records;
 pub mod worker;
 
-pub use follower::idle_connection;
+pub use follower::{idle_connection, shared_preference};

@@ -60,8 +60,9 @@ impl Index {
     const STRETCHES: u32 = 4;
 
     pub fn new(world: &World) -> Index {
-        let edge =
-            |stretch: u32| (world.project_count().div_ceil(Self::STRETCHES) * stretch).min(world.project_count());
+        let edge = |stretch: u32| {
+            (world.project_count().div_ceil(Self::STRETCHES) * stretch).min(world.project_count())
+        };
         let lists = |by: By, keys, stretch| {
             Lists::new(keys, || {
                 world.tasks_in(edge(stretch)..edge(stretch + 1)).map(|task| (by.key(&task), task.id))

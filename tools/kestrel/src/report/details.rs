@@ -29,6 +29,7 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
             "serve_nodes": results.serve_nodes,
             "store_nodes": results.store_nodes,
             "balancer_prefers_a_node": !options.no_affinity,
+            "clients_beside_nodes": options.hosts.clients_beside_nodes,
             "clock_error_ms": results.clock_error as f64 / 1e3,
             "seconds_to_sync_all": round(results.gathered_seconds),
             "cold_start": options.cold_start,

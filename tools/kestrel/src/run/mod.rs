@@ -6,6 +6,7 @@ pub mod faults;
 mod gather;
 pub mod options;
 
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
@@ -17,11 +18,11 @@ use tokio::net::TcpListener;
 
 use self::deployment::{Deployment, processes_for};
 use self::options::Options;
-use crate::client::idle_connection;
 use crate::client::records::Assignment;
+use crate::client::{idle_connection, shared_preference};
 use crate::control::{Part, Peer};
 use crate::meter::{Meter, RemoteMeter, usage_of};
-use crate::model::crowd::{Crowd, Subscription};
+use crate::model::crowd::{Crowd, Habit, Subscription};
 use crate::model::profile::Profile;
 use crate::model::world::World;
 use crate::postgres::{Database, ENGINE_ROLES};
@@ -165,17 +166,35 @@ impl Stage {
         Ok(usage.map(|usage| usage.resident_bytes))
     }
 
+    /// Each worker's clients.
+    fn deal_clients(&self) -> Result<Vec<Vec<(Subscription, Habit)>>> {
+        let candidates = |node: &SocketAddr| -> Vec<_> {
+            let may_hold = |worker: &usize| {
+                !self.options.hosts.clients_beside_nodes || self.workers[*worker].host == node.ip()
+            };
+            (0..self.workers.len()).filter(may_hold).collect()
+        };
+        let candidates: Vec<_> = self.deployment.nodes.iter().map(candidates).collect();
+        let mut hands = vec![Vec::new(); self.workers.len()];
+        for client in &self.load.crowd.clients {
+            let candidates = &candidates[shared_preference(client.0).below(candidates.len())];
+            let least_busy = candidates.iter().min_by_key(|worker| hands[**worker].len());
+            hands[*least_busy.context("a serve node has no worker on its host")?].push(*client);
+        }
+        Ok(hands)
+    }
+
     /// Returns how many seconds it took until every client was current.
     async fn gather_crowd(&mut self) -> Result<f64> {
-        let (crowd, workers) = (&self.load.crowd, self.workers.len());
-        for (index, worker) in self.workers.iter_mut().enumerate() {
+        let (crowd, workers, hands) = (&self.load.crowd, self.workers.len(), self.deal_clients()?);
+        for (index, (worker, clients)) in self.workers.iter_mut().zip(hands).enumerate() {
             let assignment = Assignment {
                 index,
                 seed: self.load.world.seed,
                 nodes: self.deployment.nodes.clone(),
                 affinity: !self.options.no_affinity,
                 secret: self.options.hosts.secret.clone(),
-                clients: crowd.clients.iter().copied().skip(index).step_by(workers).collect(),
+                clients,
                 unread: crowd.unread.iter().copied().skip(index).step_by(workers).collect(),
                 churn_per_second: self.load.profile.churn_per_second() / workers as f64,
                 arrivals_at_once: if self.options.cold_start {

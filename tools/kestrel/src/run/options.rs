@@ -80,6 +80,9 @@ pub struct Hosts {
     /// Wait for a `kestrel-producer`, instead of starting Postgres.
     #[arg(long)]
     pub remote_producer: bool,
+    /// Give each client to a worker on the host of the node that it prefers, to leave out the clients' network.
+    #[arg(long, conflicts_with = "no_affinity")]
+    pub clients_beside_nodes: bool,
 }
 
 fn resolve(address: &str) -> std::io::Result<SocketAddr> {
