@@ -185,11 +185,13 @@ impl<'a> Run<'a> {
     }
 
     fn watch_cores(&self) -> impl Fn() -> Busy + use<'a> {
-        let parts = [&self.cores.server, &self.cores.postgres, &self.cores.clients];
-        let (started, before) = (Instant::now(), parts.map(|cores| busy_seconds(cores)));
+        let (server, postgres) = (self.pids.clone(), &self.cores.postgres);
+        // Postgres's backends come and go, so its cores are watched instead.
+        let used = move || [cpu_seconds(&server), busy_seconds(postgres), cpu_seconds(&[std::process::id()])];
+        let (started, before) = (Instant::now(), used());
         move || {
-            let seconds = started.elapsed().as_secs_f64();
-            std::array::from_fn(|part| (busy_seconds(parts[part]) - before[part]) / seconds)
+            let (seconds, after) = (started.elapsed().as_secs_f64(), used());
+            std::array::from_fn(|part| (after[part] - before[part]) / seconds)
         }
     }
 }

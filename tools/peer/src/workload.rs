@@ -40,7 +40,9 @@ const DATA: &str = "
 /// Latency counts from this time, which is just before the commit.
 const NOW: &str = "(date_part('epoch', clock_timestamp()) * 1e6)::bigint";
 
-const WRITERS: usize = 64;
+/// Each connection waits for the disk at every commit, so a higher rate needs more of them.
+const COMMITS_PER_WRITER: u32 = 200;
+const MAX_WRITERS: u32 = 256;
 /// Consecutive writes share a connection, so that its backend wakes once for all of them.
 const RUN: usize = 4;
 const PIPELINE: usize = 256;
@@ -51,6 +53,7 @@ pub async fn load() -> Result<Postgres> {
     let options = PostgresOptions::default()
         .set("fsync", "on")
         .set("full_page_writes", "off")
+        .set("max_connections", MAX_WRITERS + 100)
         .set("shared_buffers", "4GB")
         .set("max_wal_size", "16GB")
         .set("checkpoint_timeout", "30min");
@@ -81,7 +84,8 @@ pub async fn answer(client: &Client, user: u32) -> Result<u64> {
 
 /// Commits single-row edits over the first `tasks`, each sent when it is due whatever became of the others.
 pub async fn write(url: &str, tasks: u32, rate: u32, seconds: u32) -> Result<Vec<Edit>> {
-    let writers = try_join_all((0..WRITERS).map(|_| connect_writer(url))).await?;
+    let connections = (rate / COMMITS_PER_WRITER).clamp(4, MAX_WRITERS);
+    let writers = try_join_all((0..connections).map(|_| connect_writer(url))).await?;
     let (lanes, writing): (Vec<_>, Vec<_>) = (writers.into_iter())
         .map(|(client, statement)| {
             let (lane, ids) = mpsc::unbounded();
@@ -95,7 +99,7 @@ pub async fn write(url: &str, tasks: u32, rate: u32, seconds: u32) -> Result<Vec
                 std::thread::sleep(Duration::from_millis(1));
             }
             let id = u64::from(count) * STRIDE % u64::from(tasks);
-            if lanes[count as usize / RUN % WRITERS].unbounded_send(id as i32).is_err() {
+            if lanes[count as usize / RUN % lanes.len()].unbounded_send(id as i32).is_err() {
                 return;
             }
         }

@@ -33,12 +33,9 @@ const schema = createSchema({
   ],
 })
 
-const joins = process.env.FLIP ? { flip: true } : undefined
 const tasksOf = (user) =>
-  createBuilder(schema).tasks.whereExists(
-    'project',
-    (project) => project.whereExists('members', (member) => member.where('user_id', user), joins),
-    joins,
+  createBuilder(schema).tasks.whereExists('project', (project) =>
+    project.whereExists('members', (member) => member.where('user_id', user)),
   )
 
 createServer(async (request, response) => {
