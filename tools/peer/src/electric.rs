@@ -40,15 +40,13 @@ pub async fn follow(port: u16, user: u32, replica: &Mutex<Replica>) -> Result<()
                 Ok(())
             };
             connection.read(&mut response, take).await?;
-            if live {
-                apply_events(&mut body, &mut replica.lock())?;
+            if live && let Some(end) = memchr::memrchr(b'\n', &body) {
+                let unfinished = body.split_off(end + 1);
+                replica.lock().receive(std::mem::replace(&mut body, unfinished), apply_events)?;
             }
         }
         ensure!(!live, "the stream ended");
-        let mut replica = replica.lock();
-        serde_json::from_slice::<Vec<Message>>(&body)?
-            .iter()
-            .try_for_each(|each| apply(each, &mut replica))?;
+        replica.lock().receive(body, apply_page)?;
     }
 }
 
@@ -57,20 +55,19 @@ fn place_after(head: Head) -> Result<String> {
     Ok(format!("handle={}&offset={}", head.handle.context("no handle")?, head.offset.context("no offset")?))
 }
 
-/// Leaves the last line if it is not all there.
-fn apply_events(body: &mut Vec<u8>, replica: &mut Replica) -> Result<()> {
-    let whole = memchr::memrchr(b'\n', body).unwrap_or(0);
-    for event in str::from_utf8(&body[..whole])?.lines().filter_map(|line| line.strip_prefix("data:")) {
-        apply(&serde_json::from_str(event)?, replica)?;
-    }
-    body.drain(..whole);
-    Ok(())
+fn apply_page(page: &str, at: i64, replica: &mut Replica) -> Result<()> {
+    serde_json::from_str::<Vec<Message>>(page)?.iter().try_for_each(|message| apply(message, at, replica))
 }
 
-fn apply(message: &Message, replica: &mut Replica) -> Result<()> {
+fn apply_events(lines: &str, at: i64, replica: &mut Replica) -> Result<()> {
+    let mut events = lines.lines().filter_map(|line| line.strip_prefix("data:"));
+    events.try_for_each(|event| apply(&serde_json::from_str(event)?, at, replica))
+}
+
+fn apply(message: &Message, at: i64, replica: &mut Replica) -> Result<()> {
     match message.headers.operation.or(message.headers.control) {
         Some("insert" | "update") => replica.put(&message.value),
-        Some("up-to-date") => replica.show(kestrel::now()),
+        Some("up-to-date") => replica.show(at),
         Some("snapshot-end") => Ok(()),
         other => bail!("nothing in this workload calls for {other:?}"),
     }

@@ -106,8 +106,8 @@ async fn measure(options: &Options, cores: &Cores, contender: Contender, users: 
 
     let mut storms = Vec::new();
     for number in 0..options.storms {
-        let (seconds, busy) = run.storm(number).await?;
-        println!("  storm {seconds:.3} s, {}", in_use(busy));
+        let seconds = run.storm(number).await?;
+        println!("  storm {seconds:.3} s");
         storms.push(format!("{seconds:.3}"));
     }
     Ok(format!("{sync:.2} | {} | {} | {memory} | {}", sustained[0], sustained[1], storms.join(", ")))

@@ -51,8 +51,12 @@ pub struct Edit {
     pub at: i64,
 }
 
+/// Applies what arrived at a time.
+type Parser = fn(&str, i64, &mut Replica) -> Result<()>;
+
 #[derive(Default)]
 pub struct Replica {
+    unparsed: Vec<(Vec<u8>, i64, Parser)>,
     rows: HashMap<u32, (u32, Row)>,
     /// Tasks and their versions that have arrived, but that a client could not show yet.
     pending: Vec<(u32, u32)>,
@@ -62,6 +66,19 @@ pub struct Replica {
 }
 
 impl Replica {
+    /// After the first sync this only notes the time, so that no client's parsing delays another's receipt.
+    pub fn receive(&mut self, bytes: Vec<u8>, parser: Parser) -> Result<()> {
+        self.unparsed.push((bytes, kestrel::now(), parser));
+        if self.size.0 == 0 { self.parse().map(drop) } else { Ok(()) }
+    }
+
+    pub fn parse(&mut self) -> Result<&Replica> {
+        for (bytes, at, parser) in std::mem::take(&mut self.unparsed) {
+            parser(str::from_utf8(&bytes)?, at, self)?;
+        }
+        Ok(self)
+    }
+
     /// Inserts a task, or overwrites the cells that are given.
     pub fn put(&mut self, cells: &Cells) -> Result<()> {
         let task: u32 = text(cells.id).context("a row without an id")?.parse()?;

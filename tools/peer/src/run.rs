@@ -85,29 +85,26 @@ impl<'a> Run<'a> {
                 }
             });
         }
-        self.time_until_size(TASKS_PER_TEAM, started, busy).await
+        let (seconds, busy) = (self.time_until_size(TASKS_PER_TEAM, started).await?, busy());
+        self.check().await?;
+        Ok((seconds, busy))
     }
 
     /// Seconds from the commit until the last client has the project. Earlier storms' projects stay.
-    pub async fn storm(&mut self, number: u32) -> Result<(f64, Busy)> {
+    pub async fn storm(&mut self, number: u32) -> Result<f64> {
         let committed = workload::storm(&self.postgres, number).await?;
         let size = TASKS_PER_TEAM + (number + 1) * TASKS_PER_PROJECT;
-        self.time_until_size(size, committed, self.watch_cores()).await
+        let seconds = self.time_until_size(size, committed).await?;
+        self.check().await?;
+        Ok(seconds)
     }
 
-    async fn time_until_size(
-        &mut self,
-        size: u32,
-        since: i64,
-        busy: impl Fn() -> Busy,
-    ) -> Result<(f64, Busy)> {
+    async fn time_until_size(&mut self, size: u32, since: i64) -> Result<f64> {
         for user in 0..self.replicas.len() {
             self.wait_for(user, |replica| replica.size.0 == size).await?;
         }
-        let busy = busy();
         let last = self.replicas.iter().map(|replica| replica.lock().size.1).max().unwrap_or(since);
-        self.check().await?;
-        Ok(((last - since) as f64 / 1e6, busy))
+        Ok((last - since) as f64 / 1e6)
     }
 
     pub async fn write(&mut self, rate: u32, seconds: u32) -> Result<Step> {
@@ -149,7 +146,7 @@ impl<'a> Run<'a> {
 
     async fn wait_for(&mut self, user: usize, reached: impl Fn(&Replica) -> bool) -> Result<()> {
         let started = Instant::now();
-        while !reached(&self.replicas[user].lock()) {
+        while !reached(self.replicas[user].lock().parse()?) {
             if let Some(ended) = self.clients.try_join_next() {
                 bail!("a client has failed: {:?}", ended?);
             }
@@ -202,7 +199,7 @@ async fn check_teams(url: String, teams: Vec<(Vec<Arc<Mutex<Replica>>>, u32)>) -
         let user = team * USERS_PER_TEAM;
         let truth = workload::answer(&client, user).await?;
         ensure!(
-            members.iter().all(|member| member.lock().digest() == truth),
+            members.iter().all(|member| member.lock().parse().is_ok_and(|held| held.digest() == truth)),
             "wrong rows in user {user}'s team"
         );
     }

@@ -41,13 +41,13 @@ const DATA: &str = "
 const NOW: &str = "(date_part('epoch', clock_timestamp()) * 1e6)::bigint";
 
 /// Each connection waits for the disk at every commit, so a higher rate needs more of them.
-const COMMITS_PER_WRITER: u32 = 200;
+const COMMITS_PER_WRITER: u32 = 100;
 const MAX_WRITERS: u32 = 256;
 /// Consecutive writes share a connection, so that its backend wakes once for all of them.
 const RUN: usize = 4;
 const PIPELINE: usize = 256;
-/// Coprime with every number of tasks, so writes visit them all in turn, each in another team than the last.
-const STRIDE: u64 = 1_000_003;
+/// A prime, so writes visit every task in turn. Its remainders are large, so they are spread over the teams.
+const STRIDE: u64 = 2_654_435_761;
 
 pub async fn load() -> Result<Postgres> {
     let options = PostgresOptions::default()
@@ -98,13 +98,16 @@ pub async fn write(url: &str, tasks: u32, rate: u32, seconds: u32) -> Result<Vec
             while started.elapsed() < Duration::from_secs(count.into()) / rate {
                 std::thread::sleep(Duration::from_millis(1));
             }
-            let id = u64::from(count) * STRIDE % u64::from(tasks);
-            if lanes[count as usize / RUN % lanes.len()].unbounded_send(id as i32).is_err() {
+            if lanes[count as usize / RUN % lanes.len()].unbounded_send(nth_task(count, tasks)).is_err() {
                 return;
             }
         }
     });
     Ok(try_join_all(writing).await?.into_iter().collect::<Result<Vec<_>>>()?.concat())
+}
+
+fn nth_task(count: u32, tasks: u32) -> i32 {
+    (u64::from(count) * STRIDE % u64::from(tasks)) as i32
 }
 
 async fn connect_writer(url: &str) -> Result<(Client, Statement)> {
@@ -128,4 +131,21 @@ async fn edit_each(
         Ok(Edit { task: id as u32, version: row.get::<_, i32>(0) as u32, at: row.get(1) })
     };
     ids.map(edit).buffer_unordered(PIPELINE).try_collect().await
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// Writes that bunch in one team share their trips to its sockets, which flatters an engine.
+    #[test]
+    fn neighbouring_writes_reach_different_teams() {
+        for teams in [40, 200, 1_000] {
+            let team_of = |count| nth_task(count, teams * TASKS_PER_TEAM) as u32 / TASKS_PER_TEAM;
+            let reached: BTreeSet<_> = (0..teams / 4).map(team_of).collect();
+            assert!(reached.len() as u32 >= teams / 5, "{} of {teams}", reached.len());
+        }
+    }
 }

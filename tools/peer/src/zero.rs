@@ -110,7 +110,7 @@ pub async fn follow(port: u16, user: u32, replica: &Mutex<Replica>) -> Result<()
             "pokeStart" => ensure!(body["baseCookie"] == cookie, "a gap after {cookie}: {body}"),
             "pokeEnd" if body["cancel"] == true => poke.clear(),
             "pokeEnd" => {
-                apply(&std::mem::take(&mut poke), &mut replica.lock())?;
+                replica.lock().receive(std::mem::take(&mut poke), apply)?;
                 cookie = body["cookie"].clone();
             }
             _ => bail!("{kind}: {body}"),
@@ -118,14 +118,14 @@ pub async fn follow(port: u16, user: u32, replica: &Mutex<Replica>) -> Result<()
     }
 }
 
-fn apply(poke: &[u8], replica: &mut Replica) -> Result<()> {
-    let parts: Vec<Part> = serde_json::from_str(str::from_utf8(poke)?)?;
+fn apply(poke: &str, at: i64, replica: &mut Replica) -> Result<()> {
+    let parts: Vec<Part> = serde_json::from_str(poke)?;
     // Zero also sends the projects and memberships, since its clients run the query again.
     for patch in parts.iter().flat_map(|part| &part.rows).filter(|patch| patch.table == "tasks") {
         ensure!(patch.op == "put", "nothing in this workload calls for {}", patch.op);
         replica.put(&patch.value)?;
     }
-    replica.show(kestrel::now())
+    replica.show(at)
 }
 
 /// The client's schema and its query, which travel in the handshake.
