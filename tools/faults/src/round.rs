@@ -9,7 +9,7 @@ use sv_checker::{Disturbance, Entry, Kind, Limits, Nodes, Record, Recorder, Repo
 use sv_testbed::Postgres;
 use tokio::time::{sleep, timeout};
 
-use crate::plan::{Episode, Fault, NODES};
+use crate::plan::{Episode, Fault, NODES, Node};
 use crate::workload::Workload;
 use crate::world::World;
 
@@ -100,9 +100,14 @@ impl Round {
             sleep(episode.duration / 10).await;
         }
         sleep(episode.duration).await;
-        // A store node that is told to stop waits while it has the only copy, so that comes last.
+        // A store node that is told to stop waits while it has the only copy, so that comes last. The other
+        // roles must stop whatever else is wrong, so they come first.
         let mut order: Vec<_> = episode.faults.iter().rev().copied().collect();
-        order.sort_by_key(|fault| matches!(fault, Fault::Restart(_)));
+        order.sort_by_key(|fault| match fault {
+            Fault::Restart(Node::Store(_)) => 2,
+            Fault::Restart(_) => 0,
+            _ => 1,
+        });
         for fault in order {
             self.world.heal(fault).await.with_context(|| format!("healing {fault:?}"))?;
         }

@@ -77,9 +77,9 @@ impl Workload {
             15 => tasks(
                 "label_id = $1 % 500 AND assignee_id IN (SELECT user_id FROM team_members WHERE team_id = 0)",
             ),
-            // Postgres scans the whole table for this one, so the oracle can afford only a few.
-            16 if user.is_multiple_of(8) => tasks(&format!("assignee_id = $1 OR project_id IN {visible}")),
-            16 => Query { full_replica: true, ..tasks(&format!("project_id IN {visible} AND priority > 2")) },
+            16 => {
+                Query { full_replica: true, ..tasks(&format!("assignee_id = $1 OR project_id IN {visible}")) }
+            }
             17 => tasks(&format!("assignee_id = $1 AND project_id NOT IN {visible}")),
             _ if user.is_multiple_of(10) => tasks("priority > 8 AND id % 50 < $1 % 3 + 1"),
             _ => Query::new("team_members", &format!("team_id > 0 AND team_id IN ({TEAMS_OF_USER})"))
