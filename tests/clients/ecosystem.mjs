@@ -149,6 +149,7 @@ await allCatchUp("an optimistic insert")
 for (const check of await Promise.all(confirmations)) check()
 for (const follower of followers) {
   judge(follower)
+  assert(!follower.cutNext, `no response to ${follower.name} was cut short`)
   assert.equal(refetches(follower), 1, `${follower.name} must refetch once`)
   if (follower.name !== "crowd") console.log(`${follower.name} showed ${follower.shown.length} of ${results.length} results`)
 }

@@ -18,6 +18,7 @@ const COLUMNS: [&str; 7] = ["x", "y", "word", "amount", "flag", "tags", "note"];
 const QUERIES: usize = 40;
 const WRITERS: usize = 2;
 const TRANSACTIONS_EACH: usize = 70;
+const FILLERS: u64 = 50;
 
 /// Values come from small ranges, so that rows often meet each other.
 struct Dice {
@@ -68,6 +69,10 @@ impl Dice {
         statements
             .push("CREATE TABLE ballast AS SELECT generate_series(1, 1000) AS id, '' AS load".to_owned());
         statements.push("ALTER TABLE ballast ADD PRIMARY KEY (id)".to_owned());
+        statements.push(format!(
+            "CREATE TABLE filler (id int PRIMARY KEY, load text DEFAULT repeat('x', 4096));
+             INSERT INTO filler SELECT generate_series(1, {FILLERS})"
+        ));
         statements.join(";")
     }
 
@@ -229,6 +234,12 @@ async fn run(seed: u64) -> Result<()> {
         }
         scene.crowd.add_later(scene.nodes.client(query, Transport::Sse), delay());
     }
+    // `--held-bytes` must fit the largest scan, and then it may fit everything. These crowd the other rows out.
+    let evicts = seed % 5 == 2;
+    for id in (1..=FILLERS).filter(|_| evicts) {
+        let client = scene.nodes.client(&Query::new("filler", "id = $1").param(id), Transport::Sse);
+        scene.crowd.add_later(client, Duration::from_millis(30 * id));
+    }
     let scripts = (0..WRITERS).map(|_| (0..TRANSACTIONS_EACH).map(|_| dice.transaction()).collect());
     let writing = futures::future::try_join_all(scripts.map(|script| write(&scene.postgres, script)));
     let killing = async {
@@ -242,6 +253,9 @@ async fn run(seed: u64) -> Result<()> {
 
     let end = scene.finish_history().await?;
     let clients = std::mem::take(&mut scene.crowd).finish(end, PATIENCE).await?;
+    if evicts {
+        assert!(scene.engine.metric("sharedview_store_evictions_total").await? > 0.0, "nothing was evicted");
+    }
     // Resumes come from memory, or after a restart from the store alone.
     if seed % 4 < 2 {
         scene.engine.restart().await?;

@@ -30,10 +30,10 @@ const reporters = shapes.map((params, index) => {
   return report
 })
 
-// After an outage a client backs off for up to 32 s. It gets as long to come back as the crowd does.
+// After an outage a client backs off for up to 32 s. The crowd is current by now, so nothing else holds it up.
 process.on('SIGTERM', async () => {
   if (behind.size > 0) console.log(`waiting for ${behind.size} that are backing off`)
-  const deadline = Date.now() + 90_000
+  const deadline = Date.now() + 45_000
   while (behind.size > 0 && Date.now() < deadline) await new Promise((resolve) => setTimeout(resolve, 100))
   reporters.forEach((report) => report(true))
   process.exit()
