@@ -50,3 +50,19 @@ Rows that borrow from their batch were not tried, since one row in a view would 
 **Fuzzing.** `tests/fuzz.rs` mutates behind valid checksums. Ten million batches (1.5 million of them still decoded) and
 200,000 saved logs gave no panic, and no batch allocated over 54 KB. The true bound is linear but steep: LZ4 can expand 255 times,
 and the smallest change about 20 times more.
+
+## What a write that concerns nobody costs a serve node
+
+The aim is 0.05 core for 25,000 changes a second. A profile put a quarter of the time in decoding and freeing rows, 15% in
+building keys, and 15% in waking threads. So rows are now left as slices of their decompressed batch, and a one-column key is
+copied from the row as it lies. Six serve nodes with 500 subscriptions each, two alternating runs, on a fully busy machine:
+
+| | cores a node |
+|---|--:|
+| Each row copied out of its batch | 0.063, 0.057 |
+| **Rows as slices** | 0.053, 0.053 |
+| The same with `--threads 1` | 0.045, 0.045 |
+
+I expected a third off and got a tenth: what is left is spread thinly over decompression, cache misses and wake-ups.
+Separate columns of keys, so that rows need not even be decompressed, were not built. The keys that a node routes on depend on
+its plans, so ingest would have to write a column for every arrangement, and decompression is under 8% of the profile.

@@ -70,6 +70,8 @@ const FORMAT: u8 = 1;
 const CHECKSUM_BYTES: usize = 8;
 /// LZ4 cannot expand its input by more than this, so a larger claimed size is a lie.
 const MAX_EXPANSION: usize = 255;
+/// No more room than this is made for a list before its items have been seen.
+const TRUSTED_COUNT: usize = 1024;
 
 impl Batch {
     /// The part after `mark`, which must lie in `from..=to`. Two ingesters may cut batches differently.
@@ -113,9 +115,29 @@ impl Batch {
             if !intact || size > block.len() * MAX_EXPANSION {
                 return None;
             }
-            postcard::from_bytes::<Batch>(&lz4_flex::decompress(block, size).ok()?).ok()
+            Batch::parse(&lz4_flex::decompress(block, size).ok()?.into()).ok()
         };
         decode().filter(Batch::is_well_formed).ok_or(DecodeError::Damaged)
+    }
+
+    /// Reads what the derived `Serialize` wrote, but leaves the rows where they lie: every node reads every
+    /// batch, and wants almost none of them. Whoever keeps a row must take [`Row::detached`].
+    fn parse(bytes: &Bytes) -> postcard::Result<Batch> {
+        let input = &mut postcard::Deserializer::from_bytes(bytes);
+        let row = |encoded: Option<&[u8]>| encoded.map(|encoded| Row::from_encoded(bytes.slice_ref(encoded)));
+        let (epoch, from, to, count): (_, _, _, usize) = Deserialize::deserialize(&mut *input)?;
+        let mut transactions = Vec::with_capacity(count.min(TRUSTED_COUNT));
+        for _ in 0..count {
+            let (position, xid, committed_at, catalog, count): (_, _, _, _, usize) =
+                Deserialize::deserialize(&mut *input)?;
+            let mut changes = Vec::with_capacity(count.min(TRUSTED_COUNT));
+            for _ in 0..count {
+                let (table, old, new) = Deserialize::deserialize(&mut *input)?;
+                changes.push(Change { table, old: row(old), new: row(new) });
+            }
+            transactions.push(Transaction { position, xid, committed_at, catalog, changes });
+        }
+        Ok(Batch { epoch, from, to, transactions })
     }
 
     /// Readers rely on these without checking.

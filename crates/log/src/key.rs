@@ -52,6 +52,7 @@ impl Key {
     }
 
     /// The inverse of [`Key::encoded`].
+    #[inline]
     pub fn from_encoded(encoded: &[u8]) -> Key {
         Key(SmallVec::from_slice(encoded))
     }
@@ -88,7 +89,12 @@ impl fmt::Debug for Key {
 pub struct KeySpec(pub Vec<(Slot, KeyForm)>);
 
 impl KeySpec {
+    #[inline]
     pub fn key(&self, row: &Row) -> Key {
+        // Routing does this several times for every write, nearly always on one plain column.
+        if let [(slot, KeyForm::Verbatim)] = self.0[..] {
+            return Key::from_encoded(row.encoded_cell(slot));
+        }
         Key::new(self.0.iter().map(|(slot, form)| row.cell(*slot).map(|text| form.canonical(text))))
     }
 }

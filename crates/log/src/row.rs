@@ -30,6 +30,11 @@ impl Row {
         Row(encoded)
     }
 
+    /// A copy that does not keep alive the batch or block that this row may be a slice of.
+    pub fn detached(&self) -> Row {
+        Row(Bytes::copy_from_slice(&self.0))
+    }
+
     pub fn encoded(&self) -> &[u8] {
         &self.0
     }
@@ -41,6 +46,18 @@ impl Row {
     /// A slot past the end is NULL: the row is older than the column.
     pub fn cell(&self, slot: Slot) -> Cell<'_> {
         self.cells().nth(slot.into()).flatten()
+    }
+
+    /// The cell as it is encoded, here and in a key.
+    #[inline]
+    pub(crate) fn encoded_cell(&self, slot: Slot) -> &[u8] {
+        let mut cells = self.cells();
+        let before = (0..slot).all(|_| cells.next().is_some());
+        let start = cells.0;
+        match cells.next() {
+            Some(_) if before => &start[..start.len() - cells.0.len()],
+            _ => &[0],
+        }
     }
 
     /// This row with every cell outside `slots` (ascending) set to NULL.
@@ -109,6 +126,7 @@ mod tests {
         let row = Row::new(cells);
         assert!(row.cells().eq(cells));
         assert_eq!(row.cell(9), None);
+        assert!((0..6).all(|slot| Cells(row.encoded_cell(slot)).eq([row.cell(slot)])));
         assert!(row.keep(&[2]).cells().eq([None, None, Some(&b""[..])]));
     }
 }

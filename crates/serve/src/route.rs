@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use sv_log::{Batch, Change, Key, Mark, Transaction};
+use sv_log::{Batch, Change, Key, Mark, Row, Transaction};
 use sv_views::{PathId, PlanId, Touch, ViewChange};
 
 use crate::Candidate;
@@ -50,8 +50,10 @@ impl State {
     }
 
     fn route_change(&mut self, transaction: &Transaction, change: &Change, scanned: &mut Scanned) {
-        let candidate =
-            || Candidate::new(transaction.position, transaction.xid, change.old.clone(), change.new.clone());
+        let candidate = || {
+            let [old, new] = [&change.old, &change.new].map(|row| row.as_ref().map(Row::detached));
+            Candidate::new(transaction.position, transaction.xid, old, new)
+        };
         for at in 0..self.routing.plans_on(change.table).len() {
             let plan = self.routing.plans_on(change.table)[at];
             if self.routing.plan(plan).is_some_and(|plan| plan.is_scan()) {
