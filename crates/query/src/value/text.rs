@@ -9,6 +9,11 @@ use crate::EvalError;
 const UNSETTLED: EvalError =
     EvalError("the case of a letter in the text depends on the source's version of Unicode");
 
+const TOO_COSTLY: EvalError = EvalError("the LIKE pattern is too costly to match against the text");
+/// A match may take so many steps for each byte of text and pattern, and the spare ones besides.
+const LIKE_STEPS_PER_BYTE: usize = 64;
+const LIKE_SPARE_STEPS: usize = 1 << 16;
+
 fn is_c(locale: &str) -> bool {
     matches!(locale, "C" | "POSIX")
 }
@@ -90,10 +95,12 @@ fn simple_upper(letter: char) -> char {
 }
 
 /// On a mismatch only the last `%` needs to take another character, so no pattern takes exponential time.
+/// One that nearly matches everywhere takes quadratic time, while every other subscriber waits, so it fails.
 pub fn like(text: &str, pattern: &str, escape: Option<char>) -> Evaluated<bool> {
+    let steps = LIKE_STEPS_PER_BYTE * (text.len() + pattern.len()) + LIKE_SPARE_STEPS;
     let (mut text, mut pattern) = (text.chars(), pattern.chars());
     let mut last_wildcard = None;
-    loop {
+    for _ in 0..steps {
         let matched = match pattern.next() {
             None if text.as_str().is_empty() => return Ok(true),
             None => false,
@@ -115,5 +122,19 @@ pub fn like(text: &str, pattern: &str, escape: Option<char>) -> Evaluated<bool> 
             }
             (text, pattern) = (taken.clone(), rest.clone());
         }
+    }
+    Err(TOO_COSTLY)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_long_pattern_that_nearly_matches_everywhere_fails() {
+        let text = "a".repeat(20_000);
+        let run = |letter: &str, length| like(&text, &format!("%{}b%", letter.repeat(length)), None);
+        assert_eq!((run("a", 60), run("_", 60), run("c", 5000)), (Ok(false), Ok(false), Ok(false)));
+        assert_eq!(run("a", 5000), Err(TOO_COSTLY));
     }
 }
