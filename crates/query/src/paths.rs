@@ -2,16 +2,19 @@
 //! that can change, so that every node makes the same one for every subscriber.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
 use sv_log::{Column, Key, KeySpec, Table, TypeKind};
 
 use crate::expr::{Expr, Op};
-use crate::{Keys, Select};
+use crate::{Keys, Select, SelectId};
 
 /// An OR that needs more is a scan.
 const MAX_PATHS: usize = 16;
 /// A column with no more values than this leaves most of the work to the rest of the filter.
 const FEW_VALUES: u64 = 8;
+/// Listing more of a subquery's values than this, as each page does, is long enough to delay others.
+const MANY_VALUES: u64 = 100_000;
 
 /// Ways to reach at least the rows that a condition accepts.
 struct Reach {
@@ -42,6 +45,8 @@ pub struct Chooser<'a> {
     pub table: &'a Table,
     /// Those planned so far, which include the filter's own subqueries.
     pub selects: &'a [Select],
+    /// The table of each.
+    pub tables: &'a [Arc<Table>],
     /// A path may add one.
     pub constants: &'a mut Vec<Vec<Key>>,
 }
@@ -99,7 +104,7 @@ impl Chooser<'_> {
             Op::Member(_, constant) => {
                 (column(&condition.arguments[0])?, Source::Keys(Keys::Constant(*constant)))
             }
-            Op::In { select, .. } => {
+            Op::In { select, .. } if !self.is_vast(*select) => {
                 let index = self.selects[*select].term.as_ref()?.index.as_ref()?;
                 (index.by.clone(), Source::Keys(Keys::Values(*select)))
             }
@@ -116,6 +121,16 @@ impl Chooser<'_> {
         };
         let cost = self.cost(&by, matches!(source, Source::Keys(Keys::Values(_))));
         Some(Reach { ways: vec![(by, source)], cost, is_exact: true })
+    }
+
+    /// Whether a subquery reads the whole of a table with so many values that it is less work to scan this
+    /// one, and look each row up in the view.
+    fn is_vast(&self, select: SelectId) -> bool {
+        let (Select { paths, output, .. }, inner) = (&self.selects[select], &self.tables[select]);
+        let values = output.0.iter().filter_map(|(slot, _)| inner.column(*slot)?.distinct).max().unwrap_or(0);
+        let key = self.table.primary_key.iter().filter_map(|slot| self.table.column(*slot)?.distinct);
+        let rows = key.fold(1, u64::saturating_mul);
+        paths.iter().any(|path| path.index.by.0.is_empty()) && values > MANY_VALUES && values >= rows / 2
     }
 
     fn union(&self, sides: &[Expr]) -> Option<Reach> {

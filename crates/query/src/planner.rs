@@ -111,8 +111,9 @@ impl Planner {
         self.lift(&mut filter, id, true);
         let (fixed, varying): (Vec<_>, Vec<_>) =
             Expr::all([filter]).split(&Op::And).into_iter().partition(is_fixed);
-        let (paths, keyed) = Chooser { table, selects: &self.selects, constants: &mut self.constants }
-            .choose(&fixed, &varying);
+        let (paths, keyed) =
+            Chooser { table, selects: &self.selects, tables: &self.tables, constants: &mut self.constants }
+                .choose(&fixed, &varying);
 
         let select = &mut self.selects[id];
         (select.keyed, select.fixed, select.varying) = (keyed, Expr::all(fixed), Expr::all(varying));

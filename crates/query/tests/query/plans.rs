@@ -72,6 +72,14 @@ fn hints_turn_a_filter_away_from_a_poor_column() {
 }
 
 #[test]
+fn a_table_is_scanned_rather_than_reached_through_a_scan_of_a_vast_one() {
+    let filter = "project_id IN (SELECT id FROM tasks WHERE title LIKE 'a%')";
+    let with_rows = |rows| altered(&kestrel(), 1, |tasks| tasks.columns[0].distinct = Some(rows));
+    assert_eq!(routes(&with_rows(50_000), filter), "project_id=#1!; =");
+    assert_eq!(routes(&with_rows(3_000_000), filter), "=; =");
+}
+
+#[test]
 fn exists_and_joins_use_the_views_of_the_nested_form() {
     let views = |filter: &str| {
         assert_eq!(routes(&kestrel(), filter), "project_id=#1!; team_id=#2!; user_id=7!");
