@@ -85,6 +85,13 @@ impl Options {
     }
 }
 
+/// The client logs the addresses that it is given.
+fn without_secrets(server: &ServerAddr) -> Option<ServerAddr> {
+    let mut url = server.clone().into_inner();
+    url.set_password(None).and(url.set_username("")).ok()?;
+    ServerAddr::from_url(url).ok()
+}
+
 /// The client reports a certificate that it rejects as an I/O error, though waiting will not cure that.
 fn may_pass(error: &async_nats::ConnectError) -> bool {
     let cause = error.source().and_then(|cause| cause.downcast_ref::<io::Error>());
@@ -125,14 +132,15 @@ impl Nats {
         // The parser's own message could quote a password.
         let malformed = |_| ConnectError("NATS URLs look like nats://host:4222, with commas between".into());
         let servers = servers.map_err(malformed)?;
-        let mut connected = options.for_client(&servers).await?.connect(&servers).await;
+        let addresses: Vec<_> = servers.iter().filter_map(without_secrets).collect();
+        let mut connected = options.for_client(&servers).await?.connect(&addresses).await;
         if let Err(error) = &connected
             && may_pass(error)
             && options.patient
         {
             tracing::warn!(%error, "cannot reach NATS yet");
             connected =
-                options.for_client(&servers).await?.retry_on_initial_connect().connect(&servers).await;
+                options.for_client(&servers).await?.retry_on_initial_connect().connect(&addresses).await;
         }
         let client = connected.map_err(|error| ConnectError(format!("cannot connect to NATS: {error}")))?;
         Ok(Nats { client, prefix: options.prefix })
