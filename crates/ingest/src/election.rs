@@ -21,6 +21,9 @@ const POLL: Duration = Duration::from_millis(100);
 const PULSE: Duration = Duration::from_millis(250);
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
 
+pub const NAME_TAKEN: &str = "the engine of another database is using this log. Give each database a --name \
+    of its own, after `sharedview uninstall` has removed the slot that this one made";
+
 /// Why an ingester stopped leading, or could not start.
 pub enum Stop {
     Broken(Break),
@@ -91,7 +94,8 @@ impl Candidate {
     async fn serve(&mut self) -> Result<Infallible, Stop> {
         // An ingester that cannot reach the log must leave the slot to one that can.
         self.log.tail().await?;
-        let opened = self.stand_by().await?;
+        let mut opened = self.stand_by().await?;
+        self.leave_others_alone(&mut opened).await?;
         let pulses = async {
             loop {
                 self.log.pulse();
@@ -136,6 +140,18 @@ impl Candidate {
                 patience = self.patience();
             }
         }
+    }
+
+    /// Another database's log is taken over only if nobody is writing it. Otherwise two engines would take
+    /// it from each other for ever, and each would serve the other's rows half of the time.
+    async fn leave_others_alone(&self, opened: &mut Opened) -> Result<(), Stop> {
+        if self.log.tail().await?.saved.is_none_or(|saved| opened.is_same_database(&saved.source)) {
+            return Ok(());
+        }
+        let pulses = self.log.pulses_heard();
+        sleep(4 * PULSE).await;
+        // A single one may be that of a standby of our own.
+        if self.log.pulses_heard() > pulses + 1 { Err(Stop::Failed(NAME_TAKEN.into())) } else { Ok(()) }
     }
 
     fn patience(&mut self) -> Duration {

@@ -9,7 +9,7 @@ use sv_ports::{Fill, FillRequest, Ingest, IngestError, LogWriter, Source, watch}
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::election::Candidate;
+use crate::election::{Candidate, NAME_TAKEN};
 use crate::term::Term;
 use crate::{Config, fills};
 
@@ -61,11 +61,24 @@ impl Ingester {
         matches!(*self.role.borrow(), Role::Leading(_))
     }
 
+    /// Returns once it leads, stands by or has failed.
+    pub async fn started(&self) {
+        _ = self.role.clone().wait_for(|role| !matches!(role, Role::Starting)).await;
+    }
+
+    /// Returns, with the fix, if the log turns out to be that of another database's engine.
+    pub async fn misplaced(&self) -> &'static str {
+        let taken = |role: &Role| matches!(role, Role::Failing(reason) if reason == NAME_TAKEN);
+        if self.role.clone().wait_for(taken).await.is_err() {
+            std::future::pending().await
+        }
+        NAME_TAKEN
+    }
+
     async fn term(&self) -> Result<Arc<Term>, IngestError> {
-        let mut role = self.role.clone();
-        let started = timeout(START_PATIENCE, role.wait_for(|role| !matches!(role, Role::Starting))).await;
-        match started.ok().and_then(Result::ok).as_deref() {
-            Some(Role::Leading(term)) => Ok(term.clone()),
+        _ = timeout(START_PATIENCE, self.started()).await;
+        match &*self.role.borrow() {
+            Role::Leading(term) => Ok(term.clone()),
             _ => Err(IngestError::NotLeader),
         }
     }

@@ -47,7 +47,8 @@ pub enum SourceEvent {
 }
 
 pub struct Opened {
-    /// Differs whenever the source knows that it is another history, as with another system id.
+    /// Differs whenever the source knows that it is another history, as with another system id. The part
+    /// before any comma names the database, and stays the same through a failover.
     pub identity: String,
     /// The stream holds every transaction after this position, which is at or behind what was last
     /// acknowledged. It is for ingest to drop what it has already published, and to notice a gap.
@@ -55,6 +56,12 @@ pub struct Opened {
     /// Several events at a time. An error, or its end, ends the session.
     pub events: BoxStream<'static, Result<Vec<SourceEvent>, IngestError>>,
     pub session: Arc<dyn SourceSession>,
+}
+
+impl Opened {
+    pub fn is_same_database(&self, identity: &str) -> bool {
+        self.identity.split(',').next() == identity.split(',').next()
+    }
 }
 
 #[async_trait]

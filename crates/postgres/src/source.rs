@@ -108,7 +108,7 @@ impl PostgresSource {
         };
         let start = Position(confirmed).before();
         let identity =
-            format!("system {system} timeline {timeline} database {database} schema {secret_hash}");
+            format!("system {system} database {database}, timeline {timeline} schema {secret_hash}");
         Ok((replication, Held { slot, walsender, identity, start, installation }))
     }
 }

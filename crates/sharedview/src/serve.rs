@@ -47,7 +47,11 @@ async fn serve(arguments: &ServeArguments) -> Result<()> {
     let server = Server::bind(address, tls, config, access, node.clone());
     let server = server.with_context(|| format!("cannot listen on {listen}"))?;
     tracing::info!(address = %server.address()?, version = env!("CARGO_PKG_VERSION"), "listening");
-    server.run(process::stop_signal(http.drain_notice)?).await;
+    tokio::select! {
+        () = server.run(process::stop_signal(http.drain_notice)?) => {}
+        // Its other roles would go on serving the other database's rows.
+        Some(fix) = async { Some(node.roles.ingester.as_ref()?.misplaced().await) } => bail!(fix),
+    }
     if let Some(membership) = &node.membership {
         membership.leave().await;
     }

@@ -107,3 +107,18 @@ async fn another_installation_on_the_same_slot_waits_its_turn() {
     assert!(leader.is_leader());
     assert_eq!(stranger.status(), Status::Standby);
 }
+
+#[tokio::test(start_paused = true)]
+async fn another_database_does_not_take_a_log_that_is_in_use() {
+    let (world, leader, reader) = World::running(config()).await;
+    let other = crate::database::Database::default();
+    other.set(|state| state.identity = "other".into());
+    let log = world.memory.chain(sv_chain::Config { seed: 9, ..Default::default() });
+    let stranger = Ingester::start(config(), other.connection(9), log);
+    sleep(seconds(30)).await;
+    assert!(leader.is_leader());
+    assert_eq!(reader.epochs(), 1);
+    assert!(stranger.misplaced().await.contains("--name"));
+    drop(leader);
+    until_leading(&stranger).await;
+}

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use sv_cluster::net::{self, Channel, Credentials, Dialer, Tls};
 use sv_cluster::wire::Secret;
 use sv_cluster::{Cluster, HotGroups, Ingester, Node, Roster};
@@ -22,6 +22,9 @@ pub use status::{StatusArguments, print_status};
 
 use crate::arguments::ServeArguments;
 use crate::roles::{Roles, log_config, start_ingest, start_serve, start_store};
+
+/// How long the other roles wait for ingest to find out whether the log is that of this node's database.
+const INGEST_FIRST: Duration = Duration::from_secs(3);
 
 /// This process's place in the cluster.
 pub struct Membership {
@@ -59,7 +62,12 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Membership)> {
 
     let mut roles = Roles { ingester: None, store: None, serve: None };
     if flags.has(Role::Ingest) {
-        roles.ingester = Some(start_ingest(arguments, log.clone())?);
+        let ingester = roles.ingester.insert(start_ingest(arguments, log.clone())?);
+        tokio::select! {
+            biased;
+            fix = ingester.misplaced() => bail!(fix),
+            _ = tokio::time::timeout(INGEST_FIRST, ingester.started()) => {}
+        }
     }
     if flags.has(Role::Store) {
         roles.store =
