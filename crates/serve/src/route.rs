@@ -54,8 +54,7 @@ impl State {
             let [old, new] = [&change.old, &change.new].map(|row| row.as_ref().map(Row::detached));
             Candidate::new(transaction.position, transaction.xid, old, new)
         };
-        for at in 0..self.routing.plans_on(change.table).len() {
-            let plan = self.routing.plans_on(change.table)[at];
+        for plan in self.routing.plans_for(change) {
             if self.routing.plan(plan).is_some_and(|plan| plan.is_scan()) {
                 scanned.entry(plan).or_default().push(candidate());
                 continue;

@@ -17,6 +17,7 @@ mod cover;
 mod decision;
 mod family;
 mod holds;
+mod key_map;
 mod moves;
 mod probe;
 mod routing;

@@ -65,7 +65,9 @@ impl Probe<'_> {
         any(self.reader.plan.paths(select), |(id, path)| {
             self.any_key(path.keys, &mut |key| {
                 let view = self.reader.view(id, key, self.position)?;
-                any(&view.values, |(value, supports)| Ok(self.supported(select, supports)? && test(value)?))
+                any(view.values.iter(), |(value, supports)| {
+                    Ok(self.supported(select, supports)? && test(value)?)
+                })
             })
         })
     }

@@ -2,11 +2,13 @@
 //!
 //! It may over-deliver, since it ignores positions and filters. It never misses a covered subscription.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use slotmap::SlotMap;
-use sv_log::{Change, Key, Row, TableId};
+use smallvec::SmallVec;
+use sv_log::{Change, Key, KeySpec, Row, TableId};
 use sv_query::{Digest, Keys, Params, Plan, SelectId};
 
 use crate::family::FamilyId;
@@ -35,7 +37,11 @@ struct Routes {
 pub struct Routing {
     plans: SlotMap<PlanId, Routes>,
     by_digest: Map<Digest, PlanId>,
+    /// The plans that every change to a table must be tried on.
     by_table: Map<TableId, Vec<PlanId>>,
+    /// The others, whose subscriptions have groups of their own. An app that builds its filters as it
+    /// goes may have thousands, so they are found by those groups' keys.
+    by_group: Map<TableId, BTreeMap<KeySpec, Index<PlanId>>>,
     by_family: Map<FamilyId, Vec<(PlanId, PathId)>>,
 }
 
@@ -49,7 +55,9 @@ impl Routing {
             let by_key = plan.selects.iter().map(indexes).collect();
             let plan = Arc::new(views.attach(Arc::new(plan)));
             let id = self.plans.insert(Routes { plan: plan.clone(), subscriptions: 0, by_key });
-            self.by_table.entry(plan.plan.table.id).or_default().push(id);
+            if !plan.has_own_groups() {
+                self.by_table.entry(plan.plan.table.id).or_default().push(id);
+            }
             for (path, _) in plan.all_paths().filter(|(path, _)| path.select != Plan::OUTER) {
                 self.by_family.entry(plan.family(path)).or_default().push((id, path));
             }
@@ -68,7 +76,13 @@ impl Routing {
     /// Returns whether it is the plan's first.
     pub fn add(&mut self, id: PlanId, params: &Params, subscription: SubscriptionId) -> bool {
         let routes = &mut self.plans[id];
-        routes.each_key(params, |index, key| index.insert(key, subscription));
+        let groups = self.by_group.entry(routes.plan.plan.table.id).or_default();
+        routes.each_key(params, |index, key, own| {
+            if let Some(by) = own.filter(|_| index.count(key) == 0) {
+                groups.entry(by.clone()).or_default().insert(key, id);
+            }
+            index.insert(key, subscription);
+        });
         routes.subscriptions += 1;
         routes.subscriptions == 1
     }
@@ -76,9 +90,17 @@ impl Routing {
     /// It touches no view: those that nobody reaches any more are found by [`Routing::sweep`].
     pub fn remove(&mut self, views: &mut Views, id: PlanId, params: &Params, subscription: SubscriptionId) {
         let routes = &mut self.plans[id];
-        routes.each_key(params, |index, key| index.remove(key, subscription));
+        let groups = self.by_group.entry(routes.plan.plan.table.id).or_default();
+        routes.each_key(params, |index, key, own| {
+            index.remove(key, subscription);
+            if let Some(plans) = own.filter(|_| index.count(key) == 0).and_then(|by| groups.get_mut(by)) {
+                plans.remove(key, id);
+            }
+        });
         routes.subscriptions -= 1;
         if routes.subscriptions == 0 {
+            groups.retain(|_, plans| !plans.is_empty());
+            self.by_group.retain(|_, groups| !groups.is_empty());
             let plan = self.plans.remove(id).expect("just seen").plan;
             self.by_digest.remove(&plan.plan.digest);
             forget(&mut self.by_table, plan.plan.table.id, |other| *other == id);
@@ -89,8 +111,16 @@ impl Routing {
         }
     }
 
-    pub fn plans_on(&self, table: TableId) -> &[PlanId] {
-        self.by_table.get(&table).map_or(&[], Vec::as_slice)
+    /// The plans that a change may concern, each once.
+    pub fn plans_for(&self, change: &Change) -> SmallVec<[PlanId; 16]> {
+        let mut found = SmallVec::new();
+        for (by, plans) in self.by_group.get(&change.table).into_iter().flatten() {
+            change.rows().for_each(|row| found.extend(plans.get(&by.key(row))));
+        }
+        found.sort_unstable();
+        found.dedup();
+        found.extend(self.by_table.get(&change.table).into_iter().flatten().copied());
+        found
     }
 
     pub fn paths_to(&self, change: &ViewChange) -> &[(PlanId, PathId)] {
@@ -208,10 +238,19 @@ fn forget<K: Eq + std::hash::Hash + Copy, T>(map: &mut Map<K, Vec<T>>, key: K, g
 }
 
 impl Routes {
-    fn each_key(&mut self, params: &Params, mut act: impl FnMut(&mut Index<SubscriptionId>, &Key)) {
+    /// A key that names one of the subscription's own groups comes with its columns.
+    fn each_key(
+        &mut self,
+        params: &Params,
+        mut act: impl FnMut(&mut Index<SubscriptionId>, &Key, Option<&KeySpec>),
+    ) {
         for (id, path) in self.plan.all_paths() {
             if let Keys::Constant(constant) = path.keys {
-                params.keys(constant).iter().for_each(|key| act(&mut self.by_key[id.select][id.path], key));
+                let own = (id.select == Plan::OUTER && self.plan.has_own_groups()).then_some(&path.index.by);
+                params
+                    .keys(constant)
+                    .iter()
+                    .for_each(|key| act(&mut self.by_key[id.select][id.path], key, own));
             }
         }
     }

@@ -6,7 +6,8 @@ use std::hash::Hash;
 use smallvec::SmallVec;
 use sv_log::Key;
 
-use crate::{Map, Set};
+use crate::Set;
+use crate::key_map::KeyMap;
 
 const FEW: usize = 8;
 
@@ -15,11 +16,11 @@ enum Members<T> {
     Many(Box<Set<T>>),
 }
 
-pub(crate) struct Index<T>(Map<Key, Members<T>>);
+pub(crate) struct Index<T>(KeyMap<Members<T>>);
 
 impl<T> Default for Index<T> {
     fn default() -> Index<T> {
-        Index(Map::default())
+        Index(KeyMap::default())
     }
 }
 
@@ -43,6 +44,10 @@ impl<T: Copy + Eq + Hash> Index<T> {
         if self.count(key) == 0 {
             self.0.remove(key);
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub fn count(&self, key: &Key) -> usize {

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use smallvec::SmallVec;
 use sv_log::{Key, Position, Row, Xid};
 
-use crate::Map;
 use crate::family::{FamilyId, Support};
+use crate::key_map::KeyMap;
 use crate::set::Index;
 use crate::versions::Versions;
 
@@ -28,7 +28,7 @@ pub(crate) struct View {
     pub loaded: bool,
     /// Once it is loaded, it answers from here to the frontier.
     pub since: Position,
-    pub values: Map<Key, Supports>,
+    pub values: KeyMap<Supports>,
     /// What changed after `since`, oldest first. It drives trimming, and tells a reader what it missed.
     pub touches: VecDeque<(Position, Xid, Key)>,
     pub bytes: usize,

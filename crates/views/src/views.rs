@@ -1,7 +1,6 @@
 //! All the views of a node: following the log, loading, and compaction.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::IntoKeys;
 use std::sync::Arc;
 
 use slotmap::SlotMap;
@@ -10,6 +9,7 @@ use sv_query::{Params, Plan, SelectId};
 
 use crate::family::{Family, FamilyId, FamilyName};
 use crate::holds::Holds;
+use crate::key_map::Entries;
 use crate::view::{Supports, TOUCH_BYTES, View};
 use crate::{Hold, Map, PathId, Reader, SharedPlan, Support, ViewId};
 
@@ -46,7 +46,7 @@ pub struct Views {
     /// All views, in the order in which they are next asked whether anyone still reaches them.
     pub(crate) rota: VecDeque<ViewId>,
     /// Dropped views whose values have yet to leave their family's reverse index.
-    abandoned: Vec<(FamilyId, ViewId, IntoKeys<Key, Supports>)>,
+    abandoned: Vec<(FamilyId, ViewId, Entries<Supports>)>,
     pub(crate) value_bytes: usize,
     touches: usize,
 }
@@ -205,7 +205,7 @@ impl Views {
         self.value_bytes -= view.bytes;
         self.touches -= view.touches.len();
         self.families[view.family].views.remove(&view.key);
-        self.abandoned.push((view.family, id, view.values.into_keys()));
+        self.abandoned.push((view.family, id, view.values.into_entries()));
         self.free_if_unused(view.family);
     }
 
@@ -256,7 +256,7 @@ impl Views {
         while let Some((family, id, values)) = self.abandoned.last_mut().filter(|_| fuel > 0) {
             fuel -= 1;
             match (values.next(), self.families.get_mut(*family)) {
-                (Some(value), Some(family)) => family.holders.remove(&value, *id),
+                (Some((value, _)), Some(family)) => family.holders.remove(&value, *id),
                 (Some(_), None) => {}
                 (None, _) => drop(self.abandoned.pop()),
             }
