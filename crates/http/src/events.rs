@@ -7,7 +7,6 @@ use std::time::Duration;
 use async_stream::try_stream;
 use sv_serve::{Chunk, Feed};
 use tokio::sync::watch;
-use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
 
 use crate::body::Pieces;
@@ -44,7 +43,7 @@ pub fn events(
                 framer.change(event);
                 if framer.is_full() {
                     yield framer.take();
-                    yield_now().await;
+                    feed.give_way().await;
                 }
             }
             let through = chunk.through.filter(|_| announce || framer.is_open());

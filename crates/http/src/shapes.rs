@@ -10,7 +10,6 @@ use sv_ports::Cursor;
 use sv_query::Shape;
 use sv_serve::{Chunk, Feed, Refusal, Serve, Snapshot, Subscription};
 use tokio::sync::{Semaphore, watch};
-use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Config;
@@ -159,12 +158,13 @@ impl Shapes {
             None => Offset::Through(at),
         };
         let mut framer = Framer::new(subscription.plan(), Format::Array);
+        let subscription = subscription.clone();
         let pieces = stream! {
             for row in page.rows {
                 framer.row(&row);
                 if framer.is_full() {
                     yield Ok(framer.take());
-                    yield_now().await;
+                    subscription.give_way().await;
                 }
             }
             if let Some(snapshot) = &snapshot {
@@ -261,7 +261,7 @@ async fn changes_through(
                 framer.change(event);
                 if framer.is_full() {
                     yield framer.take();
-                    yield_now().await;
+                    feed.give_way().await;
                 }
             }
             if wanted < chunk.events.len() || chunk.through.is_some_and(|through| through >= end) {

@@ -55,6 +55,11 @@ impl Feed {
         Ok(self.pass(chunk))
     }
 
+    /// See [`Subscription::give_way`].
+    pub async fn give_way(&self) {
+        self.subscription.give_way().await;
+    }
+
     fn pass(&mut self, chunk: Chunk) -> Chunk {
         self.position = chunk.through.unwrap_or(self.position);
         self.current = chunk.current;

@@ -141,7 +141,7 @@ impl Held<'_> {
             if broke.is_some() {
                 return Ok(broke);
             } else if runs.len() > 0 {
-                tokio::task::yield_now().await;
+                self.subscription.give_way().await;
             }
         }
         Ok(None)

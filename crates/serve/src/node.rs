@@ -52,6 +52,8 @@ pub(crate) struct Node {
     pub scans: Semaphore,
     pub catch_ups: Semaphore,
     long_filters: Semaphore,
+    /// Tasks with long work that may be in the runtime's queue at once.
+    pub bulk: Arc<Semaphore>,
 }
 
 impl Serve {
@@ -69,6 +71,7 @@ impl Serve {
             scans: Semaphore::new(8),
             catch_ups: Semaphore::new(256),
             long_filters: Semaphore::new(2),
+            bulk: Arc::new(Semaphore::new(16)),
         });
         let mut follower = JoinSet::new();
         follower.spawn(follower::run(node.clone()));

@@ -75,6 +75,18 @@ impl Subscription {
         Feed::new(self.clone(), after)
     }
 
+    /// A pause between the slices of a long piece of work. If thousands of tasks only yielded, each step of
+    /// a bystander's change would queue behind a slice of every one of them. These queue among themselves.
+    pub async fn give_way(&self) {
+        let bulk = self.node.bulk.clone();
+        // A task of its own, since the response to a client that has stopped reading is not polled.
+        let turn = tokio::spawn(async move {
+            let _turn = bulk.acquire().await;
+            tokio::task::yield_now().await;
+        });
+        _ = turn.await;
+    }
+
     /// Offers a finished catch-up to the tail. Returns whether it was taken.
     pub(crate) fn keep(&self, after: Position, through: Position, events: &Arc<[Event]>) -> bool {
         let kept = self.shared.tail.lock().extend_back(after, through, events);
