@@ -57,7 +57,8 @@ impl Subscription {
         if to <= from {
             return Ok(page.finish(from, None));
         }
-        let _turn = page.held.queue_for(&self.node.catch_ups).await?;
+        let queue = if self.shared.plan.is_scan() { &self.node.scan_catch_ups } else { &self.node.catch_ups };
+        let _turn = page.held.queue_for(queue).await?;
         let (groups, after) = match within {
             Some(Within { moved_by: Some(xid), groups, after }) => {
                 let within = page.moved(to, xid, groups, Some(after)).await?;

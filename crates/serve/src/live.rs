@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use sv_log::Position;
 use sv_query::EvalError;
-use sv_views::{PlanId, Reader, SubscriptionId, Touch};
+use sv_views::{Map, PlanId, Reader, SubscriptionId, Touch};
 use tokio::time::Instant;
 
 use crate::held::TURN;
@@ -73,7 +73,31 @@ impl Pending {
 #[derive(Default)]
 pub(crate) struct Queues {
     ordinary: VecDeque<SubscriptionId>,
-    slow: VecDeque<SubscriptionId>,
+    /// Plans take turns, so that one with thousands of costly subscriptions holds up only itself.
+    slow: Map<PlanId, VecDeque<SubscriptionId>>,
+    turns: VecDeque<PlanId>,
+}
+
+impl Queues {
+    fn push_slow(&mut self, plan: PlanId, id: SubscriptionId) {
+        let queue = self.slow.entry(plan).or_default();
+        if queue.is_empty() {
+            self.turns.push_back(plan);
+        }
+        queue.push_back(id);
+    }
+
+    fn pop_slow(&mut self) -> Option<SubscriptionId> {
+        let plan = self.turns.pop_front()?;
+        let queue = self.slow.get_mut(&plan)?;
+        let id = queue.pop_front();
+        if queue.is_empty() {
+            self.slow.remove(&plan);
+        } else {
+            self.turns.push_back(plan);
+        }
+        id
+    }
 }
 
 impl State {
@@ -97,7 +121,7 @@ impl State {
     }
 
     pub fn post(&mut self, id: SubscriptionId, pending: &Pending) {
-        let Some(Entry { live: Some(live), .. }) = self.subscriptions.get_mut(id) else { return };
+        let Some(Entry { live: Some(live), plan, .. }) = self.subscriptions.get_mut(id) else { return };
         let position = pending.position();
         let at = live.inbox.iter().rposition(|other| other.position() <= position).map_or(0, |last| last + 1);
         if position <= live.after || live.inbox[..at].last().is_some_and(|last| last.repeats(pending)) {
@@ -112,14 +136,16 @@ impl State {
         if !std::mem::replace(&mut live.scheduled, true) {
             match pending {
                 Pending::Changed(_) => self.queues.ordinary.push_back(id),
-                _ => self.queues.slow.push_back(id),
+                _ => self.queues.push_slow(*plan, id),
             }
         }
     }
 
-    /// Queues a subscription whose wait is over.
+    /// Queues a subscription behind the cheap ones, as when its wait is over.
     pub fn resume(&mut self, id: SubscriptionId) {
-        self.queues.slow.push_back(id);
+        if let Some(entry) = self.subscriptions.get(id) {
+            self.queues.push_slow(entry.plan, id);
+        }
     }
 
     /// The position up to which a live subscription's tail is complete.
@@ -138,7 +164,7 @@ impl State {
         while fuel > 0 {
             let id = match self.queues.ordinary.pop_front() {
                 Some(id) if self.is_costly(id) => {
-                    self.queues.slow.push_back(id);
+                    self.resume(id);
                     continue;
                 }
                 Some(id) => id,
@@ -146,7 +172,7 @@ impl State {
                 None if Instant::now() > *slow_until.get_or_insert_with(|| Instant::now() + 4 * TURN) => {
                     break;
                 }
-                None => self.queues.slow.pop_front().expect("not empty"),
+                None => self.queues.pop_slow().expect("not empty"),
             };
             let work = self.advance(id).unwrap_or_else(|_| {
                 // If it is the query's fault, the pull will meet the same error and report it.
@@ -183,7 +209,7 @@ impl State {
                 break;
             }
             if done > 0 && started.elapsed() > TURN {
-                self.queues.slow.push_back(id);
+                self.queues.push_slow(*plan, id);
                 through = position.before();
                 break;
             }
