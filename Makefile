@@ -43,6 +43,13 @@ bench:
 	$(RELEASE)/kestrel run --profile $(PROFILE) --inside $(RELEASE)/inside.json $(if $(JSON),--json $(JSON)) \
 		$(if $(filter smoke,$(PROFILE)),--serve-nodes 2) $(ARGS)
 
+# Measures and draws the plots of how cost grows (docs/performance.md).
+.PHONY: plots
+plots:
+	cargo bench --locked -q -p sv-serve --bench subscriptions -- scaling > docs/images/scaling.tsv
+	cargo bench --locked -q -p sharedview --bench storm >> docs/images/scaling.tsv
+	node tools/plots.mjs
+
 # A whole cluster in a simulated world (docs/simulation.md): make simulate SEED=10000 SEEDS=500
 .PHONY: simulate planted fuzz
 simulate:

@@ -20,23 +20,30 @@ use tokio::sync::mpsc;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const USERS: usize = 30_000;
-/// Users 0 to 99 each have one of a project's tasks.
-const TASKS: usize = 100;
+/// For teams 1 and 2, how many tasks each project that they are given has. No two of its tasks have one assignee.
+const TASKS: [[usize; 5]; 2] = [[1, 3, 10, 30, 100], [1, 10, 100, 1_000, 10_000]];
+
+fn project(team: usize, tasks: usize) -> usize {
+    10 * tasks + team
+}
 
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<()> {
     let postgres = Postgres::start_with(PostgresOptions::default().set("log_statement", "all")).await?;
     postgres
         .execute(&format!(
-            "CREATE TABLE tasks (id int PRIMARY KEY, project_id int, assignee_id int, title text);
+            "CREATE TABLE tasks (id serial PRIMARY KEY, project_id int, assignee_id int, title text);
              CREATE TABLE team_projects (team_id int, project_id int, PRIMARY KEY (team_id, project_id));
              CREATE TABLE team_members (user_id int, team_id int, PRIMARY KEY (user_id, team_id));
              CREATE INDEX ON tasks (project_id); CREATE INDEX ON tasks (assignee_id);
-             INSERT INTO tasks SELECT n, n / {TASKS}, n % {TASKS}, repeat('x', 200) FROM generate_series(0, 999) n;
-             INSERT INTO team_members SELECT n, 1 + n / {USERS} FROM generate_series(0, 2 * {USERS} - 1) n;
-             UPDATE tasks SET assignee_id = assignee_id + {USERS}"
+             INSERT INTO team_members SELECT n, 1 + n / {USERS} FROM generate_series(0, 2 * {USERS} - 1) n"
         ))
         .await?;
+    for (team, tasks) in (1..).zip(TASKS).flat_map(|(team, sizes)| sizes.map(|tasks| (team, tasks))) {
+        let columns = format!("{}, {USERS} + n - 1, repeat('x', 200)", project(team, tasks));
+        let insert = "INSERT INTO tasks (project_id, assignee_id, title)";
+        postgres.execute(&format!("{insert} SELECT {columns} FROM generate_series(1, {tasks}) n")).await?;
+    }
     let data = tempfile::tempdir()?;
     let log = Chain::on_disk(data.path().join("log"), Default::default())?;
     let source = Arc::new(PostgresSource::new(sv_postgres::Config::new(postgres.url()))?);
@@ -53,12 +60,16 @@ async fn main() -> Result<()> {
         let teams = format!("SELECT team_id FROM team_members WHERE user_id = {user}");
         format!("project_id IN (SELECT project_id FROM team_projects WHERE team_id IN ({teams}))")
     };
-    println!("every subscription gains or loses a project's {TASKS} tasks:");
-    let rows = subscribe(&serve, (0..USERS).map(visible)).await?;
-    storms(&postgres, 1, rows, USERS * TASKS).await?;
-    println!("every subscription can see the project, and {TASKS} are assigned a task in it:");
+    let mut rows = subscribe(&serve, (0..USERS).map(visible)).await?;
+    for tasks in TASKS[0] {
+        storms(&postgres, "everyone gets every row", (1, tasks), &mut rows, USERS * tasks).await?;
+    }
     let assigned = (USERS..2 * USERS).map(|user| format!("assignee_id = {user} AND {}", visible(user)));
-    storms(&postgres, 2, subscribe(&serve, assigned).await?, TASKS).await
+    let mut rows = subscribe(&serve, assigned).await?;
+    for tasks in TASKS[1] {
+        storms(&postgres, "only assignees get a row", (2, tasks), &mut rows, tasks).await?;
+    }
+    Ok(())
 }
 
 /// Returns where each live client reports how many rows it has been sent.
@@ -85,14 +96,16 @@ async fn subscribe(
     Ok(rows)
 }
 
+/// Gives a team a project and takes it away, twice. Each storm is a point for `make plots`, with its details after.
 async fn storms(
     postgres: &Postgres,
-    team: i32,
-    mut rows: mpsc::UnboundedReceiver<usize>,
+    series: &str,
+    (team, tasks): (usize, usize),
+    rows: &mut mpsc::UnboundedReceiver<usize>,
     expected: usize,
 ) -> Result<()> {
     let client = postgres.connect().await?;
-    let give = format!("INSERT INTO team_projects VALUES ({team}, {team})");
+    let give = format!("INSERT INTO team_projects VALUES ({team}, {})", project(team, tasks));
     let take = format!("DELETE FROM team_projects WHERE team_id = {team}");
     let reads = || postgres.log().lines().filter(|line| line.contains("FROM \"public\".")).count();
     for (group, sql) in [("unread", &give), ("held", &take), ("held", &give), ("held", &take)] {
@@ -102,11 +115,13 @@ async fn storms(
         while received < expected {
             received += tokio::time::timeout(Duration::from_secs(30), rows.recv()).await?.unwrap_or_default();
         }
-        let took = started.elapsed();
+        let took = started.elapsed().as_secs_f64() * 1e3;
         tokio::time::sleep(Duration::from_millis(500)).await;
         ensure!(received == expected && rows.is_empty(), "too many rows were delivered");
         let (cpu, reads) = (cpu() - cpu_before, reads() - before);
-        println!("  group {group}: last row after {took:.0?}, {cpu:.0?} of CPU, {reads} source queries");
+        println!(
+            "storm\t{series}\t{expected}\t{took:.1}\tms, {cpu:.0?} of CPU, {group}, {reads} source queries"
+        );
     }
     Ok(())
 }

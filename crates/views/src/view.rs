@@ -12,7 +12,7 @@ use crate::versions::Versions;
 
 slotmap::new_key_type! { pub struct ViewId; }
 
-/// Estimates for the byte bounds, from `benches/subscriptions.rs` in the serve crate.
+/// Estimates for the byte bounds, from `benches/subscriptions` in the serve crate.
 const VIEW_BYTES: usize = 256;
 const VALUE_BYTES: usize = 180;
 pub(crate) const TOUCH_BYTES: usize = 160;

@@ -1,7 +1,8 @@
 //! What a subscription costs to keep and to drop, and what a write costs those it does not concern. The serve
 //! role is real, and the log and the store are the tests' stand-ins. The last line is JSON.
 
-#[path = "../tests/serve/world.rs"]
+mod scaling;
+#[path = "../../tests/serve/world.rs"]
 #[expect(dead_code, reason = "the tests use the rest")]
 mod world;
 
@@ -34,7 +35,7 @@ fn put(table: u32, id: i64, a: i64, b: i64) -> (u32, i64, Option<Values>) {
 /// Everyone is in three teams. Team 0 has all of organisation 1's projects.
 fn kestrel(users: i64, projects: i64) -> Arc<World> {
     let world = World::new(&[
-        ("tasks", &["id", "project_id", "assignee_id"]),
+        ("tasks", &["id", "project_id", "assignee_id", "label_id"]),
         ("projects", &["id", "org_id", "archived"]),
         ("team_projects", &["id", "team_id", "project_id"]),
         ("team_members", &["id", "team_id", "user_id"]),
@@ -52,11 +53,13 @@ fn identical(user: i64) -> String {
     format!("assignee_id = {user} AND project_id IN (SELECT id FROM projects WHERE org_id = 1)")
 }
 
-fn per_user(user: i64) -> String {
+fn visible(user: i64) -> String {
     let teams = format!("SELECT team_id FROM team_members WHERE user_id = {user}");
-    format!(
-        "assignee_id = {user} AND project_id IN (SELECT project_id FROM team_projects WHERE team_id IN ({teams}))"
-    )
+    format!("project_id IN (SELECT project_id FROM team_projects WHERE team_id IN ({teams}))")
+}
+
+fn per_user(user: i64) -> String {
+    format!("assignee_id = {user} AND {}", visible(user))
 }
 
 async fn live(serve: &Serve, filter: String) -> Feed {
@@ -94,7 +97,8 @@ async fn unconcerned_write(world: &World, serve: &Serve) -> f64 {
     let mut last = Default::default();
     for batch in 0..WRITES / 200 {
         for rest in [Some(()), None] {
-            let write = |id: i64| (TASKS, id, rest.and(put(TASKS, id, id, USERS + batch * 100 + id).2));
+            let task = |id: i64| vec![Some(id), Some(USERS + batch * 100 + id), None];
+            let write = |id: i64| (TASKS, id, rest.map(|()| task(id)));
             last = world.commit((0..100).map(write));
         }
     }
@@ -162,6 +166,9 @@ fn alone<T>(measurement: impl Future<Output = T>) -> T {
 fn main() {
     if std::env::args().any(|argument| argument == "stalled") {
         return alone(stalled());
+    }
+    if std::env::args().any(|argument| argument == "scaling") {
+        return alone(scaling::measure());
     }
     // `quick` has the subscriptions of one serve node, which is all that Kestrel's gates need.
     let users = if std::env::args().any(|argument| argument == "quick") { 10_000 } else { USERS };
