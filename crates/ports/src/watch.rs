@@ -6,24 +6,27 @@ use std::sync::Arc;
 use tokio::sync::Notify;
 use tokio::sync::watch::{self, Ref, error::RecvError};
 
+/// Wakes the waiters when a sender goes, since it may have been the last.
 #[derive(Clone, Default)]
-struct Waiters(Arc<Notify>);
+struct WakeOnDrop(Arc<Notify>);
 
-/// Wakes them when a sender goes, since it may have been the last.
-#[derive(Clone, Default)]
-struct Farewell(Waiters);
-
-impl Drop for Farewell {
+impl Drop for WakeOnDrop {
     fn drop(&mut self) {
-        self.0.0.notify_waiters();
+        self.0.notify_waiters();
     }
 }
 
-// The fields are dropped in this order, so that those who wake find the channel closed.
 #[derive(Default)]
-pub struct Sender<T>(watch::Sender<T>, Farewell);
+pub struct Sender<T> {
+    // The fields are dropped in this order, so that those who wake find the channel closed.
+    value: watch::Sender<T>,
+    waiters: WakeOnDrop,
+}
 
-pub struct Receiver<T>(watch::Receiver<T>, Waiters);
+pub struct Receiver<T> {
+    value: watch::Receiver<T>,
+    waiters: Arc<Notify>,
+}
 
 pub fn channel<T>(value: T) -> (Sender<T>, Receiver<T>) {
     let sender = Sender::new(value);
@@ -33,47 +36,65 @@ pub fn channel<T>(value: T) -> (Sender<T>, Receiver<T>) {
 
 impl<T> Sender<T> {
     pub fn new(value: T) -> Sender<T> {
-        Sender(watch::Sender::new(value), Farewell::default())
+        Sender { value: watch::Sender::new(value), waiters: WakeOnDrop::default() }
     }
 
     pub fn subscribe(&self) -> Receiver<T> {
-        Receiver(self.0.subscribe(), self.1.0.clone())
+        Receiver { value: self.value.subscribe(), waiters: self.waiters.0.clone() }
     }
 
     pub fn borrow(&self) -> Ref<'_, T> {
-        self.0.borrow()
+        self.value.borrow()
+    }
+
+    pub fn get(&self) -> T
+    where
+        T: Clone,
+    {
+        self.borrow().clone()
     }
 
     pub fn send_modify(&self, modify: impl FnOnce(&mut T)) {
-        self.0.send_modify(modify);
-        self.1.0.0.notify_waiters();
+        self.value.send_modify(modify);
+        self.waiters.0.notify_waiters();
     }
 
     pub fn send_replace(&self, mut value: T) -> T {
         self.send_modify(|old| std::mem::swap(old, &mut value));
         value
     }
+
+    /// Waits until `pick` finds something in the value. It cannot fail, since the caller has a sender.
+    pub async fn until<R>(&self, pick: impl Fn(&T) -> Option<R>) -> R {
+        loop {
+            let woken = self.waiters.0.notified();
+            if let Some(picked) = pick(&self.borrow()) {
+                return picked;
+            }
+            woken.await;
+        }
+    }
 }
 
 impl<T> Receiver<T> {
     pub fn borrow(&self) -> Ref<'_, T> {
-        self.0.borrow()
+        self.value.borrow()
     }
 
     pub fn borrow_and_update(&mut self) -> Ref<'_, T> {
-        self.0.borrow_and_update()
+        self.value.borrow_and_update()
     }
 
     pub fn has_changed(&self) -> Result<bool, RecvError> {
-        self.0.has_changed()
+        self.value.has_changed()
     }
 
     /// Fails once every sender has gone and the last value has been seen.
     pub async fn changed(&mut self) -> Result<(), RecvError> {
         loop {
-            let woken = self.1.0.notified();
-            if !matches!(self.0.has_changed(), Ok(false)) {
-                return self.0.changed().await;
+            let woken = self.waiters.notified();
+            if !matches!(self.value.has_changed(), Ok(false)) {
+                return self.value.changed().await;
             }
             woken.await;
         }
@@ -81,9 +102,9 @@ impl<T> Receiver<T> {
 
     pub async fn wait_for(&mut self, mut test: impl FnMut(&T) -> bool) -> Result<Ref<'_, T>, RecvError> {
         loop {
-            let woken = self.1.0.notified();
-            let open = self.0.has_changed();
-            if let Some(value) = Some(self.0.borrow()).filter(|value| test(value)) {
+            let woken = self.waiters.notified();
+            let open = self.value.has_changed();
+            if let Some(value) = Some(self.value.borrow()).filter(|value| test(value)) {
                 return Ok(value);
             }
             open?;
@@ -94,12 +115,12 @@ impl<T> Receiver<T> {
 
 impl<T> Clone for Sender<T> {
     fn clone(&self) -> Sender<T> {
-        Sender(self.0.clone(), self.1.clone())
+        Sender { value: self.value.clone(), waiters: self.waiters.clone() }
     }
 }
 
 impl<T> Clone for Receiver<T> {
     fn clone(&self) -> Receiver<T> {
-        Receiver(self.0.clone(), self.1.clone())
+        Receiver { value: self.value.clone(), waiters: self.waiters.clone() }
     }
 }

@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sv_log::{ArrangementId, Group};
-use sv_ports::StoreError;
+use sv_ports::{StoreError, watch};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::session::Lane;
-use super::signal::Signal;
 use crate::replica::unavailable;
 
 const MAX_GROUPS_PER_FLIGHT: usize = 65_536;
@@ -37,7 +36,7 @@ pub struct Flight {
     pub lane: Lane,
     pub arrangement: ArrangementId,
     state: Mutex<FlightState>,
-    outcome: Signal<Option<Result<(), StoreError>>>,
+    outcome: watch::Sender<Option<Result<(), StoreError>>>,
 }
 
 #[derive(Default)]
@@ -133,7 +132,7 @@ impl Flights {
         };
         let flight = queue.iter().rev().find(has_room).cloned().unwrap_or_else(|| {
             let state = Mutex::new(FlightState { open: !alone, ..FlightState::default() });
-            let outcome = Signal::new(None);
+            let outcome = watch::Sender::new(None);
             let flight = Arc::new(Flight { lane, arrangement: group.arrangement, state, outcome });
             queue.push_back(flight.clone());
             self.queued[lane as usize].notify_one();
@@ -172,7 +171,7 @@ impl Flights {
                 board.flights.remove(group);
             }
         }
-        flight.outcome.set(Some(outcome));
+        flight.outcome.send_replace(Some(outcome));
     }
 
     pub fn refuse(&self, refusals: impl Iterator<Item = (Group, StoreError)>) {

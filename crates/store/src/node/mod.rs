@@ -7,7 +7,6 @@ mod flights;
 mod handover;
 mod peer;
 mod session;
-mod signal;
 mod supervise;
 
 use std::sync::Arc;
@@ -15,10 +14,9 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use session::Session;
-use signal::Signal;
 use supervise::Life;
 use sv_log::Epoch;
-use sv_ports::{CopyStatus, Ingest, Log, Page, Peers, Read, ShardSet, Store, StoreCopy, StoreError};
+use sv_ports::{CopyStatus, Ingest, Log, Page, Peers, Read, ShardSet, Store, StoreCopy, StoreError, watch};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
@@ -37,7 +35,7 @@ struct Context {
     log: Arc<dyn Log>,
     ingest: Arc<dyn Ingest>,
     peers: Arc<dyn Peers>,
-    shards: Signal<Option<ShardSet>>,
+    shards: watch::Sender<Option<ShardSet>>,
 }
 
 impl Context {
@@ -64,7 +62,7 @@ impl StoreNode {
         ingest: Arc<dyn Ingest>,
         peers: Arc<dyn Peers>,
     ) -> Result<StoreNode, DiskError> {
-        let shards = Signal::new(config.shards);
+        let shards = watch::Sender::new(config.shards);
         let context = Arc::new(Context { config, disk, log, ingest, peers, shards });
         let recovered = match supervise::recover(&context).await {
             Err(error @ (DiskError::Version { .. } | DiskError::Io(_))) => return Err(error),
@@ -106,7 +104,7 @@ impl Store for StoreNode {
 #[async_trait]
 impl StoreCopy for StoreNode {
     fn keep(&self, shards: ShardSet) {
-        self.life.context.shards.set(Some(shards));
+        self.life.context.shards.send_replace(Some(shards));
     }
 
     fn status(&self) -> CopyStatus {

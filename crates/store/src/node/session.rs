@@ -6,13 +6,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sv_log::{Group, Mark};
-use sv_ports::{Page, Priority, Read, Shard, ShardSet, StoreError, Want};
+use sv_ports::{Page, Priority, Read, Shard, ShardSet, StoreError, Want, watch};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Context;
 use super::flights::Flights;
-use super::signal::Signal;
 use crate::DiskError;
 use crate::replica::{Answer, Failure, Range, Replica, unavailable};
 
@@ -64,9 +63,9 @@ pub struct Session {
     pub id: [u8; 8],
     pub flights: Flights,
     pub shards_changed: Notify,
-    mark: Signal<Mark>,
+    mark: watch::Sender<Mark>,
     /// Set when the session must end.
-    failure: Signal<Option<DiskError>>,
+    failure: watch::Sender<Option<DiskError>>,
     lanes: [Arc<Semaphore>; 4],
 }
 
@@ -74,12 +73,12 @@ impl Session {
     pub fn new(context: Arc<Context>, replica: Replica) -> Arc<Session> {
         Arc::new(Session {
             context,
-            mark: Signal::new(replica.coverage().mark),
+            mark: watch::Sender::new(replica.coverage().mark),
             replica,
             id: RandomState::new().hash_one(()).to_le_bytes(),
             flights: Flights::default(),
             shards_changed: Notify::new(),
-            failure: Signal::new(None),
+            failure: watch::Sender::new(None),
             lanes: Lane::ALL.map(|lane| Arc::new(Semaphore::new(lane.width()))),
         })
     }
@@ -122,7 +121,7 @@ impl Session {
     }
 
     fn fail(&self, error: DiskError) {
-        self.failure.update(|failure| _ = failure.get_or_insert(error));
+        self.failure.send_modify(|failure| _ = failure.get_or_insert(error));
     }
 
     pub async fn failed(&self) -> DiskError {
@@ -158,7 +157,7 @@ impl Session {
     }
 
     pub fn announce_mark(&self) {
-        self.mark.set(self.replica.coverage().mark);
+        self.mark.send_replace(self.replica.coverage().mark);
     }
 
     pub async fn reach(&self, mark: Mark, patience: Duration) -> Result<(), StoreError> {

@@ -7,11 +7,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use sv_log::{Checkpoint, Mark};
-use sv_ports::LogEvent;
+use sv_ports::{LogEvent, watch};
 use tokio::time::{Instant, sleep};
 
 use super::session::Session;
-use super::signal::Signal;
 use super::{Context, backfill, fill, handover};
 use crate::DiskError;
 use crate::replica::Replica;
@@ -45,21 +44,26 @@ async fn create(context: &Context, start: Checkpoint) -> Result<Replica, DiskErr
 
 pub struct Life {
     pub context: Arc<Context>,
-    pub current: Signal<Option<Arc<Session>>>,
-    stopping: Signal<bool>,
-    ended: Signal<bool>,
+    pub current: watch::Sender<Option<Arc<Session>>>,
+    stopping: watch::Sender<bool>,
+    ended: watch::Sender<bool>,
 }
 
 impl Life {
     pub fn new(context: Arc<Context>) -> Life {
-        Life { context, current: Signal::default(), stopping: Signal::default(), ended: Signal::default() }
+        Life {
+            context,
+            current: watch::Sender::default(),
+            stopping: watch::Sender::default(),
+            ended: watch::Sender::default(),
+        }
     }
 
     pub async fn run(self: Arc<Self>, recovered: Result<Option<Replica>, DiskError>) {
         let mut ending = self.resume(recovered).await;
         loop {
             ending = match ending {
-                Ending::Stopped => return self.ended.set(true),
+                Ending::Stopped => return self.ended.send_modify(|ended| *ended = true),
                 Ending::Outdated(start, events) => match create(&self.context, start.clone()).await {
                     Ok(replica) => self.serve(replica, events).await,
                     // It keeps its place in the log, since the other copy may lack what comes meanwhile.
@@ -73,7 +77,7 @@ impl Life {
     }
 
     pub async fn stop(&self) {
-        self.stopping.set(true);
+        self.stopping.send_replace(true);
         self.ended.until(|ended| ended.then_some(())).await;
     }
 
@@ -119,7 +123,7 @@ impl Life {
     async fn serve(&self, replica: Replica, events: Events) -> Ending {
         let session = Session::new(self.context.clone(), replica);
         handover::gain(&session).await;
-        self.current.set(Some(session.clone()));
+        self.current.send_replace(Some(session.clone()));
         let ending = tokio::select! {
             biased;
             error = session.failed() => Ending::Failed(error),
@@ -133,8 +137,8 @@ impl Life {
         };
         // Until the cluster says otherwise, a new epoch's history is kept for the same shards as the last's.
         let kept = session.replica.status().kept;
-        self.context.shards.update(|shards| _ = shards.get_or_insert(kept));
-        self.current.set(None);
+        self.context.shards.send_modify(|shards| _ = shards.get_or_insert(kept));
+        self.current.send_replace(None);
         if let Ending::Stopped = ending {
             let _ = session.work(|replica| replica.save(Duration::ZERO)).await;
         }
