@@ -166,12 +166,7 @@ fn moves_key(table: &Table, change: &Change) -> bool {
 
 /// Columns can be added and dropped between two images of one row, so only those that remain count.
 fn same_row(table: &Table, a: &Row, b: &Row) -> bool {
-    let (mut a, mut b, mut slot) = (a.cells(), b.cells(), 0);
-    table.columns.iter().all(|column| {
-        let skipped = usize::from(column.slot).saturating_sub(slot);
-        slot += skipped + 1;
-        a.nth(skipped).flatten() == b.nth(skipped).flatten()
-    })
+    a.agrees_with(b, table.columns.iter().map(|column| column.slot))
 }
 
 pub enum Changes {

@@ -60,6 +60,21 @@ impl Row {
         }
     }
 
+    /// A copy with memory of its own, which does not keep a whole batch, page or block alive.
+    pub fn detached(&self) -> Row {
+        Row(Bytes::copy_from_slice(&self.0))
+    }
+
+    /// Whether the two have the same cells in `slots` (ascending).
+    pub fn agrees_with(&self, other: &Row, slots: impl IntoIterator<Item = Slot>) -> bool {
+        let (mut ours, mut theirs, mut next) = (self.cells(), other.cells(), 0);
+        slots.into_iter().all(|slot| {
+            let skipped = usize::from(slot).saturating_sub(next);
+            next += skipped + 1;
+            ours.nth(skipped).flatten() == theirs.nth(skipped).flatten()
+        })
+    }
+
     /// This row with every cell outside `slots` (ascending) set to NULL.
     pub fn keep(&self, slots: &[Slot]) -> Row {
         let mut cells = self.cells();
@@ -128,5 +143,13 @@ mod tests {
         assert_eq!(row.cell(9), None);
         assert!((0..6).all(|slot| Cells(row.encoded_cell(slot)).eq([row.cell(slot)])));
         assert!(row.keep(&[2]).cells().eq([None, None, Some(&b""[..])]));
+    }
+
+    #[test]
+    fn rows_are_compared_only_in_the_given_slots() {
+        let row = |cells: &[&str]| Row::new(cells.iter().map(|cell| Some(cell.as_bytes())));
+        let (old, new) = (row(&["a", "b", "c"]), row(&["a", "x", "c", "d"]));
+        assert!(old.agrees_with(&new, [0, 2, 7]));
+        assert!(!old.agrees_with(&new, [0, 1]) && !old.agrees_with(&new, [2, 3]));
     }
 }

@@ -37,11 +37,7 @@ impl Reader<'_> {
 
 /// Whether a client could tell the rows apart.
 fn differ(plan: &Plan, old: &Row, new: &Row) -> bool {
-    let (mut old, mut new, mut next) = (old.cells(), new.cells(), 0);
-    plan.columns.iter().any(|&slot| {
-        let skip = usize::from(slot - std::mem::replace(&mut next, slot + 1));
-        old.nth(skip).flatten() != new.nth(skip).flatten()
-    })
+    !old.agrees_with(new, plan.columns.iter().copied())
 }
 
 impl Probe<'_> {

@@ -58,11 +58,6 @@ struct Noted {
     at: Instant,
 }
 
-/// A row of its own, which does not keep a whole batch or page alive.
-fn detach(row: &Row) -> Row {
-    Row::from_encoded(row.encoded().to_vec().into())
-}
-
 fn row_bytes(row: &Row) -> usize {
     ENTRY_OVERHEAD_BYTES + row.encoded().len()
 }
@@ -117,7 +112,7 @@ impl Copies {
             (Some(copy), Some(page)) => {
                 let rows = page.items.iter().filter_map(|item| item.new.as_ref());
                 let bytes: usize = rows.clone().map(row_bytes).sum();
-                copy.rows.extend(rows.map(|row| (copy.table.primary_key_of(row), detach(row))));
+                copy.rows.extend(rows.map(|row| (copy.table.primary_key_of(row), row.detached())));
                 copy.bytes += bytes;
                 if copy.bytes > largest {
                     (copy.phase, copy.rows, copy.changes) =
@@ -285,7 +280,7 @@ impl Copy {
     /// Returns the bytes added.
     fn note(&mut self, transaction: &Transaction, change: &Change) -> usize {
         let Some(row) = change.rows().next() else { return 0 };
-        let (old, new) = (change.old.as_ref().map(detach), change.new.as_ref().map(detach));
+        let (old, new) = (change.old.as_ref().map(Row::detached), change.new.as_ref().map(Row::detached));
         self.changes.push_back(Noted {
             position: transaction.position,
             primary_key: self.table.primary_key_of(row),

@@ -8,7 +8,6 @@ use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use sv_log::{Catalog, Group, Key, Position, Row};
 use sv_ports::{Cursor, Item, group_hash};
 
@@ -156,7 +155,8 @@ impl<'a> Changes<'a> {
             let (position, _, key) = record.order(catalog);
             reached = reached.max((position, index, key.clone()));
             if cursor.is_none_or(|at| (position, group, &key) > (at.position, &at.group, &at.primary_key)) {
-                let [old, new] = [&record.change.old, &record.change.new].map(|row| row.as_ref().map(detach));
+                let [old, new] =
+                    [&record.change.old, &record.change.new].map(|row| row.as_ref().map(Row::detached));
                 let item = Item { position, group: index as u32, xid: record.xid, old, new };
                 self.wait((position, index, key), Step::Yield(item));
             }
@@ -189,9 +189,4 @@ impl Iterator for Changes<'_> {
 
 pub(super) fn next(position: Position) -> Position {
     Position(position.0.saturating_add(1))
-}
-
-/// A row that does not keep its whole block alive.
-fn detach(row: &Row) -> Row {
-    Row::from_encoded(Bytes::copy_from_slice(row.encoded()))
 }
