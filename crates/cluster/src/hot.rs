@@ -87,7 +87,7 @@ impl Store for HotGroups {
             self.count(&read);
             return self.inner.read(read).await;
         }
-        let (Want::Rows { at } | Want::Untouched { at } | Want::Changes { through: at, .. }) = read.want;
+        let (_, at) = read.want.span();
         timeout(CATCH_UP, self.frontier.clone().wait_for(|frontier| *frontier >= at)).await.ok();
         let (near, far) = self.copies.lock().read(&read);
         metrics::counter!("sharedview_hot_group_reads_total").increment(near.groups.len() as u64);
@@ -121,15 +121,8 @@ struct Start {
 }
 
 async fn load(store: Arc<dyn Store>, copies: Arc<Mutex<Copies>>, group: Group, start: Start) {
-    let mut read = Read {
-        epoch: start.epoch,
-        groups: vec![group.clone()],
-        want: Want::Rows { at: start.at },
-        heard: start.at,
-        after: None,
-        limit_bytes: LOAD_PAGE_BYTES,
-        priority: Priority::FirstSync,
-    };
+    let want = Want::Rows { at: start.at };
+    let mut read = Read::new(start.epoch, vec![group.clone()], want, LOAD_PAGE_BYTES, Priority::FirstSync);
     loop {
         let page = store.read(read.clone()).await.ok();
         read.after = page.as_ref().and_then(|page| page.more.clone());

@@ -17,6 +17,17 @@ pub enum Want {
     Changes { after: Position, through: Position },
 }
 
+impl Want {
+    /// The answer is made from the state at the first position, and the changes from there to the second.
+    pub fn span(self) -> (Position, Position) {
+        match self {
+            Want::Rows { at } => (at, at),
+            Want::Untouched { at } => (at.before(), at),
+            Want::Changes { after, through } => (after, through),
+        }
+    }
+}
+
 /// An item's place in the one order that all answers have.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Cursor {
@@ -39,6 +50,14 @@ pub struct Read {
     /// The page ends once its rows pass this size.
     pub limit_bytes: usize,
     pub priority: Priority,
+}
+
+impl Read {
+    /// The first page, for a reader that has heard no further than what it wants.
+    pub fn new(epoch: Epoch, groups: Vec<Group>, want: Want, limit_bytes: usize, priority: Priority) -> Read {
+        let (_, heard) = want.span();
+        Read { epoch, groups, want, heard, after: None, limit_bytes, priority }
+    }
 }
 
 /// A change, or a row as its `new` with the position that was asked for and an `xid` of zero. A change

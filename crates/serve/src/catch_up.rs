@@ -173,15 +173,7 @@ impl CatchUp<'_> {
     async fn read(&self, groups: &Reach, want: Want, after: Option<Cursor>) -> Result<Page, Refusal> {
         let Subscription { node, shared } = self.subscription;
         let (epoch, limit_bytes) = (shared.identity.epoch, node.config.page_bytes);
-        node.read(Read {
-            epoch,
-            groups: groups.to_vec(),
-            want,
-            heard: Position::default(),
-            after,
-            limit_bytes,
-            priority: Priority::Move,
-        })
-        .await
+        node.read(Read { after, ..Read::new(epoch, groups.to_vec(), want, limit_bytes, Priority::Move) })
+            .await
     }
 }

@@ -35,16 +35,10 @@ impl Subscription {
             let start =
                 after.as_ref().map_or(0, |cursor| reach.partition_point(|group| *group < cursor.group));
             let end = reach.len().min(start + WINDOW);
-            let read = Read {
-                epoch: self.shared.identity.epoch,
-                groups: reach[start..end].to_vec(),
-                want: Want::Rows { at },
-                heard: Position::default(),
-                after,
-                limit_bytes: node.config.page_bytes,
-                priority: Priority::FirstSync,
-            };
-            let page = node.read(read).await?;
+            let (epoch, groups) = (self.shared.identity.epoch, reach[start..end].to_vec());
+            let read =
+                Read::new(epoch, groups, Want::Rows { at }, node.config.page_bytes, Priority::FirstSync);
+            let page = node.read(Read { after, ..read }).await?;
             let take = |reader: Reader<'_>, item: &Item| {
                 let group = start + item.group as usize;
                 if let Some(row) = &item.new

@@ -144,16 +144,9 @@ impl Load {
         mut take: impl FnMut(&mut dyn Iterator<Item = (&Item, ViewId)>) -> Result<(), Refusal>,
     ) -> Result<(), Refusal> {
         let views: Vec<_> = self.views.values().collect();
-        let mut read = Read {
-            epoch: self.epoch,
-            groups: self.views.keys().cloned().collect(),
-            want,
-            heard: Position::default(),
-            after: None,
-            limit_bytes: self.node.config.page_bytes,
-            // A view holds up every subscription that reaches it, and is small beside their rows.
-            priority: Priority::Move,
-        };
+        let groups = self.views.keys().cloned().collect();
+        // Urgent, since a view holds up every subscription that reaches it, and is small beside their rows.
+        let mut read = Read::new(self.epoch, groups, want, self.node.config.page_bytes, Priority::Move);
         loop {
             let page = self.node.read(read.clone()).await?;
             for items in page.items.chunks(SLICE) {

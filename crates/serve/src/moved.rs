@@ -169,15 +169,8 @@ impl Moved {
         let outer = &plan.plan.selects[Plan::OUTER];
         let mut taken = memory.clone().try_acquire_many_owned(0).ok()?;
         let mut rows = BTreeMap::<Key, Vec<_>>::new();
-        let mut read = Read {
-            epoch,
-            groups: of.groups.to_vec(),
-            want: Want::Untouched { at: of.position },
-            heard: Position::default(),
-            after: None,
-            limit_bytes: node.config.page_bytes,
-            priority: Priority::Move,
-        };
+        let want = Want::Untouched { at: of.position };
+        let mut read = Read::new(epoch, of.groups.to_vec(), want, node.config.page_bytes, Priority::Move);
         let mut bytes_read = 0;
         loop {
             let page = match node.read(read.clone()).await {

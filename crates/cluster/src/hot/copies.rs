@@ -211,11 +211,7 @@ impl Copies {
 
     /// Answers for the groups whose copies cover the read, and lists the others.
     pub fn read(&mut self, read: &Read) -> (Part, Vec<u32>) {
-        let (from, to) = match read.want {
-            Want::Rows { at } => (at, at),
-            Want::Untouched { at } => (at.before(), at),
-            Want::Changes { after, through } => (after, through),
-        };
+        let (from, to) = read.want.span();
         let log = self.log.clone().filter(|(epoch, mark, _)| *epoch == read.epoch && to <= mark.frontier());
         let (mut near, mut far, mut found) = (Vec::new(), Vec::new(), Found::default());
         for (index, group) in (0..).zip(&read.groups) {

@@ -81,15 +81,7 @@ async fn copy(
     session.reach(Mark::whole(at), session.context.config.position_timeout).await?;
     let mut intake = session.replica.begin_intake(flight.arrangement, groups.clone())?;
     let (epoch, limit_bytes) = (session.replica.epoch, session.context.config.chunk_bytes);
-    let mut read = Read {
-        epoch,
-        groups,
-        want: Want::Rows { at },
-        heard: at,
-        after: None,
-        limit_bytes,
-        priority: Priority::FirstSync,
-    };
+    let mut read = Read::new(epoch, groups, Want::Rows { at }, limit_bytes, Priority::FirstSync);
     loop {
         let page: Page = ask(session, node, flight.lane, Request::Read(read.clone())).await?;
         intake =
