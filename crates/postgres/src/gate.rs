@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::client::{Connection, answered};
 use crate::error::{Error, Result};
-use crate::session::{Held, Shared};
+use crate::session::{Shared, Tenure};
 use crate::visibility::Snapshot;
 
 /// Whatever is read between looks shares the next one. With many tables a look is slow, and the rest longer.
@@ -70,7 +70,7 @@ async fn run(
 }
 
 async fn look(session: &Shared, connection: &mut Connection) -> Result<Snapshot> {
-    let Held { slot, walsender, installation, .. } = &session.held;
+    let Tenure { slot, walsender, installation, .. } = &session.tenure;
     let look: Option<Look> = answered(connection.json(&session.target.sql(LOOK), &[slot, walsender])).await?;
     // Another server's catalog would prove nothing.
     let look = look.ok_or_else(|| Error::Unavailable("the walsender is gone".into()))?;

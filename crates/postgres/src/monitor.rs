@@ -93,14 +93,14 @@ impl Monitor<'_> {
 
     /// Returns the tables that may have changed since they were checked.
     async fn survey(&mut self) -> Result<Vec<(Arc<Table>, String)>> {
-        let Shared { target, held, catalog, .. } = self.session;
+        let Shared { target, tenure, catalog, .. } = self.session;
         let catalog = catalog.borrow().clone().unwrap_or_default();
         let sql = target.sql(&include_str!("../sql/survey.sql").replace("@installation@", INSTALLATION));
         let oids = array(catalog.tables.keys().map(|table| table.0.to_string()));
-        let survey: Survey = self.connection.json(&sql, &[&held.slot, &held.walsender, &oids]).await?;
+        let survey: Survey = self.connection.json(&sql, &[&tenure.slot, &tenure.walsender, &oids]).await?;
 
         report_slot(Some(&survey));
-        if survey.installation != held.installation || counts_us_as_standby(&survey.synchronous_standbys) {
+        if survey.installation != tenure.installation || counts_us_as_standby(&survey.synchronous_standbys) {
             return Err(Error::Unavailable("the engine's setup in the database has changed".into()));
         }
         self.session.doubts.lock().settle(&survey.snapshot);

@@ -109,7 +109,7 @@ impl Read {
         };
         drop(connection);
 
-        if receipt.walsender.as_ref() != Some(&self.session.held.walsender) {
+        if receipt.walsender.as_ref() != Some(&self.session.tenure.walsender) {
             return Err(Error::Unavailable(
                 "the read did not reach the server whose log is being followed".into(),
             ));
@@ -183,7 +183,7 @@ impl Read {
         let nulls = ", NULL".repeat(available(&self.table).count());
         write!(sql, " UNION ALL SELECT {}{nulls}", self.session.target.sql(RECEIPT)).expect("a string grows");
         let numbers = array(available(&self.table).map(|column| (column.slot + 1).to_string()));
-        let mut parameters = vec![name, numbers, self.session.held.slot.clone()];
+        let mut parameters = vec![name, numbers, self.session.tenure.slot.clone()];
         parameters
             .extend((0..types.len()).map(|index| array(self.key_column(index).map(String::from_utf8_lossy))));
 

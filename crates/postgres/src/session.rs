@@ -26,7 +26,8 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// is under Postgres's `deadlock_timeout`, so that in a deadlock it is the engine that gives way.
 const PATIENCE: [u64; 5] = [50, 100, 200, 400, 500];
 
-pub struct Held {
+/// What was true when the slot was taken, and must stay so for as long as the session lasts.
+pub struct Tenure {
     pub slot: String,
     /// Its process id.
     pub walsender: String,
@@ -41,7 +42,7 @@ pub struct Session(pub Arc<Shared>);
 /// What the stream, the monitor and the reads of one session share.
 pub struct Shared {
     pub target: Arc<Target>,
-    pub held: Held,
+    pub tenure: Tenure,
     pub pool: Pool,
     pub catalog: watch::Sender<Option<Arc<Catalog>>>,
     /// The decoder starts from the first catalog, however soon another follows it.
@@ -56,19 +57,19 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(target: Arc<Target>, pool: Pool, held: Held) -> Shared {
+    pub fn new(target: Arc<Target>, pool: Pool, tenure: Tenure) -> Shared {
         Shared {
             target,
             pool,
             catalog: watch::Sender::new(None),
             first_catalog: OnceLock::new(),
-            acknowledged: AtomicU64::new(held.start.0),
-            decoded: watch::Sender::new(held.start),
-            doubts: Mutex::new(Doubts::new(held.start)),
+            acknowledged: AtomicU64::new(tenure.start.0),
+            decoded: watch::Sender::new(tenure.start),
+            doubts: Mutex::new(Doubts::new(tenure.start)),
             unanswered: AtomicU32::new(0),
             ended: CancellationToken::new(),
             reason: OnceLock::new(),
-            held,
+            tenure,
         }
     }
 

@@ -13,7 +13,7 @@ use crate::doctor::{Finding, Severity, examine};
 use crate::error::{Error, Result, code};
 use crate::monitor;
 use crate::pool::Pool;
-use crate::session::{Held, Session, Shared};
+use crate::session::{Session, Shared, Tenure};
 use crate::setup::{self, Installation, Server};
 use crate::stream::{self, Stuck};
 
@@ -54,11 +54,12 @@ impl PostgresSource {
         if answered(Server::inspect(&mut control, &self.target)).await?.slot.is_none() {
             setup::create_slot(&mut control, &server.slot_name).await?;
         }
-        let (replication, held) = answered(self.start(&mut control, server.slot_name, installation)).await?;
+        let (replication, tenure) =
+            answered(self.start(&mut control, server.slot_name, installation)).await?;
 
-        let (identity, start) = (held.identity.clone(), held.start);
+        let (identity, start) = (tenure.identity.clone(), tenure.start);
         let session =
-            Arc::new(Shared::new(self.target.clone(), Pool::new(self.target.clone(), &self.config), held));
+            Arc::new(Shared::new(self.target.clone(), Pool::new(self.target.clone(), &self.config), tenure));
         let events = stream::spawn(replication, session.clone(), self.stuck.clone());
         monitor::spawn(control, session.clone());
         Ok(Opened { identity, start, events, session: Arc::new(Session(session)) })
@@ -85,7 +86,7 @@ impl PostgresSource {
         control: &mut Connection,
         slot: String,
         installation: Installation,
-    ) -> Result<(Connection, Held)> {
+    ) -> Result<(Connection, Tenure)> {
         let mut replication = Connection::open_for_replication(&self.target.address).await?;
         let [system, timeline] = first_row(&mut replication, "IDENTIFY_SYSTEM").await?;
         // With another secret the facts in the log cannot be read, so that is another history too.
@@ -109,7 +110,7 @@ impl PostgresSource {
         let start = Position(confirmed).before();
         let identity =
             format!("system {system} database {database}, timeline {timeline} schema {secret_hash}");
-        Ok((replication, Held { slot, walsender, identity, start, installation }))
+        Ok((replication, Tenure { slot, walsender, identity, start, installation }))
     }
 }
 

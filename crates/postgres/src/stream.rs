@@ -53,7 +53,7 @@ pub fn spawn(
     tokio::spawn(async move {
         let mut status = interval(STATUS_INTERVAL);
         status.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut stream = Stream { connection, session: &shared, status, position: shared.held.start };
+        let mut stream = Stream { connection, session: &shared, status, position: shared.tenure.start };
         let error = tokio::select! {
             Err(error) = shared.during(stream.run(&sender)) => error,
             () = sender.closed() => Error::SlotTaken,
@@ -61,7 +61,7 @@ pub fn spawn(
         stuck.note(&error);
         shared.end(error);
     });
-    if session.held.installation.watchers.is_none() {
+    if session.tenure.installation.watchers.is_none() {
         receiver = gate::spawn(receiver, session.clone());
     }
     let events = futures::stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok);
@@ -83,7 +83,7 @@ impl Stream<'_> {
         self.keeping_alive(async { catalog.wait_for(Option::is_some).await.is_ok() }).await?;
         let verifier = Verifier {
             prefix: session.target.name.clone(),
-            secret: session.held.installation.secret.clone(),
+            secret: session.tenure.installation.secret.clone(),
         };
         let mut decoder = Decoder::new(verifier, session.first_catalog.get().expect("it has been followed"));
         let mut commits = Vec::new();

@@ -156,8 +156,9 @@ impl History {
     pub fn is_quiet(&self, groups: &[Group], after: Position) -> bool {
         let hashes: SmallVec<[u64; 16]> = groups.iter().map(group_hash).collect();
         let quiet = |segment: &Arc<Segment>| {
-            ({ segment.extent().last } <= after)
-                || segment.first_suspect(&hashes, merge::next(after)).is_none()
+            // The segment's lock must be given back before it is taken again.
+            let last = segment.extent().last;
+            last <= after || segment.first_suspect(&hashes, merge::next(after)).is_none()
         };
         self.reaching_past(after).iter().rev().all(quiet)
     }

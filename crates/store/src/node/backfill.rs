@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use super::peer::{Export, PeerError, Request, ask};
 use super::session::{Lane, Session};
 use crate::history::Bookmark;
-use crate::replica::{Coverage, Range, Reach, Wanted, unavailable};
+use crate::replica::{Coverage, Inventory, Range, Wanted, unavailable};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -71,13 +71,13 @@ async fn plan(session: &Session, coverage: &Coverage) -> Plan {
     let holders = |shard| Some((shard, session.context.peers.holders(shard)?));
     let shards: Vec<_> = coverage.shards(|range| !range.complete).iter().filter_map(holders).collect();
     let nodes: BTreeSet<_> = shards.iter().flat_map(|(_, nodes)| nodes.clone()).collect();
-    let inquire = async |node| (node, ask::<Reach>(session, node, Lane::Copy, Request::Reach).await);
-    let reaches: BTreeMap<_, _> = join_all(nodes.into_iter().map(inquire)).await.into_iter().collect();
+    let inquire = async |node| (node, ask::<Inventory>(session, node, Lane::Copy, Request::Inventory).await);
+    let inventories: BTreeMap<_, _> = join_all(nodes.into_iter().map(inquire)).await.into_iter().collect();
     let (floor, mut plan) = (session.replica.floor(), Plan::default());
     for (shard, nodes) in shards {
         let Some(own) = coverage.range(shard).map(|range| range.since) else { continue };
-        let since = |node: &NodeId| Some((reaches[node].as_ref().ok()?.since(shard)?, *node));
-        let silent = nodes.iter().any(|node| matches!(reaches[node], Err(PeerError::Failed(_))));
+        let since = |node: &NodeId| Some((inventories[node].as_ref().ok()?.since(shard)?, *node));
+        let silent = nodes.iter().any(|node| matches!(inventories[node], Err(PeerError::Failed(_))));
         match nodes.iter().filter_map(since).min_by_key(|(since, _)| *since) {
             Some((since, node)) if since.max(floor) < own => {
                 plan.history.entry((node, own)).or_default().insert(shard)
@@ -104,22 +104,22 @@ async fn copy_history(
     tracing::info!(node = node.0, shards = shards.len(), "copying history from a peer");
     let wanted = Wanted { shards, after: session.replica.floor(), through };
     // The copy is good from the latest start that the peer had at any time during it.
-    let mut reach: Reach = ask(session, node, Lane::Copy, Request::Reach).await?;
+    let mut inventory: Inventory = ask(session, node, Lane::Copy, Request::Inventory).await?;
     let (mut next, mut peer_session) = (Some(Bookmark::default()), None);
     while let Some(from) = next {
         let export: Export = ask(session, node, Lane::Copy, Request::Export(wanted, from)).await?;
         if *peer_session.get_or_insert(export.session) != export.session {
             return Err(unavailable("the peer restarted").into());
         }
-        reach.narrow(&export.reach);
+        inventory.narrow(&export.inventory);
         next = export.next;
         metrics::counter!("sharedview_store_copied_changes_total").increment(export.records.len() as u64);
         session.work(move |replica| replica.import(shards, export.records, next.is_none())).await?;
     }
     // The peer left out arrangements that it had dropped, so they must be gone here too.
-    session.reach(reach.mark, session.context.config.fill_timeout).await?;
+    session.reach(inventory.mark, session.context.config.fill_timeout).await?;
     let extend = move |shard: Shard, range: &mut Range| {
-        if let Some(since) = reach.since(shard).filter(|_| range.since <= through) {
+        if let Some(since) = inventory.since(shard).filter(|_| range.since <= through) {
             range.since = range.since.min(since.max(wanted.after));
         }
     };

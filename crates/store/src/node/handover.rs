@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::peer::{Request, ask};
 use super::session::{Lane, Session};
-use crate::replica::Reach;
+use crate::replica::Inventory;
 
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 
@@ -59,7 +59,7 @@ async fn compare(session: &Session) -> ShardSet {
     let mut answers: BTreeMap<NodeId, ShardSet> =
         shards.iter().flat_map(|(_, nodes)| nodes).map(|node| (*node, ShardSet::default())).collect();
     let inquire = async |(node, covered): (&NodeId, &mut ShardSet)| {
-        let request = Request::Compare(session.replica.reach());
+        let request = Request::Compare(session.replica.inventory());
         *covered = ask(session, *node, Lane::Copy, request).await.unwrap_or_default();
     };
     join_all(answers.iter_mut().map(inquire)).await;
@@ -69,7 +69,7 @@ async fn compare(session: &Session) -> ShardSet {
 }
 
 /// Goes back to copying wherever the peer has older history, and returns the shards where it has not.
-pub async fn answer(session: &Arc<Session>, theirs: &Reach) -> ShardSet {
+pub async fn answer(session: &Arc<Session>, theirs: &Inventory) -> ShardSet {
     let (coverage, floor) = (session.replica.coverage(), session.replica.floor());
     let lacks = |shard: &Shard| {
         theirs

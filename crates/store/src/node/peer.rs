@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use super::handover;
 use super::session::{Lane, Session};
 use crate::history::{Bookmark, Record};
-use crate::replica::{Reach, Wanted, unavailable};
+use crate::replica::{Inventory, Wanted, unavailable};
 
 /// The first byte of every message. Any change to the types below needs a new one.
 const VERSION: u8 = 1;
@@ -28,14 +28,14 @@ pub enum Request {
     Read(Read),
     /// The sender has filled these from the source, and the receiver should hold them too. No reply.
     Offer(Vec<Group>),
-    /// A [`Reach`].
-    Reach,
+    /// An [`Inventory`].
+    Inventory,
     /// An [`Export`].
     Export(Wanted, Bookmark),
     /// Some held groups, and the number to ask from next.
     ListHeld(ShardSet, u64),
     /// The shards in which the receiver is complete, and has all the history that the sender has.
-    Compare(Reach),
+    Compare(Inventory),
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -51,7 +51,7 @@ pub struct Export {
     pub records: Vec<Record>,
     pub next: Option<Bookmark>,
     /// As it was after the records were read.
-    pub reach: Reach,
+    pub inventory: Inventory,
     /// Bookmarks are good only while this stays the same.
     pub session: [u8; 8],
 }
@@ -126,11 +126,11 @@ async fn reply(session: &Arc<Session>, lane: Lane, request: Request) -> Result<B
             ok(session.flights.book(groups, |_| Lane::Copy, false).map(drop)?)
         }
         Request::Compare(theirs) => ok(handover::answer(session, &theirs).await),
-        Request::Reach => ok(replica.reach()),
+        Request::Inventory => ok(replica.inventory()),
         Request::Export(wanted, from) => {
             session.reach(sv_log::Mark::whole(wanted.through), TIMEOUT / 2).await?;
             let (records, next) = session.work_in(lane, move |replica| replica.export(wanted, from)).await?;
-            ok(Export { records, next, reach: replica.reach(), session: session.id })
+            ok(Export { records, next, inventory: replica.inventory(), session: session.id })
         }
         Request::ListHeld(shards, from) => {
             ok(session.work_in(lane, move |r| r.list_held(shards, from)).await?)

@@ -142,9 +142,9 @@ impl Replica {
                     return;
                 }
                 groups.push(hash);
-                let Some(hold) = held.get(&group) else { return };
-                held.resize(&group, hold, rows, &mut effects.rows);
-                match row_key(hold.space, &order.2) {
+                let Some(entry) = held.get(&group) else { return };
+                held.resize(&group, entry, rows, &mut effects.rows);
+                match row_key(entry.space, &order.2) {
                     Ok(key) => _ = effects.rows.insert(key, rows[1].map(stored)),
                     Err(_) => _ = effects.unholdable.insert(group),
                 }

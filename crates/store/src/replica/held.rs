@@ -16,13 +16,13 @@ const HELD: u8 = b'h';
 
 #[derive(Default)]
 pub struct Held {
-    groups: HashMap<Group, Hold, FixedState>,
+    groups: HashMap<Group, HeldGroup, FixedState>,
     bytes: AtomicU64,
     /// Counts the times that the bounds were enforced.
     tick: AtomicU32,
 }
 
-pub struct Hold {
+pub struct HeldGroup {
     pub space: Space,
     /// An estimate: a change that is laid over a fill, or replayed after a crash, can count twice.
     bytes: AtomicU64,
@@ -71,32 +71,32 @@ impl Held {
         self.bytes.load(Relaxed)
     }
 
-    pub fn get(&self, group: &Group) -> Option<&Hold> {
+    pub fn get(&self, group: &Group) -> Option<&HeldGroup> {
         self.groups.get(group)
     }
 
     /// The same for a reader, which keeps the group warm.
     pub fn read(&self, group: &Group) -> Option<Space> {
-        let hold = self.get(group)?;
-        hold.read_at.store(self.tick.load(Relaxed), Relaxed);
-        Some(hold.space)
+        let entry = self.get(group)?;
+        entry.read_at.store(self.tick.load(Relaxed), Relaxed);
+        Some(entry.space)
     }
 
     pub fn insert(&mut self, group: Group, space: Space, bytes: u64) {
         *self.bytes.get_mut() += bytes;
         let read_at = AtomicU32::new(self.tick.load(Relaxed));
-        self.groups.insert(group, Hold { space, bytes: AtomicU64::new(bytes), read_at });
+        self.groups.insert(group, HeldGroup { space, bytes: AtomicU64::new(bytes), read_at });
     }
 
     /// Accounts for one row replacing another.
-    pub fn resize(&self, group: &Group, hold: &Hold, rows: [Option<&Row>; 2], writes: &mut Writes) {
-        let before = hold.bytes.load(Relaxed);
+    pub fn resize(&self, group: &Group, entry: &HeldGroup, rows: [Option<&Row>; 2], writes: &mut Writes) {
+        let before = entry.bytes.load(Relaxed);
         let after = (before + stored_bytes(rows[1])).saturating_sub(stored_bytes(rows[0]));
-        hold.bytes.store(after, Relaxed);
+        entry.bytes.store(after, Relaxed);
         self.bytes.fetch_add(after.wrapping_sub(before), Relaxed);
         // The size on disk is only rewritten when one of its four leading bits changes.
         if (before ^ after) > before.max(after) >> 4 {
-            record(group, hold.space, after, writes);
+            record(group, entry.space, after, writes);
         }
     }
 }
@@ -123,14 +123,14 @@ impl Replica {
     pub(super) fn release_groups(
         &self,
         _: &mut Writer,
-        unwanted: impl Fn(&Group, &Hold) -> bool,
+        unwanted: impl Fn(&Group, &HeldGroup) -> bool,
     ) -> Result<(), DiskError> {
         let mut spaces = Vec::new();
         let mut held = self.held.write();
         let Held { groups, bytes, .. } = &mut *held;
-        for (_, hold) in groups.extract_if(|group, hold| unwanted(group, hold)) {
-            *bytes.get_mut() -= hold.bytes.into_inner();
-            spaces.push(hold.space);
+        for (_, entry) in groups.extract_if(|group, entry| unwanted(group, entry)) {
+            *bytes.get_mut() -= entry.bytes.into_inner();
+            spaces.push(entry.space);
         }
         drop(held);
         spaces.sort_unstable();
@@ -153,9 +153,9 @@ impl Replica {
         if bytes <= max_bytes && count <= max_count {
             return Ok(());
         }
-        let age = |hold: &Hold| (hold.read_at.load(Relaxed), hold.space);
+        let age = |entry: &HeldGroup| (entry.read_at.load(Relaxed), entry.space);
         let mut by_age: Vec<_> =
-            held.groups.values().map(|hold| (age(hold), hold.bytes.load(Relaxed))).collect();
+            held.groups.values().map(|entry| (age(entry), entry.bytes.load(Relaxed))).collect();
         drop(held);
         by_age.sort_unstable();
         let mut newest = (0, 0);
@@ -166,6 +166,6 @@ impl Replica {
             (newest, bytes, count) = (age, bytes.saturating_sub(size), count - 1);
             metrics::counter!("sharedview_store_evictions_total").increment(1);
         }
-        self.release_groups(&mut self.writer.lock(), |_, hold| age(hold) <= newest)
+        self.release_groups(&mut self.writer.lock(), |_, entry| age(entry) <= newest)
     }
 }

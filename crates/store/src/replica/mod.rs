@@ -22,7 +22,7 @@ pub use read::Answer;
 use serde::{Deserialize, Serialize};
 use sv_log::{Catalog, Epoch, Group, Mark, Position};
 use sv_ports::{CopyStatus, Shard, ShardSet, StoreError};
-pub use transfer::{Reach, Wanted};
+pub use transfer::{Inventory, Wanted};
 
 use crate::Config;
 use crate::disk::{DiskError, Volume};
@@ -47,6 +47,7 @@ pub struct Replica {
     saved: Mutex<save::Saved>,
 }
 
+/// Whether the replica or only the request is at fault.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Failure {
     /// The replica must be closed.

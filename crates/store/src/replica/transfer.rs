@@ -16,20 +16,21 @@ use crate::history::{Bookmark, Filed, Origin, Record, each_group};
 /// One call looks through at most this many blocks, or held groups, however few are wanted.
 const MAX_SCANNED: usize = 4096;
 
+/// What history a replica has, as it tells its peers.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Reach {
+pub struct Inventory {
     pub mark: Mark,
     /// By shard: where its unbroken history starts, if it is kept.
     since: Vec<Option<Position>>,
 }
 
-impl Reach {
+impl Inventory {
     pub fn since(&self, shard: Shard) -> Option<Position> {
         self.since.get(shard.index()).copied().flatten()
     }
 
     /// Keeps what is true of both this and a later one.
-    pub fn narrow(&mut self, later: &Reach) {
+    pub fn narrow(&mut self, later: &Inventory) {
         self.mark = self.mark.max(later.mark);
         self.since = Shard::all().map(|shard| Some(self.since(shard)?.max(later.since(shard)?))).collect();
     }
@@ -57,10 +58,10 @@ fn groups_in(shards: ShardSet, catalog: &Catalog, record: &Record) -> SmallVec<[
 }
 
 impl Replica {
-    pub fn reach(&self) -> Reach {
+    pub fn inventory(&self) -> Inventory {
         let (coverage, floor) = (self.coverage(), self.history.floor());
         let since = Shard::all().map(|shard| Some(coverage.range(shard)?.since.max(floor))).collect();
-        Reach { mark: coverage.mark, since }
+        Inventory { mark: coverage.mark, since }
     }
 
     pub fn export(
