@@ -1,65 +1,29 @@
-//! The copies of hot groups: rows at one position, and the changes since.
+//! All of a node's copies of hot groups: following the log, and staying within the bound.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_log::{
-    ArrangementId, Catalog, Change, Epoch, Group, Key, Mark, Position, Row, Table, Transaction, Xid,
-};
-use sv_ports::{Cursor, Item, LogEvent, Page, Read, Want};
+use sv_log::{ArrangementId, Catalog, Epoch, Group, Key, Mark, Position, Row, Transaction};
+use sv_ports::{LogEvent, Page, Read, Want};
 use tokio::time::Instant;
 
 use super::Start;
+use super::group::{Found, GroupCopy, KEPT, Phase};
 use crate::merge::Part;
 
-/// Changes older than this are folded into the rows, and an unread copy is dropped after as long.
-const KEPT: Duration = Duration::from_secs(60);
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// One group may take this fraction of the bound.
 const LARGEST_SHARE: usize = 4;
-const ENTRY_OVERHEAD_BYTES: usize = 128;
 
 pub(super) struct Copies {
     limit_bytes: usize,
     /// Never less than what the copies take, and exact after tidying.
     bytes: usize,
     log: Option<(Epoch, Mark, Arc<Catalog>)>,
-    arrangements: BTreeMap<ArrangementId, BTreeMap<Key, Copy>>,
+    arrangements: BTreeMap<ArrangementId, BTreeMap<Key, GroupCopy>>,
     loading: usize,
     tidied: Instant,
-}
-
-#[derive(PartialEq)]
-enum Phase {
-    Loading(Start),
-    Ready,
-    /// It is remembered for a while, so that it is not loaded again and again.
-    TooLarge,
-}
-
-struct Copy {
-    phase: Phase,
-    table: Arc<Table>,
-    since: Position,
-    /// At `since`, by primary key.
-    rows: BTreeMap<Key, Row>,
-    changes: VecDeque<Noted>,
-    bytes: usize,
-    used: Instant,
-}
-
-struct Noted {
-    position: Position,
-    primary_key: Key,
-    xid: Xid,
-    change: Change,
-    at: Instant,
-}
-
-fn row_bytes(row: &Row) -> usize {
-    ENTRY_OVERHEAD_BYTES + row.encoded().len()
 }
 
 impl Copies {
@@ -68,7 +32,7 @@ impl Copies {
         Copies { limit_bytes, bytes: 0, log: None, arrangements, loading: 0, tidied: Instant::now() }
     }
 
-    fn get(&mut self, group: &Group) -> Option<&mut Copy> {
+    fn get(&mut self, group: &Group) -> Option<&mut GroupCopy> {
         self.arrangements.get_mut(&group.arrangement)?.get_mut(&group.key)
     }
 
@@ -85,15 +49,7 @@ impl Copies {
         let (epoch, mark, catalog) = self.log.as_ref().filter(|(_, mark, _)| mark.is_whole())?;
         let (arrangement, _) = catalog.arrangements.get(&group.arrangement)?;
         let start = Start { epoch: *epoch, at: mark.position };
-        let copy = Copy {
-            phase: Phase::Loading(start),
-            table: catalog.tables.get(&arrangement.table)?.clone(),
-            since: start.at,
-            rows: BTreeMap::new(),
-            changes: VecDeque::new(),
-            bytes: size_of::<Copy>() + ENTRY_OVERHEAD_BYTES + group.key.encoded().len(),
-            used: Instant::now(),
-        };
+        let copy = GroupCopy::new(catalog.tables.get(&arrangement.table)?.clone(), group, start);
         self.bytes += copy.bytes;
         self.loading += 1;
         self.arrangements.entry(group.arrangement).or_default().insert(group.key.clone(), copy);
@@ -110,19 +66,8 @@ impl Copies {
                 drop(self.arrangements.entry(group.arrangement).or_default().remove(&group.key))
             }
             (Some(copy), Some(page)) => {
-                let rows = page.items.iter().filter_map(|item| item.new.as_ref());
-                let bytes: usize = rows.clone().map(row_bytes).sum();
-                copy.rows.extend(rows.map(|row| (copy.table.primary_key_of(row), row.detached())));
-                copy.bytes += bytes;
-                if copy.bytes > largest {
-                    (copy.phase, copy.rows, copy.changes) =
-                        (Phase::TooLarge, BTreeMap::new(), VecDeque::new());
-                    copy.bytes = size_of::<Copy>() + ENTRY_OVERHEAD_BYTES;
-                } else if page.more.is_some() {
-                    wants_more = true;
-                } else {
-                    copy.phase = Phase::Ready;
-                }
+                let bytes = copy.load(&page, largest);
+                wants_more = matches!(copy.phase, Phase::Loading(_));
                 self.bytes += bytes;
             }
         }
@@ -235,131 +180,5 @@ impl Copies {
         }
         let page = found.into_page(read, &near);
         (Part { groups: near, page }, far)
-    }
-}
-
-#[derive(Default)]
-struct Found {
-    items: Vec<(Item, Key)>,
-    bytes: usize,
-}
-
-fn item_bytes(item: &Item) -> usize {
-    item.old.iter().chain(&item.new).map(|row| row.encoded().len()).sum()
-}
-
-impl Found {
-    fn push(&mut self, item: Item, primary_key: &Key) {
-        self.bytes += item_bytes(&item);
-        self.items.push((item, primary_key.clone()));
-    }
-
-    fn into_page(mut self, read: &Read, groups: &[u32]) -> Page {
-        self.items.sort_by(|(a, a_key), (b, b_key)| {
-            (a.position, a.group, a_key).cmp(&(b.position, b.group, b_key))
-        });
-        let (mut page, mut bytes) = (Page::default(), 0);
-        for (item, primary_key) in self.items {
-            bytes += item_bytes(&item);
-            let (position, group) = (item.position, &read.groups[groups[item.group as usize] as usize]);
-            page.items.push(item);
-            if bytes > read.limit_bytes {
-                page.more = Some(Cursor { position, group: group.clone(), primary_key });
-                break;
-            }
-        }
-        page
-    }
-}
-
-impl Copy {
-    /// Returns the bytes added.
-    fn note(&mut self, transaction: &Transaction, change: &Change) -> usize {
-        let Some(row) = change.rows().next() else { return 0 };
-        let (old, new) = (change.old.as_ref().map(Row::detached), change.new.as_ref().map(Row::detached));
-        self.changes.push_back(Noted {
-            position: transaction.position,
-            primary_key: self.table.primary_key_of(row),
-            xid: transaction.xid,
-            change: Change { table: change.table, old, new },
-            at: Instant::now(),
-        });
-        let bytes = change.rows().map(row_bytes).sum();
-        self.bytes += bytes;
-        bytes
-    }
-
-    /// Moves `since` forward over the old changes, by whole transactions.
-    fn fold(&mut self, frontier: Position, belongs: impl Fn(&Row) -> bool) {
-        while self.phase == Phase::Ready
-            && let Some(noted) = self.changes.pop_front_if(|noted| {
-                noted.position == self.since || noted.position <= frontier && noted.at.elapsed() > KEPT
-            })
-        {
-            self.since = noted.position;
-            self.bytes -= noted.change.rows().map(row_bytes).sum::<usize>();
-            self.bytes -= self.rows.remove(&noted.primary_key).as_ref().map_or(0, row_bytes);
-            if let Some(row) = noted.change.new.filter(&belongs) {
-                self.bytes += row_bytes(&row);
-                self.rows.insert(noted.primary_key, row);
-            }
-        }
-    }
-
-    fn changes(
-        &self,
-        read: &Read,
-        group: &Group,
-        index: u32,
-        (from, to): (Position, Position),
-        found: &mut Found,
-    ) {
-        let first = self.changes.partition_point(|noted| noted.position <= from);
-        for noted in self.changes.range(first..).take_while(|noted| noted.position <= to) {
-            let place = (noted.position, group, &noted.primary_key);
-            if read
-                .after
-                .as_ref()
-                .is_none_or(|after| place > (after.position, &after.group, &after.primary_key))
-            {
-                let Change { old, new, .. } = noted.change.clone();
-                let item = Item { position: noted.position, group: index, xid: noted.xid, old, new };
-                found.push(item, &noted.primary_key);
-            }
-        }
-    }
-
-    /// The rows at `to` that nothing after `from` wrote, until the page is full.
-    fn rows(
-        &self,
-        read: &Read,
-        group: &Group,
-        index: u32,
-        (from, to): (Position, Position),
-        belongs: impl Fn(&Row) -> bool,
-        found: &mut Found,
-    ) {
-        let start = match &read.after {
-            Some(after) if (to, group) < (after.position, &after.group) => return,
-            Some(after) if (to, group) == (after.position, &after.group) => {
-                Bound::Excluded(&after.primary_key)
-            }
-            _ => Bound::Unbounded,
-        };
-        let mut last_words = BTreeMap::new();
-        for noted in self.changes.iter().take_while(|noted| noted.position <= to) {
-            last_words
-                .insert(&noted.primary_key, noted.change.new.as_ref().filter(|_| noted.position <= from));
-        }
-        let written = last_words.range::<Key, _>((start, Bound::Unbounded));
-        let mut written =
-            written.filter_map(|(key, row)| Some((*key, row.filter(|row| belongs(row))?))).peekable();
-        let kept = self.rows.range::<Key, _>((start, Bound::Unbounded));
-        let mut kept = kept.filter(|(key, _)| !last_words.contains_key(key)).peekable();
-        while found.bytes <= read.limit_bytes {
-            let earlier = written.next_if(|(key, _)| kept.peek().is_none_or(|(other, _)| key < other));
-            let Some((key, row)) = earlier.or_else(|| kept.next()) else { return };
-            found.push(Item { position: to, group: index, xid: 0, old: None, new: Some(row.clone()) }, key);
-        }
     }
 }

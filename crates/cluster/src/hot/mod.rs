@@ -1,6 +1,9 @@
 //! Groups that a serve node reads again and again, such as a giant team's projects. Every member's first
 //! sync would go to the two nodes that own such a group, so each serve node keeps a copy current from the log.
 
+mod copies;
+mod group;
+
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -15,8 +18,6 @@ use sv_ports::{Log, LogEvent, Page, Priority, Read, Store, StoreError, Want, wat
 use tokio::time::{Instant, timeout};
 
 use crate::merge::{Part, merge, narrow};
-
-mod copies;
 use copies::Copies;
 
 /// A group is hot once its rows are read this often within one `PERIOD`.
