@@ -83,7 +83,7 @@ impl Placement {
     }
 
     /// What a store node owns, and what it has that the owners have not finished copying.
-    pub fn to_keep(&self, id: NodeId, kept: ShardSet) -> ShardSet {
+    pub(crate) fn to_keep(&self, id: NodeId, kept: ShardSet) -> ShardSet {
         let keeps = |shard: &Shard| {
             let Places { owners, complete, .. } = self.of(*shard);
             let handed_over = owners.len() == COPIES && owners.iter().all(|owner| complete.contains(owner));
@@ -169,7 +169,7 @@ impl Roster {
     }
 
     /// Whether this node has listened for long enough to know everyone who is up.
-    pub fn is_settled(&self) -> bool {
+    pub(crate) fn is_settled(&self) -> bool {
         self.state.lock().clock >= SETTLED
     }
 
@@ -199,7 +199,7 @@ impl Roster {
     }
 
     /// Resolves once this ingester has gone silent and another leads.
-    pub async fn deposed(&self, id: NodeId) {
+    pub(crate) async fn deposed(&self, id: NodeId) {
         loop {
             let changed = self.changed.notified();
             let replaced = |first: &Member| first.id != id && first.leading == Some(true);
@@ -213,7 +213,7 @@ impl Roster {
     }
 
     /// The shards that this node, from what it has heard itself, thinks may have a copy on a silent node.
-    pub fn doubted(&self) -> ShardSet {
+    pub(crate) fn doubted(&self) -> ShardSet {
         let state = self.state.lock();
         if state.clock < self.patience {
             return ShardSet::ALL;

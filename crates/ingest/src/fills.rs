@@ -2,11 +2,9 @@
 //! comes are read together, so the busier the source is, the fewer queries it gets for each group.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::quality::FixedState;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use metrics::counter;
@@ -24,7 +22,6 @@ const MAX_WAITING_BYTES: usize = 32 << 20;
 const KEYS_PER_READ: usize = 2048;
 /// A reader that takes no rows for this long loses its fill, since it holds a connection and its fellows.
 const READER_PATIENCE: Duration = Duration::from_secs(10);
-const MAX_COUNTED_GROUPS: usize = 900_000;
 
 struct Waiting {
     request: FillRequest,
@@ -78,32 +75,13 @@ impl Lane {
 
 pub struct Fills {
     lanes: [Mutex<Lane>; 3],
-    /// How often each group has been read, by its hash. It only feeds a metric, and is cleared when full.
-    reads: Mutex<std::collections::HashMap<u64, u8, FixedState>>,
 }
 
 impl Fills {
     pub fn new(config: &Config) -> Fills {
         let lane = |turns: usize| Mutex::new(Lane { free_turns: turns.max(1), ..Lane::default() });
         let lanes = [config.move_reads, config.first_sync_reads, config.scan_reads].map(lane);
-        Fills { lanes, reads: Mutex::default() }
-    }
-
-    fn count(&self, arrangement: &Arrangement, keys: &[Key]) {
-        let (id, mut reads) = (arrangement.id(), self.reads.lock());
-        if reads.len() > MAX_COUNTED_GROUPS {
-            reads.clear();
-        }
-        let mut counts = [0; 3];
-        for key in keys {
-            let earlier = reads.entry(FixedState::default().hash_one((id, key))).or_default();
-            counts[usize::from(*earlier)] += 1;
-            *earlier = 2.min(*earlier + 1);
-        }
-        counter!("sharedview_ingest_source_reads_total").increment(1);
-        for (time, count) in ["first", "second", "later"].into_iter().zip(counts) {
-            counter!("sharedview_ingest_groups_read_total", "time" => time).increment(count);
-        }
+        Fills { lanes }
     }
 }
 
@@ -172,7 +150,6 @@ async fn read(
 ) -> Result<Read, IngestError> {
     let table = term.catalog().tables.get(&arrangement.table).cloned().ok_or_else(table_changed)?;
     let keys: Vec<_> = readers.by_key.keys().cloned().collect();
-    term.fills.count(&arrangement, &keys);
     let mut parts = term.session.read(table.clone(), arrangement.clone(), keys, priority).await?;
     while let Some(part) = parts.next().await {
         match part? {

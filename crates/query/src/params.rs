@@ -29,7 +29,7 @@ impl Params {
         }
     }
 
-    /// With [`Plan::digest`](crate::Plan::digest), it names a subscription.
+    /// Equal for equal constants, however they were written, and the same in every build.
     pub fn digest(&self) -> Digest {
         let encoded = self.constants.iter().map(|keys| keys.iter().map(Key::encoded).collect());
         crate::digest(&encoded.collect::<Vec<Vec<_>>>())

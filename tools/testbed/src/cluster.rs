@@ -44,10 +44,6 @@ impl Node {
     pub fn set_nats_link(&self, link: Link) {
         self.nats_proxies.iter().for_each(|proxy| proxy.set(link));
     }
-
-    pub fn set_peer_link(&self, link: Link) {
-        self.peer_proxy.iter().for_each(|proxy| proxy.set(link));
-    }
 }
 
 impl std::ops::Deref for Node {
