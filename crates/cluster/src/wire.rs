@@ -39,7 +39,7 @@ impl Request {
     pub fn is_urgent(&self) -> bool {
         match self {
             Request::Read(read) | Request::ReadHeld(read) => read.priority == Priority::Move,
-            Request::Fill(fill) => fill.priority == Priority::Move && !fill.arrangement.by.0.is_empty(),
+            Request::Fill(fill) => fill.priority == Priority::Move && !fill.arrangement.by.is_whole_table(),
             Request::Copy { urgent, .. } => *urgent,
             Request::Join(_) | Request::Arrange(_) | Request::DeleteShape(..) | Request::Head => true,
         }

@@ -90,7 +90,7 @@ pub fn fill(term: Arc<Term>, request: FillRequest) -> Result<Fill, IngestError> 
         return Err(IngestError::Unavailable("the fill is for another epoch".into()));
     }
     let kind = match request.priority {
-        _ if request.arrangement.by.0.is_empty() => Kind::Scan,
+        _ if request.arrangement.by.is_whole_table() => Kind::Scan,
         Priority::Move => Kind::Move,
         Priority::FirstSync => Kind::FirstSync,
     };
@@ -202,7 +202,7 @@ impl Readers {
 
     async fn hand_out(&mut self, by: &KeySpec, rows: Vec<Row>) -> Result<(), IngestError> {
         let mut shares = vec![Vec::new(); self.waiting.len()];
-        if shares.len() == 1 || by.0.is_empty() {
+        if shares.len() == 1 || by.is_whole_table() {
             shares.fill(rows);
         } else {
             for row in rows {

@@ -89,6 +89,11 @@ impl fmt::Debug for Key {
 pub struct KeySpec(pub Vec<(Slot, KeyForm)>);
 
 impl KeySpec {
+    /// Whether the one group is the whole table, so that reading it is a scan.
+    pub fn is_whole_table(&self) -> bool {
+        self.0.is_empty()
+    }
+
     #[inline]
     pub fn key(&self, row: &Row) -> Key {
         // Routing does this several times for every write, nearly always on one plain column.
@@ -104,6 +109,13 @@ impl KeySpec {
 pub struct Group {
     pub arrangement: ArrangementId,
     pub key: Key,
+}
+
+impl Group {
+    /// Whether it is the one group of an arrangement with no key columns.
+    pub fn is_whole_table(&self) -> bool {
+        self.key.encoded().is_empty()
+    }
 }
 
 #[cfg(test)]

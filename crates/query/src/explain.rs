@@ -33,7 +33,7 @@ impl Plan {
         for (select, table) in self.selects.iter().zip(&self.tables) {
             for Path { index, .. } in &select.paths {
                 let mut columns = index.by.0.iter().filter_map(|(slot, _)| table.column(*slot));
-                if !index.by.0.is_empty() && !columns.any(|column| column.indexed) {
+                if !index.by.is_whole_table() && !columns.any(|column| column.indexed) {
                     statements.insert(format!(
                         "CREATE INDEX CONCURRENTLY ON {} {};",
                         table.name,
@@ -81,7 +81,9 @@ fn route(table: &Table, path: &Path, params: &Params) -> String {
         Keys::Values(select) => format!("by {by} in the values of subquery {select}"),
         Keys::Constant(constant) => match params.keys(constant) {
             [] => "by nothing: no row can match".into(),
-            _ if path.index.by.0.is_empty() => "by a scan of the whole table: no equality narrows it".into(),
+            _ if path.index.by.is_whole_table() => {
+                "by a scan of the whole table: no equality narrows it".into()
+            }
             keys => {
                 let cells = keys.iter().take(SHOWN_KEYS).flat_map(|key| key.cells().flatten());
                 let shown: Vec<_> = cells.map(String::from_utf8_lossy).collect();

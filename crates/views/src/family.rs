@@ -135,11 +135,12 @@ impl SharedPlan {
 
     /// Whether the outer query has no key, so that every row of its table reaches every subscription.
     pub fn is_scan(&self) -> bool {
-        matches!(&self.plan.selects[Plan::OUTER].paths[..], [path] if path.index.by.0.is_empty())
+        matches!(&self.plan.selects[Plan::OUTER].paths[..], [path] if path.index.by.is_whole_table())
     }
 
     /// Whether each subscription's rows lie in a few groups of its own, as with `assignee_id = $1 AND …`.
     pub fn has_own_groups(&self) -> bool {
-        self.paths(Plan::OUTER).all(|(_, p)| matches!(p.keys, Keys::Constant(_)) && !p.index.by.0.is_empty())
+        self.paths(Plan::OUTER)
+            .all(|(_, p)| matches!(p.keys, Keys::Constant(_)) && !p.index.by.is_whole_table())
     }
 }

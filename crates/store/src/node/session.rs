@@ -52,10 +52,6 @@ impl Lane {
     }
 }
 
-fn is_whole_table(group: &Group) -> bool {
-    group.key.encoded().is_empty()
-}
-
 pub struct Session {
     pub context: Arc<Context>,
     pub replica: Replica,
@@ -166,7 +162,8 @@ impl Session {
     }
 
     pub async fn read(self: &Arc<Self>, read: Read, may_fill: bool) -> Result<Page, StoreError> {
-        let scan = !matches!(read.want, Want::Changes { .. }) && read.groups.iter().any(is_whole_table);
+        let scan =
+            !matches!(read.want, Want::Changes { .. }) && read.groups.iter().any(Group::is_whole_table);
         let bulky = read.after.is_some() || read.groups.len() > FEW_GROUPS;
         let priority = if bulky { Priority::FirstSync } else { read.priority };
         self.read_in(Lane::of(priority, scan), read, may_fill).await
@@ -208,7 +205,7 @@ impl Session {
             match self.work_in(lane, move |replica| replica.read(&shared, lane >= Lane::Scan)).await? {
                 Answer::Page(page) => return Ok(page),
                 Answer::Missing(groups) if may_fill || groups.is_empty() => {
-                    let lane = |group: &Group| Lane::of(read.priority, is_whole_table(group));
+                    let lane = |group: &Group| Lane::of(read.priority, group.is_whole_table());
                     let filled = self.flights.fill(groups, lane, attempt > 0);
                     let late = |_| unavailable("the rows are still being read from the database");
                     tokio::time::timeout_at(deadline, filled).await.map_err(late)??;
