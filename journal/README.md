@@ -1,0 +1,43 @@
+# The journal
+
+Each entry is one decision: the problem, the options with their numbers, what was chosen, and what was guessed wrongly.
+An entry describes the code when it was written. [The architecture](../docs/architecture.md) describes it now.
+
+## The source
+
+- [Reading the slot](walsender.md): the socket rests between reads, so that a commit's three messages do not cost three wake-ups.
+- [Migrations](migrations.md): event triggers write each new definition into the log, and the decoder never asks the live catalog.
+- [Which commits a read has seen](snapshots.md): a streamed commit is in doubt until a snapshot sees it, and the slot stays behind every doubt.
+
+## Ingest and the log
+
+- [Netting](netting.md): a transaction becomes one change a key, matched by content and sorted on disk when it is large.
+- [Continuity](continuity.md): a source proves that it is the same history by streaming the last broadcast transaction again.
+- [Failover](ingest-failover.md): one slot that is handed over, and not a slot for each ingester.
+- [The log](log.md): broadcast first and save alongside, so that no reader waits for JetStream.
+
+## The store
+
+- [History](store-history.md): each change is stored once in indexed segments, and not once an arrangement in an LSM tree.
+- [Held rows](store-held-rows.md): they are written blindly, and a read rolls them back through the history.
+
+## Serving
+
+- [Filters](filters.md): evaluated exactly as in Postgres, on rows that stay text, or else refused.
+- [Views](views.md): one for each key with its versions, and no stored result for any subscriber.
+- [Catch-up and moves](catch-up.md): any stretch of a stream can be pulled from the store, and live delivery is a short cut.
+- [The protocol](protocol.md): a handle and an offset say all that any node needs.
+- [Fan-out](fan-out.md): a live response is written on the bare socket, so that an idle client keeps none of hyper's buffers.
+- [The real clients](clients.md): what four libraries needed, and how a first sync confirms a write.
+
+## The cluster
+
+- [Membership](membership.md): nodes announce themselves and agree on nothing, and "too old" is believed only from every copy.
+- [Calls between nodes](calls-between-nodes.md): HTTP/2 on two connections, so that a move never queues behind a copy.
+- [Hot groups](hot-groups.md): each serve node keeps a copy of what it reads most, current from the log.
+
+## Checking
+
+- [The checker](checker.md): an oracle that holds every state of every client against Postgres's own answer.
+- [The fault campaign](faults.md): its counts, and what it found.
+- [Checking under load](kestrel-checking.md): how the load generator checks 150,000 clients without slowing the run.
