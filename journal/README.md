@@ -40,4 +40,9 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 
 - [The checker](checker.md): an oracle that holds every state of every client against Postgres's own answer.
 - [The fault campaign](faults.md): its counts, and what it found.
+- [The simulation](simulation.md): a paused runtime for each process, so that a kill and a pause are real. The bugs that it found.
 - [Checking under load](kestrel-checking.md): how the load generator checks 150,000 clients without slowing the run.
+
+## Speed
+
+- [The baseline](baseline.md): the first commit that did the whole job, against which later ones are measured.
