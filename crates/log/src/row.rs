@@ -60,11 +60,6 @@ impl Row {
         }
     }
 
-    /// A copy with memory of its own, which does not keep a whole batch, page or block alive.
-    pub fn detached(&self) -> Row {
-        Row(Bytes::copy_from_slice(&self.0))
-    }
-
     /// Whether the two have the same cells in `slots` (ascending).
     pub fn agrees_with(&self, other: &Row, slots: impl IntoIterator<Item = Slot>) -> bool {
         let (mut ours, mut theirs, mut next) = (self.cells(), other.cells(), 0);
