@@ -1,6 +1,6 @@
 # Simulating the whole cluster
 
-Written by someone who wrote none of the engine. [The guide](../docs/simulation.md) says what it does.
+It was written apart from the engine. [The guide](../docs/simulation.md) says what it does.
 
 ## Two decisions
 

@@ -6,7 +6,7 @@
 //!                             reply ◄── framer ◄── message
 //! ```
 //!
-//! Nothing is remembered between requests: a [`handle`] and an [`offset`] say all that any node needs.
+//! Nothing is remembered between requests: a `handle` and an `offset` say all that any node needs.
 
 mod access;
 mod api;

@@ -1,11 +1,11 @@
 //! The serve role. It keeps nothing that matters: a subscription's stream is a function of its query and
 //! the log, and there are two ways to compute it.
 //!
-//! - [`catch_up`] *pulls* any stretch of it from the store's history. It is always right, at any size.
-//! - [`live`] has routing *push* each batch to the subscriptions that it concerns. It is only a short cut,
+//! - `catch_up` *pulls* any stretch of it from the store's history. It is always right, at any size.
+//! - `live` has routing *push* each batch to the subscriptions that it concerns. It is only a short cut,
 //!   and whenever something is unusual it drops the subscription, whose clients then pull.
 //!
-//! Both end in the same decision, and leave their events in the subscription's short [`tail`]. A client is
+//! Both end in the same decision, and leave their events in the subscription's short `tail`. A client is
 //! a [`Feed`]: a position, and nothing else.
 
 mod catch_up;

@@ -1,17 +1,17 @@
 //! The core: shared multi-version views, holds, routing and the exact decision. It has no I/O, clock or
 //! runtime.
 //!
-//! No inner query's result is ever stored. What is stored is a [`view`] for each *key* that some inner
-//! query reaches, in a [`family`] that all plans and parameters share. A [`Probe`] answers for an inner
+//! No inner query's result is ever stored. What is stored is a `view` for each *key* that some inner
+//! query reaches, in a `family` that all plans and parameters share. A [`Probe`] answers for an inner
 //! query by following references between them:
 //!
 //! ```text
 //! projects(user 7) = ⋃ projects_of_team[t]  for t in teams_of_user[7]
 //! ```
 //!
-//! [`cover`] walks those references forwards, to find what a subscription needs loaded. [`Routing`] walks
-//! them backwards, to find whom a change may concern. [`moves`] finds the groups whose rows a transaction
-//! may have moved, and [`decision`] says what became of each row.
+//! `cover` walks those references forwards, to find what a subscription needs loaded. [`Routing`] walks
+//! them backwards, to find whom a change may concern. `moves` finds the groups whose rows a transaction
+//! may have moved, and `decision` says what became of each row.
 
 mod cover;
 mod decision;

@@ -2,7 +2,7 @@
 //!
 //! A run writes a [`Record`]: what each [`Client`] sent and received, the source's [`History`] as decoded
 //! from a slot of the checker's own, and each [`Disturbance`]. Its parts can be written on different machines
-//! and gathered in one folder. [`judge`] replays the history on a copy of the database, has Postgres evaluate
+//! and gathered in one folder. [`judge()`] replays the history on a copy of the database, has Postgres evaluate
 //! every query there, and compares every state of every client with that.
 //!
 //! It is written from the documents alone, and shares no code with the engine.

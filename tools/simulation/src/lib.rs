@@ -1,6 +1,6 @@
 //! A whole cluster of the real roles on one thread, in a world that a seed replays exactly.
 //!
-//! Each process has a paused tokio runtime of its own, and [`run`] steps them in turn. So a kill ends all of
+//! Each process has a paused tokio runtime of its own, and [`run()`] steps them in turn. So a kill ends all of
 //! a process's tasks at once, and a pause stops its timers too. Nothing but the world is simulated.
 //!
 //! ```text
