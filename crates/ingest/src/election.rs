@@ -52,7 +52,8 @@ pub async fn next_events(opened: &mut Opened) -> Result<Vec<SourceEvent>, Stop> 
     Ok(opened.events.next().await.ok_or(Stop::Failed("the source ended its stream".into()))??)
 }
 
-pub struct Candidate {
+/// An ingester's whole life: it stands by, leads, and after any failure stands by again.
+pub struct Contender {
     config: Arc<Config>,
     source: Arc<dyn Source>,
     log: Arc<dyn LogWriter>,
@@ -63,15 +64,15 @@ pub struct Candidate {
     evictions: u32,
 }
 
-impl Candidate {
+impl Contender {
     pub fn new(
         config: Config,
         source: Arc<dyn Source>,
         log: Arc<dyn LogWriter>,
         role: watch::Sender<Role>,
-    ) -> Candidate {
+    ) -> Contender {
         let random = StdRng::seed_from_u64(config.seed);
-        Candidate { config: Arc::new(config), source, log, role, random, evictions: 0 }
+        Contender { config: Arc::new(config), source, log, role, random, evictions: 0 }
     }
 
     pub async fn run(mut self) {

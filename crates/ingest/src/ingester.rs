@@ -9,7 +9,7 @@ use sv_ports::{Fill, FillRequest, Ingest, IngestError, LogWriter, Source, watch}
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::election::{Candidate, NAME_TAKEN};
+use crate::election::{Contender, NAME_TAKEN};
 use crate::term::Term;
 use crate::{Config, fills};
 
@@ -37,15 +37,15 @@ pub enum Role {
 /// Leads or stands by until it is dropped.
 pub struct Ingester {
     role: watch::Receiver<Role>,
-    _candidate: JoinSet<()>,
+    _contender: JoinSet<()>,
 }
 
 impl Ingester {
     pub fn start(config: Config, source: Arc<dyn Source>, log: Arc<dyn LogWriter>) -> Arc<Ingester> {
         let (sender, role) = watch::channel(Role::Starting);
-        let mut candidate = JoinSet::new();
-        candidate.spawn(Candidate::new(config, source, log, sender).run());
-        Arc::new(Ingester { role, _candidate: candidate })
+        let mut contender = JoinSet::new();
+        contender.spawn(Contender::new(config, source, log, sender).run());
+        Arc::new(Ingester { role, _contender: contender })
     }
 
     pub fn status(&self) -> Status {

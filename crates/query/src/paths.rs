@@ -17,7 +17,7 @@ const FEW_VALUES: u64 = 8;
 const MANY_VALUES: u64 = 100_000;
 
 /// Ways to reach at least the rows that a condition accepts.
-struct Reach {
+struct Access {
     ways: Vec<(KeySpec, Source)>,
     /// That of its worst way.
     cost: Cost,
@@ -55,19 +55,19 @@ impl Chooser<'_> {
     /// The paths for a filter whose conjuncts are these, and whether they leave nothing of `varying` to test.
     pub fn choose(&mut self, fixed: &[Expr], varying: &[Expr]) -> (Vec<(KeySpec, Keys)>, bool) {
         let is_false = |term: &Expr| matches!(term.op, Op::Literal(..));
-        let reach = varying
+        let access = varying
             .iter()
             .chain(fixed)
             .enumerate()
-            .filter_map(|(place, term)| Some((place, self.reach(term)?)));
-        let Some((place, reach)) = reach.min_by_key(|(_, reach)| reach.cost) else {
+            .filter_map(|(place, term)| Some((place, self.access(term)?)));
+        let Some((place, access)) = access.min_by_key(|(_, access)| access.cost) else {
             let keys = if fixed.iter().any(is_false) { Vec::new() } else { vec![Key::default()] };
             return (vec![(KeySpec::default(), self.constant(keys))], varying.is_empty());
         };
-        let keyed = varying.is_empty() || (varying.len() == 1 && place == 0 && reach.is_exact);
+        let keyed = varying.is_empty() || (varying.len() == 1 && place == 0 && access.is_exact);
         let mut paths: Vec<(KeySpec, Keys)> = Vec::new();
         let mut constants: Vec<(KeySpec, Vec<Source>)> = Vec::new();
-        for (by, source) in reach.ways {
+        for (by, source) in access.ways {
             match (source, constants.iter_mut().find(|(other, _)| *other == by)) {
                 (Source::Keys(keys @ Keys::Values(_)), _) => paths.push((by, keys)),
                 (source, Some((_, sources))) => sources.push(source),
@@ -96,7 +96,7 @@ impl Chooser<'_> {
         Keys::Constant(self.constants.len() - 1)
     }
 
-    fn reach(&self, condition: &Expr) -> Option<Reach> {
+    fn access(&self, condition: &Expr) -> Option<Access> {
         let column = |expr: &Expr| Some(KeySpec(vec![expr.key_column()?]));
         let (by, source) = match &condition.op {
             Op::Column { .. } => (column(condition)?, Source::Truth(true)),
@@ -112,15 +112,15 @@ impl Chooser<'_> {
                 let best = condition
                     .arguments
                     .iter()
-                    .filter_map(|term| self.reach(term))
+                    .filter_map(|term| self.access(term))
                     .min_by_key(|it| it.cost)?;
-                return Some(Reach { is_exact: false, ..best });
+                return Some(Access { is_exact: false, ..best });
             }
             Op::Or => return self.union(&condition.arguments),
             _ => return None,
         };
         let cost = self.cost(&by, matches!(source, Source::Keys(Keys::Values(_))));
-        Some(Reach { ways: vec![(by, source)], cost, is_exact: true })
+        Some(Access { ways: vec![(by, source)], cost, is_exact: true })
     }
 
     /// Whether a subquery reads the whole of a table with so many values that it is less work to scan this
@@ -133,11 +133,11 @@ impl Chooser<'_> {
         paths.iter().any(|path| path.index.by.0.is_empty()) && values > MANY_VALUES && values >= rows / 2
     }
 
-    fn union(&self, sides: &[Expr]) -> Option<Reach> {
+    fn union(&self, sides: &[Expr]) -> Option<Access> {
         // A side that is a constant false or NULL, as query builders write for an empty list, adds no rows.
         let sides =
             sides.iter().filter(|side| !matches!(side.op, Op::Literal(..)) || **side == Expr::boolean(true));
-        let sides = sides.map(|side| self.reach(side)).collect::<Option<Vec<_>>>()?;
+        let sides = sides.map(|side| self.access(side)).collect::<Option<Vec<_>>>()?;
         let (cost, is_exact) =
             (sides.iter().map(|side| side.cost).max()?, sides.iter().all(|side| side.is_exact));
         let ways: Vec<_> = sides.into_iter().flat_map(|side| side.ways).collect();
@@ -146,7 +146,7 @@ impl Chooser<'_> {
             _ => (by.clone(), None),
         };
         let paths = ways.iter().map(path).collect::<std::collections::BTreeSet<_>>().len();
-        (paths <= MAX_PATHS).then_some(Reach { ways, cost, is_exact })
+        (paths <= MAX_PATHS).then_some(Access { ways, cost, is_exact })
     }
 
     fn cost(&self, by: &KeySpec, is_subquery: bool) -> Cost {
