@@ -1,5 +1,6 @@
-# Postgres, NATS and Electric's client are fetched by the first test that needs them (tools/testbed).
-.PHONY: test lint
+# It needs Rust, a C compiler, Node, and Go or pip. Postgres, NATS, the clients, and HAProxy and nginx (with apt, unless
+# they are installed) are fetched by the first test that needs them, into a cache: see tools/testbed/src/install.rs.
+.PHONY: test lint doc
 test: lint
 	cargo test --workspace --locked --no-fail-fast
 
@@ -7,6 +8,10 @@ lint:
 	@cargo clippy --version >/dev/null 2>&1 && cargo fmt --version >/dev/null 2>&1 || rustup component add clippy rustfmt
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+# Most of what there is to read is in private modules.
+doc:
+	RUSTDOCFLAGS='-D warnings' cargo doc --workspace --locked --no-deps --document-private-items
 
 # Kestrel Boards on a throwaway Postgres, until Ctrl-C: make demo PORT=8080
 # `demo-test` uses it in Chromium, which must be installed: make demo-test CHROMIUM=/usr/bin/chromium SCREENSHOT=demo.png
