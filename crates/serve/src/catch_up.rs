@@ -9,6 +9,7 @@ use sv_ports::{Cursor, Item, Page, Priority, Read, Want};
 use sv_views::{Reach, Reader, Set, Touch};
 
 use crate::held::{Held, Stop, persist};
+use crate::rolled::Rolled;
 use crate::{Candidate, Event, Refusal, Subscription};
 
 /// With more touches than this, one read of a subscription's own groups pays for itself.
@@ -97,6 +98,10 @@ impl CatchUp<'_> {
     ) -> Result<Caught, Stop> {
         let relevant =
             if touches.len() > FEW_TOUCHES { self.relevant(groups, all, through).await? } else { None };
+        let plan = &self.subscription.shared.plan;
+        // A page that goes on inside a transaction has only some of its changes, but then it has no other.
+        let is_several = touches.first().map(|it| it.position) != touches.last().map(|it| it.position);
+        let mut rolled = is_several.then(|| Rolled::new(plan, groups));
         let mut items = all;
         for touches in touches.chunk_by(|a, b| a.position == b.position) {
             let Touch { position, xid, .. } = touches[0];
@@ -109,7 +114,10 @@ impl CatchUp<'_> {
             }
             let (changed, later) = items.split_at(items.partition_point(|item| item.position <= position));
             self.decide(groups, changed, None).await?;
-            let within = self.moved(position, xid, moved, None).await?;
+            let within = match self.roll(&mut rolled, changed, &moved, position).await? {
+                Some(rows) => self.decide(&moved, &rows, Some(xid)).await.map(|()| None)?,
+                None => self.moved(position, xid, moved, None).await?,
+            };
             items = later;
             if within.is_some()
                 || self.held.time_is_up()
@@ -120,6 +128,26 @@ impl CatchUp<'_> {
         }
         self.decide(groups, items, None).await?;
         Ok(self.finish(through, None))
+    }
+
+    /// The untouched rows of the groups that moved at the end of `changed`. Once they cannot be had this
+    /// way, the rest of the page does without.
+    async fn roll(
+        &self,
+        rolling: &mut Option<Rolled<'_>>,
+        changed: &[Item],
+        moved: &Reach,
+        at: Position,
+    ) -> Result<Option<Vec<Item>>, Stop> {
+        let has_room = |rolled: &Rolled<'_>| rolled.bytes < self.subscription.node.config.page_bytes;
+        let Some(mut rolled) = rolling.take().filter(has_room) else { return Ok(None) };
+        let Some(lacking) = rolled.lacks(moved) else { return Ok(None) };
+        let Page { items, more: None } = self.read(&lacking, Want::Rows { at }, None).await? else {
+            return Ok(None);
+        };
+        rolled.add(&lacking, items);
+        rolled.apply(changed);
+        Ok(Some(rolling.insert(rolled).untouched(moved, at)))
     }
 
     /// For a subscription with a few rows of its own under a large view: every group that any of those rows

@@ -19,6 +19,7 @@ mod live;
 mod load;
 mod moved;
 mod node;
+mod rolled;
 mod route;
 mod snapshot;
 mod state;
