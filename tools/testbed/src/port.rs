@@ -1,8 +1,8 @@
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
-use std::net::TcpListener;
 
 use anyhow::{Result, bail};
+use tokio::net::TcpSocket;
 
 use crate::install;
 
@@ -17,10 +17,18 @@ pub fn free_port() -> Result<u16> {
     for attempt in 0..10_000 {
         let port = 12_000 + (random.hash_one(attempt) % 18_000) as u16;
         let lock = File::create(locks.join(port.to_string()))?;
-        if lock.try_lock().is_ok() && TcpListener::bind(("127.0.0.1", port)).is_ok() {
+        if lock.try_lock().is_ok() && is_free(port)? {
             std::mem::forget(lock);
             return Ok(port);
         }
     }
     bail!("no free port on loopback")
+}
+
+/// It binds but does not listen. A child that another thread is starting has a copy of the socket for a
+/// moment, and one that listened would keep the port's server from starting.
+fn is_free(port: u16) -> Result<bool> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    Ok(socket.bind(([127, 0, 0, 1], port).into()).is_ok())
 }
