@@ -42,6 +42,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [The fault campaign](faults.md): its counts, and what it found.
 - [The simulation](simulation.md): a paused runtime for each process, so that a kill and a pause are real. The bugs that it found.
 - [Checking under load](kestrel-checking.md): how the load generator checks 150,000 clients without slowing the run.
+- [Hostile use](hostile-use.md): what one client can do to the others, from outside, before and after the fixes.
 
 ## Speed
 
