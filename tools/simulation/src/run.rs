@@ -144,8 +144,30 @@ impl Run {
         }
     }
 
+    /// While nothing else is wrong the next leader has heard every broadcast, so even a restore that undoes only
+    /// unsaved commits must be noticed.
+    fn restore_in_calm(&mut self) -> Option<()> {
+        self.write_for(FIRST_FAULT)?;
+        self.world.trace(format_args!("fault: a restore of the last commits"));
+        self.world.database.lock().go_back(Position(u64::MAX));
+        self.audience.lock().breaks += 1;
+        self.write_for(FIRST_FAULT)
+    }
+
+    fn write_for(&mut self, duration: Duration) -> Option<()> {
+        let end = self.world.now() + duration;
+        while self.world.now() < end {
+            self.write(0.5);
+            self.step()?;
+        }
+        Some(())
+    }
+
     fn storm(&mut self) -> Option<()> {
-        let end = FIRST_FAULT + self.random.random_range(4..14) * SECOND;
+        if self.random.random_ratio(1, 8) {
+            self.restore_in_calm()?;
+        }
+        let end = self.world.now().max(FIRST_FAULT) + self.random.random_range(4..14) * SECOND;
         let (writes, faults) = (self.random.random_range(0.03..0.15), self.random.random_range(0.002..0.015));
         let mut heals = Vec::<(Duration, Heal)>::new();
         while self.world.now() < end || !heals.is_empty() {
