@@ -37,9 +37,35 @@ and lagged twenty times as much. Using it only for backlogs would need a second 
 | TLS, rest 1 ms | 47–68 | 15–21 | 8–10 |
 | TLS, rest 3 ms, 64 KB receive buffer | 78–111 | 9.1–12.8 | 8–9 |
 
-It was left out all the same. With a 16 KB buffer the live p99 was 244–250 ms in all three runs, which looks like TCP's 200 ms timer, and in one run of 64 KB it was 70 ms.
-A real network card charges more buffer for each small packet than loopback does, so that cliff may well be nearer there, and a fixed buffer also caps a
-long link at its size per round trip. Neither could be tested here.
+It was left out at first, because with a 16 KB buffer the live p99 was 244–250 ms in all three runs.
 
-**Where that leaves it.** Live, the walsender uses about half a core. Without TLS a backlog drains at 70,000–165,000/s, over the aim in five runs of six.
-**With TLS it drains at 46,000–68,000/s, which misses the aim.** The next thing to try is `TCP_WINDOW_CLAMP`, only while behind: unlike a small buffer, it can be undone.
+## The narrow window, again
+
+The first `machine` run on a quiet machine missed its latency gate with the walsender at 0.94 of a core, and a profile here put 40% of
+its time in `send`. The 250 ms stalls seem to have been a window smaller than loopback's 64 KB segments, which reopens only on a timer: with
+the segment size set to an eighth of the window, a non-TLS stream never stalled. These are two runs of each, four at a time, at a load average of 45–75:
+
+| window, rest | drain, 1,000/s | with TLS | live lag p50, ms |
+|---|--:|--:|--:|
+| the kernel's, 1 ms (four runs) | 65–109 | 55–62 | 2–3 |
+| the kernel's, 10 ms | 100–116 | 15–72 | 8–12 |
+| 16 KB, 1 ms | 88–92 | 58–79 | 1.5 |
+| 16 KB, 3 ms | 98–99 | 70–86 | 2.6 |
+| 32 KB, 3 ms | 110–134 | 72–87 | 2.6 |
+| 32 KB, 10 ms | 128 | 77–87 | 6 |
+
+My first version took a short read to mean an empty socket. TLS reads in 4 KB pieces, so it rested after every window, and drained as few as 6,000 commits/s.
+It now looks at the whole burst. **Kept: 32 KB, resting 5 ms after a full burst and 1 ms otherwise, on loopback only.** Old and new ran side by side, three times:
+
+| | drain, 1,000/s | walsender µs, drain | walsender µs, live | live p99, ms |
+|---|--:|--:|--:|--:|
+| before | 87–130 | 7.7–11.5 | 15–17 | 6–7 |
+| **after** | **119–125** | 7.9–8.4 | 19 | 8 |
+| TLS, before | 60–73 | 13.7–16.6 | 19–22 | 7–14 |
+| **TLS, after** | **88–98** | 10.2–11.5 | 21–22 | 12–17 |
+
+I expected the live cost to fall, and it rose a little. A walsender that keeps up spends what it saves on waking for smaller pieces of the log, so only its
+cost when behind says how much room it has.
+
+**Where that leaves it.** On loopback a backlog drains faster than the aim of 75,000 commits/s, with TLS too. Over a network the window is left to the kernel,
+since a fixed one would cap the rate at a window a round trip. The "before" rows are then the better guide, and **with TLS they miss the aim.**

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use postgres_protocol::authentication::{md5_hash, sasl};
 use postgres_protocol::message::frontend;
-use tokio::net::{TcpStream, UnixStream};
+use tokio::net::UnixStream;
 
 use super::paced::Paced;
 use super::{Address, Connection, Reader, Socket, answered};
@@ -119,9 +119,7 @@ async fn open_socket(address: &Address, rest: Duration) -> Result<(Box<dyn Socke
         let socket = UnixStream::connect(format!("{}/.s.PGSQL.{}", address.host, address.port)).await?;
         return Ok((Box::new(socket), None));
     }
-    let socket = TcpStream::connect((&*address.host, address.port)).await?;
-    socket.set_nodelay(true)?;
-    let socket = Paced::new(socket, rest);
+    let socket = Paced::connect(&address.host, address.port, rest).await?;
     match &address.tls {
         Some(tls) => tls.negotiate(socket, &address.host).await,
         None => Ok((Box::new(socket), None)),
