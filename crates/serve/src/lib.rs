@@ -44,6 +44,7 @@ pub struct Config {
     /// The rows in one page of a first sync or a catch-up.
     pub page_bytes: usize,
     /// All views together. At the bound no more are loaded, and their history may take a quarter of it.
+    /// Subscriptions' constants may take half as much again.
     pub view_bytes: usize,
     /// Recent events, and likewise the rows of moves under way. Past the bound clients pull instead.
     pub buffer_bytes: usize,

@@ -29,6 +29,8 @@ pub(crate) struct State {
     pub views: Views,
     pub routing: Routing,
     pub subscriptions: SlotMap<SubscriptionId, Entry>,
+    /// What their constants take, which a count cannot bound: a list may have thousands of items.
+    pub constant_bytes: usize,
     by_name: Map<Digest, SubscriptionId>,
     /// All subscriptions, in the order in which upkeep next asks whether they still have clients.
     pub rota: VecDeque<SubscriptionId>,
@@ -46,6 +48,11 @@ pub(crate) struct Entry {
     pub shared: Arc<Shared>,
     pub live: Option<Live>,
     pub idle_since: Option<Instant>,
+}
+
+/// A key is kept in the parameters, and again in routing's indexes.
+fn constant_bytes(params: &Params) -> usize {
+    6 * params.bytes()
 }
 
 impl State {
@@ -68,9 +75,11 @@ impl State {
         if let Some(shared) = self.find(name) {
             return Ok(shared);
         }
-        if self.subscriptions.len() >= config.max_subscriptions {
+        if self.subscriptions.len() >= config.max_subscriptions || self.constant_bytes > config.view_bytes / 2
+        {
             return Err(Refusal::unavailable("this node has too many subscriptions"));
         }
+        self.constant_bytes += constant_bytes(&params);
         let identity = self.identity(query, &plan);
         let plan_id = self.routing.share(&mut self.views, plan);
         let plan = self.routing.plan(plan_id).expect("just shared").clone();
@@ -101,6 +110,7 @@ impl State {
     pub fn end(&mut self, id: SubscriptionId, refusal: &Refusal) {
         let Some(Entry { name, plan, shared, .. }) = self.subscriptions.remove(id) else { return };
         self.by_name.remove(&name);
+        self.constant_bytes -= constant_bytes(&shared.params);
         self.routing.remove(&mut self.views, plan, &shared.params, id);
         shared.tail.lock().ended = Some(Box::new(refusal.clone()));
         shared.changed.notify_waiters();

@@ -87,7 +87,7 @@ impl Upkeep {
         let (config, state) = (&node.config, &mut *node.state.write());
         // A node that is nearly full cannot afford to wait for clients who may come back.
         let crowded = state.subscriptions.len() > config.max_subscriptions / 10 * 9
-            || state.views.bytes() > config.view_bytes / 10 * 9;
+            || state.views.bytes().max(2 * state.constant_bytes) > config.view_bytes / 10 * 9;
         state.drop_idle_subscriptions(if crowded { Duration::ZERO } else { config.linger }, now);
         let share = state.views.count().div_ceil(ROUND);
         state.routing.sweep(&mut state.views, share);

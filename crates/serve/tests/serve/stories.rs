@@ -175,3 +175,18 @@ async fn a_new_generation_of_an_inner_table_ends_only_those_who_read_it() {
     assert_eq!(nested.next().await.unwrap_err(), Refusal::Refetch("schema"));
     assert!(plain.now().await.is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn long_lists_are_refused_once_they_fill_their_memory_and_let_in_when_it_is_free() {
+    let world = kestrel();
+    let serve = world.serve(Config { view_bytes: 100_000, ..Config::default() }).await;
+    let list = |first: i64| {
+        let items: Vec<_> = (first..first + 200).map(|item| item.to_string()).collect();
+        shape("tasks", &format!("assignee IN ({})", items.join(",")))
+    };
+    let admitted = [serve.subscribe(&list(0)).await.unwrap(), serve.subscribe(&list(1)).await.unwrap()];
+    assert!(matches!(serve.subscribe(&list(2)).await, Err(Refusal::Unavailable(_))));
+    drop(admitted);
+    pass_time(&world, 2).await;
+    assert!(serve.subscribe(&list(2)).await.is_ok());
+}
