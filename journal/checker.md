@@ -31,8 +31,8 @@ All on a shared 32-core machine at a load average of 80 to 160, with 8 connectio
 
 Other full rounds took 156 to 344 s, so judging takes about as long as running. The cost follows the rate of changes to
 inner tables, which is why the workload has only four a second. In 200 samples of the oracle's activity, half was one
-shape, `assignee_id = $1 OR project_id IN (…)`, for which Postgres scans the table. The workload now has 16 of those and
-not 126. The machine was too busy to tell how much that saved.
+shape, `assignee_id = $1 OR project_id IN (…)`, for which Postgres scans the table. For a while the workload had 16 of those and
+not 126. The machine was too busy to tell how much that saved, and it tested less, so they are back.
 
 ## Wrong guesses
 

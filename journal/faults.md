@@ -1,14 +1,54 @@
 # The fault campaign: counts, and what it found
 
-[Guarantees](../docs/guarantees.md) says what is done and what is checked. Everything here ran on one shared 32-core
-machine at a load average of 80 to 160, on builds from `0f788ad` to `f851202`. That is good for shaking out races and
-poor for judging speed.
+[Guarantees](../docs/guarantees.md) says what is done and what is checked. There were two campaigns, both on one shared
+32-core machine. That is good for shaking out races and poor for judging speed.
 
-## Counts
+## The second campaign
+
+Run by someone who wrote neither the engine nor the checker, on fresh seeds, at full load: 2,000 subscriptions and at least
+2,000 commits/s. Three or four rounds ran at once, at a load average of 30 to 120. Seeds from 1300 had their files on the disk, and
+the others on tmpfs, where a sync costs nothing. Every round that was started is here, and no seed was run twice.
+
+| build | seeds | faults | outcome |
+|---|---|--:|---|
+| `8b01ee5` | 1000, 1100, 1200 | 90 | clean |
+| `f6d45d4` | 1001, 1101, 1201 | 90 | clean |
+| `281e6ab` | 1002, 1102, 1202, 1203 | 120 | clean |
+| `3794e84` | 1003, 1103, 1104, 1204, 1300 | 200 | clean |
+| `3794e84` | 1301 | 40 | **44 `Late`**, of at most 2.47 s |
+
+**Seed 1301.** Three seconds after the cluster had recovered from a fault, delays rose on all three serve nodes at once. They passed 2 s on the one that
+had most of the clients, and were back under 0.3 s a second later. No node logged anything. Eight seconds earlier I had started
+2,000 simulation seeds on every core, beside four rounds, and the writers' own rate wavered too. So I put it down to the machine. That
+is an inference, nothing was changed for it, and the round counts as failed.
+
+### Tests that had been changed, judged again
+
+| change | verdict |
+|---|---|
+| SIGTERM is awaited after the other faults heal | Right for a store node, which may have to wait. It also excused serve and ingest nodes, which must now stop while the other faults hold. |
+| Promotion is retried | Right. It is the test's own set-up, and asks nothing less of the engine. |
+| 48 writers, not 16 | As strict: the same rate, with more commits at once. |
+| 16 subscriptions with an `OR`, not 126 | **Weaker**, and the only resume that was ever late had that query. All 126 are back, from `f6d45d4`. |
+| A first sync may wait for a commit that is streamed but invisible | Right. Its rows are still judged, and the wait is a documented limit. |
+| The random test's `--held-bytes` is 48 KiB, not 2 | Right, since a scan over the limit is refused by design. But **it had stopped testing eviction**: 3 of 6 seeds evicted nothing, among them the one in `make test`. Other rows now crowd the store, and the test fails unless something is evicted. |
+| The test of nodes that missed more than the log keeps also restarts the ingester | Right. Otherwise the leader repairs the gap, and the path is never taken. It asserts what it did before. |
+| Kestrel waits 90 s for real clients that are backing off | Right to wait, since they must still end exact and current. But it came on top of the crowd's own 90 s, and a back-off is at most 32 s. It is now 45 s. |
+| PGlite gets a `fetchClient`, and may show one empty table | Right: both are that library's, and documented, and only the state straight after the `TRUNCATE` is excused. Nothing checked that a response had really been cut. Now something does. |
+| The simulation's restore goes back before something saved | **It hides a real wrong answer**, which stays as a documented limit. It also left out restores of unsaved commits that the next leader has heard, which we do promise to notice. One seed in eight now has one, and seeds 0 to 1,999 pass. |
+
+## A power cut
+
+On 13 virtual machines, on `590e96b`, at 2,240 commits/s, power was cut to one store node, all store nodes, all NATS servers, both
+ingesters, all serve nodes, Postgres, and then everything at once. The checker judged 525,923 transactions and 2.9 million
+states: no violation, and no refetch. It was done once, and not on the last build.
+
+## The first campaign
+
+On builds from `0f788ad` to `f851202`, at a load average of 80 to 160.
 
 543 faults in rounds that were judged, with 3.9 million transactions and 24 million states: **no wrong state, gap,
-duplicate or needless refetch.** Three rounds broke a limit on time. The target is 500 faults at full load with no
-violation, on one build, and that has not been reached: there are 160, on several.
+duplicate or needless refetch.** Three rounds broke a limit on time.
 
 | load | seeds | faults | outcome |
 |---|---|--:|---|
@@ -23,7 +63,7 @@ violation, on one build, and that has not been reached: there are 160, on severa
 Undisturbed deliveries in the clean full rounds had a p99 of 53 to 644 ms. The random test of the single process ran 60
 seeds in its first form, and 36 with tight limits, split transactions and kills, at about 29,000 states a seed. All were exact.
 
-## Found in the engine
+### Found in the engine
 
 1. **Catching up has little headroom. Open.** Seed 10 killed every node and NATS server for 12 s. An ingester led 11 s
    after NATS had started. Clients then received 9,000 to 15,000 changes a second, against about 10,000 coming in, and after
@@ -37,7 +77,7 @@ seeds in its first form, and 36 with tight limits, split transactions and kills,
 4. **A million-row transaction took 656 MiB**, more than its own 430 MB. After the store's history moved into segments
    (`c42a90a`) the same test took 268 MiB, and three million rows also stayed under 400 MiB.
 
-## Found in the tests
+### Found in the tests
 
 - **SIGTERM was awaited while other faults held** (seed 102, and by its symptoms 22). Once the node had already been killed
   by another fault, and a store node with the only copy of a shard is meant to wait. Now the signal is sent with the
