@@ -38,9 +38,6 @@ struct Arguments {
     /// That of the other nodes, unless they run with --insecure.
     #[arg(long, env = "SHAREDVIEW_PEER_SECRET", hide_env_values = true)]
     peer_secret: Option<String>,
-    /// The engine's --batch-interval, in milliseconds.
-    #[arg(long, env = "KESTREL_BATCH_INTERVAL_MS", default_value_t = 10)]
-    batch_interval_ms: u64,
 }
 
 #[tokio::main]
@@ -73,9 +70,7 @@ async fn join_cluster(arguments: &Arguments, source: Generated) -> Result<()> {
         net::reachable(listener.local_addr()?, &arguments.nats).await.map(|address| address.to_string());
     let address = arguments.peer_advertise.clone().or(reachable).context("give --peer-advertise")?;
     let nats = Nats::connect(Options { patient: true, ..Options::new(&arguments.nats) }).await?;
-    let batch_interval = Duration::from_millis(arguments.batch_interval_ms);
-    let config = sv_ingest::Config { batch_interval, ..Default::default() };
-    let ingester = Ingester::start(config, Arc::new(source), nats.log(Default::default()));
+    let ingester = Ingester::start(Default::default(), Arc::new(source), nats.log(Default::default()));
     let ingester =
         sv_cluster::Ingester { ingest: ingester.clone(), leads: Box::new(move || ingester.is_leader()) };
 
