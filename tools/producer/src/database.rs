@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use kestrel::model::profile::SECOND;
 use kestrel::model::state::{Change, Commit, Index, State};
 use kestrel::model::traffic::Traffic;
 use kestrel::run::Load;
@@ -85,6 +86,8 @@ impl Database {
     /// Commits each write when it is due. It blocks until the last.
     pub fn write(&self, from: i64, until: i64) -> History {
         let Load { profile, world, crowd } = self.load;
+        let writes = (until - from) / SECOND * i64::from(profile.commits_per_second);
+        self.inner.lock().state.expect_writes(writes as usize);
         for (due, write) in Traffic::new(profile, world, crowd, from).take_while(|(due, _)| *due < until) {
             while due > self.now() {
                 self.grown.notify_one();

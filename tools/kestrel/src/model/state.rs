@@ -133,6 +133,11 @@ impl<'a> State<'a> {
         }
     }
 
+    /// Makes room, since growing the map of millions of written tasks would stop a live source for half a second.
+    pub fn expect_writes(&mut self, count: usize) {
+        self.written.reserve(count);
+    }
+
     pub fn task(&self, id: u32) -> Option<Task> {
         self.written.get(&id).copied().unwrap_or_else(|| self.world.task(id))
     }
