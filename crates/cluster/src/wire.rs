@@ -38,7 +38,7 @@ impl Request {
     /// Whether live clients are waiting for it.
     pub fn is_urgent(&self) -> bool {
         match self {
-            Request::Read(read) | Request::ReadHeld(read) => read.priority == Priority::Move,
+            Request::Read(read) | Request::ReadHeld(read) => read.priority != Priority::FirstSync,
             Request::Fill(fill) => fill.priority == Priority::Move && !fill.arrangement.by.is_whole_table(),
             Request::Copy { urgent, .. } => *urgent,
             Request::Join(_) | Request::Arrange(_) | Request::DeleteShape(..) | Request::Head => true,

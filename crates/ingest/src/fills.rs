@@ -92,7 +92,7 @@ pub fn fill(term: Arc<Term>, request: FillRequest) -> Result<Fill, IngestError> 
     let kind = match request.priority {
         _ if request.arrangement.by.is_whole_table() => Kind::Scan,
         Priority::Move => Kind::Move,
-        Priority::FirstSync => Kind::FirstSync,
+        Priority::FirstSync | Priority::Resume => Kind::FirstSync,
     };
     let (parts, received) = mpsc::channel(2);
     let waiting = Waiting { request, parts };

@@ -21,6 +21,8 @@ pub enum IngestError {
 pub enum Priority {
     Move,
     FirstSync,
+    /// Clients that bring their offsets from elsewhere. They come in waves, which must not hold up the others.
+    Resume,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

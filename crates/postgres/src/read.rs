@@ -58,8 +58,8 @@ pub async fn start(
     let lane = match priority {
         _ if columns.is_empty() => Lane::Scan,
         Priority::Move => Lane::Urgent,
-        Priority::FirstSync if columns.iter().any(|column| column.indexed) => Lane::Ordinary,
-        Priority::FirstSync => Lane::Scan,
+        _ if columns.iter().any(|column| column.indexed) => Lane::Ordinary,
+        _ => Lane::Scan,
     };
     let lease = session.during(session.pool.lease(lane)).await?;
     metrics::counter!("sharedview_source_groups_read_total").increment(keys.len() as u64);

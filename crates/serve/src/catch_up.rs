@@ -36,6 +36,7 @@ pub(crate) struct Within {
 struct CatchUp<'a> {
     subscription: &'a Subscription,
     held: Held<'a>,
+    priority: Priority,
     events: Vec<Event>,
     bytes: usize,
 }
@@ -54,11 +55,16 @@ impl Subscription {
         } else {
             self.shared.tail.lock().since.map_or(to, |since| since.min(to))
         };
-        let mut page = CatchUp { subscription: self, held, events: Vec::new(), bytes: 0 };
+        let priority = self.shared.priority(from);
+        let mut page = CatchUp { subscription: self, held, priority, events: Vec::new(), bytes: 0 };
         if to <= from {
             return Ok(page.finish(from, None));
         }
-        let queue = if self.shared.plan.is_scan() { &self.node.scan_catch_ups } else { &self.node.catch_ups };
+        let queue = match priority {
+            _ if self.shared.plan.is_scan() => &self.node.scan_catch_ups,
+            Priority::Resume => &self.node.resumes,
+            _ => &self.node.catch_ups,
+        };
         let _turn = page.held.queue_for(queue).await?;
         let (groups, after) = match within {
             Some(Within { moved_by: Some(xid), groups, after }) => {
@@ -201,7 +207,6 @@ impl CatchUp<'_> {
     async fn read(&self, groups: &Reach, want: Want, after: Option<Cursor>) -> Result<Page, Refusal> {
         let Subscription { node, shared } = self.subscription;
         let (epoch, limit_bytes) = (shared.identity.epoch, node.config.page_bytes);
-        node.read(Read { after, ..Read::new(epoch, groups.to_vec(), want, limit_bytes, Priority::Move) })
-            .await
+        node.read(Read { after, ..Read::new(epoch, groups.to_vec(), want, limit_bytes, self.priority) }).await
     }
 }

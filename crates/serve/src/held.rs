@@ -72,7 +72,9 @@ impl Subscription {
                         state.go_live(shared.id);
                         return Ok((held, cover));
                     }
-                    Some(Err(missing)) => Some(state.load(node, position, missing)),
+                    Some(Err(missing)) => {
+                        Some(state.load(node, position, shared.priority(position), missing))
+                    }
                     None => None,
                 }
             };

@@ -22,6 +22,7 @@ pub(crate) type Loading = Shared<BoxFuture<'static, Result<(), Refusal>>>;
 struct Load {
     node: Arc<Node>,
     epoch: Epoch,
+    priority: Priority,
     views: BTreeMap<Group, Vec<ViewId>>,
 }
 
@@ -31,6 +32,7 @@ impl State {
         &mut self,
         node: &Arc<Node>,
         from: Position,
+        priority: Priority,
         missing: Vec<(Missing, Group, ViewId)>,
     ) -> impl Future<Output = Result<(), Refusal>> + use<> {
         let mut waits = Vec::new();
@@ -50,8 +52,11 @@ impl State {
         }
         for (need, views) in loads {
             let ids: Vec<ViewId> = views.values().flatten().copied().collect();
+            // Rows are urgent, since a view holds up every subscription that reaches it, and is small beside theirs.
+            let priority = if let Missing::Rows { .. } = need { Priority::Move } else { priority };
             // A task of its own, so that it outlives the client that happened to ask first.
-            let task = tokio::spawn(Load { node: node.clone(), epoch: self.epoch, views }.run(need, from));
+            let task =
+                tokio::spawn(Load { node: node.clone(), epoch: self.epoch, priority, views }.run(need, from));
             let loading =
                 task.map(|done| done.unwrap_or_else(|e| Err(Refusal::unavailable(e)))).boxed().shared();
             self.loading.extend(ids.into_iter().map(|id| (id, loading.clone())));
@@ -145,8 +150,7 @@ impl Load {
     ) -> Result<(), Refusal> {
         let views: Vec<_> = self.views.values().collect();
         let groups = self.views.keys().cloned().collect();
-        // Urgent, since a view holds up every subscription that reaches it, and is small beside their rows.
-        let mut read = Read::new(self.epoch, groups, want, self.node.config.page_bytes, Priority::Move);
+        let mut read = Read::new(self.epoch, groups, want, self.node.config.page_bytes, self.priority);
         loop {
             let page = self.node.read(read.clone()).await?;
             for items in page.items.chunks(SLICE) {

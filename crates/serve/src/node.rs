@@ -51,6 +51,7 @@ pub(crate) struct Node {
     pub first_syncs: Semaphore,
     pub scans: Semaphore,
     pub catch_ups: Semaphore,
+    pub resumes: Semaphore,
     pub scan_catch_ups: Semaphore,
     long_filters: Semaphore,
     /// Tasks with long work that may be in the runtime's queue at once.
@@ -71,6 +72,7 @@ impl Serve {
             first_syncs: Semaphore::new(128),
             scans: Semaphore::new(8),
             catch_ups: Semaphore::new(256),
+            resumes: Semaphore::new(256),
             scan_catch_ups: Semaphore::new(16),
             long_filters: Semaphore::new(2),
             bulk: Arc::new(Semaphore::new(16)),

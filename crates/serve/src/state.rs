@@ -80,7 +80,7 @@ impl State {
             return Err(Refusal::unavailable("this node has too many subscriptions"));
         }
         self.constant_bytes += constant_bytes(&params);
-        let identity = self.identity(query, &plan);
+        let (identity, began) = (self.identity(query, &plan), self.views.upper());
         let plan_id = self.routing.share(&mut self.views, plan);
         let plan = self.routing.plan(plan_id).expect("just shared").clone();
         let id = self.subscriptions.insert_with_key(|id| {
@@ -88,7 +88,8 @@ impl State {
                 self.to_renew.extend(plan.plan.arrangements());
             }
             let (tail, changed, catching_up, used) = Default::default();
-            let shared = Arc::new(Shared { id, identity, plan, params, tail, changed, catching_up, used });
+            let shared =
+                Arc::new(Shared { id, identity, plan, params, began, tail, changed, catching_up, used });
             Entry { name, plan: plan_id, shared, live: None, idle_since: None }
         });
         self.by_name.insert(name, id);

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use sv_log::{Epoch, Position};
+use sv_ports::Priority;
 use sv_query::{Params, Plan};
 use sv_views::{SharedPlan, SubscriptionId};
 use tokio::sync::Notify;
@@ -39,11 +40,20 @@ pub(crate) struct Shared {
     pub identity: Identity,
     pub plan: Arc<SharedPlan>,
     pub params: Params,
+    /// The node's frontier when the first client came.
+    pub began: Position,
     pub tail: Mutex<Tail>,
     pub changed: Notify,
     pub catching_up: tokio::sync::Mutex<()>,
     /// Set by each request, so that upkeep notices clients who come and go between its visits.
     pub used: AtomicBool,
+}
+
+impl Shared {
+    /// A client from before the subscription began here has not been live on this node.
+    pub fn priority(&self, from: Position) -> Priority {
+        if from < self.began { Priority::Resume } else { Priority::Move }
+    }
 }
 
 /// A client's reference to a subscription, which all clients of one query share.

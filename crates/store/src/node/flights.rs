@@ -22,13 +22,13 @@ const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub struct Flights {
     board: Mutex<Board>,
-    queued: [Notify; 4],
+    queued: [Notify; Lane::ALL.len()],
 }
 
 #[derive(Default)]
 struct Board {
     flights: BTreeMap<Group, Arc<Flight>>,
-    queues: [VecDeque<Arc<Flight>>; 4],
+    queues: [VecDeque<Arc<Flight>>; Lane::ALL.len()],
     refused: BTreeMap<Group, (Instant, StoreError)>,
 }
 

@@ -24,6 +24,7 @@ const MAX_ATTEMPTS: usize = 5;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lane {
     Move,
+    Resume,
     FirstSync,
     /// Whole tables, and long roll-backs.
     Scan,
@@ -32,12 +33,12 @@ pub enum Lane {
 }
 
 impl Lane {
-    pub const ALL: [Lane; 4] = [Lane::Move, Lane::FirstSync, Lane::Scan, Lane::Copy];
+    pub const ALL: [Lane; 5] = [Lane::Move, Lane::Resume, Lane::FirstSync, Lane::Scan, Lane::Copy];
 
     /// How many reads, and how many fills, it runs at once.
     pub fn width(self) -> usize {
         match self {
-            Lane::Move | Lane::FirstSync => 8,
+            Lane::Move | Lane::Resume | Lane::FirstSync => 8,
             Lane::Scan => 4,
             Lane::Copy => 2,
         }
@@ -47,6 +48,7 @@ impl Lane {
         match priority {
             _ if scan => Lane::Scan,
             Priority::Move => Lane::Move,
+            Priority::Resume => Lane::Resume,
             Priority::FirstSync => Lane::FirstSync,
         }
     }
@@ -62,7 +64,7 @@ pub struct Session {
     mark: watch::Sender<Mark>,
     /// Set when the session must end.
     failure: watch::Sender<Option<DiskError>>,
-    lanes: [Arc<Semaphore>; 4],
+    lanes: [Arc<Semaphore>; Lane::ALL.len()],
 }
 
 impl Session {
@@ -165,7 +167,8 @@ impl Session {
         let scan =
             !matches!(read.want, Want::Changes { .. }) && read.groups.iter().any(Group::is_whole_table);
         let bulky = read.after.is_some() || read.groups.len() > FEW_GROUPS;
-        let priority = if bulky { Priority::FirstSync } else { read.priority };
+        let priority =
+            if bulky && read.priority == Priority::Move { Priority::FirstSync } else { read.priority };
         self.read_in(Lane::of(priority, scan), read, may_fill).await
     }
 
