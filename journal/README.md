@@ -47,3 +47,4 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 ## Speed
 
 - [The baseline](baseline.md): the first commit that did the whole job, against which later ones are measured.
+- [The fleet](fleet.md): on 52 machines the limit was packets, not cores or the log.

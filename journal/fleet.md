@@ -1,0 +1,50 @@
+# The fleet: what 52 machines showed that one did not
+
+[The results](../docs/fleet.md) are elsewhere. All figures here are single runs on virtual machines whose hosts were shared.
+
+## The limit was packets
+
+The first run on twelve machines, a sixteenth of the fleet, was exact and had a p99 of 5.8 s. It had been under 260 ms for 30 s, and then
+everything stalled while the engine idled. Samples of `/proc` showed that one load machine had lost three of its eight cores to its host, and that
+retransmissions went from 200 a second to 10,000. Each guest's network is one thread. So we asked for many small machines, 64 for each side, and
+could have only 37 and later 52.
+
+| serve + load machines | tuning | packets/s into each load machine | outcome at full size |
+|---|---|--:|---|
+| 14 + 14 | a longer transmit queue, CUBIC | 52,000 | The tunnel's thread at 0.93 core. Round trips of 1.8 s, and a p99 of 39 s. Stopped. |
+| 14 + 14 | and packet steering to all cores, switched on in that run | 68,000 | The p99 fell to 26 s and stayed. Soft interrupts went from 6 cores to 57. Stopped. |
+| **21 + 22** | steering to two cores | 52,000 | The thread at 0.69 core, and a p99 of 130 ms between storms. |
+
+In the overloaded run the serve nodes were 43 ms behind the log. The delay was all in the kernel's queues, where the engine does not see it.
+It held 45 GiB by the end, against 34 in a healthy run, and was still growing when we stopped it.
+
+We thought of a longer `--batch-interval`, to put several deliveries in a packet, and did not try it: even with round trips of seconds, 960,000
+deliveries took 690,000 packets. Most clients get less than one a second.
+
+To see the engine apart from that network, `--clients-beside-nodes` puts each client on its node's host. The 100-task storm then took 0.27 s
+instead of 2.4 s. It is reported beside the real run and not instead of it.
+
+## The log's fan-out was not a limit
+
+We expected it to be the first. The log is 3 MB/s. With a NATS leaf node on each serve machine, the three servers sent 95 MB/s to 26 receivers on
+half a core, and 151 MB/s to 46. It needed no change to the engine. Running without relays was not tried at this size.
+
+## Pauses at 40 and 83 seconds
+
+Two runs, with different seeds and layouts, both had a late second near 40 and at 83, the second twice as long as the first. That is a hash
+table doubling. The producer keeps every written task in one, and holds its lock meanwhile, so writes stopped for up to 0.6 s and then came in a burst.
+It now reserves the room first.
+
+## The walsender across a link
+
+With Postgres on its own 8 cores and 25,000 commits/s asked for, it made about 19,000, and sent the ingester 57,000 packets a second: one for each
+message of each transaction. It fell 20 s behind. A fill waits for its watermark to come through the same stream, so moves on unread groups took
+20 s too, their subscriptions dropped to pulling, and deliveries were 70 s late. We stopped that run without a verdict. On loopback the same sends
+cost a fraction of this, which is why one machine had not shown it.
+
+## Mistakes in the measuring
+
+- A meter that was late once was dropped for good, which would have made the engine look cheaper under stress. It now counts with what it last said.
+  The first version of that brought the CPU of the gathering into the run, as 206 cores in the first five seconds.
+- The power cuts were judged with 15 s allowed after each restart, fixed beforehand. Clients of serve nodes used 12.3 s of it, to notice that their silent
+  connections were dead.
