@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use metrics::counter;
@@ -45,6 +46,8 @@ pub struct Follower {
     shared: Arc<Shared>,
     heard: watch::Receiver<Heard>,
     seen: u64,
+    /// Tells [`Heard`] what to keep.
+    reported: Arc<AtomicU64>,
     place: Option<(Epoch, Mark)>,
     /// The last transaction at or before the place, once it is known.
     last: Option<Anchor>,
@@ -58,12 +61,15 @@ pub struct Follower {
 
 impl Follower {
     pub fn new(shared: Arc<Shared>, place: Option<(Epoch, Mark)>) -> Follower {
+        let reported = Arc::new(AtomicU64::new(u64::MAX));
+        shared.heard.send_modify(|heard| heard.add_reader(&reported));
         let heard = shared.heard.subscribe();
         let repaired = VecDeque::new();
         Follower {
             shared,
             heard,
             seen: 0,
+            reported,
             place,
             last: None,
             repaired,
@@ -147,6 +153,7 @@ impl Follower {
     /// The next broadcast that fits, or else whatever a repair finds.
     async fn find(&mut self) -> Found {
         let news = self.heard.borrow_and_update().news(&mut self.seen, self.place);
+        self.reported.store(self.seen, Ordering::Relaxed);
         self.weigh(&news);
         let doubt = match news {
             News::Next(arrival) => {

@@ -1,7 +1,8 @@
 //! The latest broadcasts, shared by a process's followers, so that each batch is decoded once at most.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use sv_log::{Batch, DecodeError, Epoch, Mark};
@@ -9,9 +10,12 @@ use tokio::time::Instant;
 
 use crate::format::{Link, Tip};
 
-/// About two seconds at full load. A follower that falls further behind replays.
+/// About two seconds at full load.
 const MAX_BYTES: usize = 32 << 20;
 const MAX_ARRIVALS: usize = 4096;
+/// This many times as much is kept while a follower has yet to read it. It then repairs only its gap, where
+/// otherwise it would chase the log, and a hundred followers that do so together never catch up.
+const WHILE_UNREAD: usize = 16;
 /// An older heartbeat no longer shows that the source is there.
 const HEARTBEAT_LIFE: Duration = Duration::from_secs(1);
 
@@ -53,6 +57,8 @@ pub struct Heard {
     /// How many arrivals have been dropped from the front.
     dropped: u64,
     bytes: usize,
+    /// How many arrivals each follower has seen.
+    readers: Vec<Weak<AtomicU64>>,
     /// The furthest tips of the last few epochs, newest last.
     tips: VecDeque<Tip>,
     /// The last epoch that some reader found to have two histories.
@@ -60,9 +66,21 @@ pub struct Heard {
 }
 
 impl Heard {
+    pub fn add_reader(&mut self, seen: &Arc<AtomicU64>) {
+        self.readers.retain(|reader| reader.strong_count() > 0);
+        self.readers.push(Arc::downgrade(seen));
+    }
+
+    fn has_room(&self, bytes: usize) -> bool {
+        let mut readers = self.readers.iter().filter_map(Weak::upgrade);
+        let oldest_is_unread = readers.any(|seen| seen.load(Ordering::Relaxed) <= self.dropped);
+        let times = if oldest_is_unread { WHILE_UNREAD } else { 1 };
+        self.arrivals.len() < MAX_ARRIVALS * times && self.bytes + bytes <= MAX_BYTES * times
+    }
+
     pub fn push(&mut self, arrival: Arc<Arrival>) {
         self.note(arrival.link.tip);
-        while self.arrivals.len() >= MAX_ARRIVALS || self.bytes + arrival.bytes() > MAX_BYTES {
+        while !self.has_room(arrival.bytes()) {
             let Some(oldest) = self.arrivals.pop_front() else { break };
             self.bytes -= oldest.bytes();
             self.dropped += 1;
