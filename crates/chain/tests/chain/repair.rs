@@ -65,6 +65,22 @@ async fn a_replica_repairs_a_gap_during_an_election_while_the_leader_is_stalled(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reader_that_is_long_in_repairing_a_gap_needs_only_the_gap() {
+    let (memory, mut writer, mut reader) = pair().await;
+    memory.medium().cut_off.push(2);
+    writer.save(1).await;
+    memory.medium().cut_off.clear();
+    // More than a process keeps once it has been read, and in the end nobody else has it.
+    (memory.medium().electing, writer.row_bytes) = (true, 1 << 20);
+    for _ in 0..40 {
+        writer.publish(1);
+        sleep(Duration::from_millis(1)).await;
+    }
+    memory.medium().cut_off.push(1);
+    reader.reach(61).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_reader_resumes_from_any_mark_with_no_leader_at_all() {
     let (memory, mut writer, _) = pair().await;
     memory.medium().max_message_bytes = 2048;
