@@ -45,7 +45,7 @@ struct Options {
 fn default_rates(contender: Contender, subscriptions: u32) -> Vec<u32> {
     match contender {
         Contender::Sharedview => vec![25_000, 35_000, 50_000],
-        Contender::Zero => (0..12).map(|doublings| (20_000 / subscriptions) << doublings).collect(),
+        Contender::Zero => (0..12).map(|doublings| (10_000 / subscriptions) << doublings).collect(),
     }
 }
 
