@@ -62,7 +62,10 @@ pub struct Follower {
 impl Follower {
     pub fn new(shared: Arc<Shared>, place: Option<(Epoch, Mark)>) -> Follower {
         let reported = Arc::new(AtomicU64::new(u64::MAX));
-        shared.heard.send_modify(|heard| heard.add_reader(&reported));
+        // A single process replays from its own disk, which is cheaper than keeping a huge transaction in memory.
+        if shared.network.is_some() {
+            shared.heard.send_modify(|heard| heard.add_reader(&reported));
+        }
         let heard = shared.heard.subscribe();
         let repaired = VecDeque::new();
         Follower {
