@@ -29,6 +29,33 @@ instead of 2.4 s. It is reported beside the real run and not instead of it.
 We expected it to be the first. The log is 3 MB/s. With a NATS leaf node on each serve machine, the three servers sent 95 MB/s to 26 receivers on
 half a core, and 151 MB/s to 46. It needed no change to the engine. Running without relays was not tried at this size.
 
+## Followers that never caught up
+
+One NATS server lost power at peak. The nine relays on it were away for about 4 s, and their 54 serve nodes then fell further behind for as long as we
+watched: 45 s behind after 70 s. Each process has two followers, and kept two seconds of broadcasts. Past that a follower replays, and the broadcasts
+that arrive meanwhile are dropped before it gets to them, so it must replay faster than the log grows. Alone it does. But 108 followers need 324 MB/s merely
+to stay level, and they made 0.4 of that while two NATS servers sent 530 MB/s.
+
+A process now keeps up to 512 MiB of broadcasts while a follower has yet to read them (`d058400`), so that only the gap is fetched. With the same faults
+the p99 was 3.1 s, and normal after 4 s. That run also had relays that reconnect sooner, as they had been trying an address that the servers advertised and
+nobody could reach. The two changes were not measured apart. An absence of more than about half a minute at this load would still mean a chase.
+
+## What did not recover
+
+With all stores and then all NATS servers cut, a third of the clients were not current two minutes later. **This is open.** What we saw, and would try:
+
+- A serve node that hears nothing lets its clients go, which is right if it alone is cut off. When all are, it turns a pause into a million reconnections
+  and 4.7 million 503s. It could keep its clients while its peers are no better off.
+- Clients that moved took their subscriptions to other nodes, so each node had three times as many, and every one had to load its views and pull.
+- Restarted stores each took more shards than their share for a second, before they had heard of one another, and began copies.
+- Each of a process's followers repairs the same gap for itself.
+
+## Resumes held up live clients
+
+With the network out of the way, the only deliveries over 2 s were to bystanders of a failover. The reads of 12,000 resuming clients had the same priority in the
+store as live moves. They now have their own queue there and on the serve node (`c4b86b6`). A subscription tells them apart by whether the offset is from
+before it began on this node.
+
 ## Pauses at 40 and 83 seconds
 
 Two runs, with different seeds and layouts, both had a late second near 40 and at 83, the second twice as long as the first. That is a hash
