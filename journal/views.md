@@ -14,7 +14,8 @@ values. Nothing may be copied per subscriber, and each subscriber may be at its 
 | The first design: unions by reference for keyed inner queries, and a stored, maintained set for the rest | | Dropped while it was being written. See below. |
 | **One kind of view, per key, with every inner query a union by reference** | **620 bytes** if the inner queries are identical, **1,212** if each has its own user with three teams | Kept. |
 
-The figures are heap bytes for 200,000 subscriptions with one client's feed each (`cargo bench -p sv-serve`).
+The figures are heap bytes for 200,000 subscriptions with one client's feed each (`cargo bench -p sv-serve`), when it was first
+built. They have since grown to 703 and 1,306.
 
 ## Why there is only one kind
 
