@@ -54,13 +54,14 @@ With all stores and then all NATS servers cut, a third of the clients were not c
 
 With the network out of the way, the only deliveries over 2 s were to bystanders of a failover. The reads of 12,000 resuming clients had the same priority in the
 store as live moves. They now have their own queue there and on the serve node (`c4b86b6`). A subscription tells them apart by whether the offset is from
-before it began on this node.
+before it began on this node. In the next run the slowest bystander took 1.7 s instead of 2.4 s, and the failover 2.1 s instead of 2.8 s. That is one run each, on
+different machines and with other changes between, and bystanders still wait: we never confirmed that this queue was where they did.
 
 ## Pauses at 40 and 83 seconds
 
 Two runs, with different seeds and layouts, both had a late second near 40 and at 83, the second twice as long as the first. That is a hash
 table doubling. The producer keeps every written task in one, and holds its lock meanwhile, so writes stopped for up to 0.6 s and then came in a burst.
-It now reserves the room first.
+It now reserves the room first, and its latest write went from 0.5 s to 20 ms.
 
 ## The walsender across a link
 
@@ -75,3 +76,12 @@ cost a fraction of this, which is why one machine had not shown it.
   The first version of that brought the CPU of the gathering into the run, as 206 cores in the first five seconds.
 - The power cuts were judged with 15 s allowed after each restart, fixed beforehand. Clients of serve nodes used 12.3 s of it, to notice that their silent
   connections were dead.
+
+## The fault campaign on machines of its own
+
+`faults run --faults 26`, seeds 900 to 919, on `44bf3f5`, with an 8-core machine for every two rounds: 520 faults at 2,034 to 2,280 commits/s. There was no wrong
+state, gap, duplicate or needless refetch. 19 rounds, with 494 faults, were clean, and in them the p99 of undisturbed deliveries was 23 to 45 ms.
+
+**Seed 908 failed with 63 `Late`, and is open.** The first three came just after one store's disk was emptied, another's corrupted and the third's filled, all at once.
+The cluster was called recovered after 4.4 s, but deliveries that began in that episode took up to 20 s. We guess that those clients were waiting out
+`--peer-patience` for history that no copy had. We did not confirm it, and did not run the seed again.
