@@ -85,5 +85,4 @@ state, gap, duplicate or needless refetch. 19 rounds, with 494 faults, were clea
 **Seed 908 failed with 63 `Late`, and is open.** The first three came just after one store's disk was emptied, another's corrupted and the third's filled, all at once.
 The cluster was called recovered after 4.4 s, but deliveries that began in that episode took up to 20 s. We guess that those clients were waiting out
 `--peer-patience` for history that no copy had. We did not confirm it, and did not run the seed again.
-The logs show two store nodes starting empty within a second, so a third of the shards had lost both copies. Their clients get 503s for up to
-`--peer-patience` before a 409, which would explain it. That is an inference from the logs, and nothing was changed for it.
+The logs do show two store nodes starting empty within a second, so that some shards had lost both copies.
