@@ -6,7 +6,7 @@
 ## The second campaign
 
 Run by someone who wrote neither the engine nor the checker, on fresh seeds, at full load: 2,000 subscriptions and at least
-2,000 commits/s. Three or four rounds ran at once, at a load average of 30 to 120. Seeds from 1300 had their files on the disk, and
+2,000 commits/s. Three to six rounds ran at once, at a load average of 15 to 120. Seeds 13xx and 23xx had their files on the disk, and
 the others on tmpfs, where a sync costs nothing. Every round that was started is here, and no seed was run twice.
 
 | build | seeds | faults | outcome |
@@ -16,11 +16,45 @@ the others on tmpfs, where a sync costs nothing. Every round that was started is
 | `281e6ab` | 1002, 1102, 1202, 1203 | 120 | clean |
 | `3794e84` | 1003, 1103, 1104, 1204, 1300 | 200 | clean |
 | `3794e84` | 1301 | 40 | **44 `Late`**, of at most 2.47 s |
+| `3638894` | 1004, 1105, 1205, 1302 | 160 | clean |
+| `0c5943c` | 1005, 1106, 1206, 1303 | 160 | clean |
+| `7881f40` | 2000, 2001, 2100, 2200, 2201, 2300, 2301, 2400, 2401 | 360 | clean |
+| `7881f40` | 2101 | 40 | No violation, but **only 1,891 commits/s**. Postgres was down twice for 12 s. |
+| `a964463` | 2002, 2102, 2202, 2302, 2402 | 200 | clean |
+| `a964463` | 2500, disk faults only | 20 | **3 `Late`**, of up to 15 s |
+
+**No wrong state, gap, duplicate or needless refetch**, in 1,480 faults, 17 million transactions and 106 million states. The last check is
+the seeds from 2000. `a964463` is the final engine, and `7881f40` differs from it by one condition that matters only to a single process. On those two,
+560 faults at full load were clean, with an undisturbed p99 of 25 to 117 ms, and two rounds did not pass.
+[Another 520](fleet.md#the-fault-campaign-on-machines-of-its-own) ran on machines of their own, where seed 908 failed.
+
+**Seed 2500, and seed 908. Open.** I aimed this round at 908's failure, and it came back. In both, the first episode destroyed both copies of some shards,
+in a cluster that was under 30 s old. The record shows the late clients getting `503 a store node that has the history may be starting`, until they
+chanced on a serve node that could answer them. A young cluster doubts for `--peer-patience` that it has heard from every node, and prefers a delay to a
+refetch. Meanwhile every node was healthy and 97% of the busy clients were current, so the check had called it recovered. The same loss three times later in the
+round made nobody late. It is a delay and not a wrong answer. I changed neither the engine nor the check, and it is now a documented limit.
 
 **Seed 1301.** Three seconds after the cluster had recovered from a fault, delays rose on all three serve nodes at once. They passed 2 s on the one that
 had most of the clients, and were back under 0.3 s a second later. No node logged anything. Eight seconds earlier I had started
 2,000 simulation seeds on every core, beside four rounds, and the writers' own rate wavered too. So I put it down to the machine. That
 is an inference, nothing was changed for it, and the round counts as failed.
+
+**The first campaign's open findings** did not come back, and no cause was proved. Killing everything, 37 times, took 6 to 22 s to recover from, and
+typically 9. In 265 closes of a store's disk the slowest took 0.46 s, so the 27 s and 37 s remain unexplained. The slowest recoveries here, of 29 to 34 s,
+all followed a failover together with the loss of a fourth store node. In the one that I read, clients were served normally while the cluster waited out `--peer-patience`.
+
+### Under Kestrel's load
+
+`kestrel run --profile machine --faults all`, as in [its guide](../docs/kestrel.md#experiments): 5,000 commits/s and 30,000 clients, on tmpfs, beside the rounds above. All three runs were
+exact, with no refetch and every client current at the end. The gates on time do not allow for faults, and failed. The last run reached 94% of one part of its load, where the gate asks for 95%.
+
+| build | seed | rows checked | serve killed: last client current | ingester paused: slowest | everything killed: slowest | other faults: slowest | groups read again after a store was killed, wiped |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `281e6ab` | 347763321 | 30 million | 0.9 s | 3.6 s | 11.3 s | 1.0 s | 0, **2** |
+| `7881f40` | 952732887 | 29 million | 1.0 s | 3.5 s | 11.3 s | 0.8 s | **1**, **4** |
+| `a964463` | 246910247 | 30 million | 1.2 s | 3.8 s | 17.6 s | 0.5 s | **2**, **2** |
+
+The last column should be 0, and **is missed**.
 
 ### Tests that had been changed, judged again
 
