@@ -130,3 +130,15 @@ for anybody. The price is that loss is modelled as delay, and that a partition i
 **Episodes, with calm between them.** With faults back to back, every delay has an excuse and the 2 s is never tested.
 So up to four faults overlap, all are healed, recovery is measured, and 3 s of calm follow in which any client that was
 left behind is late. It costs about 6 s a fault.
+
+## After the last campaign
+
+The last run of `make test`, and simulation seeds 60,000 to 69,999, found three more things. None was a wrong answer.
+
+- **A client waited 15 s too long**, in the test of a serve node that is cut off from the log. Such a node woke its live clients, but not requests
+  that were waiting for its peers. That this was the cause is an inference from the code. Those waits now end when its health check fails.
+- **A 400 where a 409 was due** (seeds 68,969 and 69,704). After a restore, an offset can lie beyond the source's log before the epoch is known to
+  have ended, and a 400 stops a client for good. An offset up to 1 GiB beyond the log now gets a refetch. Both seeds pass.
+- **Seed 63,143 is `Late`, and open.** It has a restore, a lost log, an isolated node and a pause. It was not diagnosed.
+
+The two fixes were checked by `make test`, with its short round of faults, and by the simulation. The full campaign was not repeated on them.

@@ -16,7 +16,7 @@ replay test fails. Nothing else in the roles changed an order: their authors had
 ## Counts
 
 Seeds 0 to 19,999 on 977ef27: **no violation**, in 33 CPU-minutes. They had 136,514 faults, and checked 38.9 million states and 7.3 million events.
-Seeds 50,000 to 59,999 on 8a9f250, the last change to the engine, gave no violation either.
+Seeds 50,000 to 59,999 on 8a9f250 gave none either. With a wider restore fault, [three of the next 10,000 did](faults.md#after-the-last-campaign).
 
 | rare path | times | seeds | | rare path | times | seeds |
 |---|--:|--:|---|---|--:|--:|

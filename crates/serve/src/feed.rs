@@ -51,7 +51,8 @@ impl Feed {
             return Ok(self.pass(chunk));
         }
         // Boxed, so that an idle connection does not carry room for it.
-        let chunk = Box::pin(self.pull()).await?;
+        let node = self.subscription.node.clone();
+        let chunk = Box::pin(node.while_hearing(self.pull())).await?;
         Ok(self.pass(chunk))
     }
 

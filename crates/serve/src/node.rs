@@ -21,6 +21,9 @@ use crate::{Config, Refusal, Subscription, follower};
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A client's own retry starts at a second, so a short outage of the store is cheaper to wait out here.
 const STORE_RETRIES: Duration = Duration::from_secs(3);
+const HEALTH_CHECKS: Duration = Duration::from_millis(500);
+/// A restore may have taken back this much of the source's log before the epoch is known to have ended.
+const UNDONE_BYTES: u64 = 1 << 30;
 const SHORT_FILTER_BYTES: usize = 1024;
 
 #[derive(Clone, Debug)]
@@ -114,7 +117,7 @@ impl Serve {
         {
             return Ok(());
         }
-        Box::pin(self.node.reach(epoch, position)).await
+        Box::pin(self.node.while_hearing(self.node.reach(epoch, position))).await
     }
 
     /// Finds or makes the subscription, joining tables and beginning arrangements as needed.
@@ -124,7 +127,7 @@ impl Serve {
         let known = self.node.state.read().find(name);
         let shared = match known {
             Some(shared) => shared,
-            None => Box::pin(self.node.subscribe(name, shape)).await?,
+            None => Box::pin(self.node.while_hearing(self.node.subscribe(name, shape))).await?,
         };
         shared.used.store(true, Ordering::Relaxed);
         Ok(Subscription { node: self.node.clone(), shared })
@@ -153,6 +156,20 @@ impl Node {
             true => Ok(()),
             false if self.epoch().is_none() => Err(Refusal::unavailable("waiting for the log to start")),
             false => Err(Refusal::unavailable("cut off from the log")),
+        }
+    }
+
+    /// A node that is cut off must also let go of the clients who are waiting for its peers.
+    pub async fn while_hearing<T>(
+        &self,
+        work: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            match timeout(HEALTH_CHECKS, &mut work).await {
+                Ok(outcome) => return outcome,
+                Err(_) => self.health()?,
+            }
         }
     }
 
@@ -189,7 +206,10 @@ impl Node {
         }
         let head = self.ingest.head().await;
         self.confirm(epoch).await?;
-        if head.is_ok_and(|head| head < position) {
+        if let Some(head) = head.ok().filter(|head| *head < position) {
+            if position.0 - head.0 <= UNDONE_BYTES {
+                return Err(Refusal::Refetch("epoch"));
+            }
             let message = "this offset lies beyond the end of the database's log: start again from offset=-1";
             return Err(Refusal::invalid("offset", message));
         }
