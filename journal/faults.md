@@ -142,3 +142,4 @@ The last run of `make test`, and simulation seeds 60,000 to 69,999, found three 
 - **Seed 63,143 is `Late`, and open.** It has a restore, a lost log, an isolated node and a pause. It was not diagnosed.
 
 The two fixes were checked by `make test`, with its short round of faults, and by the simulation. The full campaign was not repeated on them.
+Of three full-load rounds of 12 faults, seeds 7001 and 7003 were clean, and 7002 was stopped for time before it was judged.
