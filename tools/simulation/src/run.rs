@@ -193,11 +193,18 @@ impl Run {
     fn recover(&mut self) -> Option<()> {
         self.world.trace(format_args!("every fault has healed"));
         self.audience.lock().attentive = true;
-        let healed = self.world.database.lock().emit(None);
+        let healed = self.mark_healing();
         self.within(RECOVERY, 0.005, "NoRecovery", |run| run.unwell(healed))?;
         let mut audience = self.audience.lock();
         audience.forgotten = audience.forgotten.min(self.world.database.lock().timeline().head);
         Some(())
+    }
+
+    /// A restore uses positions again. Only one that no earlier history reached shows that its hearer has recovered.
+    fn mark_healing(&self) -> Position {
+        let mut database = self.world.database.lock();
+        let reached = database.timelines.iter().rev().skip(1).map(|it| it.head).max().unwrap_or_default();
+        std::iter::repeat_with(|| database.emit(None)).find(|mark| *mark > reached).expect("positions grow")
     }
 
     fn calm(&mut self) -> Option<()> {
