@@ -7,10 +7,11 @@ use std::time::Duration;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use sv_log::Position;
-use sv_ports::{Ingest, IngestError, NodeId, Page, StoreCopy, StoreError};
+use sv_ports::{Ingest, IngestError, NodeId, Page, Register, ShardSet, StoreCopy, StoreError};
 use tokio::time::{Instant, sleep};
 
-use crate::wire::{ANNOUNCE_EVERY, Announcement, Holdings, Reply, Request};
+use crate::census::Census;
+use crate::wire::{ANNOUNCE_EVERY, Announcement, Holdings, Reply, Request, Secret};
 use crate::{Places, Roster};
 
 /// How soon a change of leader or of shards is announced.
@@ -52,7 +53,6 @@ impl Node {
             leading: self.ingester.as_ref().map(|ingester| (ingester.leads)()),
             shards: status.map(|status| Holdings { kept: status.kept, complete: status.complete }),
             leaving: self.leaving.load(Ordering::Relaxed),
-            doubted: self.roster.doubted(),
         }
     }
 
@@ -78,6 +78,17 @@ impl Node {
             }
             sleep(LOOK_EVERY).await;
         }
+    }
+
+    /// Learns from the census whom to expect. A store node also keeps it right, until this is dropped.
+    pub async fn take_census(self: Arc<Node>, register: Arc<dyn Register>, secret: Secret) {
+        let census = Census { register: &*register, secret: &secret, roster: &self.roster };
+        if self.store.is_none() {
+            return census.learn().await;
+        }
+        // Until it is heard, it may have any shard.
+        let shards = Some(Holdings { kept: ShardSet::ALL, ..Holdings::default() });
+        census.keep(Announcement { leading: None, shards, leaving: false, ..self.announcement() }).await;
     }
 
     /// Tells everyone that this node is leaving, and waits until its shards have complete copies that stay, or

@@ -3,7 +3,7 @@
 //! Nobody agrees on this. Two nodes with different rosters send a read to different copies, which costs
 //! time and changes no answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,6 +40,8 @@ struct State {
     clock: Duration,
     last_heard: Option<Instant>,
     nodes: BTreeMap<NodeId, Node>,
+    /// The census as it was last read.
+    listed: Option<BTreeSet<NodeId>>,
     /// Every shard that some node has ever said that it keeps.
     covered: ShardSet,
     /// Worked out on first use after a change.
@@ -48,9 +50,17 @@ struct State {
 
 struct Node {
     member: Member,
+    /// Or when it was found in the census, if it has not been `met`.
     heard: Duration,
+    met: bool,
     suspected: Option<Instant>,
     standing: Standing,
+}
+
+impl Node {
+    fn unmet(member: Member, heard: Duration) -> Node {
+        Node { member, heard, met: false, suspected: None, standing: Standing::Quiet }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,8 +83,6 @@ pub struct Places {
     pub awake: usize,
     /// Those of them whose copy is complete.
     pub complete: Vec<Member>,
-    /// Whether it may have a copy on a node that has never been heard from.
-    pub doubted: bool,
 }
 
 impl Placement {
@@ -117,34 +125,32 @@ impl Roster {
 
     pub fn hear(&self, announcement: Announcement) {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        let State { clock, last_heard, nodes, covered, placement } = &mut *state;
-        let was_new = *clock < self.patience;
+        let State { clock, last_heard, nodes, covered, placement, .. } = &mut *state;
         *clock += last_heard.replace(now).map_or(Duration::ZERO, |last| (now - last).min(ANNOUNCE_EVERY));
-        let mut changed = was_new && *clock >= self.patience;
 
         if let Some(holdings) = announcement.shards.filter(|_| *covered != ShardSet::ALL) {
             holdings.kept.iter().for_each(|shard| covered.insert(shard));
         }
         let member = Arc::new(announcement);
-        let node = nodes.entry(member.id).or_insert_with(|| {
+        let node = nodes.entry(member.id).or_insert_with(|| Node::unmet(member.clone(), *clock));
+        if !node.met {
             tracing::info!(node = %format_args!("{:016x}", member.id.0), member.address, "a node has joined");
-            changed = true;
-            Node { member: member.clone(), heard: *clock, suspected: None, standing: Standing::Well }
-        });
-        changed |= node.member != member;
-        (node.member, node.heard) = (member.clone(), *clock);
+        }
+        let mut changed = node.member != member;
+        (node.member, node.heard, node.met) = (member.clone(), *clock, true);
         node.suspected.take_if(|since| now - *since >= PENALTY);
 
         nodes.retain(|id, node| {
             let silence = *clock - node.heard;
             let standing = match silence {
                 _ if silence >= ABSENT => Standing::Absent,
-                _ if silence >= QUIET => Standing::Quiet,
+                _ if silence >= QUIET || !node.met => Standing::Quiet,
                 _ if node.suspected.is_some() => Standing::Suspected,
                 _ => Standing::Well,
             };
             // A node that comes back with an empty disk has a new id, and its old self is not worth waiting for.
-            let gone = silence > self.patience || silence >= QUIET && node.member.address == member.address;
+            let replaced = standing >= Standing::Quiet && node.member.address == member.address;
+            let gone = silence > self.patience || replaced;
             changed |= std::mem::replace(&mut node.standing, standing) != standing || gone;
             if gone {
                 tracing::info!(node = %format_args!("{:016x}", id.0), node.member.address, "a node has gone");
@@ -155,6 +161,32 @@ impl Roster {
             *placement = None;
             self.changed.notify_waiters();
         }
+    }
+
+    /// Takes the census. A node that is new to it counts as silent until it is heard, or struck off.
+    pub(crate) fn expect(&self, census: &[Announcement]) {
+        let State { clock, nodes, listed, placement, .. } = &mut *self.state.lock();
+        let ids: BTreeSet<_> = census.iter().map(|node| node.id).collect();
+        if listed.as_ref() == Some(&ids) {
+            return;
+        }
+        nodes.retain(|id, node| node.met || ids.contains(id));
+        let before = listed.replace(ids).unwrap_or_default();
+        for node in census.iter().filter(|node| !before.contains(&node.id)) {
+            nodes.entry(node.id).or_insert_with(|| Node::unmet(Arc::new(node.clone()), *clock));
+        }
+        *placement = None;
+    }
+
+    pub(crate) fn has_met_everyone(&self) -> bool {
+        let state = self.state.lock();
+        state.listed.is_some() && state.nodes.values().all(|node| node.met)
+    }
+
+    /// Without the census, only time can show that there is no store node which has not been heard.
+    pub(crate) fn knows_everyone(&self) -> bool {
+        let state = self.state.lock();
+        state.listed.is_some() || state.clock >= self.patience
     }
 
     /// Notes that a call failed, or lost to its hedge.
@@ -168,9 +200,10 @@ impl Roster {
         }
     }
 
-    /// Whether this node has listened for long enough to know everyone who is up.
+    /// Whether this node knows everyone who is up, and everyone whose shards should be left alone for now.
     pub(crate) fn is_settled(&self) -> bool {
-        self.state.lock().clock >= SETTLED
+        let state = self.state.lock();
+        state.clock >= if state.listed.is_some() { SETTLED } else { ABSENT }
     }
 
     /// Until then some shard has no history, so an offset handed out now could not be resumed from.
@@ -212,24 +245,14 @@ impl Roster {
         }
     }
 
-    /// The shards that this node, from what it has heard itself, thinks may have a copy on a silent node.
-    pub(crate) fn doubted(&self) -> ShardSet {
-        let state = self.state.lock();
-        if state.clock < self.patience {
-            return ShardSet::ALL;
-        }
-        let silent = state.nodes.values().filter(|node| node.standing >= Standing::Quiet);
-        silent.filter_map(|node| node.member.shards).flat_map(|shards| shards.kept.iter()).collect()
-    }
-
     pub fn placement(&self) -> Arc<Placement> {
-        let State { clock, nodes, placement, .. } = &mut *self.state.lock();
-        let place = |shard| places(nodes, shard, *clock < self.patience);
+        let State { nodes, placement, .. } = &mut *self.state.lock();
+        let place = |shard| places(nodes, shard);
         placement.get_or_insert_with(|| Arc::new(Placement(Shard::all().map(place).collect()))).clone()
     }
 }
 
-fn places(nodes: &BTreeMap<NodeId, Node>, shard: Shard, newcomer: bool) -> Places {
+fn places(nodes: &BTreeMap<NodeId, Node>, shard: Shard) -> Places {
     let mut ranked: Vec<_> = nodes.values().filter(|node| node.member.shards.is_some()).collect();
     ranked.sort_by_cached_key(|node| std::cmp::Reverse(score(node.member.id, shard)));
     let staying = ranked.iter().filter(|node| node.standing != Standing::Absent && !node.member.leaving);
@@ -239,6 +262,5 @@ fn places(nodes: &BTreeMap<NodeId, Node>, shard: Shard, newcomer: bool) -> Place
     let awake = ranked.partition_point(|node| node.standing < Standing::Quiet);
     let holders: Vec<_> = ranked.iter().map(|node| node.member.clone()).collect();
     let complete = holders[..awake].iter().filter(|member| member.holds(shard).1).cloned().collect();
-    let vouches = |node: &Node| node.standing < Standing::Quiet && !node.member.doubted.contains(shard);
-    Places { owners, holders, awake, complete, doubted: newcomer && !nodes.values().any(vouches) }
+    Places { owners, holders, awake, complete }
 }

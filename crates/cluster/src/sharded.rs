@@ -94,7 +94,7 @@ impl<'a> Search<'a> {
         StoreError::Unavailable(match &self.failure {
             Some(reason) => reason.clone(),
             None if self.asked.is_empty() => "no store node is known".to_owned(),
-            None if unasked || now.of(shard).doubted => {
+            None if unasked || !self.cluster.roster.knows_everyone() => {
                 "a store node that has the history may be starting".to_owned()
             }
             None => return StoreError::TooOld,

@@ -67,9 +67,6 @@ pub struct Announcement {
     pub shards: Option<Holdings>,
     /// It is about to stop, and should be given nothing new.
     pub leaving: bool,
-    /// The shards that it thinks may have a copy on a node that is silent. This is how a node that has
-    /// only just started learns that there is someone to wait for.
-    pub doubted: ShardSet,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

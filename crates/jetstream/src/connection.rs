@@ -10,6 +10,7 @@ use std::time::Duration;
 use async_nats::{Client, ConnectErrorKind, ConnectOptions, Event, ReconnectToServer, Server, ServerAddr};
 use percent_encoding::percent_decode_str;
 use sv_chain::Chain;
+use sv_ports::Register;
 
 use crate::network::NatsNetwork;
 use crate::stream::StreamRecords;
@@ -17,6 +18,8 @@ use crate::stream::StreamRecords;
 /// The third unanswered ping in a row moves the client to another server.
 const PING_INTERVAL: Duration = Duration::from_millis(400);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The stream keeps older versions too. One may take a 32nd of this, which lists about 1,000 store nodes.
+const CENSUS_BYTES: u64 = 4 << 20;
 
 /// It has no `Debug`, since the URLs may hold secrets.
 #[derive(Clone)]
@@ -155,9 +158,13 @@ impl Nats {
         &self.prefix
     }
 
+    pub fn census(&self) -> Arc<dyn Register> {
+        Arc::new(StreamRecords::new(self.client(), &self.prefix, "census", CENSUS_BYTES))
+    }
+
     /// Call it once and share the result, since each subscribes anew.
     pub fn log(&self, config: sv_chain::Config) -> Arc<Chain> {
-        let records = StreamRecords::new(self.client(), &self.prefix, config.max_bytes);
+        let records = StreamRecords::new(self.client(), &self.prefix, "log", config.max_bytes);
         Chain::new(Arc::new(records), Some(Arc::new(NatsNetwork::new(self.client(), &self.prefix))), config)
     }
 }

@@ -1,4 +1,4 @@
-//! The saved log as a JetStream stream of one subject.
+//! The saved log, and the census, each as a JetStream stream of one subject.
 
 use std::fmt::Display;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sv_chain::{Freshness, Records, Stored};
-use sv_ports::LogError;
+use sv_ports::{LogError, Register};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::max_message_bytes;
@@ -44,11 +44,11 @@ async fn within<T>(
 }
 
 impl StreamRecords {
-    pub fn new(client: Client, prefix: &str, max_bytes: u64) -> StreamRecords {
-        let subject = format!("{prefix}.log.record");
+    pub fn new(client: Client, prefix: &str, name: &str, max_bytes: u64) -> StreamRecords {
+        let subject = format!("{prefix}.{name}.record");
         // There is no age limit here: the writer trims by age, so that the end outlives a long stop.
         let config = Config {
-            name: format!("{prefix}_log"),
+            name: format!("{prefix}_{name}"),
             subjects: vec![subject.clone()],
             max_bytes: max_bytes.try_into().unwrap_or(i64::MAX),
             num_replicas: REPLICAS,
@@ -176,5 +176,20 @@ impl Records for StreamRecords {
         let purge =
             async { self.stream().await?.purge().sequence(sequence.max(1)).await.map_err(unavailable) };
         within(PATIENCE, purge).await.map(drop)
+    }
+}
+
+/// The last record is the value.
+#[async_trait]
+impl Register for StreamRecords {
+    async fn read(&self) -> Result<(u64, Bytes), LogError> {
+        let last = self.last(Freshness::Latest).await?;
+        // Writes are too rare to be left with this.
+        self.review();
+        Ok(last.map(|last| (last.sequence, last.bytes)).unwrap_or_default())
+    }
+
+    async fn swap(&self, revision: u64, value: Bytes) -> Result<(), LogError> {
+        self.append(revision, value).await.map(drop)
     }
 }

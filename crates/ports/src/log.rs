@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use sv_log::{Batch, Checkpoint, Epoch, Mark, Position, Transaction, Xid};
@@ -34,6 +35,16 @@ pub trait Log: Send + Sync + 'static {
 
     /// Asks the authority, since this node may not have heard of the newest epoch yet.
     async fn current_epoch(&self) -> Result<Option<Epoch>, LogError>;
+}
+
+/// One small value that is saved beside the log.
+#[async_trait]
+pub trait Register: Send + Sync + 'static {
+    /// The authority's revision and value, which at first are zero and empty.
+    async fn read(&self) -> Result<(u64, Bytes), LogError>;
+
+    /// Fails with [`LogError::Superseded`] unless the value is still at `revision`.
+    async fn swap(&self, revision: u64, value: Bytes) -> Result<(), LogError>;
 }
 
 /// A transaction that a source must stream again, unchanged, to prove that it continues the same history.

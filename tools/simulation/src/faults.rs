@@ -122,13 +122,17 @@ impl Run {
                 (medium.electing, medium.replica_lag) =
                     (self.random.random(), self.random.random_range(0..6));
                 medium.loss = 0.3;
+                let mut census = self.world.census.medium();
+                (census.electing, census.loss) = (medium.electing, medium.loss);
                 heal(|run| {
-                    let mut medium = run.world.records.medium();
-                    (medium.electing, medium.replica_lag, medium.loss) = Default::default();
+                    for mut medium in [run.world.records.medium(), run.world.census.medium()] {
+                        (medium.electing, medium.replica_lag, medium.loss) = Default::default();
+                    }
                 })
             }
             Fault::LoseLog => {
                 self.world.records.medium().records.clear();
+                self.world.census.medium().records.clear();
                 self.audience.lock().breaks += 1;
                 None
             }

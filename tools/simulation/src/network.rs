@@ -13,7 +13,7 @@ use rand::prelude::*;
 use sv_chain::{Answerer, Freshness, Network, Records, Stored};
 use sv_cluster::wire::{Announcement, Request};
 use sv_cluster::{Replies, Transport, Unreachable};
-use sv_ports::LogError;
+use sv_ports::{LogError, Register};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -153,6 +153,18 @@ impl Records for Port {
 
     async fn trim(&self, sequence: u64) -> Result<(), LogError> {
         self.jetstream(self.world.records.records(0).trim(sequence)).await
+    }
+}
+
+#[async_trait]
+impl Register for Port {
+    async fn read(&self) -> Result<(u64, Bytes), LogError> {
+        let last = self.jetstream(self.world.census.records(0).last(Freshness::Latest)).await?;
+        Ok(last.map(|last| (last.sequence, last.bytes)).unwrap_or_default())
+    }
+
+    async fn swap(&self, revision: u64, value: Bytes) -> Result<(), LogError> {
+        self.jetstream(self.world.census.records(0).append(revision, value)).await.map(drop)
     }
 }
 

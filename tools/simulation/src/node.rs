@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use sv_chain::Chain;
+use sv_cluster::wire::Secret;
 use sv_cluster::{Cluster, HotGroups, Node, Roster};
 use sv_ingest::Ingester;
 use sv_ports::{NodeId, StoreCopy};
@@ -70,6 +71,7 @@ impl Machine {
         let node = Arc::new(Node::new(self.id, self.number.to_string(), ingester, copy, roster.clone()));
         let roles = Arc::new(Roles { id: self.id, node, store, serve });
         process.roles.get_or_init(|| Arc::downgrade(&roles));
+        tokio::spawn(roles.node.clone().take_census(port.clone(), Secret::new("")));
         let mut announcements = port.announcements();
         tokio::spawn(async move {
             while let Some(announcement) = announcements.recv().await {

@@ -49,6 +49,7 @@ pub struct World {
     pub database: Mutex<Database>,
     pub bus: Mutex<Bus>,
     pub records: Memory,
+    pub census: Memory,
 }
 
 impl World {
@@ -57,6 +58,7 @@ impl World {
         Arc::new(World {
             database: Mutex::new(Database::new(StdRng::from_rng(&mut random))),
             records: Memory::new(seed),
+            census: Memory::new(seed),
             random: Mutex::new(random),
             elapsed_ms: AtomicU64::new(0),
             digest: Mutex::default(),

@@ -2,16 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use sv_cluster::wire::{Announcement, Request};
+use sv_cluster::wire::{Announcement, Request, Secret};
 use sv_cluster::{Cluster, Ingester, Node, Replies, Roster, Transport, Unreachable};
 use sv_log::Position;
 use sv_ports::*;
+use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::model::*;
@@ -26,6 +30,9 @@ struct Network {
     /// They announce nothing, and a call to one fails after a second.
     paused: Vec<u64>,
     nats_is_down: bool,
+    census: (u64, Bytes),
+    census_is_down: bool,
+    tasks: Vec<AbortHandle>,
 }
 
 #[derive(Clone, Default)]
@@ -40,7 +47,24 @@ impl Transport for World {
         if network.paused.contains(&to.id.0) {
             return sleep(SECOND).map(|()| Err(Unreachable("paused".into()))).into_stream().boxed();
         }
-        network.nodes[&to.id.0].clone().answer(request).map(Ok).boxed()
+        match network.nodes.get(&to.id.0) {
+            Some(node) => node.clone().answer(request).map(Ok).boxed(),
+            None => futures::stream::iter([Err(Unreachable("down".into()))]).boxed(),
+        }
+    }
+}
+
+#[async_trait]
+impl Register for World {
+    async fn read(&self) -> Result<(u64, Bytes), LogError> {
+        let network = self.network.lock();
+        let is_up = !network.census_is_down && !network.nats_is_down;
+        is_up.then(|| network.census.clone()).ok_or(LogError::Unavailable("down".into()))
+    }
+
+    async fn swap(&self, revision: u64, value: Bytes) -> Result<(), LogError> {
+        let census = &mut self.network.lock().census;
+        (census.0 == revision).then(|| *census = (revision + 1, value)).ok_or(LogError::Superseded("".into()))
     }
 }
 
@@ -60,7 +84,27 @@ impl World {
     }
 
     fn serve(&self) -> Cluster {
-        Cluster::new(NodeId(999), self.roster(), Arc::new(self.clone()))
+        let roster = self.roster();
+        self.take_census(Arc::new(Node::new(NodeId(999), "serve".into(), None, None, roster.clone())));
+        Cluster::new(NodeId(999), roster, Arc::new(self.clone()))
+    }
+
+    /// A paused node keeps away from the census too.
+    fn take_census(&self, node: Arc<Node>) {
+        let (id, network) = (node.announcement().id.0, self.network.clone());
+        let mut census = Box::pin(node.take_census(Arc::new(self.clone()), Secret::new("")));
+        let unless_paused = std::future::poll_fn(move |context| {
+            let paused = network.lock().paused.contains(&id);
+            if paused { Poll::Pending } else { census.as_mut().poll(context) }
+        });
+        self.network.lock().tasks.push(tokio::spawn(unless_paused).abort_handle());
+    }
+
+    /// Only the census is left.
+    fn cut_power(&self) {
+        let network = &mut *self.network.lock();
+        network.tasks.iter().for_each(AbortHandle::abort);
+        *network = Network { census: network.census.clone(), ..Network::default() };
     }
 
     fn store(&self, id: u64) -> Arc<ModelCopy> {
@@ -69,8 +113,10 @@ impl World {
         copy
     }
 
+    /// Nodes 1 and 101 have the same address.
     fn start(&self, id: u64, ingester: Option<Ingester>, store: Option<Arc<dyn StoreCopy>>) {
-        let node = Arc::new(Node::new(NodeId(id), id.to_string(), ingester, store, self.roster()));
+        let node = Arc::new(Node::new(NodeId(id), (id % 100).to_string(), ingester, store, self.roster()));
+        self.take_census(node.clone());
         self.network.lock().nodes.insert(id, node.clone());
         let network = self.network.clone();
         let announce = move |announcement: &Announcement| {
@@ -79,7 +125,8 @@ impl World {
                 network.rosters.iter().for_each(|roster| roster.hear(announcement.clone()));
             }
         };
-        tokio::spawn(async move { node.run(announce).await });
+        let running = tokio::spawn(async move { node.run(announce).await });
+        self.network.lock().tasks.push(running.abort_handle());
     }
 
     fn pause(&self, ids: &[u64]) {
@@ -188,14 +235,48 @@ async fn a_copy_that_is_down_is_waited_for_even_by_a_node_that_never_met_it() {
 
 #[tokio::test(start_paused = true)]
 async fn after_everything_restarts_the_first_node_back_does_not_speak_for_the_rest() {
+    for census_is_down in [false, true] {
+        let (world, ..) = World::with_stores(2).await;
+        world.cut_power();
+        world.network.lock().census_is_down = census_is_down;
+        let (wiped, cluster) = (world.store(100), world.serve());
+        wiped.state.lock().lost = ShardSet::ALL;
+        for _ in 0..100 {
+            sleep(SECOND / 10).await;
+            assert!(matches!(cluster.read(world.everything()).await, Err(StoreError::Unavailable(_))));
+        }
+        world.store(1);
+        sleep(6 * SECOND).await;
+        world.time(&cluster).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_young_cluster_does_not_wait_for_nodes_that_do_not_exist() {
     let world = World::default();
-    let (wiped, cluster) = (world.store(0), world.serve());
-    wiped.state.lock().lost = ShardSet::ALL;
-    sleep(10 * SECOND).await;
-    assert!(matches!(cluster.read(world.everything()).await, Err(StoreError::Unavailable(_))));
-    world.store(1);
-    sleep(2 * SECOND).await;
-    world.time(&cluster).await;
+    world.history.lock().commit(&mut StdRng::seed_from_u64(0));
+    // A new cluster, and then one that comes back from a power cut with other disks.
+    for ids in [[0, 1, 2], [100, 101, 102]] {
+        let cluster = world.serve();
+        ids.into_iter().for_each(|id| world.store(id).state.lock().lost = ShardSet::ALL);
+        sleep(2 * SECOND).await;
+        assert_eq!(cluster.read(world.everything()).await, Err(StoreError::TooOld));
+        world.cut_power();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_come_back_seconds_apart_take_only_their_own_shards() {
+    let (world, before, _) = World::with_stores(4).await;
+    world.cut_power();
+    let mut copies = Vec::new();
+    for id in 0..4 {
+        copies.push(world.store(id));
+        sleep(SECOND * 5 / 4).await;
+        for (copy, before) in copies.iter().zip(&before) {
+            assert_eq!(copy.status().kept, before.status().kept);
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
