@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use sv_log::{Group, Position};
+use sv_log::Position;
 use sv_ports::{NodeId, Shard, ShardSet};
 use tokio::time::timeout;
 
+use super::mirror::{Place, copy_held};
 use super::peer::{Export, PeerError, Request, ask};
 use super::session::{Lane, Session};
 use crate::history::Bookmark;
@@ -55,7 +56,7 @@ async fn advance(session: &Arc<Session>, coverage: Arc<Coverage>) -> Result<bool
         copy_history(session, *node, *shards, *through).await?;
     }
     for (node, shards) in lenders {
-        copy_held(session, node, shards).await?;
+        copy_held(session, node, shards, &mut Place::default()).await?;
     }
     if !current.is_empty() {
         // Once this node says that it is complete, the old copy may be discarded.
@@ -82,7 +83,8 @@ async fn plan(session: &Session, coverage: &Coverage) -> Plan {
             Some((since, node)) if since.max(floor) < own => {
                 plan.history.entry((node, own)).or_default().insert(shard)
             }
-            _ if silent => {}
+            // No history is of use from before the first arrangement, so there may be nothing to wait for.
+            _ if silent && coverage.first_start().is_some_and(|start| start.max(floor) < own) => {}
             _ => {
                 plan.current.insert(shard);
                 nodes
@@ -98,15 +100,22 @@ async fn plan(session: &Session, coverage: &Coverage) -> Plan {
 async fn copy_history(
     session: &Arc<Session>,
     node: NodeId,
-    shards: ShardSet,
+    mut shards: ShardSet,
     through: Position,
 ) -> Result<(), PeerError> {
     tracing::info!(node = node.0, shards = shards.len(), "copying history from a peer");
-    let wanted = Wanted { shards, after: session.replica.floor(), through };
+    let after = session.replica.floor();
     // The copy is good from the latest start that the peer had at any time during it.
     let mut inventory: Inventory = ask(session, node, Lane::Copy, Request::Inventory).await?;
     let (mut next, mut peer_session) = (Some(Bookmark::default()), None);
     while let Some(from) = next {
+        // A node that was only restarting takes its shards back, long before their copy would be over.
+        let coverage = session.replica.coverage();
+        shards = shards.iter().filter(|shard| coverage.range(*shard).is_some()).collect();
+        if shards.is_empty() {
+            return Ok(session.work(|replica| replica.import(ShardSet::default(), Vec::new(), true)).await?);
+        }
+        let wanted = Wanted { shards, after, through };
         let export: Export = ask(session, node, Lane::Copy, Request::Export(wanted, from)).await?;
         if *peer_session.get_or_insert(export.session) != export.session {
             return Err(unavailable("the peer restarted").into());
@@ -120,22 +129,9 @@ async fn copy_history(
     session.reach(inventory.mark, session.context.config.fill_timeout).await?;
     let extend = move |shard: Shard, range: &mut Range| {
         if let Some(since) = inventory.since(shard).filter(|_| range.since <= through) {
-            range.since = range.since.min(since.max(wanted.after));
+            range.since = range.since.min(since.max(after));
         }
     };
     session.update_ranges(shards, extend).await;
-    Ok(())
-}
-
-async fn copy_held(session: &Arc<Session>, node: NodeId, shards: ShardSet) -> Result<(), PeerError> {
-    let mut next = Some(0);
-    while let Some(from) = next.filter(|_| session.replica.has_room()) {
-        let mut groups: Vec<Group>;
-        (groups, next) = ask(session, node, Lane::Copy, Request::ListHeld(shards, from)).await?;
-        groups.sort_unstable();
-        groups.retain(|group| !session.replica.holds(group));
-        // A group that fails to come is filled when it is first read.
-        let _ = session.flights.fill(groups, |_| Lane::Copy, false).await;
-    }
     Ok(())
 }

@@ -178,6 +178,10 @@ impl Flights {
         self.board.lock().refused.extend(refusals.map(|(group, why)| (group, (Instant::now(), why))));
     }
 
+    pub fn is_refused(&self, group: &Group) -> bool {
+        self.board.lock().refused.contains_key(group)
+    }
+
     pub fn is_at_source(&self, group: &Group) -> bool {
         self.board.lock().flights.get(group).is_some_and(|flight| flight.state.lock().at_source)
     }

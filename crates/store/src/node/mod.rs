@@ -5,6 +5,7 @@ mod borrow;
 mod fill;
 mod flights;
 mod handover;
+mod mirror;
 mod peer;
 mod session;
 mod supervise;

@@ -32,7 +32,7 @@ pub enum Request {
     Inventory,
     /// An [`Export`].
     Export(Wanted, Bookmark),
-    /// Some held groups, and the number to ask from next.
+    /// A [`Listing`] of the held groups in the shards, from a number on.
     ListHeld(ShardSet, u64),
     /// The shards in which the receiver is complete, and has all the history that the sender has.
     Compare(Inventory),
@@ -53,6 +53,17 @@ pub struct Export {
     /// As it was after the records were read.
     pub inventory: Inventory,
     /// Bookmarks are good only while this stays the same.
+    pub session: [u8; 8],
+}
+
+/// Groups are numbered in the order in which they came to be held.
+#[derive(Serialize, Deserialize)]
+pub struct Listing {
+    pub groups: Vec<Group>,
+    pub next: u64,
+    /// Whether there may be some from `next` on already.
+    pub more: bool,
+    /// The numbers are good only while this stays the same.
     pub session: [u8; 8],
 }
 
@@ -133,7 +144,8 @@ async fn reply(session: &Arc<Session>, lane: Lane, request: Request) -> Result<B
             ok(Export { records, next, inventory: replica.inventory(), session: session.id })
         }
         Request::ListHeld(shards, from) => {
-            ok(session.work_in(lane, move |r| r.list_held(shards, from)).await?)
+            let (groups, next, more) = session.work_in(lane, move |it| it.list_held(shards, from)).await?;
+            ok(Listing { groups, next, more, session: session.id })
         }
     })
 }

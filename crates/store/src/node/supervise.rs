@@ -11,7 +11,7 @@ use sv_ports::{LogEvent, watch};
 use tokio::time::{Instant, sleep};
 
 use super::session::Session;
-use super::{Context, backfill, fill, handover};
+use super::{Context, backfill, fill, handover, mirror};
 use crate::DiskError;
 use crate::replica::Replica;
 
@@ -132,6 +132,7 @@ impl Life {
             never = handover::run(&session) => match never {},
             never = fill::run(&session) => match never {},
             never = backfill::run(&session) => match never {},
+            never = mirror::run(&session) => match never {},
             never = save(&session) => match never {},
             never = sweep(&session) => match never {},
         };

@@ -22,11 +22,13 @@ pub struct Writer {
     /// The end of the last batch. It is ahead of the replica's mark by `unfinished`.
     received: Mark,
     unfinished: Option<Transaction>,
+    /// The number of the next group to be held.
+    pub next_held: u64,
 }
 
 impl Writer {
-    pub fn new(mark: Mark) -> Writer {
-        Writer { received: mark, unfinished: None }
+    pub fn new(mark: Mark, next_held: u64) -> Writer {
+        Writer { received: mark, unfinished: None, next_held }
     }
 }
 

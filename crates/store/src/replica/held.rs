@@ -23,19 +23,21 @@ pub struct Held {
 }
 
 pub struct HeldGroup {
+    /// The key of its record. Groups are numbered as they come to be held, so a peer can ask for the new ones.
+    number: u64,
     pub space: Space,
     /// An estimate: a change that is laid over a fill, or replayed after a crash, can count twice.
     bytes: AtomicU64,
     read_at: AtomicU32,
 }
 
-fn record_key(space: Space) -> Vec<u8> {
-    [&[HELD][..], &space.to_be_bytes()].concat()
+fn record_key(number: u64) -> Vec<u8> {
+    [&[HELD][..], &number.to_be_bytes()].concat()
 }
 
-fn record(group: &Group, space: Space, bytes: u64, writes: &mut Writes) {
+fn record(number: u64, group: &Group, space: Space, bytes: u64, writes: &mut Writes) {
     let value = postcard::to_stdvec(&(group, space, bytes)).expect("plain data encodes");
-    writes.insert(record_key(space), Some(value.into()));
+    writes.insert(record_key(number), Some(value.into()));
 }
 
 pub fn stored_bytes(row: Option<&Row>) -> u64 {
@@ -43,17 +45,22 @@ pub fn stored_bytes(row: Option<&Row>) -> u64 {
 }
 
 impl Held {
-    /// Visits the groups on disk in the order of their spaces, starting at `from`.
+    /// Visits the groups on disk in the order of their numbers, starting at `from`.
     pub fn scan(
         volume: &dyn Volume,
-        from: Space,
-        mut visit: impl FnMut(Group, Space, u64) -> ControlFlow<()>,
+        from: u64,
+        mut visit: impl FnMut(u64, Group, Space, u64) -> ControlFlow<()>,
     ) -> Result<(), DiskError> {
         let mut result = Ok(());
         volume.scan(
             &record_key(from)[..]..&[HELD + 1],
-            &mut |_, value| match postcard::from_bytes(value) {
-                Ok((group, space, bytes)) => visit(group, space, bytes),
+            &mut |key, value| match postcard::from_bytes(value) {
+                Ok((group, space, bytes)) => visit(
+                    key.last_chunk().map_or(0, |number| u64::from_be_bytes(*number)),
+                    group,
+                    space,
+                    bytes,
+                ),
                 Err(error) => {
                     result = Err(error.into());
                     ControlFlow::Break(())
@@ -82,10 +89,10 @@ impl Held {
         Some(entry.space)
     }
 
-    pub fn insert(&mut self, group: Group, space: Space, bytes: u64) {
+    pub fn insert(&mut self, number: u64, group: Group, space: Space, bytes: u64) {
         *self.bytes.get_mut() += bytes;
         let read_at = AtomicU32::new(self.tick.load(Relaxed));
-        self.groups.insert(group, HeldGroup { space, bytes: AtomicU64::new(bytes), read_at });
+        self.groups.insert(group, HeldGroup { number, space, bytes: AtomicU64::new(bytes), read_at });
     }
 
     /// Accounts for one row replacing another.
@@ -96,7 +103,7 @@ impl Held {
         self.bytes.fetch_add(after.wrapping_sub(before), Relaxed);
         // The size on disk is only rewritten when one of its four leading bits changes.
         if (before ^ after) > before.max(after) >> 4 {
-            record(group, entry.space, after, writes);
+            record(entry.number, group, entry.space, after, writes);
         }
     }
 }
@@ -113,10 +120,16 @@ impl Replica {
         groups: Vec<(Group, Space, u64)>,
     ) -> Result<(), DiskError> {
         let mut writes = Writes::new();
-        groups.iter().for_each(|(group, space, bytes)| record(group, *space, *bytes, &mut writes));
+        let first = writer.next_held;
+        writer.next_held += groups.len() as u64;
+        for (number, (group, space, bytes)) in (first..).zip(&groups) {
+            record(number, group, *space, *bytes, &mut writes);
+        }
         self.write_rows(writer, writes, self.coverage().mark)?;
         let mut held = self.held.write();
-        groups.into_iter().for_each(|(group, space, bytes)| held.insert(group, space, bytes));
+        for (number, (group, space, bytes)) in (first..).zip(groups) {
+            held.insert(number, group, space, bytes);
+        }
         Ok(())
     }
 
@@ -125,18 +138,20 @@ impl Replica {
         _: &mut Writer,
         unwanted: impl Fn(&Group, &HeldGroup) -> bool,
     ) -> Result<(), DiskError> {
-        let mut spaces = Vec::new();
+        let (mut numbers, mut spaces) = (Vec::new(), Vec::new());
         let mut held = self.held.write();
         let Held { groups, bytes, .. } = &mut *held;
         for (_, entry) in groups.extract_if(|group, entry| unwanted(group, entry)) {
             *bytes.get_mut() -= entry.bytes.into_inner();
+            numbers.push(entry.number);
             spaces.push(entry.space);
         }
         drop(held);
+        numbers.sort_unstable();
         spaces.sort_unstable();
         // The records go before the rows, or a crash could leave a group held with half of its rows.
-        for spaces in spaces.chunks(4096) {
-            self.volume.write(spaces.iter().map(|space| (record_key(*space), None)).collect())?;
+        for numbers in numbers.chunks(4096) {
+            self.volume.write(numbers.iter().map(|number| (record_key(*number), None)).collect())?;
         }
         for run in spaces.chunk_by(|one, next| one + 1 == *next) {
             self.spaces.discard(run[0]..run[0] + run.len() as u64);

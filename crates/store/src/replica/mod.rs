@@ -83,6 +83,11 @@ impl Coverage {
         self.ranges[shard.index()]
     }
 
+    /// Where the oldest arrangement begins.
+    pub fn first_start(&self) -> Option<Position> {
+        self.catalog.arrangements.values().map(|(_, start)| *start).min()
+    }
+
     pub fn shards(&self, wanted: impl Fn(Range) -> bool) -> ShardSet {
         Shard::all().filter(|shard| self.range(*shard).is_some_and(&wanted)).collect()
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use sv_log::{Checkpoint, Epoch, Mark, Position};
+use sv_log::{Checkpoint, Epoch, Mark};
 use sv_ports::{Shard, ShardSet};
 
 use super::apply::Writer;
@@ -20,7 +20,7 @@ use crate::history::{History, Manifest};
 
 const SAVED: &[u8] = b"s";
 pub const ROWS_MARK: &[u8] = b"m";
-/// Each opening takes this many bits' worth of new space numbers.
+/// Each opening takes this many bits' worth of new numbers, for spaces and for held groups.
 const SPACE_BITS: u32 = 36;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -71,11 +71,12 @@ impl Replica {
         saved.openings += 1;
         saved.write(&*volume)?;
         let (mut held, mut used) = (Held::default(), Vec::new());
-        Held::scan(&*volume, 0, |group, space, bytes| {
-            held.insert(group, space, bytes);
+        Held::scan(&*volume, 0, |number, group, space, bytes| {
+            held.insert(number, group, space, bytes);
             used.push(space);
             ControlFlow::Continue(())
         })?;
+        used.sort_unstable();
         let rows_mark = volume.get(ROWS_MARK)?.map(|mark| postcard::from_bytes(&mark)).transpose()?;
         let replica = Replica {
             epoch: saved.epoch,
@@ -86,7 +87,7 @@ impl Replica {
             history,
             coverage: Mutex::new(coverage.clone()),
             held: RwLock::new(held),
-            writer: Mutex::new(Writer::new(coverage.mark)),
+            writer: Mutex::new(Writer::new(coverage.mark, saved.openings << SPACE_BITS)),
             spaces: Spaces::new(saved.openings << SPACE_BITS, used.into_iter()),
             undos: Mutex::default(),
             saved: Mutex::new(saved),
@@ -106,8 +107,8 @@ impl Replica {
         self.evict()?;
         self.undos.lock().age(elapsed);
         let coverage = self.coverage();
-        let starts = coverage.catalog.arrangements.values().map(|(_, start)| *start);
-        self.history.trim(uptime, starts.fold(coverage.mark.frontier(), Position::min))?;
+        let frontier = coverage.mark.frontier();
+        self.history.trim(uptime, coverage.first_start().map_or(frontier, |start| start.min(frontier)))?;
         let writer = self.writer.lock();
         let next = Saved { coverage: self.coverage(), history: self.history.cut()?, uptime, ..*saved };
         drop(writer);

@@ -9,7 +9,6 @@ use sv_ports::{Shard, ShardSet, group_hash};
 
 use super::Replica;
 use super::held::Held;
-use super::space::Space;
 use crate::disk::DiskError;
 use crate::history::{Bookmark, Filed, Origin, Record, each_group};
 
@@ -96,21 +95,23 @@ impl Replica {
         if last { self.history.finish(Origin::Peer) } else { Ok(()) }
     }
 
-    /// Some of the groups that are held in the shards, and where to go on from.
-    pub fn list_held(&self, shards: ShardSet, from: Space) -> Result<(Vec<Group>, Option<Space>), DiskError> {
-        let (mut groups, mut scanned, mut next) = (Vec::new(), 0, None);
-        Held::scan(&*self.volume, from, |group, space, _| {
+    /// Some of the groups that are held in the shards, the number to go on from, and whether there may be more.
+    pub fn list_held(&self, shards: ShardSet, from: u64) -> Result<(Vec<Group>, u64, bool), DiskError> {
+        let (mut groups, mut scanned, mut next) = (Vec::new(), 0, from);
+        Held::scan(&*self.volume, from, |number, group, _, _| {
             scanned += 1 + group.key.encoded().len() / 256;
             groups.extend(shards.contains(Shard::of(&group)).then_some(group));
-            next = (scanned >= MAX_SCANNED).then_some(space + 1);
-            if next.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            next = number + 1;
+            if scanned >= MAX_SCANNED { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
-        Ok((groups, next))
+        Ok((groups, next, scanned >= MAX_SCANNED))
     }
 
-    /// Whether to take more groups that nobody here has asked for.
+    /// Whether to take more groups that nobody here has asked for. Eviction frees only a tenth, so a node
+    /// does not take back what it has evicted.
     pub fn has_room(&self) -> bool {
         let held = self.held.read();
-        held.bytes() < self.config.max_held_bytes && held.count() < self.config.max_held_groups
+        held.bytes() < self.config.max_held_bytes / 5 * 4
+            && held.count() < self.config.max_held_groups / 5 * 4
     }
 }

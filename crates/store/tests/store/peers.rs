@@ -32,6 +32,24 @@ async fn the_second_copy_comes_to_hold_what_the_first_filled() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_copy_comes_to_hold_what_was_filled_while_it_was_down_or_out_of_reach() {
+    let (cluster, _) = pair().await;
+    cluster.stop(1).await;
+    assert_eq!(cluster.check_rows(0, &by_a(0..4)).await, Ok(40));
+    sleep(SECOND).await;
+    cluster.start(1).await;
+    sleep(2 * SECOND).await;
+    // The offer arrives, but the rows cannot be fetched.
+    *cluster.tap.lock() = Some(Box::new(|_, _| Default::default()));
+    assert_eq!(cluster.check_rows(0, &by_a(4..8)).await, Ok(40));
+    sleep(3 * SECOND).await;
+    *cluster.tap.lock() = None;
+    sleep(2 * SECOND).await;
+    cluster.kill(0).await;
+    assert_eq!((cluster.check_rows(1, &by_a(0..8)).await, cluster.source_reads()), (Ok(80), 2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_copy_waits_for_its_peers_fill_but_not_for_a_dead_peer() {
     let (cluster, _) = pair().await;
     cluster.database.state.lock().fill_delay = SECOND;
