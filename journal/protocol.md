@@ -39,7 +39,7 @@ hash and a checksum. They are not signed: that would need a key shared by all no
 
 A first sync of 5,000 rows, 200 times over, twice, on a busy machine: 1,537 KB and 6.1 ms of the engine's CPU each as it is, 216 KB and 8.5 ms with gzip at level 1.
 The rows were repetitive, so real ratios will be worse. That is worth it once for each client. It is not for live responses, where every client would compress
-the same few hundred bytes again, and on SSE would keep a compressor while idle.
+the same few hundred bytes again, and on SSE would keep a compressor while idle. (That was wrong: see [storms](storms.md).)
 
 ## Stalled readers
 

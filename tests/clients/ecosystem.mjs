@@ -46,7 +46,8 @@ function follow(name, library, { handlers, ...more } = {}) {
     onError: (error) => (follower.errors.push(error), {}),
     async fetchClient(address, init) {
       const response = await fetch(address, init)
-      follower.responses.push({ status: response.status, cache: response.headers.get("x-cache") })
+      const [cache, type, coding] = ["x-cache", "content-type", "content-encoding"].map((name) => response.headers.get(name))
+      follower.responses.push({ status: response.status, cache, gzipStream: type === "text/event-stream" && coding === "gzip" })
       if (!follower.cutNext || response.status !== 200) return response
       follower.cutNext = false
       await response.body.cancel()
@@ -118,7 +119,9 @@ await assert.rejects(late.utils.awaitTxId(running.txid, 100), /Timeout/)
 confirm(late, await running.commit())
 
 await write(collection, 40)
-await allCatchUp("moves")
+await commit("UPDATE tasks SET title = md5(id::text)")
+await allCatchUp("moves, and a transaction that is worth compressing")
+assert(followers.find(({ name }) => name === "sse").responses.some(({ gzipStream }) => gzipStream), "events were not gzipped")
 for (const follower of followers) follower.cutNext = follower.name !== "crowd"
 await write(collection, 20)
 await allCatchUp("a response was cut short")

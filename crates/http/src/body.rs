@@ -1,25 +1,19 @@
 //! Response bodies. A large one is made a piece at a time, as fast as its client reads it.
 
-use std::io::Write;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
-use async_stream::try_stream;
 use bytes::Bytes;
-use flate2::Compression;
-use flate2::write::GzEncoder;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use hyper::body::{Frame, SizeHint};
 use sv_serve::Refusal;
 
 use crate::framer::PIECE_BYTES;
+use crate::gzip::{Gzip, WORTH_COMPRESSING_BYTES};
 
 /// An error aborts the response, so that the client cannot take what it has for the whole.
 pub type Pieces = BoxStream<'static, Result<Bytes, Refusal>>;
-
-/// Less than this fits in a packet or two as it is.
-const WORTH_COMPRESSING_BYTES: usize = 2048;
 
 pub enum Body {
     Whole(Bytes),
@@ -38,23 +32,20 @@ impl Body {
 
     /// Compresses the body if it is worth it, and says whether it was.
     pub fn gzip(&mut self) -> bool {
-        const IN_MEMORY: &str = "writing to memory cannot fail";
-        let encoder = || GzEncoder::new(Vec::new(), Compression::fast());
+        let mut gzip = Gzip::default();
         match self {
-            Body::Whole(bytes) if bytes.len() >= WORTH_COMPRESSING_BYTES => {
-                let mut encoder = encoder();
-                *bytes = encoder.write_all(bytes).and_then(|()| encoder.finish()).expect(IN_MEMORY).into();
+            Body::Whole(text) if text.len() >= WORTH_COMPRESSING_BYTES => {
+                *text = [gzip.piece(text), gzip.end()].concat().into();
             }
             Body::Pieces(pieces) => {
-                let (mut plain, mut encoder) =
-                    (std::mem::replace(pieces, stream::empty().boxed()), encoder());
-                *pieces = Box::pin(try_stream! {
-                    while let Some(piece) = plain.try_next().await? {
-                        encoder.write_all(&piece).expect(IN_MEMORY);
-                        yield std::mem::take(encoder.get_mut()).into();
-                    }
-                    yield encoder.finish().expect(IN_MEMORY).into();
-                });
+                let (mut plain, mut gzip) = (std::mem::replace(pieces, stream::empty().boxed()), Some(gzip));
+                *pieces = Box::pin(stream::poll_fn(move |cx| {
+                    let Some(open) = &mut gzip else { return Poll::Ready(None) };
+                    Poll::Ready(match ready!(plain.poll_next_unpin(cx)) {
+                        Some(text) => Some(text.map(|text| open.piece(&text).into())),
+                        None => gzip.take().map(|gzip| Ok(gzip.end().into())),
+                    })
+                }));
             }
             _ => return false,
         }

@@ -11,6 +11,7 @@ use crate::message;
 
 /// What a client that has stopped reading keeps in memory, and what is encoded without letting others run.
 pub const PIECE_BYTES: usize = 64 << 10;
+pub const TRANSACTION_END: &[u8] = br#","last":true}}"#;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Format {
@@ -24,6 +25,8 @@ pub struct Framer {
     plan: Arc<Plan>,
     format: Format,
     piece: Vec<u8>,
+    /// How much of the piece is transactions that have ended.
+    earlier_bytes: usize,
     started: bool,
     /// The position of the latest change, and its index in its transaction. Its message stays open until
     /// it is known whether it is the transaction's `last`.
@@ -32,7 +35,7 @@ pub struct Framer {
 
 impl Framer {
     pub fn new(plan: &Arc<Plan>, format: Format) -> Framer {
-        Framer { plan: plan.clone(), format, piece: Vec::new(), started: false, open: None }
+        Framer { plan: plan.clone(), format, piece: Vec::new(), earlier_bytes: 0, started: false, open: None }
     }
 
     pub fn row(&mut self, row: &Row) {
@@ -85,12 +88,15 @@ impl Framer {
         self.open.is_some()
     }
 
+    /// A large transaction is cut at the same places for all its clients, whatever each was sent before it,
+    /// so that they can share its compressed pieces.
     pub fn is_full(&self) -> bool {
-        self.piece.len() >= PIECE_BYTES
+        self.earlier_bytes.max(self.piece.len() - self.earlier_bytes) >= PIECE_BYTES
     }
 
     /// Leaves no buffer behind, since most connections are idle most of the time.
     pub fn take(&mut self) -> Bytes {
+        self.earlier_bytes = 0;
         std::mem::take(&mut self.piece).into()
     }
 
@@ -106,7 +112,8 @@ impl Framer {
 
     fn end_transaction(&mut self) {
         if self.open.take().is_some() {
-            self.end_message(br#","last":true}}"#);
+            self.end_message(TRANSACTION_END);
+            self.earlier_bytes = self.piece.len();
         }
     }
 

@@ -3,7 +3,7 @@
 //! ```text
 //! server ─► connection ─► api ─► access, request ─► shapes ─► sv_serve
 //!                                                     │
-//!                             reply ◄── framer ◄── message
+//!                    reply ◄── gzip ◄── framer ◄── message
 //! ```
 //!
 //! Nothing is remembered between requests: a `handle` and an `offset` say all that any node needs.
@@ -16,6 +16,7 @@ mod events;
 mod framer;
 #[cfg(test)]
 mod fuzz;
+mod gzip;
 mod handle;
 mod message;
 mod offset;

@@ -104,15 +104,15 @@ impl Reply {
             let tag = self.tag(place);
             headers.insert(SCHEMA, value(schema(&self.plan)));
             headers.insert(header::ETAG, value(format_args!("W/{tag}")));
-            headers.insert(header::VARY, HeaderValue::from_static("accept-encoding"));
             if wishes.if_none_match.as_ref().is_some_and(|tags| tags.contains(&tag)) {
                 (status, self.body) = (StatusCode::NOT_MODIFIED, Body::default());
-            } else if config.compress && wishes.gzip && self.body.gzip() {
-                // Live responses are left alone: each client would compress the same rows again.
-                headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static("gzip"));
             }
         } else {
             headers.insert(CURSOR, self.cursor(place).into());
+        }
+        headers.insert(header::VARY, HeaderValue::from_static("accept-encoding"));
+        if config.compress && wishes.gzip && self.body.gzip() {
+            headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static("gzip"));
         }
         let mut response = Response::new(self.body);
         (*response.status_mut(), *response.headers_mut()) = (status, headers);

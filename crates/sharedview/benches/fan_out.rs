@@ -22,6 +22,8 @@ use tokio::task::JoinSet;
 
 const SHAPE: &str = "/v1/shape?table=tasks&where=project_id%3D%241&params%5B1%5D=1&replica=full";
 const END: &[u8] = b"global_last_seen_lsn";
+/// A request with this in its query accepts gzip. A small change is sent uncompressed inside it, so `END` shows.
+const GZIP: &str = "gzip=1";
 
 /// As long as the engine's.
 fn message() -> String {
@@ -47,8 +49,11 @@ async fn main() -> Result<()> {
     for kind in ["bare", "hyper"] {
         baseline(kind, load).await?;
     }
-    for live in ["live=true&live_sse=true", "live=true"] {
-        engine(live, load, arguments.get(2..).unwrap_or_default()).await?;
+    let sse = "live=true&live_sse=true";
+    for (name, live) in
+        [("SSE", sse), ("SSE with gzip", &format!("{sse}&{GZIP}")), ("long poll", "live=true")]
+    {
+        engine(name, live, load, arguments.get(2..).unwrap_or_default()).await?;
     }
     Ok(())
 }
@@ -77,7 +82,7 @@ async fn baseline(kind: &str, load: Load) -> Result<()> {
     Ok(server.wait().map(drop)?)
 }
 
-async fn engine(live: &str, load: Load, flags: &[String]) -> Result<()> {
+async fn engine(name: &str, live: &str, load: Load, flags: &[String]) -> Result<()> {
     let postgres = Postgres::start().await?;
     let database = postgres.connect().await?;
     let table = "CREATE TABLE tasks (id int PRIMARY KEY, project_id int, version int, title text);
@@ -93,8 +98,7 @@ async fn engine(live: &str, load: Load, flags: &[String]) -> Result<()> {
     let target = Target { port: engine.port(), pid, query, offset: header(&first, "electric-offset")? };
     let change =
         async || Ok(database.batch_execute("UPDATE tasks SET version = version + 1 WHERE id = 1").await?);
-    measure(if live.contains("sse") { "engine, SSE" } else { "engine, long poll" }, target, load, change)
-        .await
+    measure(&format!("engine, {name}"), target, load, change).await
 }
 
 #[derive(Clone)]
@@ -160,7 +164,10 @@ async fn client(Target { port, query, mut offset, .. }: Target, arrived: Arc<Sem
 }
 
 async fn exchange(socket: &mut TcpStream, query: &str) -> Result<Vec<u8>> {
-    socket.write_all(format!("GET {SHAPE}&{query} HTTP/1.1\r\nhost: localhost\r\n\r\n").as_bytes()).await?;
+    let accept = if query.contains(GZIP) { "accept-encoding: gzip\r\n" } else { "" };
+    socket
+        .write_all(format!("GET {SHAPE}&{query} HTTP/1.1\r\nhost: localhost\r\n{accept}\r\n").as_bytes())
+        .await?;
     let mut response = receive(socket).await?;
     while query == "offset=-1" && !response.ends_with(b"\r\n0\r\n\r\n") {
         anyhow::ensure!(socket.read_buf(&mut response).await? > 0, "the server hung up");

@@ -29,7 +29,7 @@ pub async fn follow(port: u16, user: u32, replica: &Mutex<Replica>) -> Result<()
     loop {
         let live = replica.lock().size.0 > 0;
         let mode = if live { "&live=true&live_sse=true" } else { "" };
-        let mut response = connection.get(&format!("{shape}&{place}{mode}")).await?;
+        let mut response = connection.get(&format!("{shape}&{place}{mode}"), false).await?;
         let mut body = Vec::new();
         while !response.is_complete() {
             let take = |piece: Piece| {

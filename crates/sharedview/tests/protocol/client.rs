@@ -1,9 +1,11 @@
 //! A client that hides nothing. Each request has a connection of its own.
 
+use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flate2::write::GzDecoder;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::client::conn::{http1, http2};
@@ -50,7 +52,8 @@ impl Client {
         let path = format!("{path}&{}&live=true&live_sse=true", after.place());
         let (head, body) = self.open("GET", &path, "").await.into_parts();
         assert_eq!(head.status, 200);
-        Events { headers: head.headers, body, unread: Vec::new() }
+        let inflater = head.headers.get("content-encoding").map(|_| GzDecoder::new(Vec::new()));
+        Events { headers: head.headers, body, inflater, unread: Vec::new() }
     }
 
     pub async fn open(&self, method: &str, path: &str, body: &str) -> Response<Incoming> {
@@ -105,6 +108,9 @@ impl Page {
     #[track_caller]
     pub fn messages(&self) -> Vec<Value> {
         assert_eq!(self.status, 200, "{self:?}");
+        if self.headers.contains_key("content-encoding") {
+            return serde_json::from_reader(flate2::read::GzDecoder::new(&self.body[..])).unwrap();
+        }
         serde_json::from_slice(&self.body).unwrap()
     }
 
@@ -116,6 +122,7 @@ impl Page {
 pub struct Events {
     pub headers: HeaderMap,
     body: Incoming,
+    inflater: Option<GzDecoder<Vec<u8>>>,
     unread: Vec<u8>,
 }
 
@@ -128,8 +135,15 @@ impl Events {
                 let event: Vec<u8> = self.unread.drain(..end + 2).collect();
                 messages.push(serde_json::from_slice(event.strip_prefix(b"data: ").unwrap()).unwrap());
             } else if let Some(frame) = timeout(PATIENCE, self.body.frame()).await.unwrap() {
-                self.unread.extend(frame.unwrap().into_data().unwrap());
+                let bytes = frame.unwrap().into_data().unwrap();
+                let Some(inflater) = &mut self.inflater else {
+                    self.unread.extend(bytes);
+                    continue;
+                };
+                inflater.write_all(&bytes).and_then(|()| inflater.flush()).unwrap();
+                self.unread.append(inflater.get_mut());
             } else {
+                self.inflater.take().map(GzDecoder::finish).transpose().unwrap();
                 assert!(messages.is_empty() && self.unread.is_empty(), "it ended inside a transaction");
                 return None;
             }

@@ -1,7 +1,5 @@
 //! What is said, byte for byte where clients depend on it.
 
-use std::io::Read;
-
 use serde_json::{Value, json};
 
 use crate::{TASKS, World, ids, many_tasks, up_to_date};
@@ -133,9 +131,7 @@ async fn browsers_and_caches() {
             .get(&format!("{path}&where={filter}"))
             .await;
         assert_eq!((page.header("content-encoding"), page.header("vary")), ("gzip", "accept-encoding"));
-        let mut plain = String::new();
-        flate2::read::GzDecoder::new(&page.body[..]).read_to_string(&mut plain).unwrap();
-        assert!(ids(&serde_json::from_str::<Vec<Value>>(&plain).unwrap()).into_iter().eq(1..=last));
+        assert!(ids(&page.messages()).into_iter().eq(1..=last));
     }
     assert!(
         !world

@@ -1,6 +1,6 @@
 //! How one response leads to the next.
 
-use crate::client::Page;
+use crate::client::{Client, Page};
 use crate::{TASKS, World, ids, many_tasks, up_to_date};
 
 const SHAPE: &str = "table=tasks&where=owner=1";
@@ -58,6 +58,42 @@ async fn no_response_ends_inside_a_transaction() {
         page = world.poll(SHAPE, &page).await;
         assert_eq!(page.header("electric-offset"), format!("{}_0", up_to_date(&page.messages()).unwrap()));
         check(&page.messages(), &mut polled);
+    }
+}
+
+#[tokio::test]
+async fn a_large_transaction_is_compressed_once_for_all_who_accept_gzip() {
+    let world = World::new(TASKS, &["--allow-shape-deletion"]).await;
+    let first = world.shape(&format!("{SHAPE}&offset=-1")).await;
+    let accepting = world.client.with("accept-encoding", "gzip, deflate");
+    let mut plain = world.client.events(PATH, &first).await;
+    assert!(!plain.headers.contains_key("content-encoding") && plain.headers["vary"] == "accept-encoding");
+    let mut streams = Vec::new();
+    for http2 in [false, true].repeat(8) {
+        streams.push(Client { http2, ..accepting.clone() }.events(PATH, &first).await);
+    }
+    let mut page = first;
+    for (rows, large) in [(3..=3, false), (4..=100, true), (101..=101, false), (102..=2000, true)] {
+        world.sql(&many_tasks(rows.clone())).await;
+        let mut expected = plain.changes().await;
+        expected.pop();
+        assert!(ids(&expected).into_iter().eq(rows));
+        for stream in &mut streams {
+            assert_eq!(stream.headers["content-encoding"], "gzip");
+            assert_eq!(stream.changes().await.split_last().unwrap().1, expected);
+        }
+        page = accepting.get(&format!("{PATH}&{}&live=true", page.place())).await;
+        assert_eq!(page.headers.contains_key("content-encoding"), large);
+        assert_eq!(page.header("vary"), "accept-encoding");
+        assert_eq!(page.messages().split_last().unwrap().1, expected);
+    }
+    let bytes =
+        async |how| world.engine.metric(&format!("sharedview_gzip_bytes_total{{how=\"{how}\"}}")).await;
+    // Each thread may come to it first, and so may the long poll, whose text differs.
+    assert!(bytes("shared").await.unwrap() > 2.0 * bytes("compressed").await.unwrap());
+    world.client.request("DELETE", "/v1/shape?table=tasks", "").await;
+    for stream in &mut streams {
+        assert!(stream.rest().await.is_empty());
     }
 }
 

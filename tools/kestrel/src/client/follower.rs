@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tokio::sync::OwnedSemaphorePermit;
 
+use super::gunzip::Gunzip;
 use super::http::{Connection, Head, Piece, escape};
 use super::ledger::Ledger;
 use super::message::{Message, Splitter};
@@ -92,6 +93,7 @@ pub struct Follower {
 #[derive(Default)]
 struct Exchange {
     head: Head,
+    gunzip: Gunzip,
     splitter: Splitter,
     ends_up_to_date: bool,
     must_refetch: bool,
@@ -168,7 +170,7 @@ impl Follower {
     pub async fn open_and_stall(&mut self) -> Result<Connection> {
         self.behind = None;
         let mut connection = self.connect(Some(STALLED_BUFFER_BYTES)).await?;
-        let mut response = connection.get(&self.target()).await?;
+        let mut response = connection.get(&self.target(), self.shared.assignment.gzip).await?;
         let mut status = 0;
         while status == 0 {
             let note_status = |piece: Piece| {
@@ -188,7 +190,7 @@ impl Follower {
         let mut connection = self.connect(None).await?;
         loop {
             let streams = self.behind.is_none() && !self.long_polls;
-            let mut response = connection.get(&self.target()).await?;
+            let mut response = connection.get(&self.target(), self.shared.assignment.gzip).await?;
             let mut exchange = Exchange::default();
             while !response.is_complete() {
                 connection.read(&mut response, |piece| self.take(piece, streams, &mut exchange)).await?;
@@ -228,12 +230,21 @@ impl Follower {
             }
             Piece::Body(bytes) if exchange.head.status != 200 => exchange.error.extend(bytes),
             Piece::Body(bytes) => {
-                self.shared.progress.borrow_mut().add(Count::Bytes, bytes.len() as u64);
-                exchange.splitter.feed(bytes, |message| {
-                    exchange.ends_up_to_date = message.up_to_date;
-                    exchange.must_refetch |= message.must_refetch;
-                    self.receive(&message, streams);
-                });
+                self.shared.progress.borrow_mut().add(Count::WireBytes, bytes.len() as u64);
+                let mut read = |text: &[u8]| {
+                    self.shared.progress.borrow_mut().add(Count::Bytes, text.len() as u64);
+                    exchange.splitter.feed(text, |message| {
+                        exchange.ends_up_to_date = message.up_to_date;
+                        exchange.must_refetch |= message.must_refetch;
+                        self.receive(&message, streams);
+                    })
+                };
+                if !exchange.head.gzipped {
+                    read(bytes);
+                } else if let Err(rule) = exchange.gunzip.feed(bytes, read) {
+                    self.check(Err(rule));
+                    bail!(rule);
+                }
                 if exchange.must_refetch {
                     self.refetch(None, "in a stream");
                     bail!("must refetch");
@@ -265,7 +276,10 @@ impl Follower {
     }
 
     fn conclude(&mut self, exchange: Exchange, streams: bool) -> Result<()> {
-        let Exchange { head, error, ends_up_to_date, .. } = exchange;
+        let Exchange { head, error, ends_up_to_date, gunzip, .. } = exchange;
+        if head.gzipped {
+            self.check(gunzip.finish());
+        }
         match head.status {
             200 => {}
             409 => {
@@ -364,7 +378,8 @@ pub async fn idle_connection(
     secret: Option<String>,
     subscription: Subscription,
 ) -> Result<impl AsyncFnMut() -> Result<Box<dyn Send>>> {
-    let shared = Shared::new(Assignment { nodes: vec![node], secret, ..Assignment::default() }, 0);
+    let shared =
+        Shared::new(Assignment { nodes: vec![node], secret, gzip: true, ..Assignment::default() }, 0);
     let mut follower = Follower::new(&shared, subscription, Habit::Stalls);
     follower.arrive();
     let current = || {

@@ -27,6 +27,7 @@ pub struct Head {
     pub offset: Option<String>,
     pub cursor: Option<String>,
     pub closes: bool,
+    pub gzipped: bool,
 }
 
 pub enum Piece<'a> {
@@ -50,8 +51,11 @@ impl Connection {
         Ok(Connection(stream))
     }
 
-    pub async fn get(&mut self, target: &str) -> Result<Response> {
-        self.0.write_all(format!("GET {target} HTTP/1.1\r\nhost: kestrel\r\n\r\n").as_bytes()).await?;
+    pub async fn get(&mut self, target: &str, gzip: bool) -> Result<Response> {
+        let accept = if gzip { "accept-encoding: gzip, deflate\r\n" } else { "" };
+        self.0
+            .write_all(format!("GET {target} HTTP/1.1\r\nhost: kestrel\r\n{accept}\r\n").as_bytes())
+            .await?;
         Ok(Response::default())
     }
 
@@ -70,7 +74,7 @@ impl Connection {
             })
         });
         let length = tokio::time::timeout(SILENCE, read).await.context("silence")??;
-        if length > 16 << 10 {
+        if length > 4 << 10 {
             // A first sync must not hold up the clients beside it.
             tokio::task::yield_now().await;
         }
@@ -165,6 +169,7 @@ impl Response {
             offset: header("electric-offset"),
             cursor: header("electric-cursor"),
             closes: header("connection").is_some_and(|value| value.eq_ignore_ascii_case("close")),
+            gzipped: header("content-encoding").is_some_and(|value| value == "gzip"),
         }))?;
         self.line = Vec::new();
         Ok(length - before)

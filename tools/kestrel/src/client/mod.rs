@@ -1,6 +1,7 @@
 //! Light clients that speak Electric's protocol over real sockets, and the process that holds them.
 
 mod follower;
+mod gunzip;
 pub mod http;
 pub mod ledger;
 pub mod message;

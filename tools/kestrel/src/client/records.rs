@@ -17,6 +17,8 @@ pub struct Assignment {
     pub nodes: Vec<SocketAddr>,
     /// Whether all clients of a subscription prefer one node.
     pub affinity: bool,
+    /// Whether clients accept it, as real ones do.
+    pub gzip: bool,
     pub secret: Option<String>,
     pub clients: Vec<(Subscription, Habit)>,
     pub unread: Vec<Subscription>,
@@ -41,7 +43,9 @@ pub enum Request {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Count {
+    /// Of bodies, once inflated.
     Bytes,
+    WireBytes,
     Rows,
     Deliveries,
     Left,

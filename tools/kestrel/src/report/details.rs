@@ -29,6 +29,7 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
             "serve_nodes": results.serve_nodes,
             "store_nodes": results.store_nodes,
             "balancer_prefers_a_node": !options.no_affinity,
+            "clients_accept_gzip": !options.no_gzip,
             "clients_beside_nodes": options.hosts.clients_beside_nodes,
             "clock_error_ms": results.clock_error as f64 / 1e3,
             "seconds_to_sync_all": round(results.gathered_seconds),
@@ -40,6 +41,7 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
             "states_of_real_clients": results.real.claims.len(),
             "rows": last.get(Count::Rows),
             "bytes_per_row": last.get(Count::Bytes) / last.get(Count::Rows).max(1),
+            "wire_bytes_per_row": last.get(Count::WireBytes) / last.get(Count::Rows).max(1),
             "arrivals_on_unread_data": last.get(Count::ArrivedOnUnread),
         },
         "times": [

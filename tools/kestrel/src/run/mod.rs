@@ -193,6 +193,7 @@ impl Stage {
                 seed: self.load.world.seed,
                 nodes: self.deployment.nodes.clone(),
                 affinity: !self.options.no_affinity,
+                gzip: !self.options.no_gzip,
                 secret: self.options.hosts.secret.clone(),
                 clients,
                 unread: crowd.unread.iter().copied().skip(index).step_by(workers).collect(),

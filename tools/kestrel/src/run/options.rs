@@ -25,6 +25,9 @@ pub struct Options {
     /// Send each client to any node, instead of all of a subscription's to one.
     #[arg(long)]
     pub no_affinity: bool,
+    /// Do not send `Accept-Encoding: gzip`, which real clients do.
+    #[arg(long)]
+    pub no_gzip: bool,
     /// All clients arrive at once, instead of a few hundred at a time.
     #[arg(long)]
     pub cold_start: bool,

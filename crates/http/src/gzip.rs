@@ -1,0 +1,159 @@
+//! Gzip with no compressor for each connection. A body is a run of deflate blocks that never refer to one
+//! another, so a large transaction is compressed once for all its clients, and a small one is only copied.
+//! `journal/storms.md` has the measurements.
+
+use std::cell::RefCell;
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use flate2::{Compress, Compression, Crc, FlushCompress};
+use foldhash::HashMap;
+use memchr::memmem::Finder;
+use parking_lot::RwLock;
+
+use crate::framer::TRANSACTION_END;
+
+/// Less than this fits in a packet or two as it is.
+pub const WORTH_COMPRESSING_BYTES: usize = 2048;
+/// Level 1 leaves a third more bytes, and level 6 takes three times as long to save an eighth.
+const LEVEL: u32 = 2;
+/// At this bound all are forgotten, and whichever is still wanted is compressed again.
+const RECENT_BYTES: usize = 4 << 20;
+
+const HEADER: [u8; 10] = [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
+/// An empty block. Some inflaters, such as Go's, show nothing until they meet one.
+const FLUSH: [u8; 5] = [0, 0, 0, 0xff, 0xff];
+const LAST_BLOCK: [u8; 5] = [1, 0, 0, 0xff, 0xff];
+
+/// Found by their whole text, so no client can be given another's rows.
+static RECENT: LazyLock<RwLock<Recent>> = LazyLock::new(RwLock::default);
+
+#[derive(Default)]
+struct Recent {
+    deflated: HashMap<Box<[u8]>, Bytes>,
+    bytes: usize,
+}
+
+/// One response's encoder.
+#[derive(Default)]
+pub struct Gzip {
+    checksum: Crc,
+    started: bool,
+}
+
+impl Gzip {
+    /// The client can read all of `text` from what this returns.
+    pub fn piece(&mut self, text: &[u8]) -> Vec<u8> {
+        let mut out = Vec::with_capacity(text.len().min(8 << 10) + 64);
+        if !std::mem::replace(&mut self.started, true) {
+            out.extend_from_slice(&HEADER);
+        }
+        self.checksum.update(text);
+        let mut done = 0;
+        for transaction in large_transactions(text) {
+            write_own(&mut out, &text[done..transaction.start]);
+            done = transaction.end;
+            write_shared(&mut out, &text[transaction]);
+        }
+        write_own(&mut out, &text[done..]);
+        out.extend_from_slice(&FLUSH);
+        out
+    }
+
+    pub fn end(self) -> Vec<u8> {
+        let header = if self.started { &[][..] } else { &HEADER };
+        [header, &LAST_BLOCK, &self.checksum.sum().to_le_bytes(), &self.checksum.amount().to_le_bytes()]
+            .concat()
+    }
+}
+
+/// What lies around a transaction differs from client to client. The last may go on in the next piece.
+fn large_transactions(text: &[u8]) -> impl Iterator<Item = std::ops::Range<usize>> {
+    static END: LazyLock<Finder> = LazyLock::new(|| Finder::new(TRANSACTION_END));
+    let text = if text.len() < WORTH_COMPRESSING_BYTES { &[] } else { text };
+    let ends = END.find_iter(text).map(|found| found + TRANSACTION_END.len()).chain([text.len()]);
+    ends.scan(0, |start, end| Some(std::mem::replace(start, end)..end))
+        .filter(|transaction| transaction.len() >= WORTH_COMPRESSING_BYTES)
+}
+
+fn write_own(out: &mut Vec<u8>, text: &[u8]) {
+    if text.len() >= WORTH_COMPRESSING_BYTES {
+        out.extend_from_slice(&deflate(text));
+    } else if !text.is_empty() {
+        let length = text.len() as u16;
+        for part in [&[0], &length.to_le_bytes()[..], &(!length).to_le_bytes(), text] {
+            out.extend_from_slice(part);
+        }
+    }
+}
+
+fn write_shared(out: &mut Vec<u8>, text: &[u8]) {
+    if let Some(deflated) = RECENT.read().deflated.get(text) {
+        metrics::counter!("sharedview_gzip_bytes_total", "how" => "shared").increment(text.len() as u64);
+        return out.extend_from_slice(deflated);
+    }
+    let deflated = deflate(text);
+    out.extend_from_slice(&deflated);
+    let bytes = text.len() + deflated.len();
+    if bytes <= RECENT_BYTES {
+        let (text, deflated) = (text.into(), Bytes::copy_from_slice(&deflated));
+        let mut recent = RECENT.write();
+        if recent.bytes + bytes > RECENT_BYTES {
+            *recent = Recent::default();
+        }
+        recent.bytes += bytes;
+        recent.deflated.insert(text, deflated);
+    }
+}
+
+/// Blocks that end on a byte, and are not the last.
+fn deflate(text: &[u8]) -> Vec<u8> {
+    thread_local! {
+        static COMPRESSOR: RefCell<Compress> = RefCell::new(Compress::new(Compression::new(LEVEL), false));
+    }
+    metrics::counter!("sharedview_gzip_bytes_total", "how" => "compressed").increment(text.len() as u64);
+    let mut deflated = Vec::new();
+    COMPRESSOR.with_borrow_mut(|compressor| {
+        compressor.reset();
+        // It has finished once it leaves room unused.
+        while deflated.len() == deflated.capacity() {
+            deflated.reserve(text.len() / 4 + 64);
+            let rest = &text[compressor.total_in() as usize..];
+            compressor.compress_vec(rest, &mut deflated, FlushCompress::Sync).expect("any bytes compress");
+        }
+    });
+    deflated
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn each_piece_can_be_read_at_once_and_the_whole_checks_out() {
+        let mut random = StdRng::seed_from_u64(1);
+        let mut parts = vec![TRANSACTION_END.to_vec(); 4];
+        for length in [0, 1, 400, 2047, 2048, 9_000, 70_000] {
+            parts.push((0..length).map(|_| random.random()).collect());
+            parts.push((0..length).map(|_| random.random_range(b'a'..b'd')).collect());
+        }
+        for _ in 0..200 {
+            let (mut gzip, mut reader) = (Gzip::default(), flate2::write::GzDecoder::new(Vec::new()));
+            for _ in 0..random.random_range(0..5) {
+                let count = random.random_range(0..6);
+                let text: Vec<u8> =
+                    (0..count).flat_map(|_| parts[random.random_range(..parts.len())].clone()).collect();
+                reader.write_all(&gzip.piece(&text)).and_then(|()| reader.flush()).unwrap();
+                assert!(std::mem::take(reader.get_mut()) == text);
+            }
+            reader.write_all(&gzip.end()).unwrap();
+            assert!(reader.finish().unwrap().is_empty());
+            assert!(RECENT.read().bytes <= RECENT_BYTES);
+        }
+    }
+}
