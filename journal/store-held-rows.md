@@ -52,8 +52,23 @@ Damaging each file in turn, and reading its recovery code, showed that fjall tak
 torn tail and carries on, and reports some lost files as "invalid argument" or "file exists". Each write now
 replaces a numbered key left by the one before, so a hole in the sequence is seen on opening.
 
+## Writes wait in memory while the tree syncs
+
+The save's `fsync` holds the tree's journal, so once a second the log's row writes waited for the disk, and every move with them.
+Writes now go to a queue of at most 16 MiB, which readers see, and a thread hands them to the tree. Old and new ran side by side three times
+(`cargo bench -p sv-store -- 10`, load average about 100), and again with 100 ms added to every `fsync`:
+
+| | old | new | old, slow disk | new, slow disk |
+|---|--:|--:|--:|--:|
+| a move as soon as its batch is out: p99, ms | 5.4–6.0 | 4.9–6.4 | 72–97 | **5.2–5.8** |
+| the worst one | 49–56 | 72–121 | 522–735 | 524–717 |
+| p99 beside a fill of a million rows | 27–49 | 25–30 | 560–1,300 | 514–751 |
+| that fill, s | 6.0–7.0 | **3.7–4.2** | 29–31 | 13–24 |
+| cores to follow the log | 0.12–0.13 | 0.13–0.14 | 0.11 | 0.13–0.23 |
+
+We had blamed this `fsync` for the spikes in Kestrel's latency. On a disk like ours it makes no difference to a move. It is kept for slower disks,
+and because a fill now reads while the tree writes.
+
 ## Still open
 
-The save's `fsync` holds the tree's journal, so a slow disk delays the log's row writes once a second. A move
-made the moment its batch was published took 1.4 ms at p50, 6.4 ms at p99 and 34 ms at worst; beside a fill of a
-million rows, 1.9, 34 and 94 ms. That is one run at a load average of 114, which cannot tell the two causes apart.
+A fill that outruns a slow disk fills the queue, and the log's writes then wait behind it. The worst move on the slow disk did not improve, and was not traced.

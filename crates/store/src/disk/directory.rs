@@ -14,6 +14,7 @@ use fjall::config::FilterPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::{Mutex, RwLock};
 
+use super::write_behind::WriteBehind;
 use super::{Disk, DiskError, Visit, Volume, Writes};
 
 /// Covers everything in the directory, the encoding of the catalog included.
@@ -97,7 +98,7 @@ impl Disk for DirectoryDisk {
         if self.suspect.swap(false, Relaxed) {
             directory.scan(&[0][..]..&[u8::MAX], &mut |_, _| ControlFlow::Continue(()))?;
         }
-        Ok(Arc::new(directory))
+        Ok(Arc::new(WriteBehind::wrap(directory)?))
     }
 
     fn wipe(&self) -> Result<(), DiskError> {

@@ -3,6 +3,7 @@
 mod directory;
 mod fail_stop;
 mod memory;
+mod write_behind;
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
