@@ -11,7 +11,9 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use sv_log::{Checkpoint, DecodeError, Epoch, Mark};
-use sv_ports::{Anchor, Log, LogError, LogEvent, LogWriter, Publisher, Saved, SharedReading, Tail, watch};
+use sv_ports::{
+    Anchor, Log, LogError, LogEvent, LogWriter, Place, Publisher, Saved, SharedReading, Tail, watch,
+};
 use tokio::task::JoinSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -137,7 +139,7 @@ async fn listen(
 
 #[async_trait]
 impl Log for Chain {
-    fn follow(&self, from: Option<(Epoch, Mark)>) -> BoxStream<'static, LogEvent> {
+    fn follow(&self, from: Option<Place>) -> BoxStream<'static, LogEvent> {
         let next = |mut follower: Follower| async move { Some((follower.next().await, follower)) };
         stream::unfold(Follower::new(self.0.clone(), from), next).boxed()
     }

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use metrics::counter;
-use sv_log::{Batch, Checkpoint, Epoch, Mark};
-use sv_ports::{Anchor, LogError, LogEvent, watch};
+use sv_log::{Batch, Checkpoint, Epoch, Lineage, Mark};
+use sv_ports::{Anchor, LogError, LogEvent, Place, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::chain::Shared;
@@ -49,6 +49,7 @@ pub struct Follower {
     /// Tells [`Heard`] what to keep.
     reported: Arc<AtomicU64>,
     place: Option<(Epoch, Mark)>,
+    lineage: Arc<Lineage>,
     /// The last transaction at or before the place, once it is known.
     last: Option<Anchor>,
     repaired: VecDeque<Link>,
@@ -60,7 +61,7 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn new(shared: Arc<Shared>, place: Option<(Epoch, Mark)>) -> Follower {
+    pub fn new(shared: Arc<Shared>, from: Option<Place>) -> Follower {
         let reported = Arc::new(AtomicU64::new(u64::MAX));
         // A single process replays from its own disk, which is cheaper than keeping a huge transaction in memory.
         if shared.network.is_some() {
@@ -68,12 +69,14 @@ impl Follower {
         }
         let heard = shared.heard.subscribe();
         let repaired = VecDeque::new();
+        let (place, lineage) = from.map(|(epoch, mark, lineage)| ((epoch, mark), lineage)).unzip();
         Follower {
             shared,
             heard,
             seen: 0,
             reported,
             place,
+            lineage: lineage.unwrap_or_default(),
             last: None,
             repaired,
             replaying: None,
@@ -119,6 +122,7 @@ impl Follower {
         counter!("sharedview_log_starts_total").increment(1);
         self.place = Some((checkpoint.epoch, Mark::whole(checkpoint.position)));
         (self.seen, self.failures, self.last) = (0, 0, None);
+        self.lineage = checkpoint.catalog.lineage.clone();
         LogEvent::Start(checkpoint)
     }
 
@@ -134,14 +138,30 @@ impl Follower {
         // more from the last one, which a restored source no longer has.
         let behind = batch.transactions.iter().take_while(|it| it.position <= mark.position).last();
         let previous = behind.map(Anchor::of).or(link.previous);
-        if self.last.zip(previous).is_some_and(|(last, previous)| last != previous) {
-            self.shared.report_fork(epoch);
-            self.doubts_epoch = true;
+        let agrees = self.last.zip(previous).is_none_or(|(last, previous)| last == previous);
+        let Some(lineage) = self.lineage_after(mark, link, batch).filter(|_| agrees) else {
+            self.report_fork();
             return Err("the source's history has changed, so the epoch must end".into());
-        }
+        };
+        self.lineage = lineage;
         self.last = batch.transactions.last().map(Anchor::of).or(previous).or(self.last);
         (self.place, self.failures) = (Some((epoch, batch.to)), 0);
         Ok(Some(if batch.from == mark { batch.clone() } else { Arc::new(batch.after(mark)) }))
+    }
+
+    /// `None` if the link and this reader are on two branches. It needs no memory of the last transaction,
+    /// which a reader lacks when it starts from its disk.
+    fn lineage_after(&self, mark: Mark, link: &Link, batch: &Batch) -> Option<Arc<Lineage>> {
+        if self.lineage.includes(link.life, link.tip.to.position) {
+            return Some(self.lineage.clone());
+        }
+        let catalog = batch.transactions.iter().rev().find_map(|it| it.catalog.as_ref())?;
+        catalog.lineage.includes(self.lineage.current(), mark.position).then(|| catalog.lineage.clone())
+    }
+
+    fn report_fork(&mut self) {
+        self.place.into_iter().for_each(|(epoch, _)| self.shared.report_fork(epoch));
+        self.doubts_epoch = true;
     }
 
     /// While this epoch is being broadcast there is no need to ask about it. A newer one will be heard again.
@@ -149,13 +169,14 @@ impl Follower {
         match news {
             News::Next(_) => self.doubts_epoch = false,
             News::Stranger => self.doubts_epoch = true,
+            News::Fork => self.report_fork(),
             News::Gap | News::Nothing => {}
         }
     }
 
     /// The next broadcast that fits, or else whatever a repair finds.
     async fn find(&mut self) -> Found {
-        let news = self.heard.borrow_and_update().news(&mut self.seen, self.place);
+        let news = self.heard.borrow_and_update().news(&mut self.seen, self.place, &self.lineage);
         self.reported.store(self.seen, Ordering::Relaxed);
         self.weigh(&news);
         let doubt = match news {
@@ -176,7 +197,7 @@ impl Follower {
         // The saved log may be slow to answer, and must not hold up a broadcast that fits.
         let repair = tokio::select! {
             biased;
-            news = fresh_news(&mut self.heard, &mut self.seen, self.place, doubt), if doubt != Doubt::Gap => {
+            news = fresh_news(&mut self.heard, &mut self.seen, self.place, &self.lineage, doubt), if doubt != Doubt::Gap => {
                 self.weigh(&news);
                 self.failures = 0;
                 return if let News::Next(arrival) = news { Found::Arrival(arrival) } else { Found::Nothing };
@@ -198,11 +219,12 @@ async fn fresh_news(
     heard: &mut watch::Receiver<Heard>,
     seen: &mut u64,
     place: Option<(Epoch, Mark)>,
+    lineage: &Lineage,
     doubt: Doubt,
 ) -> News {
     loop {
         heard.changed().await.expect("the follower keeps the sender alive");
-        match heard.borrow_and_update().news(seen, place) {
+        match heard.borrow_and_update().news(seen, place, lineage) {
             News::Nothing => {}
             News::Stranger if doubt == Doubt::Epoch => {}
             news => return news,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sv_log::{Batch, DecodeError, Epoch, Mark, Position};
+use sv_log::{Batch, DecodeError, Epoch, Life, Mark, Position};
 use sv_ports::Anchor;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -42,15 +42,17 @@ pub struct Link {
     /// The last transaction at or before `from`, unless the writer began without knowing it.
     pub previous: Option<Anchor>,
     pub tip: Tip,
+    /// The source's, at the tip.
+    pub life: Life,
     pub decoded_bytes: u32,
     pub encoded: Bytes,
 }
 
 impl Link {
-    pub fn new(batch: &Batch, previous: Option<Anchor>, anchor: Anchor) -> Link {
+    pub fn new(batch: &Batch, previous: Option<Anchor>, anchor: Anchor, life: Life) -> Link {
         let tip = Tip { epoch: batch.epoch, to: batch.to, anchor };
         let decoded_bytes = batch.bytes().try_into().unwrap_or(u32::MAX);
-        Link { from: batch.from, previous, tip, decoded_bytes, encoded: batch.encode() }
+        Link { from: batch.from, previous, tip, life, decoded_bytes, encoded: batch.encode() }
     }
 
     /// Whether a reader at `mark` can take this next.

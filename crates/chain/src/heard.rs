@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use sv_log::{Batch, DecodeError, Epoch, Mark};
+use sv_log::{Batch, DecodeError, Epoch, Lineage, Mark};
 use tokio::time::Instant;
 
 use crate::format::{Link, Tip};
@@ -48,6 +48,8 @@ pub enum News {
     Gap,
     /// Somebody is writing another epoch. It may be a new leader, or an old one that woke up.
     Stranger,
+    /// The log is behind it, and in a life that it never saw. It holds what a restore has undone.
+    Fork,
     Nothing,
 }
 
@@ -108,7 +110,7 @@ impl Heard {
     }
 
     /// Looks through the arrivals after `seen`, and moves it past those that are of no more use.
-    pub fn news(&self, seen: &mut u64, place: Option<(Epoch, Mark)>) -> News {
+    pub fn news(&self, seen: &mut u64, place: Option<(Epoch, Mark)>, lineage: &Lineage) -> News {
         *seen = self.dropped.max(*seen);
         let mut news = News::Nothing;
         for arrival in self.arrivals.range((*seen - self.dropped) as usize..) {
@@ -124,6 +126,7 @@ impl Heard {
                 Some(mark) if link.from == mark && arrival.at.elapsed() < HEARTBEAT_LIFE => {
                     return News::Next(arrival.clone());
                 }
+                Some(_) if !lineage.knows(link.life) => return News::Fork,
                 Some(_) => {}
             }
         }

@@ -67,8 +67,12 @@ impl ChainPublisher {
             if position > self.anchor.position {
                 self.anchor = Anchor::of(transaction);
             }
-            if transaction.catalog.is_some() {
-                self.coming_catalog = transaction.catalog.clone();
+            if let Some(catalog) = &transaction.catalog {
+                // A life begins before its first transaction, so a checkpoint inside that one has it already.
+                if catalog.lineage != self.catalog.lineage {
+                    Arc::make_mut(&mut self.catalog).lineage = catalog.lineage.clone();
+                }
+                self.coming_catalog = Some(catalog.clone());
             }
             if let Some(catalog) = self.coming_catalog.take_if(|_| position <= batch.to.frontier()) {
                 self.catalog = catalog;
@@ -104,7 +108,7 @@ impl Publisher for ChainPublisher {
     fn publish(&mut self, batch: Arc<Batch>) {
         let previous = self.last;
         self.track(&batch);
-        let link = Link::new(&batch, previous, self.anchor);
+        let link = Link::new(&batch, previous, self.anchor, self.catalog.lineage.current());
         counter!("sharedview_log_published_bytes_total").increment(link.encoded.len() as u64);
         if batch.from < batch.to {
             if let Some(bookmark) = &self.shared.bookmark {

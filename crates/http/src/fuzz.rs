@@ -31,7 +31,12 @@ fn handle(random: &mut StdRng) -> Handle {
     let epoch = Epoch { number: random.random(), nonce: random.random() };
     let identity =
         Identity { epoch, query: random.random(), version: random.random(), since: Position(number(random)) };
-    Handle { identity, table: TableId(random.random()), salt: *[0, 1, u32::MAX].choose(random).unwrap() }
+    Handle {
+        identity,
+        life: sv_log::Life(random.random()),
+        table: TableId(random.random()),
+        salt: *[0, 1, u32::MAX].choose(random).unwrap(),
+    }
 }
 
 fn offset(random: &mut StdRng) -> Offset {

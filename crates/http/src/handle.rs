@@ -5,15 +5,17 @@ use std::fmt;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use bytes::{Buf, BufMut};
-use sv_log::{Epoch, Position, TableId};
+use sv_log::{Epoch, Life, Position, TableId};
 use sv_serve::{Identity, Subscription};
 
-const FORMAT: u8 = 1;
-const BYTES: usize = 45;
+const FORMAT: u8 = 2;
+const BYTES: usize = 53;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Handle {
     pub identity: Identity,
+    /// Says which history the offset is a position in. It is here because SSE clients write their own offsets.
+    pub life: Life,
     /// So that a shape can be deleted by its handle alone.
     pub table: TableId,
     /// Means nothing to a node. A client that is told to refetch will not take the same handle again,
@@ -23,7 +25,17 @@ pub struct Handle {
 
 impl Handle {
     pub fn of(subscription: &Subscription) -> Handle {
-        Handle { identity: subscription.identity(), table: subscription.plan().table.id, salt: 0 }
+        Handle {
+            identity: subscription.identity(),
+            life: subscription.life(),
+            table: subscription.plan().table.id,
+            salt: 0,
+        }
+    }
+
+    /// The handle under which a client goes on. It is the same one unless the source has restarted.
+    pub fn renewed(self, life: Life, expired: Option<Handle>) -> Handle {
+        if life == self.life { self } else { Handle { life, ..self }.after([expired]) }
     }
 
     /// This handle, salted to follow any of the same identity that the client has given up. Salts count
@@ -50,7 +62,12 @@ impl Handle {
             version: bytes.get_u64(),
             since: Position(bytes.get_u64()),
         };
-        Some(Handle { identity, table: TableId(bytes.get_u32()), salt: bytes.get_u32() })
+        Some(Handle {
+            identity,
+            life: Life(bytes.get_u64()),
+            table: TableId(bytes.get_u32()),
+            salt: bytes.get_u32(),
+        })
     }
 }
 
@@ -60,7 +77,9 @@ impl fmt::Display for Handle {
         let mut bytes = Vec::with_capacity(BYTES);
         bytes.put_u8(FORMAT);
         bytes.put_u32(epoch.number);
-        [epoch.nonce, query, version, since.0].into_iter().for_each(|number| bytes.put_u64(number));
+        [epoch.nonce, query, version, since.0, self.life.0]
+            .into_iter()
+            .for_each(|number| bytes.put_u64(number));
         bytes.put_u32(self.table.0);
         bytes.put_u32(self.salt);
         f.write_str(&BASE64_URL_SAFE_NO_PAD.encode(bytes))

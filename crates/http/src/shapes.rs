@@ -67,15 +67,19 @@ impl Shapes {
         }
         let handle = place.handle.ok_or(Refusal::Refetch("unknown_handle"))?;
         let position = place.offset.position().ok_or_else(|| foreign_offset("engine"))?;
-        self.serve.reach(handle.identity.epoch, position.max(handle.identity.since)).await?;
+        self.serve.retrace(handle.identity.epoch, handle.life, position.max(handle.identity.since)).await?;
         let subscription = self.serve.subscribe(shape).await?;
         let identity = subscription.identity();
         let reason = match &place.offset {
             _ if identity.query != handle.identity.query => "other_query",
+            _ if !subscription.continues(handle.life, position) => "restored",
             _ if identity != handle.identity => "shape_changed",
             _ if position < identity.since => "too_old",
             Offset::Within(_, page) if page.query != identity.query => return Err(foreign_offset("query")),
-            _ => return Ok((subscription, handle)),
+            _ => {
+                let handle = handle.renewed(subscription.life(), place.expired_handle);
+                return Ok((subscription, handle));
+            }
         };
         Err(Refusal::Refetch(reason).into())
     }
@@ -92,6 +96,7 @@ impl Shapes {
         let current = Handle::of(&subscription);
         let given = place.handle.filter(|given| given.identity == current.identity);
         let given = given.filter(|given| Some(*given) != place.expired_handle);
+        let given = given.map(|given| given.renewed(current.life, place.expired_handle));
         Ok((subscription, given.unwrap_or(current.after([place.expired_handle]))))
     }
 

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use metrics::counter;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use sv_ports::{IngestError, LogError, LogWriter, Opened, Saved, Source, SourceEvent, watch};
+use sv_ports::{IngestError, LogError, LogWriter, Opened, Restart, Saved, Source, SourceEvent, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::Config;
@@ -172,14 +172,15 @@ impl Contender {
         let (saved, events) = self.begin_epoch(&mut opened, tail.revision).await?;
         tracing::info!(epoch = %saved.checkpoint.epoch, reason, "began a new epoch");
         counter!("sharedview_ingest_epochs_total").increment(1);
-        self.leader(&opened, &saved, None).run(&mut opened, events).await
+        self.leader(&opened, &saved, None, Vec::new()).run(&mut opened, events).await
     }
 
     async fn resume(&self, opened: &mut Opened, saved: &Saved) -> Result<Infallible, Stop> {
         let head = opened.session.head().await?;
         let proof = Proof::begin(saved, &opened.identity, opened.start, head).map_err(Stop::Broken)?;
+        let restarts = opened.session.restarts(saved).await?;
         opened.session.follow(saved.checkpoint.catalog.clone());
-        self.leader(opened, saved, Some(proof)).run(opened, Vec::new()).await
+        self.leader(opened, saved, Some(proof), restarts).run(opened, Vec::new()).await
     }
 
     /// An epoch starts at a transaction committed just now, so it has an anchor from its first moment.
@@ -206,8 +207,16 @@ impl Contender {
         }
     }
 
-    fn leader(&self, opened: &Opened, saved: &Saved, proof: Option<Proof>) -> Leader {
+    fn leader(&self, opened: &Opened, saved: &Saved, proof: Option<Proof>, restarts: Vec<Restart>) -> Leader {
         let (config, session) = (self.config.clone(), opened.session.clone());
-        Leader::new(config, session, self.log.resume(saved), self.role.clone(), &saved.checkpoint, proof)
+        Leader::new(
+            config,
+            session,
+            self.log.resume(saved),
+            self.role.clone(),
+            &saved.checkpoint,
+            proof,
+            restarts,
+        )
     }
 }

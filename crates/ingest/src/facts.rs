@@ -29,7 +29,7 @@ pub fn fold(catalog: &mut Catalog, fact: Fact, at: Position, written: impl Fn(Ta
             }
         }
     }
-    let Catalog { tables, arrangements } = catalog;
+    let Catalog { tables, arrangements, .. } = catalog;
     arrangements.retain(|_, (arrangement, start)| {
         let earliest = tables.get(&arrangement.table).and_then(|table| earliest_start(table, arrangement));
         earliest.inspect(|earliest| *start = *earliest.max(start)).is_some()

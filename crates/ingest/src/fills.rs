@@ -86,8 +86,8 @@ impl Fills {
 }
 
 pub fn fill(term: Arc<Term>, request: FillRequest) -> Result<Fill, IngestError> {
-    if request.epoch != term.epoch {
-        return Err(IngestError::Unavailable("the fill is for another epoch".into()));
+    if request.epoch != term.epoch || Some(request.life) != term.life() {
+        return Err(IngestError::Unavailable("the fill is for another epoch, or life of the source".into()));
     }
     let kind = match request.priority {
         _ if request.arrangement.by.is_whole_table() => Kind::Scan,

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use metrics::{counter, gauge, histogram};
 use sv_log::{Batch, Checkpoint, Position};
-use sv_ports::{Anchor, Opened, Publisher, SourceEvent, SourceSession, watch};
+use sv_ports::{Anchor, Opened, Publisher, Restart, SourceEvent, SourceSession, watch};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep_until};
 
@@ -38,6 +38,8 @@ pub struct Leader {
     role: watch::Sender<Role>,
     published: watch::Sender<Published>,
     unproven: Option<Unproven>,
+    /// Those that no transaction has followed yet. The frontier waits at the first, where the present life ends.
+    restarts: Vec<Restart>,
     netting: Netting,
     cutter: Cutter,
     /// The transaction that is streaming in, unless the log has it already.
@@ -57,13 +59,15 @@ impl Leader {
         role: watch::Sender<Role>,
         checkpoint: &Checkpoint,
         proof: Option<Proof>,
+        restarts: Vec<Restart>,
     ) -> Leader {
         let Checkpoint { epoch, position, catalog } = checkpoint.clone();
         let netting =
             Netting::new(catalog.clone(), config.transaction_memory_bytes, config.spill_directory.clone());
         let published = watch::Sender::new(Published::new(position, catalog));
+        let last_restart = restarts.last().map(|restart| restart.last);
         Leader {
-            term: Term::new(config.clone(), epoch, session, published.subscribe()),
+            term: Term::new(config.clone(), epoch, last_restart, session, published.subscribe()),
             unproven: proof.map(|proof| Unproven {
                 proof,
                 batches: Vec::new(),
@@ -80,6 +84,7 @@ impl Leader {
             publisher,
             role,
             published,
+            restarts,
             netting,
         }
     }
@@ -140,14 +145,14 @@ impl Leader {
                 self.take_office().await?;
             }
             match event {
-                SourceEvent::Begin(anchor) => {
-                    self.open = Some(anchor).filter(|anchor| anchor.position > self.cutter.frontier());
-                    self.netting.begin(anchor.position);
-                }
+                SourceEvent::Begin(anchor) => self.begin(anchor),
                 SourceEvent::Change(change) if self.open.is_some() => self.netting.change(change)?,
                 SourceEvent::Fact(fact) if self.open.is_some() => self.netting.fact(fact),
                 SourceEvent::Commit => self.commit().await?,
-                SourceEvent::Progress(position) if self.open.is_none() => self.cutter.progress(position),
+                SourceEvent::Progress(position) if self.open.is_none() => {
+                    self.cutter
+                        .progress(self.restarts.first().map_or(position, |next| position.min(next.last)));
+                }
                 SourceEvent::Change(_) | SourceEvent::Fact(_) | SourceEvent::Progress(_) => {}
             }
         }
@@ -176,6 +181,16 @@ impl Leader {
         self.chores.spawn(self.term.clone().abandon_unused());
         self.role.send_replace(Role::Leading(self.term.clone()));
         Ok(())
+    }
+
+    fn begin(&mut self, anchor: Anchor) {
+        self.open = Some(anchor).filter(|anchor| anchor.position > self.cutter.frontier());
+        self.netting.begin(anchor.position);
+        let passed = self.restarts.partition_point(|restart| restart.last < anchor.position);
+        if let Some(restart) = self.restarts.drain(..passed).next() {
+            counter!("sharedview_ingest_source_restarts_total").increment(1);
+            self.netting.restart(restart, anchor);
+        }
     }
 
     async fn commit(&mut self) -> Result<(), Stop> {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use sv_log::{Catalog, Change, Key, Position, Row, Table, TableId};
-use sv_ports::Fact;
+use sv_ports::{Anchor, Fact, Restart};
 
 use crate::facts;
 use crate::spill::{Items, Spill};
@@ -77,6 +77,13 @@ impl Netting {
 
     pub fn begin(&mut self, position: Position) {
         self.position = position;
+    }
+
+    /// The open transaction is the first since a restart, and gives the source's new life its name.
+    pub fn restart(&mut self, Restart { last, birthmark }: Restart, first: Anchor) {
+        self.before.get_or_insert_with(|| self.catalog.clone());
+        let lineage = &mut Arc::make_mut(&mut self.catalog).lineage;
+        *lineage = Arc::new(lineage.restarted(last, &(birthmark, first)));
     }
 
     pub fn fact(&mut self, fact: Fact) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sv_log::{Arrangement, ArrangementId, Batch, Catalog, Epoch, Position, TableId, TableName};
+use sv_log::{Arrangement, ArrangementId, Batch, Catalog, Epoch, Life, Position, TableId, TableName};
 use sv_ports::{Fact, IngestError, SharedReading, SourceSession, watch};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
@@ -56,6 +56,8 @@ struct Usage {
 
 pub struct Term {
     pub epoch: Epoch,
+    /// Where the life before the source's present one ended, if the log had yet to pass that.
+    last_restart: Option<Position>,
     pub session: Arc<dyn SourceSession>,
     pub fills: Fills,
     config: Arc<Config>,
@@ -73,6 +75,7 @@ impl Term {
     pub fn new(
         config: Arc<Config>,
         epoch: Epoch,
+        last_restart: Option<Position>,
         session: Arc<dyn SourceSession>,
         published: watch::Receiver<Published>,
     ) -> Arc<Term> {
@@ -86,6 +89,7 @@ impl Term {
             usage: Mutex::default(),
             head: SharedReading::new(HEAD_INTERVAL),
             epoch,
+            last_restart,
             session,
             config,
             published,
@@ -94,6 +98,12 @@ impl Term {
 
     pub fn catalog(&self) -> Arc<Catalog> {
         self.published.borrow().catalog.clone()
+    }
+
+    /// The life of the source that answers queries, once the log has come to it.
+    pub fn life(&self) -> Option<Life> {
+        let published = self.published.borrow();
+        (Some(published.frontier) > self.last_restart).then(|| published.catalog.lineage.current())
     }
 
     /// Asks for the position to be broadcast without waiting for more.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, KeySpec, Position, Row, Slot};
+use crate::{Key, KeySpec, Lineage, Position, Row, Slot};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
@@ -14,6 +14,8 @@ pub struct Catalog {
     /// Each arrangement, and the position that its history starts from. It starts again whenever the
     /// generation of its table, or of a column in its key, does.
     pub arrangements: BTreeMap<ArrangementId, (Arrangement, Position)>,
+    /// It changes with the first transaction after a restart of the source.
+    pub lineage: Arc<Lineage>,
 }
 
 impl Catalog {

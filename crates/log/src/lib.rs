@@ -3,6 +3,7 @@
 mod batch;
 mod catalog;
 mod key;
+mod lineage;
 mod position;
 mod row;
 
@@ -11,5 +12,6 @@ pub use catalog::{
     Arrangement, ArrangementId, Catalog, Collation, Column, Table, TableId, TableName, Type, TypeKind,
 };
 pub use key::{Group, Key, KeyForm, KeySpec};
+pub use lineage::{Life, Lineage};
 pub use position::{Epoch, Mark, Position, Xid};
 pub use row::{Cell, Cells, Row, Slot};

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
-use sv_log::{Batch, Checkpoint, Epoch, Mark, Position, Transaction, Xid};
+use sv_log::{Batch, Checkpoint, Epoch, Lineage, Mark, Position, Transaction, Xid};
 
 #[derive(Clone, Debug)]
 pub enum LogEvent {
@@ -27,11 +27,14 @@ pub enum LogError {
     Superseded(String),
 }
 
+/// How far a reader has come, and by which history.
+pub type Place = (Epoch, Mark, Arc<Lineage>);
+
 #[async_trait]
 pub trait Log: Send + Sync + 'static {
     /// An endless stream without gaps or overlap. It resumes after `from` if it can, and otherwise opens
     /// with a [`LogEvent::Start`]: of a new epoch from its beginning, or else near the head. A slow reader delays nobody else.
-    fn follow(&self, from: Option<(Epoch, Mark)>) -> BoxStream<'static, LogEvent>;
+    fn follow(&self, from: Option<Place>) -> BoxStream<'static, LogEvent>;
 
     /// Asks the authority, since this node may not have heard of the newest epoch yet.
     async fn current_epoch(&self) -> Result<Option<Epoch>, LogError>;

@@ -7,7 +7,7 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use sv_log::{Arrangement, ArrangementId, Catalog, Change, Key, Position, Slot, Table, TableId, TableName};
 
-use crate::{Anchor, Fill, IngestError, Priority};
+use crate::{Anchor, Fill, IngestError, Priority, Saved};
 
 /// Something that all nodes must agree on. It travels through the source's own log, so that every
 /// ingester finds it at the same position.
@@ -44,6 +44,15 @@ pub enum SourceEvent {
     /// Nothing more will come at or before this position. Sent between transactions, and at least twice
     /// a second while the source is idle but known to be alive.
     Progress(Position),
+}
+
+/// A place where the source was down, and so where its disk may have been put back.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Restart {
+    /// Everything up to here was written before it.
+    pub last: Position,
+    /// Tells two such restarts apart, where the first transaction after `last` may be older than both.
+    pub birthmark: i64,
 }
 
 pub struct Opened {
@@ -87,6 +96,10 @@ pub trait SourceSession: Send + Sync + 'static {
     async fn emit(&self, fact: Option<Fact>) -> Result<(), IngestError>;
 
     async fn head(&self) -> Result<Position, IngestError>;
+
+    /// Every restart that the checkpoint has not passed, in order. A source that cannot tell where one was
+    /// puts it just after what was broadcast.
+    async fn restarts(&self, saved: &Saved) -> Result<Vec<Restart>, IngestError>;
 
     /// Reads groups through the bounded pool.
     async fn read(

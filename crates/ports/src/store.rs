@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use sv_log::{Epoch, Group, Key, Position, Row, Xid};
+use sv_log::{Epoch, Group, Key, Life, Lineage, Position, Row, Xid};
 
 use crate::Priority;
 
@@ -39,6 +39,8 @@ pub struct Cursor {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
     pub epoch: Epoch,
+    /// The reader's. After a restore, it and the store may hold different histories for a moment.
+    pub life: Life,
     /// Ascending and distinct, and no key has a NULL. There may be tens of thousands.
     pub groups: Vec<Group>,
     pub want: Want,
@@ -53,10 +55,15 @@ pub struct Read {
 }
 
 impl Read {
-    /// The first page, for a reader that has heard no further than what it wants.
+    /// The first page, for a reader in the epoch's first life that has heard no further than what it wants.
     pub fn new(epoch: Epoch, groups: Vec<Group>, want: Want, limit_bytes: usize, priority: Priority) -> Read {
         let (_, heard) = want.span();
-        Read { epoch, groups, want, heard, after: None, limit_bytes, priority }
+        Read { epoch, life: Life::default(), groups, want, heard, after: None, limit_bytes, priority }
+    }
+
+    /// Whether all that the reader has heard and wants is part of this history.
+    pub fn is_within(&self, lineage: &Lineage) -> bool {
+        lineage.includes(self.life, self.heard.max(self.want.span().1))
     }
 }
 

@@ -6,6 +6,7 @@
 //! - `gate` stands in for those triggers where they cannot be made.
 //! - `session` joins tables and commits facts, and `read` fills groups, both through `pool`.
 //! - `visibility` relates snapshots to positions, and `monitor` watches what the stream cannot show.
+//! - `restarts` finds where Postgres was down, since only there can its history fork.
 //! - `client` speaks the wire protocol.
 
 mod client;
@@ -20,6 +21,7 @@ mod monitor;
 mod pgoutput;
 mod pool;
 mod read;
+mod restarts;
 mod session;
 mod setup;
 mod source;

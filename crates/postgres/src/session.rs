@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use sv_log::{Arrangement, Catalog, Key, Position, Table, TableName};
-use sv_ports::{Fact, Fill, IngestError, Priority, SourceSession};
+use sv_ports::{Fact, Fill, IngestError, Priority, Restart, Saved, SourceSession};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -17,9 +17,9 @@ use crate::client::answered;
 use crate::config::Target;
 use crate::error::{Error, Result, code};
 use crate::pool::{Lane, Pool};
-use crate::read;
 use crate::setup::Installation;
 use crate::visibility::Doubts;
+use crate::{read, restarts};
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the application may be queued behind one attempt to lock its table, in milliseconds. The longest
@@ -162,6 +162,10 @@ impl SourceSession for Session {
         // The next record starts there, and it may be a commit.
         let end = self.0.call(Lane::Urgent, "SELECT pg_current_wal_flush_lsn() - '0/0'", &[]).await?;
         Ok(Position(end).before())
+    }
+
+    async fn restarts(&self, saved: &Saved) -> Result<Vec<Restart>, IngestError> {
+        Ok(self.0.during(restarts::find(&self.0.target.address, saved)).await?)
     }
 
     async fn read(

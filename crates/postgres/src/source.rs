@@ -130,7 +130,7 @@ fn summary(finding: &Finding) -> String {
     format!("{}. Fix: {}", finding.problem, fix.trim_start_matches("-- ").replace('\n', " "))
 }
 
-async fn first_row<const N: usize>(connection: &mut Connection, command: &str) -> Result<[String; N]> {
+pub async fn first_row<const N: usize>(connection: &mut Connection, command: &str) -> Result<[String; N]> {
     connection.send_command(command).await?;
     let mut row =
         connection.next_row().await?.ok_or_else(|| Error::Protocol(format!("no row from {command}")))?;

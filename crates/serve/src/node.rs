@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use sv_log::{Catalog, Epoch, Mark, Position};
+use sv_log::{Catalog, Epoch, Life, Mark, Position};
 use sv_ports::{Ingest, Log, Page, Read, Store, StoreError, watch};
 use sv_query::{Digest, Params, Plan, Query, Shape};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -22,7 +22,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// A client's own retry starts at a second, so a short outage of the store is cheaper to wait out here.
 const STORE_RETRIES: Duration = Duration::from_secs(3);
 const HEALTH_CHECKS: Duration = Duration::from_millis(500);
-/// A restore may have taken back this much of the source's log before the epoch is known to have ended.
+/// An offset this far beyond the source's log is put down to a restore that nobody has noticed, and not to a mistake.
 const UNDONE_BYTES: u64 = 1 << 30;
 const SHORT_FILTER_BYTES: usize = 1024;
 
@@ -120,6 +120,24 @@ impl Serve {
         Box::pin(self.node.while_hearing(self.node.reach(epoch, position))).await
     }
 
+    /// [`Serve::reach`], and then as far as it takes for [`Subscription::continues`] to judge the client: it may
+    /// come from a life of the source that this node has yet to hear of.
+    pub async fn retrace(&self, epoch: Epoch, life: Life, position: Position) -> Result<(), Refusal> {
+        let reached = self.reach(epoch, position).await;
+        match reached {
+            Ok(()) if !self.catalog().lineage.knows(life) => Box::pin(self.node.pass_head(epoch)).await,
+            Err(Refusal::Invalid(_)) => {
+                Box::pin(self.node.pass_head(epoch)).await?;
+                if self.catalog().lineage.current() == life {
+                    reached
+                } else {
+                    Err(Refusal::Refetch("restored"))
+                }
+            }
+            _ => reached,
+        }
+    }
+
     /// Finds or makes the subscription, joining tables and beginning arrangements as needed.
     pub async fn subscribe(&self, shape: &Shape) -> Result<Subscription, Refusal> {
         self.health()?;
@@ -191,6 +209,10 @@ impl Node {
         self.wait(PATIENCE, |ours, mark| ours != epoch || mark.frontier() >= position).await
     }
 
+    async fn pass_head(&self, epoch: Epoch) -> Result<(), Refusal> {
+        self.while_hearing(async { self.pass(epoch, self.ingest.head().await?).await }).await
+    }
+
     pub async fn between_transactions(&self) -> Result<(), Refusal> {
         self.wait(PATIENCE, |_, mark| mark.is_whole()).await
     }
@@ -208,7 +230,7 @@ impl Node {
         self.confirm(epoch).await?;
         if let Some(head) = head.ok().filter(|head| *head < position) {
             if position.0 - head.0 <= UNDONE_BYTES {
-                return Err(Refusal::Refetch("epoch"));
+                return Err(Refusal::Refetch("restored"));
             }
             let message = "this offset lies beyond the end of the database's log: start again from offset=-1";
             return Err(Refusal::invalid("offset", message));
@@ -300,6 +322,7 @@ impl Node {
         loop {
             // Any subscription that a migration up to here has made wrong has been ended.
             read.heard = self.progress.borrow().map_or(read.heard, |(_, mark)| mark.frontier());
+            read.life = self.state.read().catalog.lineage.current();
             match self.store.read(read.clone()).await {
                 Err(StoreError::Unavailable(_)) if Instant::now() < give_up => sleep(pause).await,
                 outcome => return Ok(outcome?),

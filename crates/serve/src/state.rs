@@ -88,8 +88,19 @@ impl State {
                 self.to_renew.extend(plan.plan.arrangements());
             }
             let (tail, changed, catching_up, used) = Default::default();
-            let shared =
-                Arc::new(Shared { id, identity, plan, params, began, tail, changed, catching_up, used });
+            let lineage = self.catalog.lineage.clone();
+            let shared = Arc::new(Shared {
+                id,
+                identity,
+                lineage,
+                plan,
+                params,
+                began,
+                tail,
+                changed,
+                catching_up,
+                used,
+            });
             Entry { name, plan: plan_id, shared, live: None, idle_since: None }
         });
         self.by_name.insert(name, id);
@@ -135,7 +146,12 @@ impl State {
     /// Ends the subscriptions that the new catalog makes wrong, and disturbs no others.
     pub fn migrate(&mut self, catalog: Arc<Catalog>) {
         let before = std::mem::replace(&mut self.catalog, catalog);
+        let restarted = before.lineage.current() != self.catalog.lineage.current();
         let judge = |plan: &Plan| {
+            // Its clients come back for a handle that names the new life.
+            if restarted {
+                return Some(Refusal::unavailable("the database has restarted"));
+            }
             if !plan.holds_in(&self.catalog) {
                 return Some(Refusal::Refetch("schema"));
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
-use sv_log::{Epoch, Position};
+use sv_log::{Epoch, Life, Lineage, Position};
 use sv_ports::Priority;
 use sv_query::{Params, Plan};
 use sv_views::{SharedPlan, SubscriptionId};
@@ -38,6 +38,8 @@ impl Identity {
 pub(crate) struct Shared {
     pub id: SubscriptionId,
     pub identity: Identity,
+    /// A subscription ends with the source's life, so all that it gives is part of this history.
+    pub lineage: Arc<Lineage>,
     pub plan: Arc<SharedPlan>,
     pub params: Params,
     /// The node's frontier when the first client came.
@@ -70,6 +72,16 @@ impl Subscription {
 
     pub fn identity(&self) -> Identity {
         self.shared.identity
+    }
+
+    /// What a client must bring back along with any position that this subscription gives it.
+    pub fn life(&self) -> Life {
+        self.shared.lineage.current()
+    }
+
+    /// A client that saw what a restore has undone must refetch.
+    pub fn continues(&self, life: Life, position: Position) -> bool {
+        self.shared.lineage.includes(life, position)
     }
 
     /// The node's frontier, from which a first sync or `offset=now` can start.

@@ -68,7 +68,7 @@ struct Source {
 
 #[async_trait]
 impl Log for Source {
-    fn follow(&self, _: Option<(Epoch, Mark)>) -> BoxStream<'static, LogEvent> {
+    fn follow(&self, _: Option<sv_ports::Place>) -> BoxStream<'static, LogEvent> {
         let mut events = self.events.lock().unwrap().take().expect("the node follows once");
         stream::poll_fn(move |context| events.poll_recv(context)).boxed()
     }
@@ -116,7 +116,11 @@ impl Source {
         let table =
             Table { id: TASKS, name, generation, columns: vec![], primary_key: vec![0], deleted_shapes };
         let arrangements = (0..4).map(arrangement).map(|by| (by.id(), (by, Position(0)))).collect();
-        let catalog = Arc::new(Catalog { tables: [(TASKS, Arc::new(table))].into(), arrangements });
+        let catalog = Arc::new(Catalog {
+            tables: [(TASKS, Arc::new(table))].into(),
+            arrangements,
+            ..Catalog::default()
+        });
         let (sender, events) = mpsc::channel(16);
         sender
             .try_send(LogEvent::Start(Checkpoint { epoch: Epoch::default(), position: Position(1), catalog }))
@@ -200,6 +204,7 @@ fn proc_number(file: &str, name: &str) -> f64 {
 async fn read(node: &StoreNode, groups: Vec<Group>, want: Want) -> usize {
     let epoch = Epoch::default();
     let mut read = Read {
+        life: Default::default(),
         epoch,
         groups,
         want,

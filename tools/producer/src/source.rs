@@ -64,6 +64,10 @@ impl SourceSession for Generated {
         Ok(self.0.head())
     }
 
+    async fn restarts(&self, _: &sv_ports::Saved) -> Result<Vec<sv_ports::Restart>, IngestError> {
+        Ok(Vec::new())
+    }
+
     async fn read(
         &self,
         table: Arc<Table>,

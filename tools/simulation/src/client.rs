@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use metrics::counter;
 use parking_lot::Mutex;
 use rand::prelude::*;
-use sv_log::{Epoch, Position};
+use sv_log::{Epoch, Life, Position};
 use sv_query::Shape;
 use sv_serve::{Event, Operation, Refusal};
 use tokio::time::sleep;
@@ -33,7 +33,7 @@ pub struct Audience {
     pub forgotten: Position,
     ended_epochs: BTreeSet<(u32, u64)>,
     /// Where each client is, once its first sync is over.
-    pub places: Vec<Option<(Epoch, Position, Rows)>>,
+    pub places: Vec<Option<(Epoch, Position, Life, Rows)>>,
 }
 
 pub struct Client {
@@ -102,10 +102,10 @@ impl Client {
     fn report(&self) {
         let whole = self.offset.as_ref().filter(|offset| offset.after.is_none());
         self.audience.lock().places[self.number] =
-            whole.map(|offset| (offset.handle.epoch, offset.position, self.rows.clone()));
+            whole.map(|offset| (offset.handle.epoch, offset.position, offset.life, self.rows.clone()));
     }
 
-    fn take(&mut self, response: Response) -> Result<(), String> {
+    fn take(&mut self, (life, response): (Life, Response)) -> Result<(), String> {
         match response {
             Response::Rows(handle, position, page) => {
                 self.world.trace(format_args!(
@@ -119,7 +119,7 @@ impl Client {
                     }
                 }
                 let whole = page.more.is_none();
-                self.offset = Some(Offset { handle, position, after: page.more });
+                self.offset = Some(Offset { handle, life, position, after: page.more });
                 if whole { self.advance(&[], position) } else { Ok(()) }
             }
             Response::Changes(events, through) => {
@@ -128,6 +128,7 @@ impl Client {
                     self.number,
                     events.len()
                 ));
+                self.offset.as_mut().expect("changes follow an offset").life = life;
                 self.advance(&events, through)
             }
         }
@@ -215,6 +216,9 @@ impl Client {
 
     fn has_cause(&self, Offset { handle, position, .. }: &Offset, reason: &str) -> bool {
         let (database, mut audience) = (self.world.database.lock(), self.audience.lock());
+        if reason == "restored" {
+            return database.timelines.len() > 1;
+        }
         let since = database.timelines.iter().flat_map(|it| &it.commits[it.count_through(*position)..]);
         if since.filter_map(|commit| commit.upheaval).any(|upheaval| self.query.can_see(upheaval))
             || reason != "epoch" && *position <= audience.forgotten

@@ -39,6 +39,8 @@ pub struct State {
 pub struct Timeline {
     pub commits: Vec<Arc<Commit>>,
     pub head: Position,
+    /// The last position before each restart.
+    pub restarts: Vec<Position>,
 }
 
 impl Timeline {
@@ -49,6 +51,13 @@ impl Timeline {
     pub fn last(&self) -> &Arc<Commit> {
         self.commits.last().expect("there is always the first")
     }
+}
+
+#[derive(Clone)]
+pub struct Backup {
+    timeline: Timeline,
+    identity: u32,
+    slot: Position,
 }
 
 pub struct Database {
@@ -89,7 +98,8 @@ impl Database {
         let commits = vec![Arc::new(Commit { anchor, events: Vec::new(), upheaval: None, state })];
         let (now, invisible, identity, slot, holder, orphan, acknowledged, stream_delay, read_delay, serial) =
             Default::default();
-        let (timelines, size) = (vec![Timeline { commits, head: Position(9) }], random.random_range(2..24));
+        let (timelines, size) =
+            (vec![Timeline { commits, head: Position(9), restarts: Vec::new() }], random.random_range(2..24));
         let mut database = Database {
             now,
             random,
@@ -249,6 +259,9 @@ impl Database {
 
     /// After a crash the slot is where it was last saved, so transactions are streamed again.
     pub fn crash(&mut self) {
+        let timeline = self.timelines.last_mut().expect("there is always one");
+        timeline.restarts.push(timeline.head);
+        timeline.head.0 += 1;
         self.invisible.clear();
         (self.holder, self.slot) =
             (None, Position(self.slot.0.saturating_sub(self.random.random_range(0..40))));
@@ -260,11 +273,23 @@ impl Database {
 
     /// Loses what follows `latest` and a few commits more. Their positions will be used again.
     pub fn go_back(&mut self, latest: Position) {
-        let count = self.timeline().count_through(latest).saturating_sub(self.random.random_range(0..12));
+        let most = *[3, 12].choose(&mut self.random).expect("there are two");
+        let count = self.timeline().count_through(latest).saturating_sub(self.random.random_range(0..most));
         let commits = self.timeline().commits[..count.max(2)].to_vec();
         let head = commits.last().expect("two are kept").anchor.position;
-        self.timelines.push(Timeline { commits, head });
-        (self.slot, self.acknowledged) = (self.slot.min(head), self.acknowledged.min(head));
+        let restarts = self.timeline().restarts.iter().copied().filter(|last| *last < head).collect();
+        let timeline = Timeline { commits, head, restarts };
+        self.restore(Backup { timeline, identity: self.identity, slot: self.slot.min(head) });
+    }
+
+    pub fn backup(&self) -> Backup {
+        Backup { timeline: self.timeline().clone(), identity: self.identity, slot: self.slot }
+    }
+
+    pub fn restore(&mut self, Backup { timeline, identity, slot }: Backup) {
+        (self.identity, self.slot, self.acknowledged) =
+            (identity, slot, self.acknowledged.min(timeline.head));
+        self.timelines.push(timeline);
         self.crash();
     }
 }

@@ -1,12 +1,15 @@
 //! What goes wrong. Faults overlap freely, except that a process suffers one at a time.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::prelude::*;
 use sv_log::Position;
 use sv_ports::NodeId;
 use sv_store::MemoryDisk;
 
+use crate::database::Backup;
 use crate::run::Run;
 use crate::world::Place;
 
@@ -33,11 +36,14 @@ enum Fault {
     LoseSlot,
     Failover,
     Restore,
+    PowerCut,
+    PowerCutAndRestore,
+    RestoreWithLog,
     Migration,
     UnheardMigration,
 }
 
-const WEIGHTS: [(Fault, u32); 23] = [
+const WEIGHTS: [(Fault, u32); 26] = [
     (Fault::Kill, 12),
     (Fault::KillEverything, 2),
     (Fault::Pause, 10),
@@ -58,10 +64,20 @@ const WEIGHTS: [(Fault, u32); 23] = [
     (Fault::SourceCrash, 3),
     (Fault::LoseSlot, 1),
     (Fault::Failover, 1),
-    (Fault::Restore, 2),
+    (Fault::Restore, 3),
+    (Fault::PowerCut, 2),
+    (Fault::PowerCutAndRestore, 2),
+    (Fault::RestoreWithLog, 2),
     (Fault::Migration, 5),
     (Fault::UnheardMigration, 5),
 ];
+
+/// Every disk at one moment.
+pub struct Snapshot {
+    database: Backup,
+    records: BTreeMap<u64, Bytes>,
+    disks: Vec<Option<MemoryDisk>>,
+}
 
 pub type Heal = Box<dyn FnOnce(&mut Run)>;
 
@@ -89,9 +105,16 @@ impl Run {
         metrics::counter!("simulation_faults", "kind" => format!("{fault:?}")).increment(1);
         match fault {
             Fault::Kill => self.kill([node]),
-            Fault::KillEverything => self.kill(
-                self.running.keys().filter(|it| !self.suffering.contains(it)).copied().collect::<Vec<_>>(),
-            ),
+            Fault::KillEverything => self.kill_everything(),
+            Fault::PowerCut => {
+                self.world.database.lock().crash();
+                self.kill_everything()
+            }
+            Fault::PowerCutAndRestore => {
+                self.harm_source(Fault::Restore);
+                self.kill_everything()
+            }
+            Fault::RestoreWithLog => self.restore_with_log(),
             Fault::Pause => {
                 self.suffering.insert(node);
                 self.running.get_mut(&node)?.pause();
@@ -149,6 +172,41 @@ impl Run {
             }
         }
         heal(|run| nodes.into_iter().for_each(|node| run.boot(node)))
+    }
+
+    fn kill_everything(&mut self) -> Option<Heal> {
+        self.kill(self.running.keys().filter(|it| !self.suffering.contains(it)).copied().collect::<Vec<_>>())
+    }
+
+    pub fn take_snapshot(&mut self) {
+        self.snapshot = Some(Snapshot {
+            database: self.world.database.lock().backup(),
+            records: self.world.records.medium().records.clone(),
+            disks: self.machines.iter().map(|machine| machine.disk.as_ref().map(MemoryDisk::copy)).collect(),
+        });
+    }
+
+    /// The source and the log go back to one moment. The nodes stay up, or restart with their disks as they are,
+    /// or go back too, which leaves only the clients to remember.
+    fn restore_with_log(&mut self) -> Option<Heal> {
+        let Snapshot { database, records, disks } = self.snapshot.as_ref()?;
+        self.world.database.lock().restore(database.clone());
+        self.world.records.medium().records = records.clone();
+        let mut audience = self.audience.lock();
+        // The stores may have left the snapshot's epoch behind, or be put back to before they had all of it.
+        (audience.breaks, audience.forgotten) = (audience.breaks + 1, Position(u64::MAX));
+        drop(audience);
+        match self.random.random_range(0..4) {
+            0 => return None,
+            1 => {}
+            _ => {
+                for (machine, disk) in self.machines.iter_mut().zip(disks) {
+                    machine.disk = disk.as_ref().map(MemoryDisk::copy);
+                    machine.disk.iter().for_each(|disk| disk.set_full(false));
+                }
+            }
+        }
+        self.kill_everything()
     }
 
     /// Every shard has two copies, so one lost disk is no excuse for a refetch.
@@ -246,13 +304,12 @@ impl Run {
             Fault::LoseSlot => database.lose_slot(),
             Fault::Failover => {
                 database.go_back(Position(u64::MAX));
-                database.identity += 1;
+                database.identity = database.fresh();
             }
-            // A restored disk keeps its identity. It must lack something that the log has saved: that is a
-            // limit of the second promise in `docs/guarantees.md`.
+            // A restored disk keeps its identity. It may lack what the log has saved, or only the last commits.
             _ => {
-                let saved = database.acknowledged;
-                database.go_back(saved);
+                let moments = [database.acknowledged, Position(u64::MAX), Position(u64::MAX)];
+                database.go_back(*moments.choose(&mut self.random)?);
             }
         }
         self.audience.lock().breaks +=

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
-use sv_log::Position;
+use sv_log::{Life, Position};
 use sv_ports::Cursor;
 use sv_query::Shape;
 use sv_serve::{Event, Feed, Identity, Refusal, Serve, Subscription, SyncPage};
@@ -16,6 +16,7 @@ const HEARTBEAT: Duration = Duration::from_millis(1500);
 #[derive(Clone, Debug)]
 pub struct Offset {
     pub handle: Identity,
+    pub life: Life,
     pub position: Position,
     /// Set within a first sync.
     pub after: Option<Cursor>,
@@ -33,28 +34,32 @@ pub fn answer(
     shape: Arc<Shape>,
     offset: Option<Offset>,
     responses: usize,
-) -> BoxStream<'static, Result<Response, Refusal>> {
+) -> BoxStream<'static, Result<(Life, Response), Refusal>> {
     let start = async move {
         let subscription = admit(&serve, &shape, offset.as_ref()).await?;
+        let life = subscription.life();
         let (at, after) = match offset {
             Some(Offset { position, after: None, .. }) => {
-                let next = |mut feed| async { Ok(Some((news(&mut feed).await?, feed))) };
+                let next = move |mut feed| async move { Ok(Some(((life, news(&mut feed).await?), feed))) };
                 return Ok(stream::try_unfold(subscription.follow(position), next).take(responses).boxed());
             }
             Some(Offset { position, after, .. }) => (position, after),
             None => (subscription.head(), None),
         };
         let page = subscription.first_sync(at, after).await?;
-        Ok::<_, Refusal>(stream::iter([Ok(Response::Rows(subscription.identity(), at, page))]).boxed())
+        Ok::<_, Refusal>(
+            stream::iter([Ok((life, Response::Rows(subscription.identity(), at, page)))]).boxed(),
+        )
     };
     start.boxed().try_flatten_stream().into_stream().boxed()
 }
 
 async fn admit(serve: &Serve, shape: &Shape, offset: Option<&Offset>) -> Result<Subscription, Refusal> {
-    let Some(Offset { handle, position, .. }) = offset else { return serve.subscribe(shape).await };
-    serve.reach(handle.epoch, handle.since.max(*position)).await?;
+    let Some(Offset { handle, life, position, .. }) = offset else { return serve.subscribe(shape).await };
+    serve.retrace(handle.epoch, *life, handle.since.max(*position)).await?;
     let subscription = serve.subscribe(shape).await?;
     match subscription.identity() == *handle && *position >= handle.since {
+        true if !subscription.continues(*life, *position) => Err(Refusal::Refetch("restored")),
         true => Ok(subscription),
         false => Err(Refusal::Refetch("shape_changed")),
     }

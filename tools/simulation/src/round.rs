@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use crate::run;
 
 /// Each with the counter that shows it.
-const RARE_PATHS: [(&str, &str); 17] = [
+const RARE_PATHS: [(&str, &str); 18] = [
     ("a lease cut", "sharedview_evictions_total lease"),
     ("a group evicted from the store", "sharedview_store_evictions_total"),
     ("a fill racing a write", "simulation_fills_raced"),
@@ -17,6 +17,7 @@ const RARE_PATHS: [(&str, &str); 17] = [
     ("a gap repaired by the leader", "sharedview_log_repairs_total leader"),
     ("a gap repaired by replay", "sharedview_log_repairs_total replay"),
     ("a change of epoch", "simulation_refetches epoch"),
+    ("a refetch that only a handle could bring about", "simulation_refetches restored"),
     ("a refetch past the history", "simulation_refetches retention"),
     ("a refetch for a migration", "simulation_refetches shape_changed"),
     ("a split transaction", "sharedview_pulls_forced_total large_transaction"),

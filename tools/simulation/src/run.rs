@@ -13,7 +13,7 @@ use sv_store::MemoryDisk;
 
 use crate::client::{Audience, Client};
 use crate::counters::{Counters, Counts, take_panic};
-use crate::faults::Heal;
+use crate::faults::{Heal, Snapshot};
 use crate::node::Machine;
 use crate::process::Running;
 use crate::query::{Query, queries};
@@ -53,6 +53,7 @@ pub struct Run {
     /// Nodes that are paused or leaving.
     pub suffering: BTreeSet<usize>,
     pub backups: BTreeMap<usize, MemoryDisk>,
+    pub snapshot: Option<Snapshot>,
     pub lost_copies: usize,
     retention: Option<Duration>,
     clients: Running,
@@ -65,7 +66,7 @@ impl Run {
         let retention = random.random_ratio(1, 8).then(|| random.random_range(3..8) * SECOND);
         world.records.medium().max_message_bytes = 1 << random.random_range(11..16);
         let (clients, queries) = (Running::start(&world, Place::Clients), queries(&mut random));
-        let (audience, machines, running, suffering, backups, lost_copies) = Default::default();
+        let (audience, machines, running, suffering, backups, snapshot, lost_copies) = Default::default();
         Run {
             world,
             random,
@@ -74,6 +75,7 @@ impl Run {
             running,
             suffering,
             backups,
+            snapshot,
             lost_copies,
             retention,
             clients,
@@ -184,6 +186,9 @@ impl Run {
                 let Machine { number, disk, .. } = self.machines.choose(&mut self.random)?;
                 self.backups.extend(disk.as_ref().map(|disk| (*number, disk.copy())));
             }
+            if self.random.random_ratio(1, 200) {
+                self.take_snapshot();
+            }
             self.write(writes);
             self.step()?;
         }
@@ -271,8 +276,11 @@ impl Run {
         {
             Some(format!("{shard:?} lacks a second copy"))
         } else {
-            let behind =
-                places.iter().position(|place| !is_current(place.as_ref().map(|it| (it.0, it.1))))?;
+            // A position that a restore has undone is not current, however far on it is.
+            let life = serves[0].catalog().lineage.current();
+            let behind = places.iter().position(|place| {
+                !is_current(place.as_ref().filter(|it| it.2 == life).map(|it| (it.0, it.1)))
+            })?;
             Some(format!(
                 "client {behind} of {:?} is at {:?}",
                 self.queries[behind].shape(behind),

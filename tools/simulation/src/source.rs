@@ -157,6 +157,12 @@ impl SourceSession for Session {
         self.port.query(|database| database.timeline().head).await
     }
 
+    async fn restarts(&self, saved: &Saved) -> Result<Vec<Restart>, IngestError> {
+        let restarts = self.port.query(|database| database.timeline().restarts.clone()).await?;
+        let ahead = restarts.into_iter().filter(|last| *last >= saved.checkpoint.position);
+        Ok(ahead.map(|last| Restart { last, birthmark: 0 }).collect())
+    }
+
     async fn read(
         &self,
         table: Arc<Table>,

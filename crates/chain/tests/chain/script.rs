@@ -96,7 +96,7 @@ pub struct Reader {
 
 impl Reader {
     pub fn new(log: &dyn Log, place: Option<(Epoch, Mark)>) -> Reader {
-        Reader { events: log.follow(place), place }
+        Reader { events: log.follow(place.map(|(epoch, mark)| (epoch, mark, Arc::default()))), place }
     }
 
     pub async fn next(&mut self) -> LogEvent {

@@ -48,7 +48,7 @@ impl Copies {
         // Inside a transaction, some of its changes have already gone by.
         let (epoch, mark, catalog) = self.log.as_ref().filter(|(_, mark, _)| mark.is_whole())?;
         let (arrangement, _) = catalog.arrangements.get(&group.arrangement)?;
-        let start = Start { epoch: *epoch, at: mark.position };
+        let start = Start { epoch: *epoch, life: catalog.lineage.current(), at: mark.position };
         let copy = GroupCopy::new(catalog.tables.get(&arrangement.table)?.clone(), group, start);
         self.bytes += copy.bytes;
         self.loading += 1;
@@ -157,7 +157,9 @@ impl Copies {
     /// Answers for the groups whose copies cover the read, and lists the others.
     pub fn read(&mut self, read: &Read) -> (Part, Vec<u32>) {
         let (from, to) = read.want.span();
-        let log = self.log.clone().filter(|(epoch, mark, _)| *epoch == read.epoch && to <= mark.frontier());
+        let log = self.log.clone().filter(|(epoch, mark, catalog)| {
+            *epoch == read.epoch && to <= mark.frontier() && read.is_within(&catalog.lineage)
+        });
         let (mut near, mut far, mut found) = (Vec::new(), Vec::new(), Found::default());
         for (index, group) in (0..).zip(&read.groups) {
             let arrangement =

@@ -13,7 +13,7 @@ use foldhash::fast::FixedState;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
-use sv_log::{Epoch, Group, Position};
+use sv_log::{Epoch, Group, Life, Position};
 use sv_ports::{Log, LogEvent, Page, Priority, Read, Store, StoreError, Want, watch};
 use tokio::time::{Instant, timeout};
 
@@ -118,12 +118,14 @@ async fn follow(
 #[derive(Clone, Copy, PartialEq)]
 struct Start {
     epoch: Epoch,
+    life: Life,
     at: Position,
 }
 
 async fn load(store: Arc<dyn Store>, copies: Arc<Mutex<Copies>>, group: Group, start: Start) {
     let want = Want::Rows { at: start.at };
     let mut read = Read::new(start.epoch, vec![group.clone()], want, LOAD_PAGE_BYTES, Priority::FirstSync);
+    read.life = start.life;
     loop {
         let page = store.read(read.clone()).await.ok();
         read.after = page.as_ref().and_then(|page| page.more.clone());

@@ -30,7 +30,7 @@ pub fn catalog(generation: Position) -> Arc<Catalog> {
         deleted_shapes: BTreeMap::new(),
     };
     let arrangements = [(arrangement().id(), (arrangement(), generation))].into();
-    Arc::new(Catalog { tables: [(TABLE, Arc::new(table))].into(), arrangements })
+    Arc::new(Catalog { tables: [(TABLE, Arc::new(table))].into(), arrangements, ..Catalog::default() })
 }
 
 pub fn groups(keys: impl IntoIterator<Item = u32>) -> Vec<Group> {
@@ -45,6 +45,7 @@ pub fn groups(keys: impl IntoIterator<Item = u32>) -> Vec<Group> {
 
 pub fn read_of(groups: Vec<Group>, want: Want) -> Read {
     Read {
+        life: Default::default(),
         epoch: Epoch::default(),
         groups,
         want,

@@ -233,6 +233,10 @@ impl SourceSession for Session {
         Ok(head)
     }
 
+    async fn restarts(&self, _: &sv_ports::Saved) -> Result<Vec<sv_ports::Restart>, IngestError> {
+        Ok(Vec::new())
+    }
+
     async fn read(
         &self,
         _: Arc<Table>,

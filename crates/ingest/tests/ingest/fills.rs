@@ -10,7 +10,13 @@ use crate::world::*;
 
 fn request(reader: &Reader, keys: &[usize], priority: Priority) -> FillRequest {
     let keys = keys.iter().map(|key| Key::new([Some(key.to_string().as_bytes())])).collect();
-    FillRequest { epoch: reader.seen().place.unwrap().0, arrangement: by(&[1]), keys, priority }
+    FillRequest {
+        epoch: reader.seen().place.unwrap().0,
+        life: Default::default(),
+        arrangement: by(&[1]),
+        keys,
+        priority,
+    }
 }
 
 async fn drain(mut fill: Fill) -> Result<(Vec<Row>, Position), IngestError> {

@@ -163,7 +163,7 @@ impl Connection {
         }
     }
 
-    async fn receive(&mut self) -> Result<(u8, Reader<'_>)> {
+    pub async fn receive(&mut self) -> Result<(u8, Reader<'_>)> {
         self.next_tag().await?;
         Ok(self.buffered().expect("it has arrived"))
     }

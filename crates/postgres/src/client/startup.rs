@@ -50,6 +50,11 @@ impl Connection {
         Connection::open_with(address, Some(("replication", "database")), STREAM_REST).await
     }
 
+    /// For a stretch of the WAL that is already written, so there is no use in resting between reads.
+    pub async fn open_for_wal(address: &Address) -> Result<Connection> {
+        Connection::open_with(address, Some(("replication", "database")), Duration::ZERO).await
+    }
+
     async fn open_with(address: &Address, extra: Option<(&str, &str)>, rest: Duration) -> Result<Connection> {
         let open = async {
             let (socket, binding) = open_socket(address, rest).await?;

@@ -20,6 +20,7 @@ macro_rules! on_each_version {
 mod follower;
 mod migrations;
 mod reads;
+mod restarts;
 mod rows;
 mod setup;
 mod slot;

@@ -228,7 +228,7 @@ fn join(events: Vec<LogEvent>) -> Vec<LogEvent> {
 
 #[async_trait]
 impl Log for World {
-    fn follow(&self, _: Option<(Epoch, Mark)>) -> BoxStream<'static, LogEvent> {
+    fn follow(&self, _: Option<sv_ports::Place>) -> BoxStream<'static, LogEvent> {
         let (sender, events) = mpsc::unbounded();
         let mut inner = self.0.lock();
         let start =

@@ -9,7 +9,7 @@ use sv_checker::{Refetches, Transport, now};
 use sv_testbed::{EngineOptions, Scratch};
 use tokio::time::sleep;
 
-use crate::scene::{Scene, TEAMS, visible_to};
+use crate::scene::{Scene, TEAMS, header, visible_to};
 
 const TOUCH: &str = "UPDATE tasks SET title = md5(random()::text)";
 const JOIN: &str = "INSERT INTO team_members VALUES (2, 1)";
@@ -169,5 +169,85 @@ async fn a_restored_database_is_not_mistaken_for_the_one_that_clients_saw() -> R
     scene.commit_for_all(TOUCH).await?;
     scene.excuse(from, Refetches::All);
     assert_eq!(scene.judge().await?.refetches, 3);
+    Ok(())
+}
+
+async fn refetch_reason(scene: &Scene, (handle, offset): &(String, String)) -> Result<String> {
+    let response = scene.ask("GET", &visible_to(1), &[("handle", handle), ("offset", offset)]).await?;
+    ensure!(response.status() == 409, "{}", response.status());
+    header(&response, "sharedview-refetch-reason")
+}
+
+/// Every disk goes back to one moment, so only the clients remember what was undone. The one that has been
+/// away since before that moment has lost nothing.
+#[tokio::test]
+async fn clients_refetch_what_a_restore_of_both_the_database_and_the_engine_undid() -> Result<()> {
+    let (mut scene, backup, from) = (Scene::start(TEAMS).await?, Scratch::new("backup")?, now());
+    scene.follow(&visible_to(1)).await?;
+    // Outside the record, since the checker judges a stream by one history.
+    let (handle, offset) = scene.place(&visible_to(1)).await?;
+    let disks = [(scene.postgres.data_dir().to_owned(), "source"), (scene.engine.data_dir(), "engine")];
+    scene.engine.kill();
+    scene.postgres.stop().await;
+    disks.iter().try_for_each(|(disk, name)| copy(disk, &backup.join(name)))?;
+    scene.postgres.restart().await?;
+    scene.engine.restart().await?;
+    scene.commit_for_all(JOIN).await?;
+    let undone = scene.place(&visible_to(1)).await?;
+    scene.finish_history().await?;
+    scene.engine.kill();
+    scene.postgres.crash();
+    disks.iter().try_for_each(|(disk, name)| copy(&backup.join(name), disk))?;
+    scene.postgres.restart().await?;
+    scene.commit("SELECT pg_drop_replication_slot('checker')").await?;
+    scene.begin_history().await?;
+    scene.commit("INSERT INTO tasks SELECT n, 6, 'filler' FROM generate_series(100, 5000) n").await?;
+    // The engine never meets the life that reused the positions.
+    scene.postgres.crash();
+    scene.postgres.restart().await?;
+    scene.engine.restart().await?;
+    scene.commit_for_all(TOUCH).await?;
+    assert_eq!(refetch_reason(&scene, &undone).await?, "restored");
+    let resumed = scene.ask("GET", &visible_to(1), &[("handle", &handle), ("offset", &offset)]).await?;
+    assert_ne!(header(&resumed, "electric-handle")?, handle);
+    assert_eq!(resumed.text().await?.matches(r#""operation":"update""#).count(), 10);
+    scene.excuse(from, Refetches::All);
+    assert_eq!(scene.judge().await?.refetches, 2);
+    Ok(())
+}
+
+/// The same, but the database loses nothing. That is a power cut, in which the engine's disk lost all that it
+/// had broadcast, and the slot was not acknowledged.
+#[tokio::test]
+async fn clients_that_are_ahead_of_the_saved_log_resume_if_the_database_lost_nothing() -> Result<()> {
+    let (mut scene, backup, from) = (scene(EngineOptions::default()).await?, Scratch::new("backup")?, now());
+    let disks =
+        [(scene.postgres.data_dir().join("pg_replslot"), "slots"), (scene.engine.data_dir(), "engine")];
+    scene.engine.kill();
+    scene.postgres.crash();
+    disks.iter().try_for_each(|(disk, name)| copy(disk, &backup.join(name)))?;
+    scene.postgres.restart().await?;
+    scene.engine.restart().await?;
+    scene.commit_for_all(JOIN).await?;
+    scene.engine.kill();
+    scene.postgres.crash();
+    disks.iter().try_for_each(|(disk, name)| copy(&backup.join(name), disk))?;
+    scene.postgres.restart().await?;
+    scene.engine.restart().await?;
+    scene.commit_for_all(TOUCH).await?;
+    scene.excuse(from, Refetches::None);
+    assert_eq!(scene.judge().await?.refetches, 0);
+    Ok(())
+}
+
+/// A 400 stops a client for good, so it is kept for offsets that no restore explains.
+#[tokio::test]
+async fn an_offset_a_little_beyond_the_log_is_a_refetch_and_one_far_beyond_is_a_mistake() -> Result<()> {
+    let scene = Scene::start(TEAMS).await?;
+    let ((handle, _), head) = (scene.place(&visible_to(1)).await?, scene.commit("").await?);
+    let [near, far] = [512 << 20, 2 << 30].map(|bytes| format!("{}_0", head + bytes));
+    let response = scene.ask("GET", &visible_to(1), &[("handle", &handle), ("offset", &far)]).await?;
+    assert_eq!(response.status(), 400);
+    assert_eq!(refetch_reason(&scene, &(handle, near)).await?, "restored");
     Ok(())
 }

@@ -82,6 +82,7 @@ async fn copy(
     let mut intake = session.replica.begin_intake(flight.arrangement, groups.clone())?;
     let (epoch, limit_bytes) = (session.replica.epoch, session.context.config.chunk_bytes);
     let mut read = Read::new(epoch, groups, Want::Rows { at }, limit_bytes, Priority::FirstSync);
+    read.life = session.replica.life();
     loop {
         let page: Page = ask(session, node, flight.lane, Request::Read(read.clone())).await?;
         intake =

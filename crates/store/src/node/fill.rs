@@ -70,8 +70,10 @@ async fn read_source(
 ) -> Result<Option<(Intake, Position)>, StoreError> {
     metrics::counter!("sharedview_store_filled_groups_total", "from" => "source")
         .increment(intake.groups.len() as u64);
+    let life = session.replica.life();
     let request = FillRequest {
         epoch: session.replica.epoch,
+        life,
         arrangement: intake.arrangement.clone(),
         keys: intake.groups.iter().map(|group| group.key.clone()).collect(),
         priority: if lane == Lane::Move { Priority::Move } else { Priority::FirstSync },
@@ -85,6 +87,7 @@ async fn read_source(
             FillPart::End { visible_through, watermark } => {
                 drop(parts);
                 session.reach(Mark::whole(watermark), PATIENCE).await?;
+                session.replica.check_life(life)?;
                 return Ok(Some((intake, visible_through)));
             }
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sv_log::{Epoch, Group};
+use sv_log::{Epoch, Group, Life};
 use sv_ports::{NodeId, Read, Shard, ShardSet, StoreError};
 use tokio::time::timeout;
 
@@ -97,20 +97,21 @@ pub async fn ask<T: DeserializeOwned>(
     lane: Lane,
     request: Request,
 ) -> Result<T, PeerError> {
-    let call =
-        session.context.peers.ask(node, lane != Lane::Copy, encode(&(session.replica.epoch, lane, request)));
+    let request = encode(&(session.replica.epoch, session.replica.life(), lane, request));
+    let call = session.context.peers.ask(node, lane != Lane::Copy, request);
     let reply = timeout(TIMEOUT, call).await.map_err(unavailable)?.map_err(unavailable)?;
     decode::<Result<T, PeerError>>(&reply)?
 }
 
 pub async fn answer(session: Option<Arc<Session>>, request: &[u8]) -> Bytes {
     let reply = async {
-        let (epoch, lane, request): (Epoch, Lane, Request) = decode(request)?;
+        let (epoch, life, lane, request): (Epoch, Life, Lane, Request) = decode(request)?;
         let session = session.ok_or_else(|| unavailable("the peer's disk is not open"))?;
         if session.replica.epoch != epoch {
             return Err(PeerError::Nothing);
         }
-        Ok(session.while_open(reply(&session, lane, request)).await?)
+        let reply = session.while_open(reply(&session, lane, request)).await;
+        Ok(session.replica.check_life(life).and(reply)?)
     };
     reply.await.unwrap_or_else(|error: PeerError| encode(&Err::<(), _>(error)))
 }

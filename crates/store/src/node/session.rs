@@ -180,12 +180,15 @@ impl Session {
     ) -> Result<Page, StoreError> {
         let began = Instant::now();
         let (kind, mark) = match read.want {
-            Want::Rows { at } => ("rows", Mark::whole(at).max(self.replica.rows_ready_at)),
-            Want::Untouched { at } => ("untouched", Mark::whole(at).max(self.replica.rows_ready_at)),
+            Want::Rows { at } => ("rows", Mark::whole(at).max(self.replica.rows_ready_at())),
+            Want::Untouched { at } => ("untouched", Mark::whole(at).max(self.replica.rows_ready_at())),
             Want::Changes { through, .. } => ("changes", Mark::whole(through)),
         };
         let answer = async {
             self.reach(mark, self.context.config.position_timeout).await?;
+            if !read.is_within(&self.replica.coverage().catalog.lineage) {
+                return Err(unavailable("the store and the reader are in different lives of the source"));
+            }
             if read.groups.len() <= FEW_GROUPS && self.replica.is_empty(&read) {
                 return Ok(Page::default());
             }

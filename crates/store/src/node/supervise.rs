@@ -88,7 +88,7 @@ impl Life {
     async fn resume(&self, recovered: Result<Option<Replica>, DiskError>) -> Ending {
         match recovered {
             Ok(Some(replica)) => {
-                let events = self.context.log.follow(Some((replica.epoch, replica.coverage().mark)));
+                let events = self.context.log.follow(Some(replica.place()));
                 self.serve(replica, events).await
             }
             Ok(None) => {
@@ -165,7 +165,7 @@ async fn follow(session: &Arc<Session>, mut events: Events) -> Ending {
         session.announce_mark();
         if !continues {
             sleep(RETRY_DELAY).await;
-            events = session.context.log.follow(Some((epoch, mark)));
+            events = session.context.log.follow(Some(session.replica.place()));
         }
     }
 }

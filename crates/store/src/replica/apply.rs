@@ -101,8 +101,11 @@ impl Replica {
             fresh.insert(0, unfinished);
         }
         let limit = self.config.chunk_bytes * GATHERED_CHUNKS;
+        // The mark moves up to just before it, which may already be in the life that its catalog begins.
         writer.unfinished = fresh.pop_if(|last| {
-            last.position > to.frontier() && last.changes.iter().map(Change::bytes).sum::<usize>() < limit
+            last.position > to.frontier()
+                && last.catalog.is_none()
+                && last.changes.iter().map(Change::bytes).sum::<usize>() < limit
         });
         let mark = if writer.unfinished.is_some() { Mark::whole(to.frontier()) } else { to };
         (fresh, mark.max(self.coverage().mark))
@@ -122,6 +125,11 @@ impl Replica {
         {
             let mut migrated_at = self.migrated_at.lock();
             *migrated_at = at.max(*migrated_at);
+        }
+        // The rows were ahead of the history, and a restore has undone what they had seen.
+        if !catalog.lineage.includes(before.lineage.current(), self.rows_ready_at().position) {
+            self.release_groups(writer, |_, _| true)?;
+            (*self.rows_ready_at.lock(), *self.migrated_at.lock()) = (self.coverage().mark, at);
         }
         let changed = |id: &&ArrangementId| Stamp::of(&before, **id) != Stamp::of(&catalog, **id);
         let spoiled: BTreeSet<_> = before.arrangements.keys().filter(changed).collect();
@@ -172,7 +180,8 @@ impl Replica {
         if writes.is_empty() {
             return Ok(());
         }
-        writes.insert(ROWS_MARK.into(), Some(postcard::to_stdvec(&mark.max(self.rows_ready_at))?.into()));
+        let reached = (mark.max(self.rows_ready_at()), self.life());
+        writes.insert(ROWS_MARK.into(), Some(postcard::to_stdvec(&reached)?.into()));
         self.volume.write(writes)
     }
 }

@@ -20,8 +20,8 @@ pub use intake::Intake;
 use parking_lot::{Mutex, RwLock};
 pub use read::Answer;
 use serde::{Deserialize, Serialize};
-use sv_log::{Catalog, Epoch, Group, Mark, Position};
-use sv_ports::{CopyStatus, Shard, ShardSet, StoreError};
+use sv_log::{Catalog, Epoch, Group, Life, Mark, Position};
+use sv_ports::{CopyStatus, Place, Shard, ShardSet, StoreError};
 pub use transfer::{Inventory, Wanted};
 
 use crate::Config;
@@ -31,7 +31,7 @@ use crate::history::History;
 pub struct Replica {
     pub epoch: Epoch,
     /// After a crash the rows can be ahead of the history. They cannot be read until the log is here.
-    pub rows_ready_at: Mark,
+    rows_ready_at: Mutex<Mark>,
     /// No table's columns have changed since.
     migrated_at: Mutex<Position>,
     config: Config,
@@ -96,6 +96,24 @@ impl Coverage {
 impl Replica {
     pub fn coverage(&self) -> Arc<Coverage> {
         self.coverage.lock().clone()
+    }
+
+    pub fn rows_ready_at(&self) -> Mark {
+        *self.rows_ready_at.lock()
+    }
+
+    pub fn place(&self) -> Place {
+        let coverage = self.coverage();
+        (self.epoch, coverage.mark, coverage.catalog.lineage.clone())
+    }
+
+    pub fn life(&self) -> Life {
+        self.coverage().catalog.lineage.current()
+    }
+
+    /// What was learnt from a node in another life of the source may be of a history that a restore undid.
+    pub fn check_life(&self, life: Life) -> Result<(), StoreError> {
+        if self.life() == life { Ok(()) } else { Err(unavailable("the source has restarted")) }
     }
 
     /// Changes at or before this position may be gone.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use sv_log::{Checkpoint, Epoch, Mark};
+use sv_log::{Checkpoint, Epoch, Life, Mark};
 use sv_ports::{Shard, ShardSet};
 
 use super::apply::Writer;
@@ -77,11 +77,15 @@ impl Replica {
             ControlFlow::Continue(())
         })?;
         used.sort_unstable();
-        let rows_mark = volume.get(ROWS_MARK)?.map(|mark| postcard::from_bytes(&mark)).transpose()?;
+        let rows: Option<(Mark, Life)> =
+            volume.get(ROWS_MARK)?.map(|it| postcard::from_bytes(&it)).transpose()?;
+        // Rows that are a whole life of the source ahead of the history may be of one that the log never reaches.
+        let astray = rows.is_some_and(|(_, life)| !coverage.catalog.lineage.knows(life));
+        let rows_mark = rows.filter(|_| !astray).map_or(coverage.mark, |(mark, _)| mark);
         let replica = Replica {
             epoch: saved.epoch,
-            rows_ready_at: rows_mark.unwrap_or(coverage.mark),
-            migrated_at: Mutex::new(rows_mark.unwrap_or(coverage.mark).max(coverage.mark).position),
+            rows_ready_at: Mutex::new(rows_mark),
+            migrated_at: Mutex::new(rows_mark.max(coverage.mark).position),
             config: config.clone(),
             volume,
             history,
@@ -94,7 +98,8 @@ impl Replica {
         };
         // Replaying the log would not keep a group current if its shard or arrangement came after the save.
         replica.release_groups(&mut replica.writer.lock(), |group, _| {
-            coverage.range(Shard::of(group)).is_none()
+            astray
+                || coverage.range(Shard::of(group)).is_none()
                 || !coverage.catalog.arrangements.contains_key(&group.arrangement)
         })?;
         Ok(replica)

@@ -152,6 +152,7 @@ impl Cluster {
     pub fn request(&self, groups: &[Group], want: Want, limit_bytes: usize) -> Read {
         let epoch = self.database.state.lock().epoch;
         Read {
+            life: Default::default(),
             epoch,
             groups: groups.to_vec(),
             want,

@@ -211,6 +211,7 @@ impl Database {
         let catalog = Catalog {
             tables: TABLES.map(|id| (id, table(id))).into(),
             arrangements: arrangements().map(|arrangement| (arrangement.id(), (arrangement, START))).into(),
+            ..Catalog::default()
         };
         let transaction =
             Transaction { position: START, xid: 0, committed_at: 0, catalog: None, changes: vec![] };
@@ -335,12 +336,12 @@ impl Database {
 
 #[async_trait]
 impl Log for Database {
-    fn follow(&self, from: Option<(Epoch, Mark)>) -> BoxStream<'static, LogEvent> {
+    fn follow(&self, from: Option<sv_ports::Place>) -> BoxStream<'static, LogEvent> {
         let next = async |(database, at): (Database, _)| {
             let (event, at) = database.next_event(at).await;
             Some((event, (database, Some(at))))
         };
-        stream::unfold((self.clone(), from), next).boxed()
+        stream::unfold((self.clone(), from.map(|(epoch, mark, _)| (epoch, mark))), next).boxed()
     }
 
     async fn current_epoch(&self) -> Result<Option<Epoch>, LogError> {

@@ -1,0 +1,156 @@
+//! Finds where Postgres was restarted, which logical decoding does not show. Every stop and every recovery
+//! leaves a record in the WAL, so this walks the records' headers, over physical replication.
+
+use sv_log::Position;
+use sv_ports::{Restart, Saved};
+
+use crate::client::{Address, Connection, Reader, answered};
+use crate::error::{Error, Result};
+use crate::source::first_row;
+
+const RECORD_HEADER_BYTES: usize = 24;
+const ALIGNMENT: usize = 8;
+/// The flags of a page: it goes on with a record; it begins a file; it should go on with one, which a crash tore.
+const CONTINUES: u16 = 1;
+const LONG_HEADER: u16 = 2;
+const TORN: u16 = 8;
+/// The WAL's own kinds of record that may be the first to be written after a stop or a crash: a shutdown
+/// checkpoint, which also ends crash recovery; a change of `full_page_writes`; and the end of archive recovery.
+const RESTART_KINDS: [u8; 3] = [0x00, 0x80, 0x90];
+
+pub async fn find(address: &Address, saved: &Saved) -> Result<Vec<Restart>> {
+    match read_wal(address, saved.checkpoint.position).await {
+        Err(error @ (Error::Server { .. } | Error::Protocol(_))) => {
+            let assumed = answered(assume(address, saved)).await?;
+            if assumed.is_some() {
+                tracing::warn!(%error, "cannot see where Postgres restarted: clients ahead of the log will refetch");
+            }
+            Ok(assumed.into_iter().collect())
+        }
+        found => found,
+    }
+}
+
+/// Some hosts refuse physical replication. Then only what ingest can prove is taken to have survived a restart.
+async fn assume(address: &Address, saved: &Saved) -> Result<Option<Restart>> {
+    let sql = "SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::int8";
+    let started: i64 = Connection::open(address).await?.json(sql, &[]).await?;
+    let last = saved.broadcast.max(saved.anchor.position);
+    Ok((started > saved.anchor.committed_at).then_some(Restart { last, birthmark: started }))
+}
+
+async fn read_wal(address: &Address, after: Position) -> Result<Vec<Restart>> {
+    let mut connection = Connection::open_for_wal(address).await?;
+    let about = "SELECT current_setting('wal_block_size'), pg_current_wal_flush_lsn() - '0/0'";
+    let numbers = answered(first_row(&mut connection, about)).await?.map(|cell: String| cell.parse::<u64>());
+    let [Ok(page_bytes @ 1024..), Ok(end)] = numbers else {
+        return Err(Error::Protocol("no end of the WAL".into()));
+    };
+    let first = after.0 + 1;
+    let mut walk = Walk { at: first - first % page_bytes, ..Walk::default() };
+    let command = format!("START_REPLICATION PHYSICAL {:X}/{:X}", walk.at >> 32, walk.at as u32);
+    connection.send_command(&command).await?;
+    answered(connection.finish()).await?;
+    let mut unread = Vec::new();
+    while walk.at < end {
+        answered(receive(&mut connection, &mut unread)).await?;
+        let mut rest = &unread[..];
+        while walk.at < end
+            && let Some(page) = rest.split_off(..page_bytes.min(end - walk.at) as usize)
+        {
+            walk.page(page).ok_or_else(|| Error::Protocol("a WAL page in an unknown format".into()))?;
+        }
+        unread.drain(..unread.len() - rest.len());
+    }
+    let later = walk.restarts.into_iter().filter(|record| *record >= first);
+    Ok(later.map(|record| Restart { last: Position(record).before(), birthmark: 0 }).collect())
+}
+
+async fn receive(connection: &mut Connection, wal: &mut Vec<u8>) -> Result<()> {
+    match connection.receive().await? {
+        (b'd', Reader([b'w', message @ ..])) => wal.extend_from_slice(message.get(24..).unwrap_or_default()),
+        // A status that claims no position, so that this is never taken for a synchronous standby.
+        (b'd', _) => connection.send_copy_data(&[&b"r"[..], &[0; 33]].concat()).await?,
+        (b'E', body) => return Err(body.into_error()),
+        _ => {}
+    }
+    Ok(())
+}
+
+#[derive(Default)]
+struct Walk {
+    /// Where the next page begins.
+    at: u64,
+    /// Where the latest record began, and as much of its header as has been seen, until that is whole.
+    record: u64,
+    header: Vec<u8>,
+    /// Where records begin that the life before may not have written.
+    restarts: Vec<u64>,
+}
+
+impl Walk {
+    /// Each page says where its first record begins, so the walk can start anywhere. The last may be partial.
+    fn page(&mut self, page: &[u8]) -> Option<()> {
+        let start = self.at;
+        self.at += page.len() as u64;
+        // The rest of a file that was switched away from is all zeros.
+        if field(page, 0)? == [0; 2] {
+            return Some(());
+        }
+        (u64::from_le_bytes(field(page, 8)?) == start).then_some(())?;
+        let flags = u16::from_le_bytes(field(page, 2)?);
+        let mut offset = if flags & LONG_HEADER == 0 { 24 } else { 40 };
+        if flags & TORN != 0 {
+            self.restarts.push(self.record);
+        }
+        if flags & CONTINUES != 0 {
+            if !self.header.is_empty() {
+                self.take_header(page.get(offset..)?);
+            }
+            offset += (u32::from_le_bytes(field(page, 16)?) as usize).next_multiple_of(ALIGNMENT);
+        }
+        while let Some(length @ 1..) = field(page, offset).map(u32::from_le_bytes) {
+            self.record = start + offset as u64;
+            self.header.clear();
+            self.take_header(&page[offset..]);
+            offset += (length as usize).next_multiple_of(ALIGNMENT);
+        }
+        Some(())
+    }
+
+    fn take_header(&mut self, bytes: &[u8]) {
+        self.header.extend(bytes.iter().take(RECORD_HEADER_BYTES - self.header.len()));
+        if self.header.len() == RECORD_HEADER_BYTES {
+            let (kind, resource_manager) = (self.header[16] & 0xf0, self.header[17]);
+            if resource_manager == 0 && RESTART_KINDS.contains(&kind) {
+                self.restarts.push(self.record);
+            }
+            self.header.clear();
+        }
+    }
+}
+
+fn field<const N: usize>(page: &[u8], offset: usize) -> Option<[u8; N]> {
+    page.get(offset..)?.first_chunk().copied()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_header_may_be_split_between_pages() {
+        let page = |at: u64, flags: u16, rest: u32| {
+            [&[1, 1][..], &flags.to_le_bytes(), &[0; 4], &at.to_le_bytes(), &rest.to_le_bytes(), &[0; 4]]
+                .concat()
+        };
+        let record = |kind: u8, manager: u8| [&[24][..], &[0; 15], &[kind, manager], &[0; 6]].concat();
+        for (kind, manager, expected) in [(0x00, 0, vec![48]), (0x10, 0, vec![]), (0x00, 1, vec![])] {
+            let (mut walk, split) = (Walk::default(), record(kind, manager));
+            walk.page(&[&page(0, 0, 0)[..], &record(0, 10), &split[..16]].concat()).unwrap();
+            walk.page(&[&page(64, CONTINUES, 8)[..], &split[16..], &record(0, 10)].concat()).unwrap();
+            assert_eq!(walk.restarts, expected);
+            assert_eq!(walk.page(&page(0, 0, 0)), None);
+        }
+    }
+}
