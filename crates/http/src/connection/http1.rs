@@ -133,30 +133,8 @@ impl<T: Transport> Bare<T> {
     }
 
     async fn write(&mut self, bytes: Vec<u8>) -> io::Result<()> {
-        if bytes.len() > 1400 {
-            pace(bytes.len()).await;
-        }
         self.transport.write_all(&bytes).await?;
         self.transport.flush().await
-    }
-}
-
-/// An experiment: large live writes share `PACE_MBIT`, so that small ones find the link's queue empty.
-async fn pace(bytes: usize) {
-    use tokio::time::{Duration, Instant, sleep_until};
-    static MBIT: std::sync::LazyLock<Option<f64>> =
-        std::sync::LazyLock::new(|| std::env::var("PACE_MBIT").ok()?.parse().ok());
-    static FREE_AT: Mutex<Option<Instant>> = Mutex::new(None);
-    let Some(mbit) = *MBIT else { return };
-    let (now, burst) = (Instant::now(), Duration::from_millis(20));
-    let turn = {
-        let mut free_at = FREE_AT.lock();
-        let turn = free_at.unwrap_or(now).max(now - burst);
-        *free_at = Some(turn + Duration::from_secs_f64(bytes as f64 * 8e-6 / mbit));
-        turn
-    };
-    if turn > now {
-        Box::pin(sleep_until(turn)).await;
     }
 }
 
