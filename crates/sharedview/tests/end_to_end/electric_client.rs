@@ -106,3 +106,20 @@ async fn it_resumes_after_a_kill_and_refetches_after_a_wipe() -> Result<()> {
     assert_eq!(scene.judge().await?.refetches, TRANSPORTS.len());
     Ok(())
 }
+
+/// Each restart gives it a new handle on a 200. If it kept the old one, its later offsets would be refused.
+#[tokio::test]
+async fn it_takes_a_new_handle_and_keeps_its_rows_when_the_source_restarts() -> Result<()> {
+    let (mut scene, random) = (Scene::start(TEAMS).await?, &mut StdRng::seed_from_u64(3));
+    let (clients, from) = (start_clients(&scene).await?, now());
+    for _ in 0..2 {
+        scene.postgres.crash();
+        scene.postgres.restart().await?;
+        change_rows_and_memberships(&scene, random).await?;
+        change_rows_and_memberships(&scene, random).await?;
+    }
+    finish(&mut scene, clients).await?;
+    scene.excuse(from, Refetches::None);
+    assert_eq!(scene.judge().await?.refetches, 0);
+    Ok(())
+}
