@@ -2,6 +2,9 @@
 //!
 //! `cargo bench -p sv-postgres`. Each argument after `--` is added to the URL for a run of its own, as in
 //! `-- sslmode=disable sslmode=require`. CPU times need Linux.
+//!
+//! `TABLES` is how many tables are followed. `DATABASE_URL` names an empty database on this machine to use,
+//! such as one in another network namespace.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -11,7 +14,7 @@ use futures::StreamExt;
 use sv_log::{Catalog, TableName};
 use sv_ports::{Fact, Opened, Source, SourceEvent};
 use sv_postgres::{Config, PostgresSource};
-use sv_testbed::{Postgres, PostgresOptions, eventually};
+use sv_testbed::{Postgres, PostgresOptions, connect, eventually};
 
 const BACKLOG: u32 = 200_000;
 const RATE: u32 = 25_000;
@@ -44,24 +47,27 @@ async fn main() -> Result<()> {
         variants = vec!["sslmode=disable".into(), "sslmode=require".into()];
     }
     let options = PostgresOptions { tls: true, ..Default::default() }.set("max_wal_size", "10GB");
-    let postgres = Postgres::start_with(options).await?;
-    postgres.execute(SCHEMA).await?;
-    let catalog = join(&postgres).await?;
+    let (url, _own) = match std::env::var("DATABASE_URL") {
+        Ok(url) => (url, None),
+        Err(_) => Postgres::start_with(options).await.map(|own| (own.url(), Some(own)))?,
+    };
+    execute(&url, SCHEMA).await?;
+    let catalog = join(&url, std::env::var("TABLES").map_or(Ok(1), |count| count.parse())?).await?;
 
-    write(&postgres, BACKLOG, u32::MAX).await?;
+    write(&url, BACKLOG, u32::MAX).await?;
     for variant in variants.iter().cycle().take(ROUNDS * variants.len()) {
-        let mut opened = open(&postgres, variant, &catalog).await?;
-        println!("drain {variant}: {}", consume(&postgres, &mut opened, BACKLOG).await?.0);
+        let mut opened = open(&url, variant, &catalog).await?;
+        println!("drain {variant}: {}", consume(&url, &mut opened, BACKLOG).await?.0);
     }
     for variant in variants.iter().cycle().take(ROUNDS * variants.len()) {
         eventually("the slot", Duration::from_secs(10), || {
-            postgres.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+            execute(&url, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
         })
         .await?;
-        let mut opened = open(&postgres, variant, &catalog).await?;
+        let mut opened = open(&url, variant, &catalog).await?;
         let commits = RATE * LIVE_SECONDS;
         let ((), (costs, mut lags)) =
-            tokio::try_join!(write(&postgres, commits, RATE), consume(&postgres, &mut opened, commits))?;
+            tokio::try_join!(write(&url, commits, RATE), consume(&url, &mut opened, commits))?;
         lags.sort_unstable();
         let [p50, p99] = [50, 99].map(|percent| lags[lags.len() * percent / 100] as f64 / 1e3);
         println!("live {variant}: {costs}, lag p50 {p50:.1} ms, p99 {p99:.1} ms");
@@ -69,39 +75,47 @@ async fn main() -> Result<()> {
     Ok(())
 }
 
-async fn open(postgres: &Postgres, variant: &str, catalog: &Arc<Catalog>) -> Result<Opened> {
-    let source = PostgresSource::new(Config::new(format!("{}?{variant}", postgres.url())))?;
+async fn open(url: &str, variant: &str, catalog: &Arc<Catalog>) -> Result<Opened> {
+    let source = PostgresSource::new(Config::new(format!("{url}?{variant}")))?;
     let opened = source.open(true).await?;
     opened.session.follow(catalog.clone());
     Ok(opened)
 }
 
-async fn join(postgres: &Postgres) -> Result<Arc<Catalog>> {
-    let mut opened = open(postgres, "", &Arc::default()).await?;
-    opened.session.join(TableName { schema: "public".into(), name: "tasks".into() }).await?;
-    loop {
-        for event in opened.events.next().await.context("the stream ended")?? {
-            if let SourceEvent::Fact(Fact::Joined(table)) = event {
-                return Ok(Arc::new(Catalog {
-                    tables: [(table.id, Arc::new(table))].into(),
-                    ..Default::default()
-                }));
+async fn execute(url: &str, sql: &str) -> Result<()> {
+    Ok(connect(url).await?.batch_execute(sql).await?)
+}
+
+async fn join(url: &str, tables: usize) -> Result<Arc<Catalog>> {
+    let mut opened = open(url, "", &Arc::default()).await?;
+    let mut catalog = Catalog::default();
+    for name in std::iter::once("tasks".to_owned()).chain((1..tables).map(|index| format!("idle_{index}"))) {
+        execute(url, &format!("CREATE TABLE IF NOT EXISTS {name} (LIKE tasks INCLUDING ALL)")).await?;
+        opened.session.join(TableName { schema: "public".into(), name: name.into() }).await?;
+        let before = catalog.tables.len();
+        while catalog.tables.len() == before {
+            for event in opened.events.next().await.context("the stream ended")?? {
+                if let SourceEvent::Fact(Fact::Joined(table)) = event {
+                    catalog.tables.insert(table.id, Arc::new(table));
+                }
             }
         }
     }
+    Ok(Arc::new(catalog))
 }
 
-async fn write(postgres: &Postgres, commits: u32, rate: u32) -> Result<()> {
+async fn write(url: &str, commits: u32, rate: u32) -> Result<()> {
     let writer = async |writer| {
-        postgres.execute(&format!("CALL write({writer}, {}, {})", commits / WRITERS, rate / WRITERS)).await
+        execute(url, &format!("CALL write({writer}, {}, {})", commits / WRITERS, rate / WRITERS)).await
     };
     futures::future::try_join_all((0..WRITERS).map(writer)).await.map(drop)
 }
 
 /// Returns the rate and costs, and each commit's lag in microseconds.
-async fn consume(postgres: &Postgres, opened: &mut Opened, commits: u32) -> Result<(String, Vec<i64>)> {
-    let client = postgres.connect().await?;
+async fn consume(url: &str, opened: &mut Opened, commits: u32) -> Result<(String, Vec<i64>)> {
+    let client = connect(url).await?;
     let walsender: i32 = client.query_one("SELECT active_pid FROM pg_replication_slots", &[]).await?.get(0);
+    let packets_before = packets_received()?;
     let (started, engine_before) = (Instant::now(), cpu_micros("thread-self")?);
     let (mut lags, mut committed_at) = (Vec::new(), 0);
     while lags.len() < commits as usize {
@@ -119,7 +133,21 @@ async fn consume(postgres: &Postgres, opened: &mut Opened, commits: u32) -> Resu
     let rate = commits / started.elapsed().as_secs_f64();
     let engine = (cpu_micros("thread-self")? - engine_before) / commits;
     let walsender = cpu_micros(&walsender.to_string())? / commits;
-    Ok((format!("{rate:.0} commits/s, µs of CPU each: walsender {walsender:.1}, engine {engine:.2}"), lags))
+    let packets = (packets_received()? - packets_before) / commits;
+    let looker = "SELECT pid FROM pg_stat_activity WHERE query LIKE '%.look()%' AND pid <> pg_backend_pid()";
+    let looker = client.query(looker, &[]).await?.pop().map(|row| row.get::<_, i32>(0).to_string());
+    let looks = looker.map_or(Ok(0.0), |pid| cpu_micros(&pid))? / commits;
+    let cpu = format!("µs of CPU each: walsender {walsender:.1}, looks {looks:.1}, engine {engine:.2}");
+    Ok((format!("{rate:.0} commits/s, {packets:.2} packets each, {cpu}"), lags))
+}
+
+/// By all of this network namespace.
+fn packets_received() -> Result<f64> {
+    let devices = std::fs::read_to_string("/proc/thread-self/net/dev")?;
+    Ok(devices
+        .lines()
+        .filter_map(|line| line.split_once(':')?.1.split_whitespace().nth(1)?.parse::<f64>().ok())
+        .sum())
 }
 
 fn cpu_micros(process: &str) -> Result<f64> {

@@ -7,35 +7,31 @@ DO $$ BEGIN
   IF to_regnamespace('@name@') IS NULL THEN CREATE SCHEMA @name@; END IF;
 END $$;
 
--- One row. Whoever can read the secret can write facts into the log.
+-- One row. The secret names the history, and reading it gives no power.
 CREATE TABLE IF NOT EXISTS @name@.settings (secret text NOT NULL, version int NOT NULL);
 INSERT INTO @name@.settings SELECT gen_random_uuid()::text || gen_random_uuid(), 0
   WHERE NOT EXISTS (SELECT FROM @name@.settings);
-UPDATE @name@.settings SET version = @version@;
+-- What the publication of facts was when the history began.
+ALTER TABLE @name@.settings ADD IF NOT EXISTS channel text;
 
 -- The tables that have joined, and each of their partitions. Only a root has a stamp.
 CREATE TABLE IF NOT EXISTS @name@.followed (member oid PRIMARY KEY, root oid NOT NULL, stamp text);
 -- For unseen.sql.
 ALTER TABLE @name@.followed ADD IF NOT EXISTS storage oid, ADD IF NOT EXISTS columns text[], ADD IF NOT EXISTS premises text[];
 CREATE INDEX IF NOT EXISTS followed_root ON @name@.followed (root);
--- In case a publication FOR ALL TABLES takes it in.
+
+-- What the triggers could not put in `followed`: that a table has left, that all but some have, or that they
+-- found the history of some secret misled. They only ever insert, which waits for nobody and works from any snapshot.
+CREATE TABLE IF NOT EXISTS @name@.lapses (leaving oid, kept oid[], misled text);
+
+-- One row, for look.sql.
+CREATE TABLE IF NOT EXISTS @name@.judged (relations oid[], types oid[], schemas oid[], has_parents bool, versions xid[]);
+INSERT INTO @name@.judged (has_parents) SELECT false WHERE NOT EXISTS (SELECT FROM @name@.judged);
+
+-- In case a publication FOR ALL TABLES takes them in.
 ALTER TABLE @name@.settings REPLICA IDENTITY FULL;
-
--- Writes a message into the log, signed for this transaction alone.
-CREATE OR REPLACE FUNCTION @name@.emit(message json) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  body bytea := convert_to(message::text, 'UTF8');
-  salt bytea := (SELECT convert_to(secret || pg_current_xact_id()::xid::text, 'UTF8') FROM @name@.settings);
-BEGIN
-  PERFORM pg_logical_emit_message(true, '@name@', sha256(salt || sha256(body)) || body);
-  -- Decoding orders a message by where it ends and a change by where it starts, and breaks a tie between
-  -- subtransactions either way. Without a spacer, the next change could be streamed before the message.
-  PERFORM pg_logical_emit_message(true, '@name@', '');
-END $$;
-
-CREATE OR REPLACE FUNCTION @name@.emit_fact(kind text, detail json) RETURNS void LANGUAGE sql AS $$
-  SELECT @name@.emit(json_build_object('Fact', json_build_object(kind, detail)))
-$$;
+ALTER TABLE @name@.lapses REPLICA IDENTITY FULL;
+ALTER TABLE @name@.judged REPLICA IDENTITY FULL;
 
 -- A table and all its partitions or children. Unlike pg_partition_tree, it takes no locks.
 CREATE OR REPLACE FUNCTION @name@.members(root oid) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
@@ -50,22 +46,30 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.watchers() RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT string_agg(xmin::text, ',' ORDER BY evtname) FROM pg_event_trigger
-    WHERE evtname IN ('@name@_altered', '@name@_dropped', '@name@_rewriting', '@name@_detaching')
+    WHERE evtname IN ('@name@_altered', '@name@_dropped', '@name@_rewriting', '@name@_starting')
       AND evtenabled = 'A' AND current_setting('event_triggers', true) IS DISTINCT FROM 'off'
     HAVING count(*) = 4);
 END $$;
 
--- Changes with the insides of the composites, enums and the like that the table's columns are made of.
-CREATE OR REPLACE FUNCTION @name@.type_versions(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+-- The composites, enums and the like that the table's columns are made of.
+CREATE OR REPLACE FUNCTION @name@.custom_types(root oid) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN (WITH RECURSIVE used(type_oid) AS (
+  RETURN ARRAY(WITH RECURSIVE used(type_oid) AS (
       SELECT atttypid FROM pg_attribute WHERE attrelid = root AND atttypid >= 16384
       UNION SELECT part FROM used JOIN pg_type t ON t.oid = type_oid, unnest(ARRAY[typelem, typbasetype]
         || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid)
         || ARRAY(SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid))) part WHERE part >= 16384
-    ) SELECT string_agg(concat(ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = t.oid ORDER BY oid),
-        ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = typrelid ORDER BY attnum)), '' ORDER BY t.oid)
-      FROM used JOIN pg_type t ON t.oid = type_oid);
+    ) SELECT type_oid FROM used);
+END $$;
+
+-- Changes with the insides of those.
+CREATE OR REPLACE FUNCTION @name@.type_versions(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  types oid[] := @name@.custom_types(root);
+BEGIN
+  RETURN (SELECT string_agg(concat(ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = t.oid ORDER BY oid),
+      ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = typrelid ORDER BY attnum)), '' ORDER BY t.oid)
+    FROM pg_type t WHERE t.oid = ANY (types));
 END $$;
 
 -- Changes with the publication, and with the table's place in it.
@@ -165,7 +169,7 @@ BEGIN
   IF NOT EXISTS (SELECT FROM pg_class WHERE oid = root) THEN RETURN 'the table was dropped'; END IF;
   RETURN (SELECT problem FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, format(CASE
       WHEN c.oid < 16384 OR nspname = 'information_schema' OR nspname LIKE 'pg\_%'
-          OR nspname LIKE 'sharedview%' AND relname IN ('settings', 'followed')
+          OR nspname LIKE 'sharedview%' AND relname IN ('settings', 'followed', 'facts', 'lapses', 'judged')
         THEN '%s is a system table, which cannot be synced'
       WHEN relkind NOT IN ('r', 'p') THEN '%s is not an ordinary table: sync the tables that it reads instead'
       WHEN relpersistence <> 'p' THEN '%1$s is unlogged, so its changes are never streamed. Fix: ALTER TABLE %1$s SET LOGGED'

@@ -8,8 +8,6 @@ SELECT json_build_object(
     SELECT FROM pg_roles WHERE rolname = 'rds_replication' AND pg_has_role(oid, 'USAGE')),
   'may_create', has_database_privilege(db.oid, 'CREATE'),
   'is_superuser', me.rolsuper,
-  'readers', ARRAY(SELECT quote_ident(rolname) FROM pg_roles WHERE rolcanlogin AND NOT rolsuper AND oid <> me.oid
-    AND pg_has_role(oid, 'pg_read_all_data', 'MEMBER') ORDER BY 1),
   'synchronous_standbys', current_setting('synchronous_standby_names'),
   'slot_wal_is_limited', current_setting('max_slot_wal_keep_size') <> '-1',
   'max_slots', current_setting('max_replication_slots')::int,
@@ -20,7 +18,7 @@ SELECT json_build_object(
       'is_trusted', nspowner = me.oid OR owner.rolsuper OR NOT me.rolsuper AND nspowner = db.datdba,
       'is_ours', pg_has_role(nspowner, 'USAGE'),
       'is_usable', has_schema_privilege(n.oid, 'USAGE'),
-      'is_filled', EXISTS (SELECT FROM pg_class WHERE relnamespace = n.oid AND relname = 'settings'))
+      'is_filled', EXISTS (SELECT FROM pg_class WHERE relnamespace = n.oid AND relname = 'facts'))
     FROM pg_namespace n JOIN pg_roles owner ON owner.oid = nspowner WHERE nspname = '@name@'),
   'slot_name', wanted,
   'slot', (SELECT json_build_object(

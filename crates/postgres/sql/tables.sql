@@ -1,6 +1,7 @@
 -- What the engine calls: joining a table, and checking that it can still be followed.
 
--- Runs our own DDL with our event triggers switched off, by a word that no other role knows.
+-- Runs our own DDL with our event triggers switched off, by a word that other roles do not know.
+-- One that learns it gains nothing, since the gate finds what the triggers miss.
 CREATE OR REPLACE FUNCTION @name@.quietly(statements text[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   statement text;
@@ -9,6 +10,11 @@ BEGIN
   FOREACH statement IN ARRAY statements LOOP EXECUTE statement; END LOOP;
   PERFORM set_config('@name@.quiet', '', true);
 END $$;
+
+CREATE OR REPLACE FUNCTION @name@.is_quiet() RETURNS bool LANGUAGE sql AS $$
+  SELECT CASE WHEN current_setting('@name@.quiet', true) <> '' THEN EXISTS (
+    SELECT FROM @name@.settings WHERE current_setting('@name@.quiet', true) = md5(secret || pg_current_xact_id())) ELSE false END
+$$;
 
 CREATE OR REPLACE FUNCTION @name@.refuse(problem text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -45,8 +51,7 @@ BEGIN
     RAISE object_in_use USING MESSAGE = format('%s cannot join until DETACH PARTITION ends, or is finalized', joining::regclass);
   END IF;
   PERFORM pg_advisory_xact_lock('@name@.followed'::regclass::oid::int, joining::int);
-  -- What is remembered of the table is about to be replaced, and the stream may not have looked at it yet.
-  IF @name@.watchers() IS NULL THEN PERFORM @name@.start_over_if_misled(); END IF;
+  PERFORM @name@.keep_evidence();
   IF @name@.is_intact(joining) THEN RETURN to_json(joining::int8); END IF;
 
   statements := @name@.preparations(joining);
@@ -66,7 +71,7 @@ BEGIN
   PERFORM @name@.emit_fact('Left', to_json(joining::int8)) FROM @name@.followed WHERE member = joining;
   DELETE FROM @name@.followed WHERE root = joining OR member = ANY (@name@.members(joining));
   INSERT INTO @name@.followed SELECT member, joining, CASE WHEN member = joining THEN @name@.stamp(joining) END,
-      @name@.storage(member), @name@.column_versions(member), CASE WHEN member = joining THEN @name@.premises(joining) END
+      @name@.storage(member), @name@.column_versions(member)
     FROM unnest(@name@.members(joining)) member;
   RETURN to_json(joining::int8);
 END $$;
@@ -95,7 +100,16 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.announce(root oid) RETURNS bool LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM @name@.hold_still(root);
-  IF NOT @name@.is_intact(root) THEN RETURN false; END IF;
+  PERFORM @name@.keep_evidence();
+  PERFORM @name@.forget_departed();
+  IF NOT @name@.is_intact(root) OR @name@.has_departed(root) THEN RETURN false; END IF;
+  -- Only from here on do the triggers see every migration, so only from here on does the gate watch the table.
+  -- This waits for any that is open.
+  UPDATE @name@.followed SET stamp = stamp WHERE member = announce.root AND premises IS NULL;
+  IF FOUND THEN
+    PERFORM @name@.remember_storage(root);
+    UPDATE @name@.followed SET premises = @name@.premises(member) WHERE member = announce.root;
+  END IF;
   PERFORM @name@.emit_fact('Joined', @name@.describe(root));
   RETURN true;
 END $$;
@@ -115,6 +129,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.recheck(root oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM @name@.hold_still(root);
+  PERFORM @name@.keep_evidence();
   IF @name@.is_intact(root) AND @name@.unreadable(root) IS NULL THEN
     PERFORM @name@.remember_storage(root);
     PERFORM @name@.emit(json_build_object('Checked', @name@.describe(root)));

@@ -1,11 +1,10 @@
 -- What the triggers do. They run inside the application's own transactions, with the rights of whoever
--- installed them, so they trust no search path, wait for no lock for long, and let no error out
--- but the one of `disown_hidden`.
+-- installed them, so they trust no search path, wait for no lock for long, and let no error out.
 
 -- Stops following a table. Left in the publication, it could make the application's updates fail.
 CREATE OR REPLACE FUNCTION @name@.leave(leaving oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM @name@.emit_fact('Left', to_json(leaving::int8));
+  PERFORM @name@.depart(leaving);
   BEGIN
     DELETE FROM @name@.followed WHERE member IN (
       SELECT member FROM @name@.followed WHERE root = leaving FOR UPDATE SKIP LOCKED);
@@ -33,7 +32,7 @@ BEGIN
 END $$;
 
 -- Puts a table's new definition in the log. `types` are the types that have just changed.
-CREATE OR REPLACE FUNCTION @name@.migrated(root oid, types oid[], tag text) RETURNS void LANGUAGE plpgsql
+CREATE OR REPLACE FUNCTION @name@.migrated(root oid, types oid[]) RETURNS void LANGUAGE plpgsql
 SET lock_timeout = '500ms' AS $$
 DECLARE
   repartitioned bool;
@@ -41,13 +40,14 @@ BEGIN
   -- Migrations of a table and of its types share no other lock, and each would describe it without the other.
   -- The write is also how an older snapshot learns that it is stale.
   UPDATE @name@.followed SET stamp = stamp WHERE member = migrated.root;
-  -- An ALTER TABLE has looked for an unseen rewrite before making its own.
-  IF tag = 'ALTER TABLE' OR NOT @name@.was_rewritten(root) THEN PERFORM @name@.remember_storage(root); END IF;
+  PERFORM @name@.keep_evidence_of_rewrite(root);
+  PERFORM @name@.remember_storage(root);
   IF @name@.unfit(root) IS NULL THEN repartitioned := @name@.repartition(root); END IF;
   IF NOT @name@.is_intact(root) THEN
     PERFORM @name@.leave(root);
     RETURN;
   END IF;
+  UPDATE @name@.followed SET premises = @name@.premises(member) WHERE member = migrated.root AND premises IS NOT NULL;
   PERFORM @name@.emit(json_build_object('Migrated', json_build_object(
     'table', @name@.describe(root),
     'repartitioned', repartitioned,
@@ -73,7 +73,7 @@ END $$;
 
 -- Finds the followed tables that a command may have changed. It describes no others: the command holds
 -- no lock on them, so their definitions could be stale by the time it commits.
-CREATE OR REPLACE FUNCTION @name@.affected(relations oid[], types oid[], schemas oid[], publication bool, tag text)
+CREATE OR REPLACE FUNCTION @name@.affected(relations oid[], types oid[], schemas oid[], publication bool)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   affected oid;
@@ -95,7 +95,7 @@ BEGIN
     relations := relations || ARRAY(SELECT root FROM @name@.followed WHERE member = root AND stamp <> @name@.stamp(root));
   END IF;
   FOR affected IN SELECT DISTINCT root FROM @name@.followed WHERE member = ANY (relations) ORDER BY root LOOP
-    PERFORM @name@.migrated(affected, types, tag);
+    PERFORM @name@.migrated(affected, types);
   END LOOP;
 END $$;
 
@@ -114,6 +114,7 @@ BEGIN
         bool_or(object_type LIKE 'publication%')
       INTO relations, publication FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary;
   ELSE
+    PERFORM set_config('@name@.depth', left(current_setting('@name@.depth', true), -1), true);
     SELECT array_agg(CASE WHEN object_type = 'trigger' THEN (SELECT tgrelid FROM pg_trigger WHERE oid = objid) ELSE objid END)
         FILTER (WHERE classid = 'pg_class'::regclass AND object_type NOT IN ('index', 'sequence') OR object_type = 'trigger'),
         array_agg(objid) FILTER (WHERE classid = 'pg_type'::regclass AND command_tag LIKE 'ALTER%'),
@@ -123,15 +124,11 @@ BEGIN
       WHERE schema_name IS DISTINCT FROM 'pg_temp' AND command_tag <> 'COMMENT';
   END IF;
   IF coalesce(relations, types, schemas) IS NULL AND publication IS NOT TRUE THEN RETURN; END IF;
-  IF current_setting('@name@.quiet', true) = (SELECT md5(secret || pg_current_xact_id()) FROM @name@.settings) THEN
-    RETURN;
-  END IF;
+  IF @name@.is_quiet() THEN RETURN; END IF;
   PERFORM @name@.disown_hidden();
-  PERFORM @name@.affected(coalesce(relations, '{}'), coalesce(types, '{}'), coalesce(schemas, '{}'), publication, TG_TAG);
-EXCEPTION
-  -- It cannot see the secret, so it has no way to tell the engine.
-  WHEN SQLSTATE 'SV002' THEN RAISE serialization_failure USING MESSAGE = SQLERRM;
-  WHEN OTHERS THEN PERFORM @name@.lost_track(SQLERRM);
+  PERFORM @name@.affected(coalesce(relations, '{}'), coalesce(types, '{}'), coalesce(schemas, '{}'), publication);
+EXCEPTION WHEN OTHERS THEN
+  PERFORM @name@.lost_track(SQLERRM);
 END $$;
 
 -- False only if the ALTER TABLE that is running certainly does not use the name. `context` is the call stack
@@ -156,6 +153,8 @@ DECLARE
 BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
   IF is_current AND NOT EXISTS (SELECT FROM @name@.followed WHERE member = top) THEN RETURN; END IF;
+  PERFORM @name@.keep_evidence_of_rewrite(top);
+  PERFORM set_config('@name@.excused', concat_ws(' ', current_setting('@name@.excused', true), rewritten), true);
   PERFORM @name@.emit(json_build_object('Rewriting', json_build_array(top::int8, ARRAY(
     SELECT whole.attnum - 1 FROM pg_attribute part JOIN pg_attribute whole USING (attname),
       pg_class c JOIN pg_namespace n ON n.oid = relnamespace
@@ -167,20 +166,26 @@ EXCEPTION WHEN OTHERS THEN
   PERFORM @name@.lost_track(SQLERRM);
 END $$;
 
--- Runs before an ALTER TABLE, and is not told of which.
-CREATE OR REPLACE FUNCTION @name@.on_alter_table() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
-SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' SET jit = off AS $$
+-- Runs before a command, and is not told what it will touch.
+CREATE OR REPLACE FUNCTION @name@.on_start() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  -- A dot for each command that this one is inside. Their work has yet to be announced, and would look unseen.
+  depth text := coalesce(current_setting('@name@.depth', true), '');
 BEGIN
-  PERFORM @name@.emit_fact('Left', to_json(root::int8)) FROM (SELECT DISTINCT root FROM @name@.followed
-    JOIN pg_class c ON c.oid = member WHERE storage NOT IN (relfilenode, reltoastrelid)) moved
-    WHERE @name@.was_rewritten(root);
+  PERFORM set_config('@name@.depth', depth || '.', true);
+  IF @name@.is_quiet() THEN RETURN; END IF;
+  IF depth = '' THEN
+    PERFORM @name@.keep_evidence();
+    PERFORM set_config('@name@.excused', array_to_string(ARRAY(SELECT member FROM @name@.moved()), ' '), true);
+  END IF;
   -- DETACH PARTITION CONCURRENTLY hides the partition in a first transaction, in which no other trigger fires.
   -- It cannot run inside a function, so its text is the client's query.
-  IF current_query() COLLATE "C" !~* '\mdetach\M.*\mpartition\M.*\mconcurrently\M' THEN RETURN; END IF;
+  IF TG_TAG <> 'ALTER TABLE' OR current_query() COLLATE "C" !~* '\mdetach\M.*\mpartition\M.*\mconcurrently\M' THEN RETURN; END IF;
   -- See hold_still.
   LOCK @name@.settings IN ROW EXCLUSIVE MODE;
   PERFORM @name@.disown_hidden();
-  PERFORM @name@.emit_fact('Left', to_json(root::int8)) FROM (SELECT DISTINCT root FROM @name@.followed
+  PERFORM @name@.depart(root) FROM (SELECT DISTINCT root FROM @name@.followed
     JOIN pg_class c ON c.oid = member WHERE relispartition AND @name@.may_name(relname, '')) named;
 EXCEPTION WHEN OTHERS THEN
   PERFORM @name@.lost_track(SQLERRM);
@@ -201,7 +206,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.lost_track(reason text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   RAISE LOG '@name@ could not follow a command: %', reason;
-  PERFORM @name@.emit('{"Only": []}');
+  PERFORM @name@.depart(NULL, '{}');
 EXCEPTION WHEN OTHERS THEN
   NULL;
 END $$;

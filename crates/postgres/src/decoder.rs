@@ -9,12 +9,12 @@ use foldhash::HashMap;
 use sv_log::{Catalog, Cell, Change, Column, Row, Slot, Table, TableId, TypeKind};
 use sv_ports::{Anchor, Fact, SourceEvent};
 
-use crate::error::{Error, Result};
-use crate::message::{Message, Verifier, inherit};
+use crate::error::Result;
+use crate::message::{Channel, Message, inherit};
 use crate::pgoutput::{Output, RawChange};
 
 pub struct Decoder {
-    verifier: Verifier,
+    channel: Channel,
     relations: HashMap<TableId, Relation>,
     transaction: Option<Anchor>,
     /// Rewrites in this transaction whose new definition has yet to come.
@@ -78,10 +78,10 @@ impl Layout {
 impl Decoder {
     /// The stream may start before the catalog's position. What is decoded up to there is then garbage,
     /// which ingest drops, but the definitions end up right because each message states its table whole.
-    pub fn new(verifier: Verifier, catalog: &Catalog) -> Decoder {
+    pub fn new(channel: Channel, catalog: &Catalog) -> Decoder {
         let relation = |table: &Table| Relation { table: Some(table.clone()), ..Relation::default() };
         let relations = catalog.tables.iter().map(|(id, table)| (*id, relation(table))).collect();
-        Decoder { verifier, relations, transaction: None, rewriting: BTreeMap::new(), unreadable: Vec::new() }
+        Decoder { channel, relations, transaction: None, rewriting: BTreeMap::new(), unreadable: Vec::new() }
     }
 
     /// The transaction that has begun and not yet committed.
@@ -108,20 +108,12 @@ impl Decoder {
                 relation.streamed = columns;
                 relation.compare();
             }
+            Output::Change(table, change) if table == self.channel.table => {
+                self.channel.read(change)?.into_iter().for_each(|message| self.message(message, events));
+            }
             Output::Change(table, change) => self.change(table, change, events)?,
             Output::Truncate(tables) => {
                 tables.into_iter().for_each(|table| self.state(Fact::Truncated(table), events));
-            }
-            Output::Message { prefix, content } => {
-                let signed =
-                    self.transaction.and_then(|begun| self.verifier.verify(begun.xid, prefix, content));
-                if let Some(text) = signed {
-                    // Skipping a real fact would make answers wrong.
-                    let message = serde_json::from_slice(text).map_err(|error| {
-                        Error::Protocol(format!("a fact that this build cannot read, so upgrade it: {error}"))
-                    })?;
-                    self.message(message, events);
-                }
             }
             Output::Other => {}
         }

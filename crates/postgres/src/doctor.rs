@@ -135,18 +135,8 @@ fn examine_installation(
         findings.error(format!("the role {role} may not install the schema {name}"), script());
     } else if found.is_none_or(|found| found.watchers.is_none()) && !server.is_superuser {
         findings.warning(
-            "without event triggers, every batch waits for a look at the catalog, a migration can make every \
-             client refetch, and partitioned tables are refused",
+            "without event triggers, a migration can make every client refetch, and partitioned tables are refused",
             script(),
-        );
-    }
-    if !server.readers.is_empty() {
-        findings.warning(
-            format!(
-                "pg_read_all_data lets {} read the engine's secret, and so make its answers wrong",
-                server.readers.join(", ")
-            ),
-            "-- unless they are trusted with that, grant them SELECT on their own schemas instead",
         );
     }
     if !server.has_publication && !server.may_create {

@@ -3,7 +3,7 @@
 //! - `source` takes the slot, after `setup` has made whatever is missing.
 //! - `stream` reads the slot, `pgoutput` parses it, and `decoder` turns it into changes and facts.
 //! - `message` is how migrations, seen by the triggers in `sql/`, reach the decoder in log order.
-//! - `gate` stands in for those triggers where they cannot be made.
+//! - `gate` holds events until the catalog shows no migration that those triggers missed.
 //! - `session` joins tables and commits facts, and `read` fills groups, both through `pool`.
 //! - `visibility` relates snapshots to positions, and `monitor` watches what the stream cannot show.
 //! - `restarts` finds where Postgres was down, since only there can its history fork.

@@ -1,9 +1,11 @@
 //! What our SQL functions write into the log, and what a new definition means for rows already read.
 
-use ring::digest::{Context, SHA256, SHA256_OUTPUT_LEN};
 use serde::Deserialize;
-use sv_log::{Column, Position, Slot, Table, TableId, TypeKind, Xid};
+use sv_log::{Column, Position, Slot, Table, TableId, TypeKind};
 use sv_ports::{Fact, Rewritten};
+
+use crate::error::{Error, Result};
+use crate::pgoutput::RawChange;
 
 #[derive(Deserialize)]
 pub enum Message {
@@ -17,27 +19,25 @@ pub enum Message {
     Only(Vec<TableId>),
 }
 
-/// Any role can write to the log, so a message counts only if it is signed for its own transaction.
-pub struct Verifier {
-    pub prefix: String,
-    pub secret: String,
+/// The table of `sql/facts.sql`. Only the engine can write to it, so its rows need no signature.
+pub struct Channel {
+    pub table: TableId,
+    /// The secret. The slot can be behind the moment at which it changed.
+    pub history: String,
 }
 
-impl Verifier {
-    /// The signed text, as `emit` in `sql/schema.sql` signs it.
-    pub fn verify<'a>(&self, xid: Xid, prefix: &[u8], content: &'a [u8]) -> Option<&'a [u8]> {
-        if prefix != self.prefix.as_bytes() {
-            return None;
+impl Channel {
+    /// The message in a change to the table, if it is an insert that belongs to this history.
+    pub fn read(&self, change: RawChange<'_>) -> Result<Option<Message>> {
+        let Some([None, Some(row)]) = change.tuples()? else { return Ok(None) };
+        // Skipping a real fact would make answers wrong.
+        let unreadable =
+            |why| Error::Protocol(format!("a fact that this build cannot read, so upgrade it: {why}"));
+        match row[..] {
+            [Some(history), _] if history != self.history.as_bytes() => Ok(None),
+            [_, Some(text)] => serde_json::from_slice(text).map_err(|error| unreadable(error.to_string())),
+            _ => Err(unreadable("it has other columns".into())),
         }
-        let (signature, text) = content.split_at_checked(SHA256_OUTPUT_LEN)?;
-        let hash = |first: &[u8], second: &[u8]| {
-            let mut context = Context::new(&SHA256);
-            context.update(first);
-            context.update(second);
-            context.finish()
-        };
-        let expected = hash(format!("{}{xid}", self.secret).as_bytes(), hash(text, b"").as_ref());
-        (expected.as_ref() == signature).then_some(text)
     }
 }
 

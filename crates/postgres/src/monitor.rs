@@ -52,8 +52,7 @@ fn report_slot(survey: Option<&Survey>) {
 struct Monitor<'a> {
     connection: Connection,
     session: &'a Shared,
-    /// Each table's definition and fingerprint when it was last put to the log. A new definition with an
-    /// old fingerprint is checked too, since it may be forged.
+    /// Each table's definition and fingerprint when it was last put to the log.
     checked: HashMap<TableId, (Arc<Table>, String)>,
 }
 

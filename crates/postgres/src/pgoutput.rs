@@ -19,11 +19,7 @@ pub enum Output<'a> {
     Relation(TableId, Vec<(Vec<u8>, u32)>),
     Change(TableId, RawChange<'a>),
     Truncate(Vec<TableId>),
-    /// From `pg_logical_emit_message`, in a transaction.
-    Message {
-        prefix: &'a [u8],
-        content: &'a [u8],
-    },
+    /// Such as a message, which any role can write. Ours only make a transaction that would be empty appear.
     Other,
 }
 
@@ -50,10 +46,6 @@ impl Output<'_> {
             b'T' => {
                 let (count, _options) = (reader.u32()?, reader.u8()?);
                 Output::Truncate((0..count).map(|_| reader.u32().map(TableId)).collect::<Result<_>>()?)
-            }
-            b'M' if reader.u8()? & 1 == 1 => {
-                let (_lsn, prefix) = (reader.u64()?, reader.string()?);
-                Output::Message { prefix, content: reader.cell()?.unwrap_or_default() }
             }
             _ => Output::Other,
         })

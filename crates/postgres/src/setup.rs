@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::Deserialize;
+use sv_log::TableId;
 use sv_ports::IngestError;
 
 use crate::client::Connection;
@@ -10,9 +11,11 @@ use crate::config::{Config, Target};
 use crate::error::{Error, Result, code};
 
 /// Raise it whenever a script changes, and they are run again.
-const VERSION: u32 = 2;
-const SCRIPTS: [&str; 4] = [
+const VERSION: u32 = 3;
+const SCRIPTS: [&str; 6] = [
     include_str!("../sql/schema.sql"),
+    include_str!("../sql/facts.sql"),
+    include_str!("../sql/look.sql"),
     include_str!("../sql/tables.sql"),
     include_str!("../sql/unseen.sql"),
     include_str!("../sql/triggers.sql"),
@@ -20,7 +23,7 @@ const SCRIPTS: [&str; 4] = [
 const WATCH: &str = include_str!("../sql/watch.sql");
 
 pub const INSTALLATION: &str = "SELECT json_build_object('secret', secret, 'version', version, \
-    'watchers', @name@.watchers(), \
+    'watchers', @name@.watchers(), 'channel', @name@.channel(), 'facts', '@name@.facts'::regclass::oid::int8, \
     'publication', (SELECT oid FROM pg_publication WHERE pubname = '@name@')) FROM @name@.settings";
 
 /// The answer to `sql/server.sql`.
@@ -34,8 +37,6 @@ pub struct Server {
     pub may_replicate: bool,
     pub may_create: bool,
     pub is_superuser: bool,
-    /// The other roles that can read our secret, quoted.
-    pub readers: Vec<String>,
     pub synchronous_standbys: String,
     pub slot_wal_is_limited: bool,
     pub max_slots: i64,
@@ -70,12 +71,16 @@ pub struct Installation {
     pub secret: String,
     version: u32,
     pub watchers: Option<String>,
+    /// The table whose rows are facts.
+    pub facts: TableId,
+    /// `None` if they are not all published.
+    channel: Option<String>,
     publication: Option<String>,
 }
 
 impl Installation {
     pub fn is_outdated(&self) -> bool {
-        self.version < VERSION
+        self.version < VERSION || self.channel.is_none()
     }
 }
 
@@ -138,6 +143,10 @@ pub async fn install(connection: &mut Connection, target: &Target) -> Result<Ins
     let server = Server::inspect(connection, target).await?;
     let found = server.installation(connection, target).await?;
     let is_outdated = found.as_ref().is_none_or(Installation::is_outdated);
+    if !server.has_publication || found.as_ref().is_none_or(|found| found.channel.is_none()) {
+        // A slot cannot decode anything from a time when one of its publications did not exist.
+        drop_slot(connection, &server.slot_name).await?;
+    }
     if is_outdated {
         connection.script(&server.render(target, &SCRIPTS.concat())).await?;
     }
@@ -150,8 +159,6 @@ pub async fn install(connection: &mut Connection, target: &Target) -> Result<Ins
         }
     }
     if !server.has_publication {
-        // A slot cannot decode anything from a time when its publication did not exist.
-        drop_slot(connection, &server.slot_name).await?;
         connection.script(&server.publication_script(target)).await?;
     }
     let installation = connection.json(&target.sql(INSTALLATION), &[]).await?;
@@ -200,7 +207,8 @@ pub async fn uninstall(config: &Config) -> Result<(), IngestError> {
             false => error,
         }
     })?;
-    let script = target.sql("DROP SCHEMA IF EXISTS @name@ CASCADE; DROP PUBLICATION IF EXISTS @name@;");
+    let script =
+        target.sql("DROP SCHEMA IF EXISTS @name@ CASCADE; DROP PUBLICATION IF EXISTS @name@, @name@_facts;");
     match connection.script(&script).await {
         Err(error) if error.is(code::INSUFFICIENT_PRIVILEGE) => {
             Err(IngestError::Refused(format!("the slot is gone. For the rest, run as a superuser: {script}")))

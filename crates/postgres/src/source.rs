@@ -89,11 +89,12 @@ impl PostgresSource {
     ) -> Result<(Connection, Tenure)> {
         let mut replication = Connection::open_for_replication(&self.target.address).await?;
         let [system, timeline] = first_row(&mut replication, "IDENTIFY_SYSTEM").await?;
-        // With another secret the facts in the log cannot be read, so that is another history too.
+        // With another secret the facts in the log do not count, so that is another history too.
         let about = "SELECT pg_backend_pid(), (SELECT oid FROM pg_database WHERE datname = current_database()), \
             left(md5(secret), 16) FROM @name@.settings";
         let [walsender, database, secret_hash] = first_row(&mut replication, &self.target.sql(about)).await?;
-        let options = self.target.sql("proto_version '1', publication_names '@name@', messages 'true'");
+        let options =
+            self.target.sql("proto_version '1', publication_names '@name@,@name@_facts', messages 'true'");
         replication
             .send_command(&format!("START_REPLICATION SLOT \"{slot}\" LOGICAL 0/0 ({options})"))
             .await?;

@@ -14,8 +14,8 @@ use tokio::time::{Interval, MissedTickBehavior, interval};
 use crate::client::{Connection, Reader};
 use crate::decoder::Decoder;
 use crate::error::{Error, Result, code};
-use crate::gate;
-use crate::message::Verifier;
+use crate::gate::{self, Decoded};
+use crate::message::Channel;
 use crate::pgoutput::{Output, POSTGRES_EPOCH_MICROS};
 use crate::session::Shared;
 
@@ -48,7 +48,7 @@ pub fn spawn(
     session: Arc<Shared>,
     stuck: Stuck,
 ) -> BoxStream<'static, Result<Vec<SourceEvent>, IngestError>> {
-    let (sender, mut receiver) = mpsc::channel(QUEUED_READS);
+    let (sender, unchecked) = mpsc::channel(QUEUED_READS);
     let shared = session.clone();
     tokio::spawn(async move {
         let mut status = interval(STATUS_INTERVAL);
@@ -61,9 +61,7 @@ pub fn spawn(
         stuck.note(&error);
         shared.end(error);
     });
-    if session.tenure.installation.watchers.is_none() {
-        receiver = gate::spawn(receiver, session.clone());
-    }
+    let mut receiver = gate::spawn(unchecked, session.clone());
     let events = futures::stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok);
     events.chain(futures::stream::once(async move { Err(session.reason_ended()) })).boxed()
 }
@@ -77,27 +75,28 @@ struct Stream<'a> {
 }
 
 impl Stream<'_> {
-    async fn run(&mut self, sender: &mpsc::Sender<Vec<SourceEvent>>) -> Result<std::convert::Infallible> {
+    async fn run(&mut self, sender: &mpsc::Sender<Decoded>) -> Result<std::convert::Infallible> {
         let session = self.session;
         let mut catalog = session.catalog.subscribe();
         self.keeping_alive(async { catalog.wait_for(Option::is_some).await.is_ok() }).await?;
-        let verifier = Verifier {
-            prefix: session.target.name.clone(),
-            secret: session.tenure.installation.secret.clone(),
-        };
-        let mut decoder = Decoder::new(verifier, session.first_catalog.get().expect("it has been followed"));
+        let installation = &session.tenure.installation;
+        let channel = Channel { table: installation.facts, history: installation.secret.clone() };
+        let mut decoder = Decoder::new(channel, session.first_catalog.get().expect("it has been followed"));
         let mut commits = Vec::new();
+        let mut bytes = 0;
         loop {
             let events = self.decode(&mut decoder, &mut commits)?;
             session.doubts.lock().advance(self.position, commits.drain(..));
             session.decoded.send_replace(self.position);
             if !events.is_empty() {
-                let _ = self.keeping_alive(sender.send(events)).await?;
+                let _ = self
+                    .keeping_alive(sender.send(Decoded { events, bytes: std::mem::take(&mut bytes) }))
+                    .await?;
             }
             while session.doubts.lock().len() > MAX_DOUBTS {
                 self.keeping_alive(tokio::time::sleep(STATUS_INTERVAL)).await?;
             }
-            self.read().await?;
+            bytes += self.read().await?;
         }
     }
 
@@ -135,13 +134,13 @@ impl Stream<'_> {
         Ok(events)
     }
 
-    async fn read(&mut self) -> Result<()> {
+    async fn read(&mut self) -> Result<usize> {
         self.session.unanswered.store(0, Ordering::Relaxed);
         loop {
             tokio::select! {
                 biased;
                 _ = self.status.tick() => self.send_status().await?,
-                count = self.connection.read_more() => return count.map(drop),
+                count = self.connection.read_more() => return count,
             }
             if self.session.unanswered.fetch_add(1, Ordering::Relaxed) >= MAX_UNANSWERED {
                 return Err(Error::Unavailable("the replication connection has gone silent".into()));

@@ -24,4 +24,5 @@ mod restarts;
 mod rows;
 mod setup;
 mod slot;
+mod switched_off;
 mod unseen;

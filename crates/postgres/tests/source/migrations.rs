@@ -243,20 +243,6 @@ async fn what_the_triggers_miss_is_still_noticed(options: PostgresOptions) -> Re
     follower.join("u").await?;
     adder.batch_execute("ALTER TABLE u ADD b int DEFAULT 1; COMMIT").await?;
     assert_eq!(follower.news().await?, ["left"]);
-
-    follower.join("t").await?;
-    follower.acknowledge(&postgres, follower.position).await?;
-    let catalog = follower.catalog.clone();
-    drop(follower);
-    let set = |state| {
-        ["rewriting", "altered"]
-            .map(|name| format!("ALTER EVENT TRIGGER sharedview_{name} {state};"))
-            .concat()
-    };
-    let unseen =
-        format!("{} ALTER TABLE t ALTER a TYPE int USING 2; {}", set("DISABLE"), set("ENABLE ALWAYS"));
-    postgres.execute(&unseen).await?;
-    assert_eq!(Follower::open(&postgres.url(), catalog).await?.next_news().await?, ["left"]);
     Ok(())
 }
 

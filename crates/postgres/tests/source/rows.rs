@@ -11,7 +11,7 @@ on_each_version!(
     changes_carry_whole_rows,
     reads_and_the_stream_print_alike,
     generated_columns,
-    forged_messages_are_ignored
+    a_role_that_can_read_everything_cannot_forge_a_fact
 );
 
 async fn changes_carry_whole_rows(options: PostgresOptions) -> Result<()> {
@@ -97,35 +97,36 @@ async fn generated_columns(options: PostgresOptions) -> Result<()> {
     Ok(())
 }
 
-async fn forged_messages_are_ignored(options: PostgresOptions) -> Result<()> {
-    let (postgres, mut follower) =
-        start(options, "CREATE TABLE t (id int PRIMARY KEY); CREATE ROLE mallory").await?;
+async fn a_role_that_can_read_everything_cannot_forge_a_fact(options: PostgresOptions) -> Result<()> {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, a int); CREATE ROLE spy IN ROLE pg_read_all_data;
+        GRANT CREATE ON DATABASE postgres TO spy";
+    let (postgres, mut follower) = start(options, schema).await?;
     follower.join("t").await?;
-    let left = format!(r#"'{{"Fact":{{"Left":{}}}}}'::bytea"#, follower.table("t").id.0);
-    let signed = |xid: &str| {
-        format!(
-            "(SELECT sha256((secret || {xid})::bytea || sha256({left})) || {left} FROM sharedview.settings)"
-        )
-    };
-    let emit = |content: &str| format!("SELECT pg_logical_emit_message(true, 'sharedview', {content})");
-    // The last is a real message, copied from another transaction.
-    for content in [
-        &left,
-        "''",
-        r"'\xff00'::bytea",
-        "repeat('{', 3000000)",
-        &format!("sha256('') || {left}"),
-        &signed("'5'"),
-    ] {
-        postgres.execute(&emit(content)).await?;
-        postgres.execute(&emit(content).replace("true", "false")).await?;
+    let mut forged = sv_log::Table::clone(&follower.table("t"));
+    forged.columns[1].name = "b".into();
+    let fact = format!("'{}'", serde_json::json!({ "Fact": { "Joined": forged } }));
+    let spy = async |sql: &str| postgres.execute(&format!("SET ROLE spy; {sql}")).await;
+    let body = format!("convert_to({fact}, 'UTF8')");
+    let signed = format!("sha256((secret || pg_current_xact_id()::xid)::bytea || sha256({body})) || {body}");
+    for content in [&body, &signed, "''", r"'\xff00'::bytea", "repeat('{', 3000000)"] {
+        for transactional in [true, false] {
+            let emit = format!("pg_logical_emit_message({transactional}, 'sharedview', {content})");
+            spy(&format!("SELECT {emit} FROM sharedview.settings")).await?;
+        }
     }
-    for sql in ["SELECT * FROM sharedview.settings", "SELECT sharedview.emit('{}')"] {
-        assert!(postgres.execute(&format!("SET ROLE mallory; {sql}")).await.is_err());
+    postgres.execute("INSERT INTO t VALUES (1, 1)").await?;
+    assert_eq!(follower.news().await?, ["> 1|1"]);
+
+    let insert = |table| format!("INSERT INTO {table} SELECT secret, {fact} FROM sharedview.settings");
+    spy("CREATE SCHEMA own; CREATE TABLE own.facts (LIKE sharedview.facts)").await?;
+    postgres.execute("ALTER PUBLICATION sharedview ADD TABLE own.facts").await?;
+    spy(&insert("own.facts")).await?;
+    for sql in [insert("sharedview.facts"), format!("SELECT sharedview.emit({fact})")] {
+        assert!(format!("{:?}", spy(&sql).await.unwrap_err()).contains("permission denied"));
     }
-    postgres.execute("INSERT INTO t VALUES (1)").await?;
-    assert_eq!(follower.news().await?, ["> 1"]);
-    postgres.execute(&emit(&signed("pg_current_xact_id()"))).await?;
-    assert_eq!(follower.news().await?, ["left"]);
+    assert_eq!(follower.news().await?, [""; 0]);
+    // The forgery lacked only the right to write.
+    postgres.execute(&insert("sharedview.facts")).await?;
+    assert_eq!(follower.news().await?[0], "joined");
     Ok(())
 }

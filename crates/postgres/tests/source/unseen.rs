@@ -2,7 +2,6 @@
 
 use anyhow::Result;
 use sv_log::Catalog;
-use sv_postgres::{Config, doctor};
 use sv_testbed::{Postgres, PostgresOptions};
 
 use crate::follower::{Follower, name, refusal, start, until, url_as};
@@ -12,11 +11,9 @@ on_each_version!(
     without_triggers_nothing_after_a_change_of_values_is_passed_on,
     without_triggers_a_migration_that_is_not_visible_yet_is_waited_for,
     a_migration_from_an_old_snapshot_is_noticed_in_its_own_transaction,
-    a_migration_from_before_the_installation_must_try_again,
+    a_migration_from_before_the_installation_is_noticed,
     a_join_cannot_slip_inside_a_concurrent_detach,
-    a_rewrite_with_the_triggers_off_is_noticed,
     a_type_and_its_table_that_migrate_at_once_do_not_hide_each_other,
-    a_forged_definition_does_not_last,
 );
 
 const OWNER: &str = "CREATE ROLE app LOGIN REPLICATION PASSWORD 'password';
@@ -168,7 +165,7 @@ async fn a_migration_from_an_old_snapshot_is_noticed_in_its_own_transaction(
     Ok(())
 }
 
-async fn a_migration_from_before_the_installation_must_try_again(options: PostgresOptions) -> Result<()> {
+async fn a_migration_from_before_the_installation_is_noticed(options: PostgresOptions) -> Result<()> {
     let postgres = Postgres::start_with(options).await?;
     postgres.execute("CREATE TABLE t (id int PRIMARY KEY)").await?;
     let client = postgres.connect().await?;
@@ -176,12 +173,9 @@ async fn a_migration_from_before_the_installation_must_try_again(options: Postgr
     client.batch_execute(begin).await?;
     let mut follower = Follower::open(&postgres.url(), Catalog::default()).await?;
     follower.join("t").await?;
-    let migration = "ALTER TABLE t ADD a int DEFAULT 1; COMMIT";
-    let error = client.batch_execute(migration).await.unwrap_err();
-    assert_eq!(error.code().unwrap().code(), "40001");
-    client.batch_execute("ROLLBACK").await?;
-    client.batch_execute(&format!("{begin}; {migration}")).await?;
-    assert_eq!(follower.news().await?, ["Columns([1])"]);
+    client.batch_execute("ALTER TABLE t ADD a int DEFAULT 1; COMMIT").await?;
+    assert_eq!(follower.news().await?, ["left"]);
+    follower.join("t").await?;
     Ok(())
 }
 
@@ -205,43 +199,6 @@ async fn a_join_cannot_slip_inside_a_concurrent_detach(options: PostgresOptions)
     follower.join("t").await
 }
 
-async fn a_rewrite_with_the_triggers_off_is_noticed(options: PostgresOptions) -> Result<()> {
-    let can_turn_off = options.version >= 17;
-    let schema = "CREATE TABLE narrow (id int PRIMARY KEY, a int DEFAULT 0);
-        CREATE TABLE wide (id int PRIMARY KEY, a int, text text);
-        CREATE TABLE parted (id int PRIMARY KEY, a int) PARTITION BY RANGE (id);
-        CREATE TABLE leaf PARTITION OF parted DEFAULT";
-    let (postgres, mut follower) = start(options, schema).await?;
-    for table in ["narrow", "wide", "parted"] {
-        follower.join(table).await?;
-        // A vacuum writes both the table and the catalog rows of columns that were added with a default.
-        postgres.execute(&format!("ALTER TABLE {table} ADD b int DEFAULT 1")).await?;
-        if table == "wide" {
-            postgres.execute("ALTER TABLE wide ALTER b DROP DEFAULT").await?;
-        }
-        postgres.execute(&format!("VACUUM FULL {table}")).await?;
-        postgres.execute(&format!("ALTER TABLE {table} ALTER a SET DEFAULT 2")).await?;
-        follower.rechecked(&postgres).await?;
-        assert!(!follower.news().await?.contains(&"left".into()), "{table}");
-        if !can_turn_off {
-            continue;
-        }
-        // Nor may a command that the triggers do see hide it.
-        for then in ["", "ALTER TABLE % ALTER a SET DEFAULT 3", "ALTER SCHEMA public OWNER TO postgres"] {
-            let sql = format!(
-                "SET event_triggers = off; ALTER TABLE % ALTER a TYPE int USING 1; RESET event_triggers; {then}"
-            );
-            postgres.execute(&sql.replace('%', table)).await?;
-            let mut news = Vec::new();
-            while !news.contains(&"left".into()) {
-                news = follower.next_news().await?;
-            }
-            follower.join(table).await?;
-        }
-    }
-    Ok(())
-}
-
 async fn a_type_and_its_table_that_migrate_at_once_do_not_hide_each_other(
     options: PostgresOptions,
 ) -> Result<()> {
@@ -255,29 +212,4 @@ async fn a_type_and_its_table_that_migrate_at_once_do_not_hide_each_other(
     client.batch_execute("COMMIT").await?;
     assert_eq!(follower.news().await?, ["left"]);
     follower.join("t").await
-}
-
-async fn a_forged_definition_does_not_last(options: PostgresOptions) -> Result<()> {
-    let schema = "CREATE TABLE t (id int PRIMARY KEY, a int); CREATE ROLE spy LOGIN IN ROLE pg_read_all_data";
-    let (postgres, mut follower) = start(options, schema).await?;
-    let findings = doctor(&Config::new(postgres.url())).await?;
-    assert!(findings.iter().any(|finding| finding.problem.contains("spy")));
-    follower.join("t").await?;
-    // Past the monitor's first look at the table, which would find the forgery by luck.
-    tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
-    let mut forged = sv_log::Table::clone(&follower.table("t"));
-    forged.columns[1].name = "b".into();
-    let fact = serde_json::json!({ "Fact": { "Joined": forged } });
-    let forge = format!(
-        "SET ROLE spy; SELECT pg_logical_emit_message(true, 'sharedview',
-            sha256((secret || pg_current_xact_id()::xid)::bytea || sha256(body)) || body)
-        FROM sharedview.settings, convert_to('{fact}', 'UTF8') body"
-    );
-    postgres.execute(&forge).await?;
-    let mut news = follower.next_news().await?;
-    if news.len() == 1 {
-        news.extend(follower.next_news().await?);
-    }
-    assert_eq!(news, ["joined", "left"]);
-    Ok(())
 }

@@ -1,0 +1,222 @@
+//! Migrations for which a superuser has switched the event triggers off.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use sv_log::Catalog;
+use sv_testbed::{Postgres, PostgresOptions};
+use tokio::time::{sleep, timeout};
+
+use crate::follower::{Follower, LIMIT, until};
+
+on_each_version!(
+    nothing_after_a_change_of_values_is_passed_on,
+    a_later_command_does_not_hide_it,
+    a_command_that_waited_behind_it_does_not_hide_it,
+    its_own_changes_wait_until_it_is_visible,
+    what_fires_no_trigger_or_fires_them_twice_is_not_taken_for_it,
+    tampering_with_the_publication_of_facts_ends_the_history,
+);
+
+const TABLES: &str = "DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; SET search_path = s;
+    CREATE TYPE mood AS ENUM ('ok'); CREATE TYPE pair AS (x int);
+    CREATE TABLE t (id int PRIMARY KEY, a int NOT NULL, m mood, p pair[], z timestamp); INSERT INTO t VALUES (1, 1);
+    CREATE TABLE narrow (id int PRIMARY KEY, a int DEFAULT 0); INSERT INTO narrow VALUES (1);
+    CREATE TABLE parted (id int PRIMARY KEY, a int) PARTITION BY RANGE (id);
+    CREATE TABLE leaf PARTITION OF parted FOR VALUES FROM (0) TO (10); INSERT INTO parted VALUES (1);
+    CREATE TABLE loose (LIKE parted); INSERT INTO loose VALUES (10);
+    CREATE TABLE witness (id serial PRIMARY KEY)";
+const WITNESS: &str = "INSERT INTO s.witness DEFAULT VALUES";
+const REWRITE: &str = "ALTER TABLE t ALTER a TYPE int USING 5";
+
+struct World {
+    postgres: Postgres,
+    version: u32,
+}
+
+impl World {
+    async fn start(options: PostgresOptions) -> Result<World> {
+        Ok(World { version: options.version, postgres: Postgres::start_with(options).await? })
+    }
+
+    async fn follow(&self) -> Result<Follower> {
+        let mut follower = Follower::open(&self.postgres.url(), Catalog::default()).await?;
+        self.postgres.execute(TABLES).await?;
+        for table in ["s.t", "s.narrow", "s.parted", "s.witness"] {
+            follower.join(table).await?;
+        }
+        follower.opened.session.acknowledge(follower.position);
+        Ok(follower)
+    }
+
+    fn switched_off(&self, sql: &str) -> String {
+        let set = |state| {
+            let each = "SELECT string_agg(format('ALTER EVENT TRIGGER %I %s', evtname, '@'), ';') FROM pg_event_trigger";
+            format!("DO $$ BEGIN EXECUTE ({}); END $$", each.replace('@', state))
+        };
+        let (off, on) = match self.version {
+            17.. => ("SET event_triggers = off".into(), "RESET event_triggers".into()),
+            _ => (set("DISABLE"), set("ENABLE ALWAYS")),
+        };
+        format!("SET search_path = s; {off}; {sql}; {on}")
+    }
+
+    /// No change may come before the session ends, and the next must be another history.
+    async fn assert_starts_over(&self, mut follower: Follower, what: &str) -> Result<()> {
+        let identity = follower.opened.identity.clone();
+        while follower.opened.identity == identity {
+            while timeout(LIMIT, follower.step()).await?.is_ok() {
+                assert_eq!(follower.changes, [], "{what}");
+            }
+            let catalog = follower.catalog.clone();
+            drop(follower);
+            follower = Follower::open(&self.postgres.url(), catalog).await?;
+        }
+        Ok(())
+    }
+}
+
+async fn nothing_after_a_change_of_values_is_passed_on(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    for sql in [
+        REWRITE,
+        "ALTER TABLE narrow ALTER a TYPE int USING 5",
+        "ALTER TABLE parted ALTER a TYPE int USING 5",
+        "SET timezone = UTC; ALTER TABLE t ALTER z TYPE timestamptz",
+        "ALTER TABLE t ADD b int DEFAULT 1",
+        "ALTER TABLE parted ADD b int DEFAULT 1",
+        "ALTER TABLE t RENAME a TO b",
+        "ALTER TABLE t ALTER a DROP NOT NULL",
+        "ALTER TABLE t DROP CONSTRAINT t_pkey",
+        "ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'",
+        "UPDATE pg_enum SET enumlabel = 'fine' WHERE enumtypid = 'mood'::regtype",
+        "ALTER TYPE pair ADD ATTRIBUTE y int",
+        "ALTER SCHEMA s RENAME TO old; CREATE SCHEMA s; ALTER TABLE old.witness SET SCHEMA s",
+        "DROP TABLE t",
+        "CREATE TABLE child () INHERITS (narrow); INSERT INTO child VALUES (2)",
+        "ALTER TABLE parted ATTACH PARTITION loose DEFAULT",
+        "ALTER TABLE parted DETACH PARTITION leaf",
+        "ALTER TABLE leaf DISABLE TRIGGER ALL; TRUNCATE leaf; ALTER TABLE leaf ENABLE ALWAYS TRIGGER sharedview_truncated",
+        "ALTER TABLE leaf REPLICA IDENTITY DEFAULT",
+        "ALTER PUBLICATION sharedview DROP TABLE t; UPDATE t SET a = 2; ALTER PUBLICATION sharedview ADD TABLE t",
+    ] {
+        let follower = world.follow().await?;
+        world.postgres.execute(&world.switched_off(sql)).await?;
+        world.postgres.execute(WITNESS).await?;
+        world.assert_starts_over(follower, sql).await?;
+    }
+    Ok(())
+}
+
+async fn a_later_command_does_not_hide_it(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    for (sql, later) in [
+        (REWRITE, "ALTER TABLE s.t ALTER a SET DEFAULT 3"),
+        (REWRITE, "ALTER SCHEMA s OWNER TO postgres"),
+        (REWRITE, "DROP TABLE s.t"),
+        ("ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'", "ALTER TYPE s.mood ADD VALUE 'new'"),
+        ("ALTER TABLE t ADD b int DEFAULT 1", "VACUUM FULL s.t"),
+        ("ALTER TABLE t ADD b int DEFAULT 1", "SELECT sharedview.recheck('s.t'::regclass)"),
+    ] {
+        // With no leader, nobody looks in between.
+        let catalog = world.follow().await?.catalog;
+        until(&world.postgres, "SELECT NOT active FROM pg_replication_slots").await?;
+        let identity = Follower::open(&world.postgres.url(), catalog.clone()).await?.opened.identity;
+        until(&world.postgres, "SELECT NOT active FROM pg_replication_slots").await?;
+        for step in [&world.switched_off(sql), WITNESS, later] {
+            world.postgres.execute(step).await?;
+        }
+        let follower = Follower::open(&world.postgres.url(), catalog).await?;
+        if follower.opened.identity == identity {
+            world.assert_starts_over(follower, later).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn a_command_that_waited_behind_it_does_not_hide_it(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    for later in ["ALTER TABLE s.t ALTER a SET DEFAULT 3", "ALTER TABLE s.t ADD b float8 DEFAULT random()"] {
+        let catalog = world.follow().await?.catalog;
+        until(&world.postgres, "SELECT NOT active FROM pg_replication_slots").await?;
+        let first = world.postgres.connect().await?;
+        first.batch_execute(&format!("BEGIN; {}", world.switched_off(REWRITE))).await?;
+        let commit = async {
+            until(&world.postgres, "SELECT bool_or(NOT granted) FROM pg_locks").await?;
+            Ok(first.batch_execute("COMMIT").await?)
+        };
+        tokio::try_join!(world.postgres.execute(later), commit)?;
+        world.postgres.execute(WITNESS).await?;
+        world.assert_starts_over(Follower::open(&world.postgres.url(), catalog).await?, later).await?;
+    }
+    Ok(())
+}
+
+async fn its_own_changes_wait_until_it_is_visible(options: PostgresOptions) -> Result<()> {
+    let options = options.set("synchronous_standby_names", "absent").set("synchronous_commit", "local");
+    let world = World::start(options).await?;
+    for (sql, is_parted) in [(REWRITE, false), ("ALTER TABLE parted ATTACH PARTITION loose DEFAULT", true)] {
+        let mut follower = world.follow().await?;
+        if !is_parted {
+            world.postgres.execute("DROP TABLE s.parted").await?;
+            follower.news().await?;
+        }
+        let migration = format!("SET synchronous_commit = on; {}; {WITNESS}", world.switched_off(sql));
+        let release = async {
+            until(&world.postgres, "SELECT bool_or(wait_event = 'SyncRep') FROM pg_stat_activity").await?;
+            sleep(Duration::from_millis(500)).await;
+            let cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+            world.postgres.execute(cancel).await
+        };
+        tokio::try_join!(
+            world.postgres.execute(&migration),
+            release,
+            world.assert_starts_over(follower, sql)
+        )?;
+    }
+    Ok(())
+}
+
+async fn what_fires_no_trigger_or_fires_them_twice_is_not_taken_for_it(
+    options: PostgresOptions,
+) -> Result<()> {
+    let world = World::start(options).await?;
+    let mut follower = world.follow().await?;
+    // Triggers fire in order of name, so this runs commands between another's work and our hearing of it.
+    let nest = "CREATE FUNCTION s.nest() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+            CREATE TEMP TABLE scratch (); DROP TABLE scratch; END $$;
+        CREATE EVENT TRIGGER a ON ddl_command_end WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION s.nest()";
+    for sql in [
+        "ALTER TABLE s.narrow ADD b int DEFAULT 1; ALTER TABLE s.parted ADD b int DEFAULT 1",
+        "ALTER TABLE s.t ADD b int DEFAULT 1; ALTER TABLE s.t ALTER b DROP DEFAULT",
+        "VACUUM FULL",
+        "TRUNCATE s.narrow; ALTER TABLE s.narrow ALTER a SET DEFAULT 2",
+        "GRANT SELECT (a) ON s.narrow TO PUBLIC",
+        "REINDEX TABLE CONCURRENTLY s.narrow",
+        "ALTER TABLE s.narrow ADD c text",
+        "ALTER TABLE s.parted ALTER a TYPE int8",
+        nest,
+        "ALTER TABLE s.t RENAME a TO c; ALTER TABLE s.t ADD d text",
+        "ALTER TABLE s.t ALTER c TYPE int USING 7",
+        "CREATE TABLE s.high PARTITION OF s.parted DEFAULT",
+    ] {
+        world.postgres.execute(sql).await?;
+        assert!(!follower.news().await?.contains(&"left".into()), "{sql}");
+    }
+    Ok(())
+}
+
+async fn tampering_with_the_publication_of_facts_ends_the_history(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    for sql in [
+        "ALTER PUBLICATION sharedview_facts SET (publish = '')",
+        "ALTER PUBLICATION sharedview_facts SET TABLE sharedview.facts WHERE (false)",
+        "ALTER PUBLICATION sharedview_facts DROP TABLE sharedview.facts",
+        "DROP PUBLICATION sharedview_facts",
+    ] {
+        let follower = world.follow().await?;
+        world.postgres.execute(&format!("SET search_path = s; {sql}; {REWRITE}; {WITNESS}")).await?;
+        world.assert_starts_over(follower, sql).await?;
+    }
+    world.follow().await.map(drop)
+}
