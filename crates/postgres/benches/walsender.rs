@@ -111,20 +111,30 @@ async fn write(url: &str, commits: u32, rate: u32) -> Result<()> {
     futures::future::try_join_all((0..WRITERS).map(writer)).await.map(drop)
 }
 
-/// Returns the rate and costs, and each commit's lag in microseconds.
+/// Returns the rate and costs, and the microseconds from each commit to when ingest would cut its batch.
 async fn consume(url: &str, opened: &mut Opened, commits: u32) -> Result<(String, Vec<i64>)> {
     let client = connect(url).await?;
     let walsender: i32 = client.query_one("SELECT active_pid FROM pg_replication_slots", &[]).await?.get(0);
     let packets_before = packets_received()?;
     let (started, engine_before) = (Instant::now(), cpu_micros("thread-self")?);
     let (mut lags, mut committed_at) = (Vec::new(), 0);
+    let (mut batch, mut due) = (Vec::new(), tokio::time::Instant::now());
     while lags.len() < commits as usize {
-        let events = opened.events.next().await.context("the stream ended")??;
-        let now = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as i64;
+        if !batch.is_empty() && due <= tokio::time::Instant::now() {
+            let now = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as i64;
+            lags.extend(batch.drain(..).map(|committed_at| now - committed_at));
+            due = tokio::time::Instant::now() + Config::new("").batch_interval;
+            continue;
+        }
+        let events = tokio::select! {
+            biased;
+            events = opened.events.next() => events.context("the stream ended")??,
+            () = tokio::time::sleep_until(due), if !batch.is_empty() => continue,
+        };
         for event in events {
             match event {
                 SourceEvent::Begin(anchor) => committed_at = anchor.committed_at,
-                SourceEvent::Change(_) => lags.push(now - committed_at),
+                SourceEvent::Change(_) => batch.push(committed_at),
                 _ => {}
             }
         }

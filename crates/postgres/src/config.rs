@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use crate::client::Address;
 use crate::error::{Error, Result};
 
@@ -17,6 +19,8 @@ pub struct Config {
     pub move_connections: usize,
     /// How many of those may scan a table at once.
     pub scan_connections: usize,
+    /// Ingest's least time between batches, which is also that between looks at the catalog.
+    pub batch_interval: Duration,
 }
 
 impl Config {
@@ -28,6 +32,7 @@ impl Config {
             read_connections: 8,
             move_connections: 3,
             scan_connections: 2,
+            batch_interval: Duration::from_millis(10),
         }
     }
 
@@ -46,7 +51,12 @@ impl Config {
                     .into(),
             ));
         }
-        Ok(Target { address: Address::parse(&self.url)?, name, slot: self.slot.clone() })
+        Ok(Target {
+            address: Address::parse(&self.url)?,
+            name,
+            slot: self.slot.clone(),
+            batch_interval: self.batch_interval,
+        })
     }
 }
 
@@ -55,6 +65,7 @@ pub struct Target {
     pub address: Address,
     pub name: String,
     pub slot: Option<String>,
+    pub batch_interval: Duration,
 }
 
 impl Target {

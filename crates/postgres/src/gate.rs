@@ -1,7 +1,11 @@
 //! A migration that no event trigger announced can change values and leave nothing in the stream. So events
 //! wait here until a look at the catalog, made after they were read, has found no such migration.
+//!
+//! They wait for a look just as long as ingest would have made them wait for a batch. Ingest then finds each
+//! batch due as it arrives, so there is one look for each, and only the look itself is added to the latency.
 
 use std::convert::Infallible;
+use std::mem::{replace, take};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,8 +22,8 @@ use crate::visibility::Snapshot;
 
 /// Whatever is read during a look shares the next one, up to this much. Then the walsender waits.
 const HELD_BYTES: usize = 2 << 20;
-/// Looks take at most one part in this many of a core of the source, however many tables they cover.
-const SHARE: u32 = 10;
+/// The rest after a look is at least this many times what it cost the source, however many tables it covered.
+const RESTS_PER_COST: u32 = 3;
 const LONGEST_REST: Duration = Duration::from_millis(100);
 /// While a commit that may be a migration is not visible yet.
 const RETRY: Duration = Duration::from_millis(2);
@@ -75,63 +79,105 @@ async fn run(
     checked: &mpsc::Sender<Vec<SourceEvent>>,
 ) -> Result<Infallible> {
     let mut connection = Connection::open(&session.target.address).await?;
-    let mut queue = Queue { unchecked, held: Decoded::default() };
+    let mut queue = Queue { unchecked, held: Decoded::default(), haste: Haste::Progress, is_written: false };
+    let interval = session.target.batch_interval;
+    let [mut rested, mut last_pass, mut last_batch] = [Instant::now(); 3];
     loop {
-        let events = queue.take().await?;
-        let pass = async {
-            let next_look = check(session, &mut connection, &events).await?;
-            let _ = checked.send(events).await;
-            // A timer takes a millisecond, however soon it is due.
-            if next_look > Instant::now() + Duration::from_millis(1) {
-                sleep_until(next_look).await;
-            }
-            Ok::<_, Error>(())
+        let due = |haste| match haste {
+            Haste::Progress => rested.max(last_pass + interval),
+            Haste::Changes => rested.max(last_batch + interval),
+            Haste::Awaited => rested,
         };
-        tokio::select! {
-            biased;
-            passed = pass => passed?,
-            never = queue.gather() => match never {},
+        let (events, haste) = queue.take(due).await?;
+        let pass = async {
+            let rested = check(session, &mut connection, &events).await?;
+            let _ = checked.send(events).await;
+            Ok::<_, Error>(rested)
+        };
+        rested = queue.gathering(pass).await?;
+        last_pass = Instant::now();
+        if haste > Haste::Progress {
+            last_batch = last_pass;
         }
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Haste {
+    Progress,
+    Changes,
+    /// There is a watermark or a fact, for which a request waits, or no room for more.
+    Awaited,
 }
 
 struct Queue {
     unchecked: mpsc::Receiver<Decoded>,
     held: Decoded,
+    haste: Haste,
+    /// Whether the latest transaction has changed a row.
+    is_written: bool,
 }
 
 impl Queue {
-    async fn take(&mut self) -> Result<Vec<SourceEvent>> {
-        if self.held.events.is_empty() {
-            self.held = self.unchecked.recv().await.ok_or(Error::SlotTaken)?;
+    async fn take(&mut self, due: impl Fn(Haste) -> Instant) -> Result<(Vec<SourceEvent>, Haste)> {
+        while self.held.events.is_empty() || Instant::now() < due(self.haste) {
+            let (due, has_events) = (due(self.haste), !self.held.events.is_empty());
+            tokio::select! {
+                biased;
+                () = sleep_until(due), if has_events => {}
+                received = self.receive() => received?,
+            }
         }
-        Ok(std::mem::take(&mut self.held).events)
+        Ok((take(&mut self.held).events, replace(&mut self.haste, Haste::Progress)))
     }
 
-    async fn gather(&mut self) -> Infallible {
-        while self.held.bytes < HELD_BYTES
-            && let Some(more) = self.unchecked.recv().await
-        {
-            self.held.events.extend(more.events);
-            self.held.bytes += more.bytes;
+    /// Keeps the stream moving during the work.
+    async fn gathering<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            tokio::select! {
+                biased;
+                outcome = &mut work => return outcome,
+                received = self.receive() => received?,
+            }
         }
-        std::future::pending().await
+    }
+
+    async fn receive(&mut self) -> Result<()> {
+        if self.held.bytes >= HELD_BYTES {
+            std::future::pending::<()>().await;
+        }
+        let Decoded { events, bytes } = self.unchecked.recv().await.ok_or(Error::SlotTaken)?;
+        for event in &events {
+            match event {
+                SourceEvent::Begin(_) => self.is_written = false,
+                SourceEvent::Change(_) => self.is_written = true,
+                SourceEvent::Commit if !self.is_written => self.haste = Haste::Awaited,
+                SourceEvent::Commit => self.haste = self.haste.max(Haste::Changes),
+                _ => {}
+            }
+        }
+        self.held.events.extend(events);
+        self.held.bytes += bytes;
+        if self.held.bytes >= HELD_BYTES {
+            self.haste = Haste::Awaited;
+        }
+        Ok(())
     }
 }
 
-/// Returns when the next look may begin.
+/// Returns when the source has rested from it.
 async fn check(session: &Shared, connection: &mut Connection, events: &[SourceEvent]) -> Result<Instant> {
     loop {
-        let started = Instant::now();
         match answered(look(session, connection)).await {
             Ok((look, cost)) => {
-                let next_look = started + (cost * SHARE).min(LONGEST_REST);
+                let rest = (cost * RESTS_PER_COST).min(LONGEST_REST);
                 let is_doubtful =
                     |event: &_| matches!(event, SourceEvent::Begin(it) if look.may_have_missed(it.xid));
                 if !events.iter().any(is_doubtful) {
-                    return Ok(next_look);
+                    return Ok(Instant::now() + rest);
                 }
-                sleep_until(next_look.max(started + RETRY)).await;
+                sleep(rest.max(RETRY)).await;
             }
             // Such as a `VACUUM FULL` of the catalog.
             Err(error) if error.is_contention() => sleep(RETRY).await,
