@@ -1,4 +1,4 @@
--- The gate's look at the catalog. It is made hundreds of times a second, so it only compares the versions of
+-- The gate's look at the catalog. It is made for every batch, so it only compares the versions of
 -- catalog rows with those that were last judged.
 
 -- Every catalog row that `is_misled` depends on. It has no settings of its own, so that it is inlined.

@@ -78,7 +78,8 @@ async fn run(
     unchecked: mpsc::Receiver<Decoded>,
     checked: &mpsc::Sender<Vec<SourceEvent>>,
 ) -> Result<Infallible> {
-    let mut connection = Connection::open(&session.target.address).await?;
+    let connection = Connection::open(&session.target.address).await?;
+    let mut looker = Looker { session, connection, cost: Duration::ZERO };
     let mut queue = Queue { unchecked, held: Decoded::default(), haste: Haste::Progress, is_written: false };
     let interval = session.target.batch_interval;
     let [mut rested, mut last_pass, mut last_batch] = [Instant::now(); 3];
@@ -90,7 +91,7 @@ async fn run(
         };
         let (events, haste) = queue.take(due).await?;
         let pass = async {
-            let rested = check(session, &mut connection, &events).await?;
+            let rested = looker.check(&events).await?;
             let _ = checked.send(events).await;
             Ok::<_, Error>(rested)
         };
@@ -166,39 +167,48 @@ impl Queue {
     }
 }
 
-/// Returns when the source has rested from it.
-async fn check(session: &Shared, connection: &mut Connection, events: &[SourceEvent]) -> Result<Instant> {
-    loop {
-        match answered(look(session, connection)).await {
-            Ok((look, cost)) => {
-                let rest = (cost * RESTS_PER_COST).min(LONGEST_REST);
-                let is_doubtful =
-                    |event: &_| matches!(event, SourceEvent::Begin(it) if look.may_have_missed(it.xid));
-                if !events.iter().any(is_doubtful) {
-                    return Ok(Instant::now() + rest);
-                }
-                sleep(rest.max(RETRY)).await;
-            }
-            // Such as a `VACUUM FULL` of the catalog.
-            Err(error) if error.is_contention() => sleep(RETRY).await,
-            Err(error) => return Err(error),
-        }
-    }
+struct Looker<'a> {
+    session: &'a Shared,
+    connection: Connection,
+    /// The time that the last look took the source.
+    cost: Duration,
 }
 
-/// Also returns the time that it took the source.
-async fn look(session: &Shared, connection: &mut Connection) -> Result<(Look, Duration)> {
-    let Tenure { slot, walsender, installation, .. } = &session.tenure;
-    let look: Option<(Look, f64)> = connection.json(&session.target.sql(LOOK), &[slot, walsender]).await?;
-    let (mut look, seconds) = look.ok_or_else(|| Error::Unavailable("the walsender is gone".into()))?;
-    if !look.is_judged {
-        look.secret = connection.json(&session.target.sql("SELECT @name@.judge()"), &[]).await?;
+impl Looker<'_> {
+    /// Returns when the source has rested from it.
+    async fn check(&mut self, events: &[SourceEvent]) -> Result<Instant> {
+        loop {
+            let earlier_cost = self.cost;
+            match answered(self.look()).await {
+                Ok(look) => {
+                    // One slow look only shows that it had to wait for a core.
+                    let rest = (self.cost.min(earlier_cost) * RESTS_PER_COST).min(LONGEST_REST);
+                    let is_doubtful =
+                        |event: &_| matches!(event, SourceEvent::Begin(it) if look.may_have_missed(it.xid));
+                    if !events.iter().any(is_doubtful) {
+                        return Ok(Instant::now() + rest);
+                    }
+                    sleep(rest.max(RETRY)).await;
+                }
+                // Such as a `VACUUM FULL` of the catalog.
+                Err(error) if error.is_contention() => sleep(RETRY).await,
+                Err(error) => return Err(error),
+            }
+        }
     }
-    if look.secret != installation.secret {
-        return Err(Error::Unavailable(
-            "a migration changed values, and with no event trigger to say where, every client must refetch"
-                .into(),
-        ));
+
+    async fn look(&mut self) -> Result<Look> {
+        let Shared { target, tenure: Tenure { slot, walsender, installation, .. }, .. } = self.session;
+        let look: Option<(Look, f64)> = self.connection.json(&target.sql(LOOK), &[slot, walsender]).await?;
+        let (mut look, seconds) = look.ok_or_else(|| Error::Unavailable("the walsender is gone".into()))?;
+        self.cost = Duration::try_from_secs_f64(seconds).unwrap_or_default();
+        if !look.is_judged {
+            look.secret = self.connection.json(&target.sql("SELECT @name@.judge()"), &[]).await?;
+        }
+        if look.secret != installation.secret {
+            let why = "a migration changed values, and with no event trigger to say where, every client must refetch";
+            return Err(Error::Unavailable(why.into()));
+        }
+        Ok(look)
     }
-    Ok((look, Duration::try_from_secs_f64(seconds).unwrap_or_default()))
 }

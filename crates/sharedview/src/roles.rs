@@ -66,7 +66,8 @@ pub fn log_config(ServeArguments { limits, .. }: &ServeArguments) -> sv_chain::C
 }
 
 pub fn start_ingest(arguments: &ServeArguments, log: Arc<dyn LogWriter>) -> Result<Arc<Ingester>> {
-    let source = arguments.source.config()?;
+    let source =
+        sv_postgres::Config { batch_interval: arguments.limits.batch_interval, ..arguments.source.config()? };
     let spill_directory = arguments.data_dir.join("spill");
     std::fs::create_dir_all(&spill_directory).context("cannot write to --data-dir")?;
     let config = sv_ingest::Config {

@@ -106,6 +106,20 @@ async fn without_event_triggers_no_client_sees_a_state_with_the_old_values() -> 
 }
 
 #[tokio::test]
+async fn with_the_event_triggers_switched_off_no_client_sees_a_state_with_the_old_values() -> Result<()> {
+    let mut scene = Scene::start(TEAMS).await?;
+    scene.follow(&visible_to(1)).await?;
+    let (source, from) = (scene.postgres.connect().await?, now());
+    source.batch_execute("SET event_triggers = off").await?;
+    for _ in 0..3 {
+        migrate(&source, "ALTER TABLE tasks ALTER priority TYPE int USING priority + 1").await?;
+        scene.commit_for_all("UPDATE tasks SET title = md5(random()::text) WHERE id = 10").await?;
+    }
+    scene.excuse(from, Refetches::All);
+    scene.judge().await.map(drop)
+}
+
+#[tokio::test]
 async fn truncating_an_outer_or_an_inner_table_is_noticed() -> Result<()> {
     disturb(&[
         ("team_projects", "TRUNCATE team_projects; INSERT INTO team_projects VALUES (1, 4)"),
