@@ -6,8 +6,7 @@ cost no refetch. So event triggers write the table's whole new definition into t
 **Only tables that the command touched are described.** Describing all of them would be simpler, but a command holds no lock on the others, and could commit a stale definition after a newer one.
 For the same reason the monitor does not compare definitions itself: it writes what it finds into the log, under a lock, and the decoder compares there.
 
-**Messages are signed**, with a secret and the transaction's id. Any role may call `pg_logical_emit_message`. A secret prefix would do, but other consumers of the log pass messages on, to Kafka for one.
-Rows in a published table would need no signature, but would stop arriving just when someone tampers with the publication.
+**Facts were signed messages at first**, and are now rows. [That, and migrations with the triggers off](trust.md), came later and replaced some of what follows.
 
 **What the tests found.**
 

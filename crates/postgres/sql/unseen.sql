@@ -74,7 +74,8 @@ END $$;
 -- For whoever is about to replace what is remembered, which the gate may not have looked at yet.
 CREATE OR REPLACE FUNCTION @name@.keep_evidence() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  INSERT INTO @name@.lapses (misled) SELECT secret FROM @name@.settings WHERE @name@.is_misled();
+  INSERT INTO @name@.lapses (misled) SELECT secret FROM @name@.settings
+    WHERE @name@.is_misled() AND NOT EXISTS (SELECT FROM @name@.lapses WHERE misled = secret);
 END $$;
 
 -- The members whose storage has been replaced since it was remembered.

@@ -7,7 +7,7 @@ use sv_log::Catalog;
 use sv_testbed::{Postgres, PostgresOptions};
 use tokio::time::{sleep, timeout};
 
-use crate::follower::{Follower, LIMIT, until};
+use crate::follower::{Follower, LIMIT, name, until};
 
 on_each_version!(
     nothing_after_a_change_of_values_is_passed_on,
@@ -15,6 +15,7 @@ on_each_version!(
     a_command_that_waited_behind_it_does_not_hide_it,
     its_own_changes_wait_until_it_is_visible,
     what_fires_no_trigger_or_fires_them_twice_is_not_taken_for_it,
+    commands_and_joins_that_race_are_not_taken_for_it,
     tampering_with_the_publication_of_facts_ends_the_history,
 );
 
@@ -204,6 +205,51 @@ async fn what_fires_no_trigger_or_fires_them_twice_is_not_taken_for_it(
         assert!(!follower.news().await?.contains(&"left".into()), "{sql}");
     }
     Ok(())
+}
+
+async fn commands_and_joins_that_race_are_not_taken_for_it(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options.set("deadlock_timeout", "50ms")).await?;
+    let mut follower = world.follow().await?;
+    let session = follower.opened.session.clone();
+    let repeat = async |sql: &str| {
+        let client = world.postgres.connect().await?;
+        for round in 0..25 {
+            for step in sql.replace('#', &(10 + round).to_string()).split('|') {
+                let outcome = client.batch_execute(&format!("SET search_path = s; {step}")).await;
+                // Deadlocks and serialization failures are the race's own.
+                if let Err(error) = outcome {
+                    assert!(error.code().unwrap().code().starts_with("4"), "{step}: {error:?}");
+                    client.batch_execute("ROLLBACK").await?;
+                }
+                sleep(Duration::from_millis(5)).await;
+            }
+        }
+        anyhow::Ok(())
+    };
+    let commands = futures::future::try_join_all(
+        [
+            "ALTER TABLE t ADD c# int DEFAULT 1 | ALTER TABLE t RENAME c# TO d# | ALTER TABLE t DROP d#",
+            "ALTER TYPE mood ADD VALUE 'v#' | ALTER TYPE mood RENAME VALUE 'v#' TO 'w#'",
+            "ALTER TABLE t ALTER a TYPE int USING # | TRUNCATE t",
+            "CREATE TABLE p# PARTITION OF parted FOR VALUES FROM (#0) TO (#9) | DROP TABLE p#",
+            "ALTER TABLE parted ALTER a TYPE int USING # | ALTER TABLE leaf ALTER a SET DEFAULT #",
+            "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_sleep(0.02); ALTER TABLE narrow ADD c# int; END",
+            "ALTER TABLE narrow REPLICA IDENTITY DEFAULT | INSERT INTO witness DEFAULT VALUES",
+        ]
+        .map(repeat),
+    );
+    let join = async {
+        for table in ["s.t", "s.narrow", "s.parted", "s.witness"].into_iter().cycle() {
+            _ = timeout(Duration::from_millis(200), session.join(name(table))).await;
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::select! {
+        done = commands => drop(done?),
+        () = join => {}
+        reason = follower.end() => panic!("{reason:?}"),
+    }
+    follower.news().await.map(drop)
 }
 
 async fn tampering_with_the_publication_of_facts_ends_the_history(options: PostgresOptions) -> Result<()> {
