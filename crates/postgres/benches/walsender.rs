@@ -91,7 +91,7 @@ async fn join(url: &str, tables: usize) -> Result<Arc<Catalog>> {
     let mut catalog = Catalog::default();
     for name in std::iter::once("tasks".to_owned()).chain((1..tables).map(|index| format!("idle_{index}"))) {
         execute(url, &format!("CREATE TABLE IF NOT EXISTS {name} (LIKE tasks INCLUDING ALL)")).await?;
-        opened.session.join(TableName { schema: "public".into(), name: name.into() }).await?;
+        opened.session.join(TableName { schema: "public".into(), name }).await?;
         let before = catalog.tables.len();
         while catalog.tables.len() == before {
             for event in opened.events.next().await.context("the stream ended")?? {
