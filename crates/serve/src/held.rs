@@ -7,7 +7,7 @@ use sv_log::Position;
 use sv_query::EvalError;
 use sv_views::{Cover, Hold, Reader, UNCOVERED};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::node::turn;
 use crate::state::State;
@@ -79,7 +79,7 @@ impl Subscription {
                 }
             };
             match loads {
-                Some(loads) => loads.await?,
+                Some(loads) => held.renewing_during(loads).await?,
                 None => node.between_transactions().await?,
             }
             // Progress renews the lease.
@@ -98,6 +98,18 @@ impl Subscription {
 }
 
 impl Held<'_> {
+    /// A load may outlast a lease. Losing the hold then would trim the views that were loaded before it, and
+    /// the reader would go round for ever. Views that outgrow their bound still shorten the lease to nothing.
+    async fn renewing_during<T>(&mut self, load: impl Future<Output = T>) -> T {
+        let mut load = std::pin::pin!(load);
+        loop {
+            match timeout(self.subscription.node.config.lease / 4, &mut load).await {
+                Ok(outcome) => return outcome,
+                Err(_) => *self = self.subscription.take_hold(self.hold.position),
+            }
+        }
+    }
+
     /// Time spent in the queue is not the page's, or a crowded node would make pages shorter and so more.
     pub async fn queue_for<'s>(&mut self, turns: &'s Semaphore) -> Result<SemaphorePermit<'s>, Refusal> {
         let permit = turn(turns).await?;
