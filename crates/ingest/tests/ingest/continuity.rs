@@ -202,3 +202,34 @@ async fn a_reader_that_starts_inside_a_transaction_gets_all_of_it_and_the_catalo
     assert_eq!(late.transaction(position).await, reader.transaction(position).await);
     assert_eq!(late.seen().catalog.arrangements.len(), 1);
 }
+
+/// If the saved log passed a restart with no transaction to note it, the next leader would never find it.
+#[tokio::test(start_paused = true)]
+async fn the_log_waits_at_a_restart_until_a_transaction_names_the_new_life() {
+    let (world, first, reader) = World::running(config()).await;
+    world.database.set(|state| state.refuses_commits = true);
+    let last = world.database.restart();
+    sleep(seconds(3)).await;
+    assert_eq!(reader.seen().place.unwrap().1.frontier(), last);
+    drop(first);
+    let (_second, old) = (world.ingester(), reader.seen().catalog.lineage.current());
+    let lineage = reader.transaction(world.database.commit([])).await.catalog.unwrap().lineage.clone();
+    assert!(lineage.includes(old, last) && !lineage.includes(old, Position(last.0 + 1)));
+    assert_eq!(reader.epochs(), 1);
+}
+
+/// It would otherwise wait for the log to come back up to it, which after a long way back takes as long again.
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_is_far_ahead_of_a_restored_log_ends_the_epoch_at_once() {
+    let (world, first, reader) = World::running(config()).await;
+    sleep(seconds(1)).await;
+    let (database, records) = (world.database.state().clone(), world.memory.medium().records.clone());
+    filler(&world, 100);
+    reader.reach(world.database.commit([])).await;
+    drop(first);
+    world.database.restore(database);
+    world.database.restart();
+    world.memory.medium().records = records;
+    let _second = world.ingester();
+    assert_new_epoch(&world, &reader).await;
+}

@@ -72,6 +72,9 @@ pub struct State {
     pub log: Vec<(Position, SourceEvent)>,
     pub head: Position,
     pub slot: Position,
+    /// The last position before each restart that its log shows.
+    pub restarts: Vec<Position>,
+    pub refuses_commits: bool,
     /// The process that has the slot, and which of all the openings that was.
     pub holder: Option<(u64, usize)>,
     /// Processes whose calls hang.
@@ -116,6 +119,16 @@ impl Database {
     /// Goes back to an earlier state, slot and all, and ends every stream.
     pub fn restore(&self, backup: State) {
         self.set(|state| *state = State { calls: std::mem::take(&mut state.calls), holder: None, ..backup });
+    }
+
+    /// Returns the last position of the life that this ends.
+    pub fn restart(&self) -> Position {
+        let last = self.state().head;
+        self.set(|state| {
+            state.restarts.push(last);
+            (state.head, state.holder) = (Position(last.0 + 5), None);
+        });
+        last
     }
 
     pub fn connection(&self, process: u64) -> Arc<dyn Source> {
@@ -223,6 +236,9 @@ impl SourceSession for Session {
 
     async fn emit(&self, fact: Option<Fact>) -> Result<(), IngestError> {
         self.connection.call(if fact.is_some() { "fact" } else { "anchor" }).await;
+        if self.connection.database.state().refuses_commits {
+            return Err(IngestError::Unavailable("the disk is full".into()));
+        }
         self.connection.database.commit(fact.map(SourceEvent::Fact));
         Ok(())
     }
@@ -233,8 +249,10 @@ impl SourceSession for Session {
         Ok(head)
     }
 
-    async fn restarts(&self, _: &sv_ports::Saved) -> Result<Vec<sv_ports::Restart>, IngestError> {
-        Ok(Vec::new())
+    async fn restarts(&self, saved: &Saved) -> Result<Vec<Restart>, IngestError> {
+        let restarts = self.connection.database.state().restarts.clone();
+        let ahead = restarts.into_iter().filter(|last| *last >= saved.checkpoint.position);
+        Ok(ahead.map(|last| Restart { last, birthmark: 0 }).collect())
     }
 
     async fn read(
