@@ -55,10 +55,7 @@ impl Census<'_> {
         let (revision, value) = self.register.read().await?;
         let sealed: Vec<Bytes> = postcard::from_bytes(&value).unwrap_or_default();
         let listed: Vec<_> = sealed.iter().filter_map(|node| self.secret.open(node).ok()).collect();
-        // An empty list may be one that was lost.
-        if !listed.is_empty() {
-            self.roster.expect(&listed);
-        }
+        self.roster.expect(&listed);
         Ok((revision, listed))
     }
 }

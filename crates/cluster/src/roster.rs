@@ -48,6 +48,12 @@ struct State {
     placement: Option<Arc<Placement>>,
 }
 
+impl State {
+    fn has_census(&self) -> bool {
+        self.listed.as_ref().is_some_and(|listed| !listed.is_empty())
+    }
+}
+
 struct Node {
     member: Member,
     /// Or when it was found in the census, if it has not been `met`.
@@ -167,7 +173,8 @@ impl Roster {
     pub(crate) fn expect(&self, census: &[Announcement]) {
         let State { clock, nodes, listed, placement, .. } = &mut *self.state.lock();
         let ids: BTreeSet<_> = census.iter().map(|node| node.id).collect();
-        if listed.as_ref() == Some(&ids) {
+        // An empty list may be one that was lost, so it strikes nobody off.
+        if *listed.get_or_insert_default() == ids || ids.is_empty() {
             return;
         }
         nodes.retain(|id, node| node.met || ids.contains(id));
@@ -180,13 +187,13 @@ impl Roster {
 
     pub(crate) fn has_met_everyone(&self) -> bool {
         let state = self.state.lock();
-        state.listed.is_some() && state.nodes.values().all(|node| node.met)
+        state.has_census() && state.nodes.values().all(|node| node.met)
     }
 
     /// Without the census, only time can show that there is no store node which has not been heard.
     pub(crate) fn knows_everyone(&self) -> bool {
         let state = self.state.lock();
-        state.listed.is_some() || state.clock >= self.patience
+        state.has_census() || state.clock >= self.patience
     }
 
     /// Notes that a call failed, or lost to its hedge.

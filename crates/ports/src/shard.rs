@@ -105,7 +105,7 @@ pub struct CopyStatus {
     pub frontier: Option<(Epoch, Position)>,
     /// The shards that it keeps current.
     pub kept: ShardSet,
-    /// Those of them that have nothing left to copy from a peer.
+    /// Those of them that have nothing left to copy from a peer. None has, until the node has caught up with its peers.
     pub complete: ShardSet,
     /// Every complete shard's history reaches back to here.
     pub since: Position,

@@ -32,6 +32,11 @@ fn by_holder(session: &Session, groups: &[Group]) -> BTreeMap<NodeId, Vec<Group>
 /// Leaves in `groups` those that no peer could give. It waits for any that a peer is reading from the source.
 pub async fn borrow(session: &Arc<Session>, flight: &Flight, groups: &mut Vec<Group>) {
     let (began, patience) = (Instant::now(), session.context.config.fill_timeout);
+    // A node that has just started does not know its peers yet.
+    let unknown = |group: &Group| session.context.peers.holders(Shard::of(group)).is_none();
+    while groups.first().is_some_and(unknown) && began.elapsed() < 2 * PROMPT {
+        sleep(POLL).await;
+    }
     let mut asking = groups.clone();
     while !asking.is_empty() && began.elapsed() < patience {
         let inquire = async |(node, groups): (NodeId, Vec<Group>)| {

@@ -3,20 +3,23 @@
 //! A copy calls itself complete when no peer that it can see has older history, and it may not have seen
 //! them all. So copies keep showing each other what they have, and none is discarded on an announcement alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
 use sv_ports::{NodeId, Shard, ShardSet};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::peer::{Request, ask};
 use super::session::{Lane, Session};
 use crate::replica::Inventory;
 
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
+/// A node that reaches its peers' marks within this long is as good as current.
+const CLOSE_BEHIND: Duration = Duration::from_millis(100);
 
 pub async fn run(session: &Arc<Session>) -> Infallible {
     let shards = &session.context.shards;
@@ -34,6 +37,27 @@ pub async fn run(session: &Arc<Session>) -> Infallible {
         keep(session, kept(session).iter().filter(stays).collect()).await;
         let _ = timeout(COMPARE_EVERY, changed()).await;
     }
+}
+
+/// A node that was away has to replay the log. Until it has, reads and shards should stay with the others.
+pub async fn catch_up(session: &Session) -> Infallible {
+    while !is_current(session).await {
+        sleep(CLOSE_BEHIND).await;
+    }
+    tracing::info!("the store is as far along the log as its peers");
+    session.caught_up.store(true, Relaxed);
+    std::future::pending().await
+}
+
+async fn is_current(session: &Session) -> bool {
+    let holders = kept(session).iter().map(|shard| session.context.peers.holders(shard));
+    let Some(holders) = holders.collect::<Option<Vec<_>>>() else { return false };
+    let nodes: BTreeSet<_> = holders.into_iter().flatten().collect();
+    let inquire = |node| ask::<Inventory>(session, node, Lane::Move, Request::Inventory);
+    let marks =
+        join_all(nodes.into_iter().map(inquire)).await.into_iter().flatten().map(|theirs| theirs.mark);
+    let Some(newest) = marks.max() else { return true };
+    session.reach(newest, CLOSE_BEHIND).await.is_ok()
 }
 
 pub async fn gain(session: &Arc<Session>) {

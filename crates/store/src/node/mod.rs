@@ -11,6 +11,7 @@ mod session;
 mod supervise;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -112,7 +113,10 @@ impl StoreCopy for StoreNode {
         // While its disk is closed it still has its history, and peers must know to wait for that.
         let closed =
             || CopyStatus { kept: self.life.context.shards.get().unwrap_or_default(), ..Default::default() };
-        self.life.current.get().map_or_else(closed, |session| session.replica.status())
+        let Some(session) = self.life.current.get() else { return closed() };
+        let status = session.replica.status();
+        let complete = if session.caught_up.load(Relaxed) { status.complete } else { ShardSet::default() };
+        CopyStatus { complete, ..status }
     }
 
     async fn read_held(&self, read: Read) -> Result<Page, StoreError> {

@@ -2,6 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,8 @@ pub struct Session {
     pub id: [u8; 8],
     pub flights: Flights,
     pub shards_changed: Notify,
+    /// Whether it has replayed what it missed while it was closed.
+    pub caught_up: AtomicBool,
     mark: watch::Sender<Mark>,
     /// Set when the session must end.
     failure: watch::Sender<Option<DiskError>>,
@@ -76,6 +79,7 @@ impl Session {
             id: RandomState::new().hash_one(()).to_le_bytes(),
             flights: Flights::default(),
             shards_changed: Notify::new(),
+            caught_up: AtomicBool::new(false),
             failure: watch::Sender::new(None),
             lanes: Lane::ALL.map(|lane| Arc::new(Semaphore::new(lane.width()))),
         })

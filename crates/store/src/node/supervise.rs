@@ -30,7 +30,10 @@ enum Ending {
 
 pub async fn recover(context: &Context) -> Result<Option<Replica>, DiskError> {
     let (disk, config) = (context.disk.clone(), context.config.clone());
-    context.blocking(move || Replica::recover(disk.open()?, &config)).await
+    let began = Instant::now();
+    let recovered = context.blocking(move || Replica::recover(disk.open()?, &config)).await?;
+    tracing::info!(took = ?began.elapsed(), "the store has opened its disk");
+    Ok(recovered)
 }
 
 async fn create(context: &Context, start: Checkpoint) -> Result<Replica, DiskError> {
@@ -130,6 +133,7 @@ impl Life {
             ending = self.stopped() => ending,
             ending = follow(&session, events) => ending,
             never = handover::run(&session) => match never {},
+            never = handover::catch_up(&session) => match never {},
             never = fill::run(&session) => match never {},
             never = backfill::run(&session) => match never {},
             never = mirror::run(&session) => match never {},
