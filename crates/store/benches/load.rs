@@ -3,6 +3,8 @@
 //! 25,000 single-row updates a second fall on 100,000 Zipf-skewed projects of 100 tasks, in a table with four
 //! arrangements. Every tenth project and assignee is held. It measures the cost of following the log, then
 //! reads beside those writes, then paging through a transaction of a million rows. It needs Linux's `/proc`.
+//!
+//! With `steady` after the seconds, every other one is held, and it shows how those costs change over a long run.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -278,6 +280,32 @@ async fn time_reads(node: &StoreNode, seconds: u64) {
     }
 }
 
+/// The CPU seconds of the tree's own threads, which flush and compact.
+fn tree_seconds() -> f64 {
+    let threads = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+    let is_tree = |thread: &std::fs::DirEntry| {
+        std::fs::read_to_string(thread.path().join("comm")).is_ok_and(|name| name.starts_with("fjall"))
+    };
+    threads.filter(is_tree).map(|it| cpu_seconds(&format!("self/task/{}", it.file_name().display()))).sum()
+}
+
+async fn watch_steady(node: &StoreNode, source: &Arc<Source>, seconds: u64) {
+    const PERIOD: u64 = 20;
+    let measure = || [cpu_seconds("self"), tree_seconds(), proc_number("io", "wchar:")];
+    for second in (PERIOD..=seconds).step_by(PERIOD as usize) {
+        let (before, writer) = (measure(), source.clone());
+        let own = std::thread::spawn(move || writer.write(|due| due.as_secs() < PERIOD)).join().unwrap();
+        let after = measure();
+        let [all, tree, bytes] = [0, 1, 2].map(|index| (after[index] - before[index]) / PERIOD as f64);
+        let (cores, megabytes) = (all - own / PERIOD as f64, bytes / 1e6);
+        let name =
+            format!("{second:>4} s: {cores:.2} cores, {tree:.2} the tree's, {megabytes:>3.0} MB/s; a move:");
+        let project = || (PROJECTS as f64).powf(rand::random()) as u64 / 2 * 2;
+        time(node, &name, 2000, |at| (groups(PROJECT, [project()].into_iter()), Want::Untouched { at }))
+            .await;
+    }
+}
+
 #[tokio::main(worker_threads = 2)]
 async fn main() {
     let seconds: u64 = std::env::args().find_map(|argument| argument.parse().ok()).unwrap_or(60);
@@ -287,12 +315,16 @@ async fn main() {
     let node =
         StoreNode::start(config, disk, source.clone(), source.clone(), Arc::new(NoPeers)).await.unwrap();
     let node = Arc::new(node);
+    let steady = std::env::args().any(|argument| argument == "steady");
     for slot in [PROJECT, ASSIGNEE] {
-        let held = |at| (groups(slot, (0..PROJECTS).step_by(10)), Want::Rows { at });
+        let held = |at| (groups(slot, (0..PROJECTS).step_by(if steady { 2 } else { 10 })), Want::Rows { at });
         read(&node, vec![], Want::Rows { at: Position(1) }).await;
-        time(&node, "fill and read 10,000 groups", 1, held).await;
+        time(&node, "fill and read the held groups", 1, held).await;
     }
     tokio::time::sleep(Duration::from_secs(3)).await;
+    if steady {
+        return watch_steady(&node, &source, seconds).await;
+    }
 
     let measure = || [cpu_seconds("self"), proc_number("io", "wchar:"), node.status().history_bytes as f64];
     let (before, began, writer) = (measure(), Instant::now(), source.clone());
