@@ -6,16 +6,17 @@ mod scaling;
 #[expect(dead_code, reason = "the tests use the rest")]
 mod world;
 
-use std::alloc::System;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
+use cap::Cap;
+use mimalloc::MiMalloc;
 use sv_serve::{Config, Feed, Serve};
 use world::{Values, World, shape};
 
+/// The engine's own. Freeing a batch in a large glibc heap costs more than routing it.
 #[global_allocator]
-static HEAP: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
+static HEAP: Cap<MiMalloc> = Cap::new(MiMalloc, usize::MAX);
 
 const USERS: i64 = 200_000;
 const TASKS: u32 = 0;
@@ -24,8 +25,7 @@ const TEAM_PROJECTS: u32 = 2;
 const MEMBERS: u32 = 3;
 
 fn heap() -> f64 {
-    let stats = HEAP.stats();
-    stats.bytes_allocated as f64 - stats.bytes_deallocated as f64
+    HEAP.allocated() as f64
 }
 
 fn put(table: u32, id: i64, a: i64, b: i64) -> (u32, i64, Option<Values>) {

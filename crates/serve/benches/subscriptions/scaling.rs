@@ -47,10 +47,10 @@ fn thread_time() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
 }
 
-/// The median of five rounds, in nanoseconds a write. `commit` returns how many it made, and is not timed.
+/// The median of fifteen rounds, in nanoseconds a write. `commit` returns how many it made, and is not timed.
 async fn cost(world: &World, serve: &Serve, commit: impl Fn(i64) -> i64) -> u128 {
     let mut rounds = Vec::new();
-    for round in 0..5 {
+    for round in 0..15 {
         let writes = commit(round);
         let (started, last) = (thread_time(), world.0.lock().position);
         serve.reach(Default::default(), last).await.unwrap();
@@ -59,7 +59,7 @@ async fn cost(world: &World, serve: &Serve, commit: impl Fn(i64) -> i64) -> u128
         rounds.push((thread_time() - started).as_nanos() / writes as u128);
     }
     rounds.sort();
-    rounds[2]
+    rounds[7]
 }
 
 /// Inserts and deletes tasks, each with an assignee and a label of its own.
