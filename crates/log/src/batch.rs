@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Epoch, Mark, Position, Row, TableId, Xid};
+use crate::{Catalog, Epoch, Key, KeySpec, Mark, Position, Row, TableId, Xid};
 
 /// What one transaction did to one primary key, with whole rows. If both are there they have the same key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,6 +18,14 @@ pub struct Change {
 impl Change {
     pub fn rows(&self) -> impl Iterator<Item = &Row> + Clone {
         self.old.iter().chain(&self.new)
+    }
+
+    /// Visits the key of the old row, and that of the new one if it differs, as it seldom does.
+    #[inline]
+    pub fn each_key(&self, by: &KeySpec, mut visit: impl FnMut(Key)) {
+        let [old, new] = [&self.old, &self.new].map(|row| Some(by.key(row.as_ref()?)));
+        old.filter(|old| Some(old) != new.as_ref()).map(&mut visit);
+        new.map(visit);
     }
 
     /// Roughly the memory that it takes.

@@ -19,51 +19,61 @@ type Scanned = BTreeMap<PlanId, Vec<Arc<Candidate>>>;
 
 impl State {
     pub fn apply(&mut self, batch: &Batch) {
-        let mut scanned = Scanned::new();
-        for transaction in &batch.transactions {
-            if let Some(catalog) = &transaction.catalog {
+        for transactions in batch.transactions.chunk_by(|_, next| next.catalog.is_none()) {
+            if let Some(catalog) = &transactions[0].catalog {
                 self.migrate(catalog.clone());
             }
             // Views first, so that a row is routed through a value that enters with it.
-            let mut touched = Vec::new();
-            for change in &transaction.changes {
-                self.views.apply(transaction.position, transaction.xid, change, &mut touched);
+            let (mut touches, mut changes) = (Vec::new(), Vec::with_capacity(transactions.len()));
+            for transaction in transactions {
+                let mut touched = Vec::new();
+                for change in &transaction.changes {
+                    self.views.apply(transaction.position, transaction.xid, change, &mut touched);
+                }
+                let is_split_at = |mark: Mark| !mark.is_whole() && mark.position == transaction.position;
+                if is_split_at(batch.from) || is_split_at(batch.to) || touched.len() > TOUCH_LIMIT {
+                    self.cut_loose_from(transaction, &touched);
+                } else {
+                    touches.extend(touched.into_iter().map(|touch| (transaction, touch)));
+                    changes.extend(transaction.changes.iter().map(|change| (transaction, change)));
+                }
+                if !is_split_at(batch.to) {
+                    self.committed.note(transaction.xid, transaction.position);
+                }
             }
-            let is_split_at = |mark: Mark| !mark.is_whole() && mark.position == transaction.position;
-            if is_split_at(batch.from) || is_split_at(batch.to) || touched.len() > TOUCH_LIMIT {
-                self.cut_loose_from(transaction, &touched);
-            } else {
-                touched.iter().for_each(|change| self.route_touch(transaction, change, &mut scanned));
-                transaction
-                    .changes
-                    .iter()
-                    .for_each(|change| self.route_change(transaction, change, &mut scanned));
-            }
-            if !is_split_at(batch.to) {
-                self.committed.note(transaction.xid, transaction.position);
-            }
+            self.route(&touches, &changes);
         }
-        scanned.into_iter().for_each(|(plan, changes)| self.post_scanned(plan, changes));
         self.delays.arrived(batch);
         self.views.advance(batch.to.frontier());
         self.mid_transaction = !batch.to.is_whole();
     }
 
-    fn route_change(&mut self, transaction: &Transaction, change: &Change, scanned: &mut Scanned) {
+    /// Posts in log order, each transaction's touches before its changes.
+    fn route(&mut self, touches: &[(&Transaction, ViewChange)], changes: &[(&Transaction, &Change)]) {
+        let (mut touches, mut scanned) = (touches.iter().peekable(), Scanned::new());
+        for (number, plan) in self.routing.sift(&self.views, changes.iter().map(|(_, change)| *change)) {
+            let (transaction, change) = changes[number];
+            while let Some((of, touch)) = touches.next_if(|(of, _)| of.position <= transaction.position) {
+                self.route_touch(of, touch, &mut scanned);
+            }
+            self.route_change(transaction, change, plan, &mut scanned);
+        }
+        touches.for_each(|(of, touch)| self.route_touch(of, touch, &mut scanned));
+        scanned.into_iter().for_each(|(plan, changes)| self.post_scanned(plan, changes));
+    }
+
+    fn route_change(&mut self, of: &Transaction, change: &Change, plan: PlanId, scanned: &mut Scanned) {
         let candidate = || {
             let [old, new] = [&change.old, &change.new].map(|row| row.as_ref().map(Row::detached));
-            Candidate::new(transaction.position, transaction.xid, old, new)
+            Candidate::new(of.position, of.xid, old, new)
         };
-        for plan in self.routing.plans_for(change) {
-            if self.routing.plan(plan).is_some_and(|plan| plan.is_scan()) {
-                scanned.entry(plan).or_default().push(candidate());
-                continue;
-            }
-            let found = self.routing.route_change(&self.views, plan, change);
-            if !found.is_empty() {
-                let pending = Pending::Changed(candidate());
-                found.into_iter().for_each(|id| self.post(id, &pending));
-            }
+        if self.routing.plan(plan).is_some_and(|plan| plan.is_scan()) {
+            return scanned.entry(plan).or_default().push(candidate());
+        }
+        let found = self.routing.route_change(&self.views, plan, change);
+        if !found.is_empty() {
+            let pending = Pending::Changed(candidate());
+            found.into_iter().for_each(|id| self.post(id, &pending));
         }
     }
 

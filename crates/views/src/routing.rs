@@ -7,7 +7,6 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use slotmap::SlotMap;
-use smallvec::SmallVec;
 use sv_log::{Change, Key, KeySpec, Row, TableId};
 use sv_query::{Digest, Keys, Params, Plan, SelectId};
 
@@ -111,15 +110,31 @@ impl Routing {
         }
     }
 
-    /// The plans that a change may concern, each once.
-    pub fn plans_for(&self, change: &Change) -> SmallVec<[PlanId; 16]> {
-        let mut found = SmallVec::new();
-        for (by, plans) in self.by_group.get(&change.table).into_iter().flatten() {
-            change.rows().for_each(|row| found.extend(plans.get(&by.key(row))));
+    /// Each change, by its number, with each plan that it may concern, in order. Nearly all concern none.
+    /// It goes an index at a time: lookups that follow one another closely wait for memory together, so
+    /// they cost about the same when an index has outgrown the processor's cache.
+    pub fn sift<'c>(
+        &self,
+        views: &Views,
+        changes: impl Iterator<Item = &'c Change> + Clone,
+    ) -> Vec<(usize, PlanId)> {
+        let mut tables: Vec<TableId> = changes.clone().map(|change| change.table).collect();
+        tables.sort_unstable();
+        tables.dedup();
+        let mut found = Vec::new();
+        for table in tables {
+            let changes: Vec<_> = changes.clone().enumerate().filter(|(_, it)| it.table == table).collect();
+            for (by, plans) in self.by_group.get(&table).into_iter().flatten() {
+                for (number, key) in plans.among(&keys_of(&changes, by)) {
+                    found.extend(plans.get(key).map(|plan| (number, plan)));
+                }
+            }
+            for &id in self.by_table.get(&table).into_iter().flatten() {
+                self.plans[id].sift(views, &changes, |number| found.push((number, id)));
+            }
         }
         found.sort_unstable();
         found.dedup();
-        found.extend(self.by_table.get(&change.table).into_iter().flatten().copied());
         found
     }
 
@@ -171,22 +186,17 @@ impl Routing {
         }
     }
 
-    /// The plan's subscriptions that a change may concern, perhaps more than once. It is called for every
-    /// write, and allocates nothing for one that concerns nobody.
+    /// The plan's subscriptions that a change may concern, perhaps more than once.
     pub fn route_change(&self, views: &Views, id: PlanId, change: &Change) -> Vec<SubscriptionId> {
         let mut found = Vec::new();
         let Some(routes) = self.plans.get(id) else { return found };
         for (path, outer) in routes.plan.paths(Plan::OUTER) {
-            let mut last = None;
-            // An update usually leaves its key alone.
-            for key in change.rows().map(|row| outer.index.by.key(row)) {
-                if last.as_ref() != Some(&key) {
-                    let _ = routes.walk(views, path, last.insert(key), &mut |subscription| {
-                        found.push(subscription);
-                        ControlFlow::Continue(())
-                    });
-                }
-            }
+            change.each_key(&outer.index.by, |key| {
+                let _ = routes.walk(views, path, &key, &mut |subscription| {
+                    found.push(subscription);
+                    ControlFlow::Continue(())
+                });
+            });
         }
         found
     }
@@ -237,7 +247,31 @@ fn forget<K: Eq + std::hash::Hash + Copy, T>(map: &mut Map<K, Vec<T>>, key: K, g
     }
 }
 
+fn keys_of(changes: &[(usize, &Change)], by: &KeySpec) -> Vec<(usize, Key)> {
+    let mut keys = Vec::with_capacity(changes.len());
+    for (number, change) in changes {
+        change.each_key(by, |key| keys.push((*number, key)));
+    }
+    keys
+}
+
 impl Routes {
+    /// Finds the changes for which the walk gets past its first step.
+    fn sift(&self, views: &Views, changes: &[(usize, &Change)], mut found: impl FnMut(usize)) {
+        for (path, outer) in self.plan.paths(Plan::OUTER) {
+            let keys = keys_of(changes, &outer.index.by);
+            match outer.keys {
+                Keys::Constant(_) => {
+                    self.by_key[path.select][path.path].among(&keys).for_each(|(number, _)| found(number))
+                }
+                Keys::Values(child) => self.plan.paths(child).for_each(|(inner, _)| {
+                    let holders = &views.families[self.plan.family(inner)].holders;
+                    holders.among(&keys).for_each(|(number, _)| found(number))
+                }),
+            }
+        }
+    }
+
     /// A key that names one of the subscription's own groups comes with its columns.
     fn each_key(
         &mut self,

@@ -54,6 +54,11 @@ impl<T: Copy + Eq + Hash> Index<T> {
         self.get(key).size_hint().0
     }
 
+    /// The keys that have members, with their numbers.
+    pub fn among<'k>(&self, keys: &'k [(usize, Key)]) -> impl Iterator<Item = (usize, &'k Key)> {
+        keys.iter().filter(|(_, key)| self.0.get(key).is_some()).map(|(number, key)| (*number, key))
+    }
+
     pub fn get(&self, key: &Key) -> impl Iterator<Item = T> + use<'_, T> {
         let (few, many) = match self.0.get(key) {
             Some(Members::Few(few)) => (&few[..], Default::default()),
