@@ -1,11 +1,12 @@
 //! What the log carries: netted transactions, cut into batches that chain by position.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Epoch, Key, KeySpec, Mark, Position, Row, TableId, Xid};
+use crate::{Catalog, Epoch, KeySpec, Mark, Position, Row, TableId, Xid};
 
 /// What one transaction did to one primary key, with whole rows. If both are there they have the same key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,12 +21,12 @@ impl Change {
         self.old.iter().chain(&self.new)
     }
 
-    /// Visits the key of the old row, and that of the new one if it differs, as it seldom does.
+    /// The [encoded](KeySpec::encoded_key) key of the old row, and that of the new one if it differs.
     #[inline]
-    pub fn each_key(&self, by: &KeySpec, mut visit: impl FnMut(Key)) {
-        let [old, new] = [&self.old, &self.new].map(|row| Some(by.key(row.as_ref()?)));
-        old.filter(|old| Some(old) != new.as_ref()).map(&mut visit);
-        new.map(visit);
+    pub fn keys(&self, by: &KeySpec) -> impl Iterator<Item = Cow<'_, [u8]>> + use<'_> {
+        let old = self.old.as_ref().map(|row| by.encoded_key(row));
+        let new = self.new.as_ref().map(|row| by.encoded_key(row));
+        old.filter(|old| Some(old) != new.as_ref()).into_iter().chain(new)
     }
 
     /// Roughly the memory that it takes.
@@ -82,6 +83,11 @@ const MAX_EXPANSION: usize = 255;
 const TRUSTED_COUNT: usize = 1024;
 
 impl Batch {
+    /// Its transactions, in stretches of which only the first may change the catalog.
+    pub fn by_catalog(&self) -> impl Iterator<Item = &[Transaction]> {
+        self.transactions.chunk_by(|_, next| next.catalog.is_none())
+    }
+
     /// The part after `mark`, which must lie in `from..=to`. Two ingesters may cut batches differently.
     pub fn after(&self, mark: Mark) -> Batch {
         let mut transactions = Vec::new();

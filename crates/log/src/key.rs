@@ -1,5 +1,6 @@
 //! Keys: some columns of a row, written so that values equal in Postgres are equal as bytes.
 
+use std::borrow::{Borrow, Cow};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -78,6 +79,13 @@ impl Clone for Key {
     }
 }
 
+impl Borrow<[u8]> for Key {
+    #[inline]
+    fn borrow(&self) -> &[u8] {
+        &self.0
+    }
+}
+
 impl fmt::Debug for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.cells().fmt(f)
@@ -96,11 +104,19 @@ impl KeySpec {
 
     #[inline]
     pub fn key(&self, row: &Row) -> Key {
-        // Routing does this several times for every write, nearly always on one plain column.
         if let [(slot, KeyForm::Verbatim)] = self.0[..] {
             return Key::from_encoded(row.encoded_cell(slot));
         }
         Key::new(self.0.iter().map(|(slot, form)| row.cell(*slot).map(|text| form.canonical(text))))
+    }
+
+    /// For looking a key up. Every node does that several times for every write, nearly always on one plain column.
+    #[inline]
+    pub fn encoded_key<'r>(&self, row: &'r Row) -> Cow<'r, [u8]> {
+        match self.0[..] {
+            [(slot, KeyForm::Verbatim)] => row.encoded_cell(slot).into(),
+            _ => self.key(row).encoded().to_vec().into(),
+        }
     }
 }
 

@@ -19,7 +19,7 @@ type Scanned = BTreeMap<PlanId, Vec<Arc<Candidate>>>;
 
 impl State {
     pub fn apply(&mut self, batch: &Batch) {
-        for transactions in batch.transactions.chunk_by(|_, next| next.catalog.is_none()) {
+        for transactions in batch.by_catalog() {
             if let Some(catalog) = &transactions[0].catalog {
                 self.migrate(catalog.clone());
             }

@@ -24,17 +24,17 @@ impl<V> Default for KeyMap<V> {
 }
 
 impl<V> KeyMap<V> {
-    fn part(&self, key: &Key) -> usize {
+    fn part(&self, key: &[u8]) -> usize {
         // With the parts' own seed, all the keys of one would want the same few places in it.
         if self.0.len() == 1 { 0 } else { FixedState::with_seed(1).hash_one(key) as usize % PARTS }
     }
 
-    pub fn get(&self, key: &Key) -> Option<&V> {
+    pub fn get(&self, key: &[u8]) -> Option<&V> {
         self.0[self.part(key)].get(key)
     }
 
     pub fn get_mut(&mut self, key: &Key) -> Option<&mut V> {
-        let part = self.part(key);
+        let part = self.part(key.encoded());
         self.0[part].get_mut(key)
     }
 
@@ -44,12 +44,12 @@ impl<V> KeyMap<V> {
             self.0.resize_with(PARTS, Map::default);
             whole.into_iter().for_each(|(key, value)| _ = self.entry(key).or_insert(value));
         }
-        let part = self.part(&key);
+        let part = self.part(key.encoded());
         self.0[part].entry(key)
     }
 
     pub fn remove(&mut self, key: &Key) {
-        let part = self.part(key);
+        let part = self.part(key.encoded());
         self.0[part].remove(key);
     }
 
@@ -76,7 +76,7 @@ mod tests {
         let (mut map, numbers) = (KeyMap::default(), 0..SPLIT_AT + 10);
         numbers.clone().for_each(|number| _ = map.entry(key(number)).or_insert(number));
         assert_eq!((map.0.len(), map.iter().count()), (PARTS, numbers.len()));
-        assert!(numbers.clone().all(|number| map.get(&key(number)) == Some(&number)));
+        assert!(numbers.clone().all(|number| map.get(key(number).encoded()) == Some(&number)));
         numbers.for_each(|number| map.remove(&key(number)));
         assert!(map.is_empty());
     }

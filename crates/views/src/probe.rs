@@ -80,7 +80,7 @@ impl Probe<'_> {
 
     /// Whether the path's view of `key` holds the value.
     fn holds(&self, path: PathId, key: &Key, value: &Key) -> Result<bool, EvalError> {
-        let supports = self.reader.view(path, key, self.position)?.values.get(value);
+        let supports = self.reader.view(path, key, self.position)?.values.get(value.encoded());
         supports.map_or(Ok(false), |supports| self.supported(path.select, supports))
     }
 
@@ -99,7 +99,7 @@ impl Probe<'_> {
         {
             return any(params.keys(constant), |key| self.holds(path, key, value));
         }
-        let holders = views.families[plan.family(path)].holders.get(value);
+        let holders = views.families[plan.family(path)].holders.get(value.encoded());
         let mut budget = holders.size_hint().0;
         if budget > FEW {
             let mut found = false;

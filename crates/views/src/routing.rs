@@ -2,7 +2,9 @@
 //!
 //! It may over-deliver, since it ignores positions and filters. It never misses a covered subscription.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::hash::Hash;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -125,12 +127,13 @@ impl Routing {
         for table in tables {
             let changes: Vec<_> = changes.clone().enumerate().filter(|(_, it)| it.table == table).collect();
             for (by, plans) in self.by_group.get(&table).into_iter().flatten() {
-                for (number, key) in plans.among(&keys_of(&changes, by)) {
-                    found.extend(plans.get(key).map(|plan| (number, plan)));
+                for (number, key) in keys_in(plans, &changes, by) {
+                    found.extend(plans.get(&key).map(|plan| (number, plan)));
                 }
             }
             for &id in self.by_table.get(&table).into_iter().flatten() {
-                self.plans[id].sift(views, &changes, |number| found.push((number, id)));
+                found
+                    .extend(self.plans[id].sift(views, &changes).into_iter().map(|(number, _)| (number, id)));
             }
         }
         found.sort_unstable();
@@ -173,10 +176,11 @@ impl Routing {
         keys.dedup();
         match routes.keys(path) {
             Keys::Constant(_) => {
-                keys.iter().flat_map(|key| routes.by_key[path.select][path.path].get(key)).collect()
+                keys.iter().flat_map(|key| routes.by_key[path.select][path.path].get(key.encoded())).collect()
             }
             Keys::Values(child) => {
-                let behind = |inner| keys.iter().flat_map(|key| routes.holders(views, inner, key)).collect();
+                let behind =
+                    |inner| keys.iter().flat_map(|key| routes.holders(views, inner, key.encoded())).collect();
                 routes
                     .plan
                     .paths(child)
@@ -191,12 +195,12 @@ impl Routing {
         let mut found = Vec::new();
         let Some(routes) = self.plans.get(id) else { return found };
         for (path, outer) in routes.plan.paths(Plan::OUTER) {
-            change.each_key(&outer.index.by, |key| {
+            for key in change.keys(&outer.index.by) {
                 let _ = routes.walk(views, path, &key, &mut |subscription| {
                     found.push(subscription);
                     ControlFlow::Continue(())
                 });
-            });
+            }
         }
         found
     }
@@ -212,7 +216,7 @@ impl Routing {
     ) -> Vec<SubscriptionId> {
         let mut found = Vec::new();
         if let Some(routes) = self.plans.get(id) {
-            let _ = routes.walk(views, path, key, &mut |subscription| {
+            let _ = routes.walk(views, path, key.encoded(), &mut |subscription| {
                 found.push(subscription);
                 if found.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
             });
@@ -227,7 +231,9 @@ impl Routing {
             let Some(id) = views.rota.pop_front() else { break };
             let Some(view) = views.views.get(id) else { continue };
             let reaches = |&(plan, path): &(PlanId, PathId)| {
-                self.plans[plan].walk(views, path, &view.key, &mut |_| ControlFlow::Break(())).is_break()
+                self.plans[plan]
+                    .walk(views, path, view.key.encoded(), &mut |_| ControlFlow::Break(()))
+                    .is_break()
             };
             if self.by_family.get(&view.family).is_some_and(|users| users.iter().any(reaches)) {
                 views.rota.push_back(id);
@@ -238,7 +244,7 @@ impl Routing {
     }
 }
 
-fn forget<K: Eq + std::hash::Hash + Copy, T>(map: &mut Map<K, Vec<T>>, key: K, gone: impl Fn(&T) -> bool) {
+fn forget<K: Eq + Hash + Copy, T>(map: &mut Map<K, Vec<T>>, key: K, gone: impl Fn(&T) -> bool) {
     if let Some(members) = map.get_mut(&key) {
         members.retain(|member| !gone(member));
         if members.is_empty() {
@@ -247,29 +253,36 @@ fn forget<K: Eq + std::hash::Hash + Copy, T>(map: &mut Map<K, Vec<T>>, key: K, g
     }
 }
 
-fn keys_of(changes: &[(usize, &Change)], by: &KeySpec) -> Vec<(usize, Key)> {
+type NumberedKeys<'c> = Vec<(usize, Cow<'c, [u8]>)>;
+
+/// Those of the changes' keys that the index has. They are all made first, so that nothing comes between the lookups.
+fn keys_in<'c, T: Copy + Eq + Hash>(
+    index: &Index<T>,
+    changes: &[(usize, &'c Change)],
+    by: &KeySpec,
+) -> NumberedKeys<'c> {
     let mut keys = Vec::with_capacity(changes.len());
     for (number, change) in changes {
-        change.each_key(by, |key| keys.push((*number, key)));
+        change.keys(by).for_each(|key| keys.push((*number, key)));
     }
+    keys.retain(|(_, key)| index.has(key));
     keys
 }
 
 impl Routes {
-    /// Finds the changes for which the walk gets past its first step.
-    fn sift(&self, views: &Views, changes: &[(usize, &Change)], mut found: impl FnMut(usize)) {
+    /// The keys from which the walk gets past its first step.
+    fn sift<'c>(&self, views: &Views, changes: &[(usize, &'c Change)]) -> NumberedKeys<'c> {
+        let mut found = Vec::new();
         for (path, outer) in self.plan.paths(Plan::OUTER) {
-            let keys = keys_of(changes, &outer.index.by);
+            let by = &outer.index.by;
             match outer.keys {
-                Keys::Constant(_) => {
-                    self.by_key[path.select][path.path].among(&keys).for_each(|(number, _)| found(number))
-                }
+                Keys::Constant(_) => found.extend(keys_in(&self.by_key[path.select][path.path], changes, by)),
                 Keys::Values(child) => self.plan.paths(child).for_each(|(inner, _)| {
-                    let holders = &views.families[self.plan.family(inner)].holders;
-                    holders.among(&keys).for_each(|(number, _)| found(number))
+                    found.extend(keys_in(&views.families[self.plan.family(inner)].holders, changes, by))
                 }),
             }
         }
+        found
     }
 
     /// A key that names one of the subscription's own groups comes with its columns.
@@ -298,17 +311,18 @@ impl Routes {
         &self,
         views: &'v Views,
         path: PathId,
-        value: &Key,
+        value: &[u8],
     ) -> impl Iterator<Item = &'v Key> + use<'v> {
         let holders = views.families[self.plan.family(path)].holders.get(value);
         holders.filter_map(|id| views.views.get(id)).map(|view| &view.key)
     }
 
-    fn walk(&self, views: &Views, path: PathId, key: &Key, visit: Visit<'_>) -> ControlFlow<()> {
+    fn walk(&self, views: &Views, path: PathId, key: &[u8], visit: Visit<'_>) -> ControlFlow<()> {
         match self.keys(path) {
             Keys::Constant(_) => self.by_key[path.select][path.path].get(key).try_for_each(visit),
             Keys::Values(child) => self.plan.paths(child).try_for_each(|(inner, _)| {
-                self.holders(views, inner, key).try_for_each(|key| self.walk(views, inner, key, visit))
+                self.holders(views, inner, key)
+                    .try_for_each(|key| self.walk(views, inner, key.encoded(), visit))
             }),
         }
     }

@@ -51,15 +51,15 @@ impl<T: Copy + Eq + Hash> Index<T> {
     }
 
     pub fn count(&self, key: &Key) -> usize {
-        self.get(key).size_hint().0
+        self.get(key.encoded()).size_hint().0
     }
 
-    /// The keys that have members, with their numbers.
-    pub fn among<'k>(&self, keys: &'k [(usize, Key)]) -> impl Iterator<Item = (usize, &'k Key)> {
-        keys.iter().filter(|(_, key)| self.0.get(key).is_some()).map(|(number, key)| (*number, key))
+    #[inline]
+    pub fn has(&self, key: &[u8]) -> bool {
+        self.0.get(key).is_some()
     }
 
-    pub fn get(&self, key: &Key) -> impl Iterator<Item = T> + use<'_, T> {
+    pub fn get(&self, key: &[u8]) -> impl Iterator<Item = T> + use<'_, T> {
         let (few, many) = match self.0.get(key) {
             Some(Members::Few(few)) => (&few[..], Default::default()),
             Some(Members::Many(many)) => (&[][..], many.iter()),

@@ -109,10 +109,9 @@ impl Views {
     pub fn apply(&mut self, position: Position, xid: Xid, change: &Change, changed: &mut Vec<ViewChange>) {
         for &family_id in self.by_table.get(&change.table).into_iter().flatten() {
             let family = &mut self.families[family_id];
-            let key_of = |row: &Option<Row>| row.as_ref().map(|row| family.path().index.by.key(row));
-            let (old_key, new_key) = (key_of(&change.old), key_of(&change.new));
-            for key in old_key.iter().chain(new_key.iter().filter(|new| old_key.as_ref() != Some(new))) {
-                let Some(&id) = family.views.get(key) else { continue };
+            for key in change.keys(&family.path().index.by) {
+                let Some(&id) = family.views.get(&*key) else { continue };
+                let key = &Key::from_encoded(&key);
                 let view = &mut self.views[id];
                 self.value_bytes -= view.bytes;
                 for (support, delta) in family.deltas(key, change.old.as_ref(), change.new.as_ref()) {
