@@ -64,8 +64,8 @@ impl Machine {
             store = Some(Arc::new(started.await.expect("only an operator's mistake stops a store")));
         }
         let serve = self.serves.then(|| {
-            let hot = Arc::new(HotGroups::start(cluster.clone(), &*log, sized(random, 8, 20)));
-            Serve::start(serve_config(random, retention), log.clone(), hot, cluster)
+            let hot = HotGroups::new(cluster.clone(), log.clone(), sized(random, 8, 20));
+            Serve::start(serve_config(random, retention), hot.clone(), hot, cluster)
         });
         let copy = store.clone().map(|store| store as Arc<dyn StoreCopy>);
         let node = Arc::new(Node::new(self.id, self.number.to_string(), ingester, copy, roster.clone()));

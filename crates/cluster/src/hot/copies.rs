@@ -1,10 +1,11 @@
 //! All of a node's copies of hot groups: following the log, and staying within the bound.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_log::{ArrangementId, Catalog, Epoch, Group, Key, Mark, Position, Row, Transaction};
+use foldhash::fast::FixedState;
+use sv_log::{ArrangementId, Catalog, Epoch, Group, Key, Mark, Row, Transaction};
 use sv_ports::{LogEvent, Page, Read, Want};
 use tokio::time::Instant;
 
@@ -21,7 +22,7 @@ pub(super) struct Copies {
     /// Never less than what the copies take, and exact after tidying.
     bytes: usize,
     log: Option<(Epoch, Mark, Arc<Catalog>)>,
-    arrangements: BTreeMap<ArrangementId, BTreeMap<Key, GroupCopy>>,
+    arrangements: BTreeMap<ArrangementId, HashMap<Key, GroupCopy, FixedState>>,
     loading: usize,
     tidied: Instant,
 }
@@ -76,8 +77,7 @@ impl Copies {
         wants_more
     }
 
-    /// Returns the frontier.
-    pub fn apply(&mut self, event: &LogEvent) -> Position {
+    pub fn apply(&mut self, event: &LogEvent) {
         let mark = match event {
             LogEvent::Start(checkpoint) => {
                 self.arrangements.clear();
@@ -86,7 +86,7 @@ impl Copies {
                 Mark::whole(checkpoint.position)
             }
             LogEvent::Batch(batch) => {
-                batch.transactions.iter().for_each(|transaction| self.note(transaction));
+                batch.by_catalog().for_each(|transactions| self.note(transactions));
                 batch.to
             }
         };
@@ -94,12 +94,11 @@ impl Copies {
             *reached = mark;
         }
         self.tidy();
-        mark.frontier()
     }
 
-    fn note(&mut self, transaction: &Transaction) {
+    fn note(&mut self, transactions: &[Transaction]) {
         let Some((_, _, catalog)) = &mut self.log else { return };
-        if let Some(new) = &transaction.catalog {
+        if let Some(new) = &transactions[0].catalog {
             // Rather than judge what a migration means for a copy, load it again.
             let facts = |catalog: &'_ Catalog, id: &ArrangementId| {
                 let (arrangement, start) = catalog.arrangements.get(id)?;
@@ -110,13 +109,12 @@ impl Copies {
         }
         for (id, copies) in &mut self.arrangements {
             let Some((arrangement, _)) = catalog.arrangements.get(id) else { continue };
-            for change in transaction.changes.iter().filter(|change| change.table == arrangement.table) {
-                let [old, new] =
-                    [&change.old, &change.new].map(|row| Some(arrangement.by.key(row.as_ref()?)));
-                let left = old.filter(|old| Some(old) != new.as_ref());
-                for key in left.iter().chain(&new) {
-                    if let Some(copy) = copies.get_mut(key).filter(|copy| copy.phase != Phase::TooLarge) {
-                        self.bytes += copy.note(transaction, change);
+            for transaction in transactions {
+                for change in transaction.changes.iter().filter(|change| change.table == arrangement.table) {
+                    for key in change.keys(&arrangement.by) {
+                        if let Some(copy) = copies.get_mut(&*key).filter(|it| it.phase != Phase::TooLarge) {
+                            self.bytes += copy.note(transaction, change);
+                        }
                     }
                 }
             }

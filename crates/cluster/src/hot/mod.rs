@@ -5,7 +5,8 @@ mod copies;
 mod group;
 
 use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -14,8 +15,8 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use sv_log::{Epoch, Group, Life, Position};
-use sv_ports::{Log, LogEvent, Page, Priority, Read, Store, StoreError, Want, watch};
-use tokio::time::{Instant, timeout};
+use sv_ports::{Log, LogError, LogEvent, Page, Place, Priority, Read, Store, StoreError, Want};
+use tokio::time::Instant;
 
 use crate::merge::{Part, merge, narrow};
 use copies::Copies;
@@ -27,17 +28,17 @@ const PERIOD: Duration = Duration::from_secs(10);
 const COUNTED_BYTES: usize = 4 << 20;
 /// A read of more groups than this is not counted, since it would flush the counts.
 const COUNTED_PER_READ: usize = 1024;
-/// The reader follows the same log as the copies, so it can be a moment ahead of them.
-const CATCH_UP: Duration = Duration::from_millis(20);
 const LOAD_PAGE_BYTES: usize = 1 << 20;
 const CONCURRENT_LOADS: usize = 8;
 
-/// A [`Store`] that gives exactly the answers of the one behind it.
+/// A [`Store`] and a [`Log`] that give exactly the answers of those behind it. The copies are fed by what the
+/// log's first follower takes, so they are never behind that follower, and need no task to be woken for each batch.
 pub struct HotGroups {
     inner: Arc<dyn Store>,
+    log: Arc<dyn Log>,
+    is_followed: AtomicBool,
     copies: Arc<Mutex<Copies>>,
     counts: Mutex<Counts>,
-    frontier: watch::Receiver<Position>,
 }
 
 struct Counts {
@@ -47,13 +48,10 @@ struct Counts {
 }
 
 impl HotGroups {
-    /// The task that follows the log ends when the result is dropped.
-    pub fn start(inner: Arc<dyn Store>, log: &dyn Log, limit_bytes: usize) -> HotGroups {
+    pub fn new(inner: Arc<dyn Store>, log: Arc<dyn Log>, limit_bytes: usize) -> Arc<HotGroups> {
         let copies = Arc::new(Mutex::new(Copies::new(limit_bytes)));
-        let (reached, frontier) = watch::channel(Position::default());
-        tokio::spawn(follow(log.follow(None), Arc::downgrade(&copies), reached));
         let counts = Mutex::new(Counts { reads: Default::default(), bytes: 0, began: Instant::now() });
-        HotGroups { inner, copies, counts, frontier }
+        Arc::new(HotGroups { inner, log, is_followed: AtomicBool::new(false), copies, counts })
     }
 
     fn count(&self, read: &Read) {
@@ -88,8 +86,6 @@ impl Store for HotGroups {
             self.count(&read);
             return self.inner.read(read).await;
         }
-        let (_, at) = read.want.span();
-        timeout(CATCH_UP, self.frontier.clone().wait_for(|frontier| *frontier >= at)).await.ok();
         let (near, far) = self.copies.lock().read(&read);
         metrics::counter!("sharedview_hot_group_reads_total").increment(near.groups.len() as u64);
         let mut parts = vec![near];
@@ -102,15 +98,18 @@ impl Store for HotGroups {
     }
 }
 
-async fn follow(
-    mut log: BoxStream<'static, LogEvent>,
-    copies: Weak<Mutex<Copies>>,
-    reached: watch::Sender<Position>,
-) {
-    while let Some(event) = log.next().await {
-        let Some(copies) = copies.upgrade() else { return };
-        let frontier = copies.lock().apply(&event);
-        reached.send_replace(frontier);
+#[async_trait]
+impl Log for HotGroups {
+    fn follow(&self, from: Option<Place>) -> BoxStream<'static, LogEvent> {
+        let (events, copies) = (self.log.follow(from), self.copies.clone());
+        if self.is_followed.swap(true, Ordering::Relaxed) {
+            return events;
+        }
+        events.inspect(move |event| copies.lock().apply(event)).boxed()
+    }
+
+    async fn current_epoch(&self) -> Result<Option<Epoch>, LogError> {
+        self.log.current_epoch().await
     }
 }
 

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -33,7 +33,8 @@ impl Log for Feed {
 struct Fixture {
     history: Arc<Mutex<History>>,
     store: Arc<ModelCopy>,
-    hot: HotGroups,
+    hot: Arc<HotGroups>,
+    followed: BoxStream<'static, LogEvent>,
     log: UnboundedSender<LogEvent>,
     mark: Mark,
 }
@@ -45,8 +46,8 @@ impl Fixture {
         store.state.lock().complete = ShardSet::ALL;
         let checkpoint = Checkpoint { epoch: Epoch::default(), position, catalog: catalog(position) };
         log.unbounded_send(LogEvent::Start(checkpoint)).unwrap();
-        let hot = HotGroups::start(store.clone(), &Feed(Mutex::new(Some(events))), limit_bytes);
-        Fixture { history, store, hot, log, mark: Mark::whole(position) }
+        let hot = HotGroups::new(store.clone(), Arc::new(Feed(Mutex::new(Some(events)))), limit_bytes);
+        Fixture { history, store, followed: hot.follow(None), hot, log, mark: Mark::whole(position) }
     }
 
     fn publish(&mut self, transaction: Transaction, changes: u32) {
@@ -54,6 +55,7 @@ impl Fixture {
         let from = std::mem::replace(&mut self.mark, to);
         let batch = Batch { epoch: Epoch::default(), from, to, transactions: vec![transaction] };
         self.log.unbounded_send(LogEvent::Batch(Arc::new(batch))).unwrap();
+        while self.followed.next().now_or_never().is_some() {}
     }
 
     async fn check(&self, random: &mut StdRng, oldest: Position) {
@@ -61,7 +63,7 @@ impl Fixture {
         let reach = [0, 30, 3000][random.random_range(0..3)];
         let oldest = Position(self.history.lock().head().0.saturating_sub(reach)).max(oldest);
         let read = self.history.lock().random_read(random, oldest);
-        History::check(&self.history, &self.hot, read).await;
+        History::check(&self.history, &*self.hot, read).await;
     }
 }
 
@@ -96,7 +98,7 @@ async fn a_group_that_everyone_reads_stays_current_without_the_store() {
             let transaction = fixture.history.lock().commit(random);
             let read = read_of(groups([0]), Want::Rows { at: transaction.position });
             fixture.publish(transaction, u32::MAX);
-            History::check(&fixture.history, &fixture.hot, read).await;
+            History::check(&fixture.history, &*fixture.hot, read).await;
             sleep(Duration::from_millis(400)).await;
         }
         let reads = fixture.store.state.lock().reads;

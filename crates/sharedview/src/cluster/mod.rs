@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail};
 use sv_cluster::net::{self, Channel, Credentials, Dialer, Tls};
 use sv_cluster::wire::Secret;
 use sv_cluster::{Cluster, HotGroups, Ingester, Node, Roster};
-use sv_ports::{Ingest, NodeId, Store};
+use sv_ports::{Ingest, Log, NodeId, Store};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
@@ -74,9 +74,12 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Membership)> {
             Some(start_store(arguments, None, log.clone(), cluster.clone(), cluster.clone()).await?);
     }
     if flags.has(Role::Serve) {
-        let store: Arc<dyn Store> = match flags.hot_group_bytes.as_u64() {
-            0 => cluster.clone(),
-            bytes => Arc::new(HotGroups::start(cluster.clone(), &*log, bytes as usize)),
+        let (log, store): (Arc<dyn Log>, Arc<dyn Store>) = match flags.hot_group_bytes.as_u64() {
+            0 => (log, cluster.clone()),
+            bytes => {
+                let hot = HotGroups::new(cluster.clone(), log, bytes as usize);
+                (hot.clone(), hot)
+            }
         };
         roles.serve = Some((start_serve(arguments, log, store, cluster.clone()), cluster as Arc<dyn Ingest>));
     }
