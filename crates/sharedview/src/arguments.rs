@@ -40,7 +40,7 @@ pub struct ServeArguments {
     /// Where to keep rows and history. All of it can be rebuilt, at the price of a refetch.
     #[arg(long, env = "SHAREDVIEW_DATA_DIR", value_name = "DIR", default_value = "sharedview-data")]
     pub data_dir: PathBuf,
-    /// Worker threads [default: the cores, up to 4].
+    /// Worker threads [default: one more than the roles, if there are as many cores].
     #[arg(long, env = "SHAREDVIEW_THREADS", value_name = "N")]
     pub threads: Option<std::num::NonZeroUsize>,
     /// What to log: a level, or directives such as `info,sv_store=debug`.

@@ -15,13 +15,11 @@ use crate::cluster::{self, Membership};
 use crate::roles::Roles;
 use crate::{process, telemetry};
 
-/// With 32, a delivery cost more CPU and a client more memory: `journal/fan-out.md`.
-const DEFAULT_THREADS: usize = 4;
-
 pub fn run(arguments: &ServeArguments) -> Result<()> {
     telemetry::start_logs(&arguments.log, arguments.log_format)?;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let threads = arguments.threads.map_or(cores.min(DEFAULT_THREADS), usize::from);
+    // Each thread is woken for every batch, so one that is not needed only costs: `journal/fan-out.md`.
+    let threads = arguments.threads.map_or(cores.min(arguments.cluster.role_count() + 1), usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let _lock = process::lock(&arguments.data_dir)?;
     let outcome = runtime.block_on(serve(arguments));

@@ -62,6 +62,10 @@ impl ClusterArguments {
     pub fn has(&self, role: Role) -> bool {
         self.roles.is_empty() || self.roles.contains(&role)
     }
+
+    pub fn role_count(&self) -> usize {
+        Role::value_variants().iter().filter(|role| self.has(**role)).count()
+    }
 }
 
 #[derive(Args)]
