@@ -2,13 +2,18 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use sv_log::{Catalog, Mark};
+use tokio::time::Instant;
 
 use crate::format::Link;
 
 /// Durable links are kept this far back, since asking the leader is the quickest repair.
 const KEPT_BYTES: usize = 8 << 20;
+/// And this far while readers have gaps, since it is the only repair that a crowd can share.
+const WANTED_BYTES: usize = 128 << 20;
+const WANTED_FOR: Duration = Duration::from_secs(3);
 
 struct Entry {
     link: Link,
@@ -24,6 +29,7 @@ pub struct Backlog {
     /// Sizes, counted like `Entry::offset`.
     published: u64,
     durable: u64,
+    wanted_at: Option<Instant>,
 }
 
 impl Backlog {
@@ -37,10 +43,20 @@ impl Backlog {
         (self.published - self.durable) as usize
     }
 
+    pub fn want(&mut self) {
+        self.wanted_at = Some(Instant::now());
+    }
+
     /// Notes where the saved log ends. That may be before where it ended last time, if it lost data.
     pub fn settle(&mut self, saved: Mark) {
+        // What could not be saved for so long has probably not been heard either.
+        if self.unsaved_bytes() > KEPT_BYTES {
+            self.want();
+        }
+        let is_wanted = self.wanted_at.is_some_and(|at| at.elapsed() < WANTED_FOR);
+        let kept = if is_wanted { WANTED_BYTES } else { KEPT_BYTES };
         self.durable = self.entries.get(self.index_after(saved)).map_or(self.published, |entry| entry.offset);
-        while self.entries.front().is_some_and(|entry| self.durable - entry.offset > KEPT_BYTES as u64) {
+        while self.entries.front().is_some_and(|entry| self.durable - entry.offset > kept as u64) {
             self.entries.pop_front();
         }
     }

@@ -125,6 +125,10 @@ async fn listen(
                     links.into_iter().for_each(|link| heard.push(Arrival::new(link, None)));
                 });
             }
+            Ok(Broadcast::Repair(part)) => {
+                let links: Vec<Link> = Assembler::default().push(&part).unwrap_or_default();
+                heard.send_modify(|heard| heard.repairs.add(&links));
+            }
             Err(error) => {
                 // A leader that speaks a newer format is still a leader, and must not be evicted.
                 pulses.fetch_add(matches!(error, DecodeError::Version(_)).into(), Ordering::Relaxed);

@@ -8,11 +8,13 @@ use std::time::Duration;
 use metrics::counter;
 use sv_log::{Batch, Checkpoint, Epoch, Lineage, Mark};
 use sv_ports::{Anchor, LogError, LogEvent, Place, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::chain::Shared;
-use crate::format::{Assembler, Link, Part, Question, seal, unseal};
+use crate::format::{Answer, Assembler, Link, Question, seal, unseal};
 use crate::heard::{Arrival, Heard, News};
+use crate::repairer::ROUND;
+use crate::repairs::Repairs;
 use crate::replay::{self, Replay, Stretch};
 use crate::{Freshness, Network};
 
@@ -23,6 +25,8 @@ const STUCK: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(50);
 /// A paused leader never answers, and the saved log probably has what it would have said.
 const LEADER_PATIENCE: Duration = Duration::from_millis(300);
+/// How long a follower leaves a gap to another of its process, whose reader may have stopped.
+const SIBLING_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Why a follower turns from the broadcasts to the slower ways of reading.
 #[derive(Clone, Copy, PartialEq)]
@@ -98,6 +102,7 @@ impl Follower {
                     Err(reason) => {
                         tracing::error!(reason, "cannot follow the log");
                         self.repaired.clear();
+                        self.shared.heard.send_modify(|heard| heard.repairs = Repairs::default());
                         sleep(STUCK).await;
                     }
                 },
@@ -188,12 +193,10 @@ impl Follower {
             _ if self.doubts_epoch => Doubt::Epoch,
             _ => Doubt::Silence,
         };
-        let attempt = Attempt {
-            shared: &self.shared,
-            place: self.place,
-            replaying: self.replaying.take(),
-            failures: self.failures,
-        };
+        if let Some(place) = self.place.filter(|_| doubt == Doubt::Gap && self.shared.network.is_some()) {
+            return self.fill_gap(place).await;
+        }
+        let attempt = self.attempt();
         // The saved log may be slow to answer, and must not hold up a broadcast that fits.
         let repair = tokio::select! {
             biased;
@@ -205,6 +208,56 @@ impl Follower {
             repair = attempt.run(doubt) => repair,
         };
         self.doubts_epoch &= repair.is_err() || doubt == Doubt::Gap || self.place.is_none();
+        self.conclude(repair)
+    }
+
+    /// Takes what another follower has fetched or the leader has broadcast again, or else fetches it for all.
+    async fn fill_gap(&mut self, place: (Epoch, Mark)) -> Found {
+        let shared = self.shared.clone();
+        let fetch = async {
+            let claim = shared.heard.borrow().repairs.fetching.filter(|(at, _)| *at == place);
+            if let Some((_, since)) = claim {
+                let is_over = |heard: &Heard| (heard.repairs.fetching != claim).then_some(());
+                if timeout_at(since + SIBLING_PATIENCE, shared.heard.until(is_over)).await.is_ok() {
+                    return Found::Nothing;
+                }
+            }
+            let claim = Some((place, Instant::now()));
+            shared.heard.send_modify(|heard| {
+                heard.repairs.fetching = claim;
+                let theirs = heard.repairs.replayed.take_if(|(at, _)| *at == place);
+                self.replaying = theirs.map(|(_, sequence)| sequence).or(self.replaying);
+            });
+            let repair = self.attempt().run(Doubt::Gap).await;
+            shared.heard.send_modify(|heard| {
+                let repairs = &mut heard.repairs;
+                repairs.fetching.take_if(|fetching| Some(*fetching) == claim);
+                match &repair {
+                    Ok(Found::Links(links)) => repairs.add(links),
+                    Ok(Found::Replayed(Stretch { links, resume })) => {
+                        repairs.add(links);
+                        repairs.replayed = links.last().map(|last| ((place.0, last.tip.to), *resume));
+                    }
+                    _ => {}
+                }
+            });
+            self.conclude(repair)
+        };
+        let link = tokio::select! {
+            biased;
+            link = shared.heard.until(|heard| heard.repairs.after(place)) => link,
+            found = fetch => return found,
+        };
+        self.replaying = None;
+        Found::Arrival(Arrival::new(link, None))
+    }
+
+    fn attempt(&mut self) -> Attempt {
+        let (shared, replaying) = (self.shared.clone(), self.replaying.take());
+        Attempt { shared, place: self.place, replaying, failures: self.failures }
+    }
+
+    fn conclude(&mut self, repair: Result<Found, LogError>) -> Found {
         self.failures = self.failures.saturating_add(1);
         repair.unwrap_or_else(|error| {
             if self.failures % 32 == 8 {
@@ -233,14 +286,14 @@ async fn fresh_news(
 }
 
 /// One try at finding what comes next. It changes nothing, so it can be abandoned.
-struct Attempt<'a> {
-    shared: &'a Shared,
+struct Attempt {
+    shared: Arc<Shared>,
     place: Option<(Epoch, Mark)>,
     replaying: Option<u64>,
     failures: u32,
 }
 
-impl Attempt<'_> {
+impl Attempt {
     async fn run(&self, doubt: Doubt) -> Result<Found, LogError> {
         let records = &*self.shared.records;
         if let (Some(sequence), Some(place)) = (self.replaying, self.place)
@@ -255,9 +308,11 @@ impl Attempt<'_> {
         }
         let Some(place) = self.place else { return self.start().await };
         if let Some(network) = self.shared.network.as_deref().filter(|_| doubt == Doubt::Gap)
-            && let Some(links) = ask_leader(network, place).await
+            && let Some(found) = ask_leader(network, place).await
+            // One that keeps missing the broadcast turns to the saved log.
+            && (self.failures < 2 || !matches!(found, Found::Nothing))
         {
-            return Ok(Found::Links(links));
+            return Ok(found);
         }
         // A replica can supply links, but only the authority can say that they are gone. Ask it now and
         // then anyway, in case the replica is stuck.
@@ -293,14 +348,22 @@ impl Attempt<'_> {
     }
 }
 
-async fn ask_leader(network: &dyn Network, (epoch, after): (Epoch, Mark)) -> Option<Vec<Link>> {
+async fn ask_leader(network: &dyn Network, (epoch, after): (Epoch, Mark)) -> Option<Found> {
     let mut assembler = Assembler::default();
     for index in 0..u32::MAX {
         let asked = network.ask(seal(&Question { epoch, after, index }));
-        let part = unseal::<Option<Part>>(&timeout(LEADER_PATIENCE, asked).await.ok()??).ok()??;
+        let part = match unseal(&timeout(LEADER_PATIENCE, asked).await.ok()??).ok()? {
+            Answer::Part(part) => part,
+            Answer::Lacking => return None,
+            Answer::Broadcast => {
+                // The broadcast ends this wait, unless it is lost.
+                sleep(ROUND).await;
+                return Some(Found::Nothing);
+            }
+        };
         let links = assembler.push(&part);
         if part.last {
-            return links;
+            return links.map(Found::Links);
         }
     }
     None

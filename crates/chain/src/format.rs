@@ -84,14 +84,25 @@ pub enum Broadcast {
         tip: Tip,
         part: Part,
     },
+    /// Earlier links that many have asked for, all in one part.
+    Repair(Part),
 }
 
-/// Asks the leader for the links that follow a mark. The answer is an `Option<Part>`.
+/// Asks the leader for the links that follow a mark.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Question {
     pub epoch: Epoch,
     pub after: Mark,
     pub index: u32,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Lacking,
+    /// Of a list of links.
+    Part(Part),
+    /// They have just been sent to everyone.
+    Broadcast,
 }
 
 /// Every record describes the whole log up to itself, so the last one is all that a successor needs.

@@ -9,6 +9,7 @@ use sv_log::{Batch, DecodeError, Epoch, Lineage, Mark};
 use tokio::time::Instant;
 
 use crate::format::{Link, Tip};
+use crate::repairs::Repairs;
 
 /// About two seconds at full load.
 const MAX_BYTES: usize = 32 << 20;
@@ -65,6 +66,7 @@ pub struct Heard {
     tips: VecDeque<Tip>,
     /// The last epoch that some reader found to have two histories.
     pub forked: Option<Epoch>,
+    pub repairs: Repairs,
 }
 
 impl Heard {
@@ -82,6 +84,7 @@ impl Heard {
 
     pub fn push(&mut self, arrival: Arc<Arrival>) {
         self.note(arrival.link.tip);
+        self.repairs.expire();
         while !self.has_room(arrival.bytes()) {
             let Some(oldest) = self.arrivals.pop_front() else { break };
             self.bytes -= oldest.bytes();

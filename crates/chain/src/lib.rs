@@ -21,6 +21,8 @@ mod format;
 mod heard;
 pub mod memory;
 mod publisher;
+mod repairer;
+mod repairs;
 mod replay;
 mod transport;
 

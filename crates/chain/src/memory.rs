@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -28,6 +29,10 @@ pub struct Medium {
     /// The seeds of the processes that can reach nothing.
     pub cut_off: Vec<u64>,
     pub max_message_bytes: usize,
+    /// The bytes of all answers from the leader, and of all records that were read.
+    pub fetched_bytes: usize,
+    /// How long each of those takes.
+    pub delay: Duration,
     random: StdRng,
     listeners: Vec<(u64, mpsc::Sender<Bytes>)>,
     answerers: Vec<(u64, Weak<Answerer>)>,
@@ -55,6 +60,8 @@ impl Memory {
             loss: 0.0,
             cut_off: Vec::new(),
             max_message_bytes: 1 << 20,
+            fetched_bytes: 0,
+            delay: Duration::ZERO,
             random: StdRng::seed_from_u64(seed),
             listeners: Vec::new(),
             answerers: Vec::new(),
@@ -83,6 +90,13 @@ struct Port {
 }
 
 impl Port {
+    async fn travel(&self) {
+        let delay = self.memory.medium().delay;
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+    }
+
     fn reach(&self, freshness: Freshness) -> Result<MutexGuard<'_, Medium>, LogError> {
         let medium = self.memory.medium();
         if medium.cut_off.contains(&self.process) || (medium.electing && freshness == Freshness::Latest) {
@@ -92,11 +106,13 @@ impl Port {
     }
 
     fn read(&self, from: Option<u64>, freshness: Freshness) -> Result<Option<Stored>, LogError> {
-        let medium = self.reach(freshness)?;
+        let mut medium = self.reach(freshness)?;
         let lag = if freshness == Freshness::Any { medium.replica_lag } else { 0 };
         let Some(&last) = medium.records.keys().nth_back(lag) else { return Ok(None) };
         let found = medium.records.range(from.unwrap_or(last)..).next().filter(|(at, _)| **at <= last);
-        Ok(found.map(|(&sequence, bytes)| Stored { sequence, bytes: bytes.clone() }))
+        let found = found.map(|(&sequence, bytes)| Stored { sequence, bytes: bytes.clone() });
+        medium.fetched_bytes += found.as_ref().map_or(0, |stored| stored.bytes.len());
+        Ok(found)
     }
 }
 
@@ -117,10 +133,12 @@ impl Records for Port {
     }
 
     async fn last(&self, freshness: Freshness) -> Result<Option<Stored>, LogError> {
+        self.travel().await;
         self.read(None, freshness)
     }
 
     async fn first_from(&self, sequence: u64, freshness: Freshness) -> Result<Option<Stored>, LogError> {
+        self.travel().await;
         self.read(Some(sequence), freshness)
     }
 
@@ -155,6 +173,7 @@ impl Network for Port {
     }
 
     async fn ask(&self, question: Bytes) -> Option<Bytes> {
+        self.travel().await;
         let answerer = {
             let mut medium = self.memory.medium();
             medium.answerers.retain(|(_, answerer)| answerer.strong_count() > 0);
@@ -162,7 +181,9 @@ impl Network for Port {
             answerer.upgrade().filter(|_| medium.passes(self.process, process))
         };
         match answerer {
-            Some(answerer) => Some(answerer(&question)),
+            Some(answerer) => {
+                Some(answerer(&question)).inspect(|it| self.memory.medium().fetched_bytes += it.len())
+            }
             None => std::future::pending().await,
         }
     }

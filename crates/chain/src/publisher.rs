@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use metrics::counter;
 use parking_lot::Mutex;
-use sv_log::{Batch, Catalog, Epoch, Mark, Position};
+use sv_log::{Batch, Catalog, Mark, Position};
 use sv_ports::{Anchor, LogError, Publisher, Saved, watch};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -13,8 +13,9 @@ use tokio::task::JoinSet;
 use crate::appender::Appender;
 use crate::backlog::Backlog;
 use crate::chain::Shared;
-use crate::format::{Broadcast, Link, Part, Question, piece_bytes, seal, split, unseal};
+use crate::format::{Broadcast, Link, seal, split};
 use crate::heard::Arrival;
+use crate::repairer::Repairer;
 
 pub struct ChainPublisher {
     shared: Arc<Shared>,
@@ -43,8 +44,7 @@ impl ChainPublisher {
             async move { appender.run(&backlog, &published, release).await }
         });
         if let Some(network) = &shared.network {
-            let (backlog, message_bytes) = (backlog.clone(), network.max_message_bytes());
-            let repairer = Mutex::new(Repairer { backlog, epoch, message_bytes, last: None });
+            let repairer = Mutex::new(Repairer::new(backlog.clone(), network.clone(), epoch));
             tasks.spawn(network.answer(Box::new(move |question| seal(&repairer.lock().answer(question)))));
         }
         ChainPublisher {
@@ -78,28 +78,6 @@ impl ChainPublisher {
                 self.catalog = catalog;
             }
         }
-    }
-}
-
-/// Answers readers that have a gap.
-struct Repairer {
-    backlog: Arc<Mutex<Backlog>>,
-    epoch: Epoch,
-    message_bytes: usize,
-    /// The last answer. A large one is asked for part by part, and many readers have the same gap.
-    last: Option<(Mark, Vec<Part>)>,
-}
-
-impl Repairer {
-    fn answer(&mut self, question: &[u8]) -> Option<Part> {
-        let Question { after, index, .. } =
-            unseal::<Question>(question).ok().filter(|it| it.epoch == self.epoch)?;
-        if self.last.as_ref().is_none_or(|(answered, _)| *answered != after) {
-            let found = self.backlog.lock().after(after, piece_bytes(self.message_bytes));
-            let (links, _) = found.filter(|(links, _)| links[0].continues(after))?;
-            self.last = Some((after, split(&links, self.message_bytes)));
-        }
-        self.last.as_ref()?.1.get(index as usize).cloned()
     }
 }
 

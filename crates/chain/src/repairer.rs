@@ -1,0 +1,86 @@
+//! The leader's answers to readers that have a gap.
+//!
+//! After an outage of the network every reader has the same gap. Sent to each in turn, it would take the
+//! leader's one link far longer than the outage did, so what a crowd asks for is broadcast again.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sv_log::{Epoch, Mark};
+use tokio::time::Instant;
+
+use crate::Network;
+use crate::backlog::Backlog;
+use crate::format::{Answer, Broadcast, Part, Question, piece_bytes, seal, split, unseal};
+
+/// A stretch is broadcast once this many have asked for it within one `ROUND`.
+const CROWD: usize = 8;
+pub const ROUND: Duration = Duration::from_millis(500);
+const MAX_STRETCHES: usize = 256;
+
+pub struct Repairer {
+    backlog: Arc<Mutex<Backlog>>,
+    network: Arc<dyn Network>,
+    epoch: Epoch,
+    /// The last answer. A large one is asked for part by part.
+    last: Option<(Mark, Mark, Vec<Part>)>,
+    /// The stretches that were sent in the last round.
+    sent: VecDeque<Sent>,
+}
+
+struct Sent {
+    at: Instant,
+    after: Mark,
+    to: Mark,
+    askers: usize,
+}
+
+impl Repairer {
+    pub fn new(backlog: Arc<Mutex<Backlog>>, network: Arc<dyn Network>, epoch: Epoch) -> Repairer {
+        Repairer { backlog, network, epoch, last: None, sent: VecDeque::new() }
+    }
+
+    pub fn answer(&mut self, question: &[u8]) -> Answer {
+        let question = unseal::<Question>(question).ok().filter(|it| it.epoch == self.epoch);
+        question.and_then(|it| self.find(it.after, it.index as usize)).unwrap_or(Answer::Lacking)
+    }
+
+    fn find(&mut self, after: Mark, index: usize) -> Option<Answer> {
+        while self.sent.pop_front_if(|sent| sent.at.elapsed() >= ROUND).is_some() {}
+        // Readers lose the log a few batches apart, so their gaps need not begin at one mark.
+        let mut covering = self.sent.iter_mut().filter(|sent| sent.after <= after && after < sent.to);
+        let Some(sent) = covering.next() else {
+            let (to, parts) = self.stretch(after)?;
+            let (part, is_whole) = (parts.get(index)?.clone(), parts.len() == 1);
+            if is_whole && self.sent.len() < MAX_STRETCHES {
+                self.sent.push_back(Sent { at: Instant::now(), after, to, askers: 1 });
+            }
+            return Some(Answer::Part(part));
+        };
+        sent.askers += 1;
+        if sent.askers < CROWD {
+            return self.stretch(after)?.1.get(index).cloned().map(Answer::Part);
+        }
+        if sent.askers == CROWD {
+            let from = sent.after;
+            let part = self.stretch(from)?.1.first()?.clone();
+            metrics::counter!("sharedview_log_repeated_bytes_total").increment(part.piece.len() as u64);
+            self.network.broadcast(seal(&Broadcast::Repair(part)));
+        }
+        Some(Answer::Broadcast)
+    }
+
+    /// A message's worth of links, and where they end.
+    fn stretch(&mut self, after: Mark) -> Option<(Mark, &[Part])> {
+        if self.last.as_ref().is_none_or(|(answered, ..)| *answered != after) {
+            let message_bytes = self.network.max_message_bytes();
+            let found = self.backlog.lock().after(after, piece_bytes(message_bytes));
+            let (links, _) = found.filter(|(links, _)| links[0].continues(after))?;
+            self.backlog.lock().want();
+            self.last = Some((after, links.last()?.tip.to, split(&links, message_bytes)));
+        }
+        self.last.as_ref().map(|(_, to, parts)| (*to, &parts[..]))
+    }
+}
