@@ -128,6 +128,10 @@ impl Node {
             (Request::Read(_) | Request::ReadHeld(_) | Request::Copy { .. }, None, _) => {
                 Reply::StoreFailed(StoreError::Unavailable(format!("{} is not a store node", self.address)))
             }
+            (Request::Silence, store, _) => {
+                let status = store.as_ref().map(|store| store.status());
+                Reply::Silent(status.filter(|status| status.frontier.is_some()).map(|status| status.silent))
+            }
             (Request::Join(table), _, Ok(ingest)) => position(ingest.join(table).await),
             (Request::Arrange(arrangements), _, Ok(ingest)) => position(ingest.arrange(arrangements).await),
             (Request::DeleteShape(table, query), _, Ok(ingest)) => {

@@ -228,6 +228,12 @@ impl Roster {
         self.state.lock().nodes.get(&id).map(|node| (node.member.clone(), node.standing >= Standing::Quiet))
     }
 
+    /// Silent ones too, since it may be this node that has lost sight of them.
+    pub(crate) fn stores(&self) -> Vec<Member> {
+        let state = self.state.lock();
+        state.nodes.values().map(|node| &node.member).filter(|it| it.shards.is_some()).cloned().collect()
+    }
+
     /// In the order to ask them. A leader that NATS has lost sight of may still lead, so none is left out.
     pub fn ingesters(&self) -> Vec<Member> {
         let state = self.state.lock();

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::{BoxFuture, join_all, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use sv_ports::{NodeId, Page, Read, Shard, Store, StoreError};
 use tokio::time::sleep;
@@ -55,6 +55,16 @@ impl Store for Cluster {
             parts => parts?,
         };
         merge(&read, parts)
+    }
+
+    async fn is_log_silent(&self) -> bool {
+        let ask = async |member: Member| match self.call(&member, Request::Silence).next().await {
+            Some(Ok(Reply::Silent(silent))) => silent,
+            _ => None,
+        };
+        let answers = join_all(self.roster.stores().into_iter().map(ask)).await;
+        // A few may be cut off together with this node.
+        !answers.contains(&Some(false)) && 2 * answers.iter().flatten().count() > answers.len()
     }
 }
 

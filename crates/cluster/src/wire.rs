@@ -32,6 +32,8 @@ pub enum Request {
     Head,
     /// The only request that has more than one reply.
     Fill(FillRequest),
+    /// Whether a store node has stopped hearing the log. It does not go through NATS, which may be why.
+    Silence,
 }
 
 impl Request {
@@ -42,6 +44,7 @@ impl Request {
             Request::Fill(fill) => fill.priority == Priority::Move && !fill.arrangement.by.is_whole_table(),
             Request::Copy { urgent, .. } => *urgent,
             Request::Join(_) | Request::Arrange(_) | Request::DeleteShape(..) | Request::Head => true,
+            Request::Silence => true,
         }
     }
 }
@@ -54,6 +57,8 @@ pub enum Reply {
     Position(Position),
     Fill(FillPart),
     IngestFailed(IngestError),
+    /// `None` from a node that has no place in the log.
+    Silent(Option<bool>),
 }
 
 /// What a store or ingest node tells everyone about itself, twice a second.

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use async_stream::try_stream;
+use bytes::Bytes;
 use sv_serve::{Chunk, Feed};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -67,7 +68,9 @@ pub fn events(
                 }
                 announce |= due(sent) <= now;
                 timer.as_mut().reset(due(if announce { now } else { sent }));
-                if announce {
+                if announce && feed.is_waiting_for_log() {
+                    yield Bytes::from_static(b": keep-alive\n\n");
+                } else if announce {
                     break Some(feed.now().await);
                 }
             };

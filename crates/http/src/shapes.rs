@@ -197,9 +197,9 @@ impl Shapes {
             // Clients adopt this offset at once, so any later one would skip rows if the stream broke.
             return Ok((Offset::Through(after), false, body));
         }
-        let deadline = Instant::now() + jittered(self.heartbeat);
-        let deadline = expiry.map_or(deadline, |expiry| expiry.min(deadline));
-        let (chunk, end) = first_news(&mut feed, after, mode, deadline, &mut draining).await?;
+        let (now, wait) = (Instant::now(), jittered(self.heartbeat));
+        let deadlines = [now + wait, now + 2 * wait].map(|at| expiry.map_or(at, |expiry| expiry.min(at)));
+        let (chunk, end) = first_news(&mut feed, after, mode, deadlines, &mut draining).await?;
         // A live client shows its rows after every response or at every `up-to-date`, depending on its
         // kind. Saying it each time has them all show the same exact states.
         let up_to_date = chunk.current || mode == Mode::LongPoll;
@@ -217,12 +217,13 @@ fn foreign_offset(owner: &str) -> Problem {
 }
 
 /// Waits for a chunk that is worth a response, and gives the position at which that response will end.
-/// Clients take a run of empty answers at one offset for a broken cache, so none is given early.
+/// Clients take a run of empty answers at one offset for a broken cache, so none is given early. The
+/// later deadline is for when no node hears the log, and the only other answer would send the client away.
 async fn first_news(
     feed: &mut Feed,
     after: Position,
     mode: Mode,
-    deadline: Instant,
+    [deadline, later]: [Instant; 2],
     draining: &mut watch::Receiver<bool>,
 ) -> Result<(Chunk, Position), Refusal> {
     let mut timer = std::pin::pin!(sleep_until(deadline));
@@ -235,6 +236,10 @@ async fn first_news(
             chunk = feed.next(), if patient => Some(chunk?),
             else => None,
         };
+        if chunk.is_none() && timer.deadline() < later && feed.is_waiting_for_log() {
+            timer.as_mut().reset(later);
+            continue;
+        }
         patient = chunk.is_some();
         let chunk = match chunk {
             Some(chunk) => chunk,

@@ -103,6 +103,8 @@ impl Peers for NoPeers {
 pub struct CopyStatus {
     /// How far it has applied the log, or `None` until it has a place in it.
     pub frontier: Option<(Epoch, Position)>,
+    /// Whether it has had no batch for a second.
+    pub silent: bool,
     /// The shards that it keeps current.
     pub kept: ShardSet,
     /// Those of them that have nothing left to copy from a peer. None has, until the node has caught up with its peers.

@@ -105,4 +105,9 @@ pub enum StoreError {
 pub trait Store: Send + Sync + 'static {
     /// A position that is too new is waited for. Nothing is ever rounded.
     async fn read(&self, read: Read) -> Result<Page, StoreError>;
+
+    /// Whether most store nodes answer, and none of them hears the log. Then probably no serve node does.
+    async fn is_log_silent(&self) -> bool {
+        false
+    }
 }

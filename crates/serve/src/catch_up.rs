@@ -48,24 +48,31 @@ impl Subscription {
     }
 
     async fn catch_up_page(&self, from: Position, within: Option<Within>) -> Result<Caught, Stop> {
-        let (held, cover) = self.hold(from).await?;
-        let to = within.as_ref().map_or(cover.upper, |within| within.after.position);
-        let to = if within.is_some() {
-            to
-        } else {
-            self.shared.tail.lock().since.map_or(to, |since| since.min(to))
-        };
         let priority = self.shared.priority(from);
-        let mut page = CatchUp { subscription: self, held, priority, events: Vec::new(), bytes: 0 };
-        if to <= from {
-            return Ok(page.finish(from, None));
-        }
         let queue = match priority {
             _ if self.shared.plan.is_scan() => &self.node.scan_catch_ups,
             Priority::Resume => &self.node.resumes,
             _ => &self.node.catch_ups,
         };
-        let _turn = page.held.queue_for(queue).await?;
+        let mut turn = None;
+        let (held, cover, to) = loop {
+            let (held, cover) = self.hold(from).await?;
+            let to = match &within {
+                Some(within) => within.after.position,
+                None => self.shared.tail.lock().since.map_or(cover.upper, |since| since.min(cover.upper)),
+            };
+            if to <= from {
+                return Ok(Caught { events: Arc::default(), through: from, within: None });
+            }
+            turn = turn.or_else(|| queue.try_acquire().ok());
+            if turn.is_some() {
+                break (held, cover, to);
+            }
+            // It has one place for each subscription, and no time limit: a client that was sent away would
+            // only bring the same work to another node. Meanwhile the tail moves on, so `to` is found again.
+            turn = Some(queue.acquire().await.map_err(Refusal::unavailable)?);
+        };
+        let mut page = CatchUp { subscription: self, held, priority, events: Vec::new(), bytes: 0 };
         let (groups, after) = match within {
             Some(Within { moved_by: Some(xid), groups, after }) => {
                 let within = page.moved(to, xid, groups, Some(after)).await?;

@@ -29,7 +29,7 @@ impl Feed {
         while self.current {
             let shared = &self.subscription.shared;
             let changed = shared.changed.notified();
-            self.subscription.node.health()?;
+            self.subscription.node.hearing.keeps_clients()?;
             let found = shared.tail.lock().after(self.position)?;
             match found {
                 Found::Nothing => changed.await,
@@ -40,19 +40,30 @@ impl Feed {
                 Found::Behind => break,
             }
         }
-        self.now().await
+        self.catch_up().await
     }
 
     /// Like `next`, but never waits for changes: an idle feed gives an empty chunk at the node's frontier.
     /// It fails if the node is cut off from the log.
     pub async fn now(&mut self) -> Result<Chunk, Refusal> {
         self.subscription.node.health()?;
+        self.catch_up().await
+    }
+
+    /// Whether no node hears the log. The client should stay, though it cannot be told that it is up to date.
+    pub fn is_waiting_for_log(&self) -> bool {
+        let hearing = &self.subscription.node.hearing;
+        hearing.hears().is_err() && hearing.keeps_clients().is_ok()
+    }
+
+    async fn catch_up(&mut self) -> Result<Chunk, Refusal> {
+        self.subscription.node.hearing.keeps_clients()?;
         if let Some(chunk) = self.in_tail()? {
             return Ok(self.pass(chunk));
         }
         // Boxed, so that an idle connection does not carry room for it.
         let node = self.subscription.node.clone();
-        let chunk = Box::pin(node.while_hearing(self.pull())).await?;
+        let chunk = Box::pin(node.hearing.unless_let_go(self.pull())).await?;
         Ok(self.pass(chunk))
     }
 
@@ -86,10 +97,14 @@ impl Feed {
     }
 
     async fn pull(&mut self) -> Result<Chunk, Refusal> {
-        // Clients take turns, because the first will often leave in the tail what the others came for.
-        let _turn = self.subscription.shared.catching_up.lock().await;
+        // Clients take turns, because the first will often leave what the others came for.
+        let crowd = self.subscription.shared.catching_up.join();
+        let mut pulled = crowd.lock().await;
         loop {
             if let Some(chunk) = self.in_tail()? {
+                return Ok(chunk);
+            }
+            if let Some(chunk) = pulled.after(self.position).filter(|_| self.within.is_none()) {
                 return Ok(chunk);
             }
             let Caught { events, through, within } =
@@ -101,6 +116,9 @@ impl Feed {
             }
             if whole && through == self.position {
                 continue;
+            }
+            if whole {
+                pulled.keep(self.position, through, &events, Arc::strong_count(&crowd) - 1);
             }
             (self.position, self.within) = (through, within.map(Box::new));
             return Ok(Chunk { events, through: self.within.is_none().then_some(through), current: false });

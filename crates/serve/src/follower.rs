@@ -1,8 +1,8 @@
 //! The one task that follows the log. It does everything in slices, so that the lock is never held for long
 //! and the sockets that it has woken are written before it wakes more.
 
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt};
@@ -10,9 +10,9 @@ use sv_log::Mark;
 use sv_ports::LogEvent;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
 
-use crate::moved::{Move, Moved};
+use crate::moved::{CONCURRENT_READS, Move, Moved};
 use crate::node::Node;
 use crate::upkeep::{TICK, Upkeep};
 
@@ -20,28 +20,23 @@ use crate::upkeep::{TICK, Upkeep};
 const DELIVERY_FUEL: usize = 8192;
 const BACKLOG_SLICE: Duration = Duration::from_millis(20);
 
-pub(crate) async fn run(node: Arc<Node>) {
+pub(crate) async fn run(node: Arc<Node>) -> Infallible {
     let mut log = node.log.follow(None);
     let mut reads = JoinSet::<(Move, Option<Moved>)>::new();
     let move_memory = Arc::new(Semaphore::new(node.config.buffer_bytes));
     let mut upkeep = Upkeep::new(node.clone());
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (mut heard, mut busy) = (Instant::now(), false);
+    let mut busy = false;
     loop {
         tokio::select! {
             biased;
-            _ = ticks.tick() => {
-                if heard.elapsed() > node.config.silence {
-                    lose_the_log(&node);
-                }
-                upkeep.tick();
-            }
+            _ = ticks.tick() => upkeep.tick(),
             Some(event) = log.next() => {
                 hear(&node, event);
                 // A node that is behind takes its backlog in one go, so that each client is written to once
                 // for all of it. The busier it is, the less each change costs.
-                heard = Instant::now();
+                let heard = Instant::now();
                 while heard.elapsed() < BACKLOG_SLICE && let Some(Some(event)) = log.next().now_or_never() {
                     hear(&node, event);
                 }
@@ -56,13 +51,18 @@ pub(crate) async fn run(node: Arc<Node>) {
             }
             busy = state.deliver(DELIVERY_FUEL);
             state.expire_tails(&node.config);
-            for of in std::mem::take(&mut state.moves.to_read) {
+            // The rows of later moves are kept until the earlier ones arrive, and must leave room for those.
+            while reads.len() < CONCURRENT_READS
+                && (reads.is_empty() || move_memory.available_permits() > node.config.buffer_bytes / 2)
+                && let Some((of, wanted_at)) = state.moves.to_read.pop_front()
+            {
+                // After that the views will have lost the versions that its subscriptions need.
+                let deadline = wanted_at + node.config.lease;
                 let (node, epoch, memory) = (node.clone(), state.epoch, move_memory.clone());
-                let plan = state.routing.plan(of.plan).cloned();
+                let plan = state.routing.plan(of.plan).filter(|_| Instant::now() < deadline).cloned();
                 reads.spawn(async move {
-                    // After that the views will have lost the versions that its subscriptions need.
                     let read = async { Moved::read(&node, epoch, &*plan?, of.clone(), memory).await };
-                    let moved = timeout(node.config.lease, read).await.ok().flatten();
+                    let moved = timeout_at(deadline, read).await.ok().flatten();
                     (of, moved)
                 });
             }
@@ -73,7 +73,7 @@ pub(crate) async fn run(node: Arc<Node>) {
 
 fn hear(node: &Node, event: LogEvent) {
     let mut state = node.state.write();
-    let (progress, hearing) = match event {
+    let (progress, is_batch) = match event {
         LogEvent::Start(checkpoint) => {
             let progress = (checkpoint.epoch, Mark::whole(checkpoint.position));
             state.start(checkpoint);
@@ -85,13 +85,5 @@ fn hear(node: &Node, event: LogEvent) {
         }
     };
     node.progress.send_replace(Some(progress));
-    node.hearing.store(hearing, Ordering::Relaxed);
-}
-
-/// Lets every client go, rather than tell it that it is up to date.
-fn lose_the_log(node: &Node) {
-    if node.hearing.swap(false, Ordering::Relaxed) {
-        tracing::warn!(silence = ?node.config.silence, "cut off from the log: letting clients go");
-        node.state.read().subscriptions.values().for_each(|entry| entry.shared.changed.notify_waiters());
-    }
+    node.hearing.note(is_batch);
 }

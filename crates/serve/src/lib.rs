@@ -14,11 +14,13 @@ mod event;
 mod feed;
 mod first_sync;
 mod follower;
+mod hearing;
 mod held;
 mod live;
 mod load;
 mod moved;
 mod node;
+mod pulled;
 mod rolled;
 mod route;
 mod snapshot;
@@ -55,7 +57,8 @@ pub struct Config {
     pub lease: Duration,
     /// How long the store keeps history. Arrangements in use are renewed well within it.
     pub retention: Duration,
-    /// After this long without a batch, the node takes itself to be cut off from the log.
+    /// After this long without a batch, the node takes itself to be cut off from the log. Its clients stay
+    /// until the store has not shared its silence for as long.
     pub silence: Duration,
 }
 

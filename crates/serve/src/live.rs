@@ -120,6 +120,13 @@ impl State {
         }
     }
 
+    pub fn has_passed(&self, id: SubscriptionId, position: Position) -> bool {
+        self.subscriptions
+            .get(id)
+            .and_then(|entry| entry.live.as_ref())
+            .is_some_and(|live| position <= live.after)
+    }
+
     pub fn post(&mut self, id: SubscriptionId, pending: &Pending) {
         let Some(Entry { live: Some(live), plan, .. }) = self.subscriptions.get_mut(id) else { return };
         let position = pending.position();

@@ -52,8 +52,6 @@ impl State {
         }
         for (need, views) in loads {
             let ids: Vec<ViewId> = views.values().flatten().copied().collect();
-            // Rows are urgent, since a view holds up every subscription that reaches it, and is small beside theirs.
-            let priority = if let Missing::Rows { .. } = need { Priority::Move } else { priority };
             // A task of its own, so that it outlives the client that happened to ask first.
             let task =
                 tokio::spawn(Load { node: node.clone(), epoch: self.epoch, priority, views }.run(need, from));
@@ -77,6 +75,10 @@ impl State {
 
 impl Load {
     async fn run(self, need: Missing, from: Position) -> Result<(), Refusal> {
+        let _turn = match self.priority {
+            Priority::Resume => self.node.resume_loads.acquire().await.ok(),
+            _ => None,
+        };
         let outcome = match need {
             Missing::Rows { at } => self.rows(at).await,
             Missing::Changes { through } => self.extend(from, through).await,
@@ -150,7 +152,9 @@ impl Load {
     ) -> Result<(), Refusal> {
         let views: Vec<_> = self.views.values().collect();
         let groups = self.views.keys().cloned().collect();
-        let mut read = Read::new(self.epoch, groups, want, self.node.config.page_bytes, self.priority);
+        // Rows are urgent, since a view holds up every subscription that reaches it, and is small beside theirs.
+        let priority = if let Want::Rows { .. } = want { Priority::Move } else { self.priority };
+        let mut read = Read::new(self.epoch, groups, want, self.node.config.page_bytes, priority);
         loop {
             let page = self.node.read(read.clone()).await?;
             for items in page.items.chunks(SLICE) {

@@ -1,7 +1,7 @@
 //! The rows of live moves. They are read once for all the subscriptions that a storm concerns, each of which
 //! waits at its own position while the others go on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 
 use sv_log::{Epoch, Key, Position, Xid};
@@ -9,6 +9,7 @@ use sv_ports::{Priority, Read, Want};
 use sv_query::{EvalError, Keys, Path, Plan};
 use sv_views::{Map, PathId, PlanId, Reach, Reader, SharedPlan, SubscriptionId, Touch, Views};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 use crate::live::Pending;
 use crate::node::Node;
@@ -19,8 +20,13 @@ use crate::{Candidate, Event, Refusal};
 /// A touch that reaches more subscriptions than this is routed by its rows, if it can be.
 const CROWD: usize = 16;
 const SPREAD_LIMIT: usize = 1024;
-/// Every subscription of a plan looks at its deferred touches, so there must be few.
-const DEFERRED_LIMIT: usize = 64;
+/// Enough for all that come while the store is away. Past it each subscription finds its moves one by one,
+/// and waits for each read before it asks for the next.
+const DEFERRED_LIMIT: usize = 4096;
+/// A subscription looks at this many of its plan's deferred touches, and takes the next to concern it.
+const LOOK_AHEAD: usize = 64;
+/// Reads beyond this wait their turn here, in log order, and not at a store that is trying to catch up.
+pub(crate) const CONCURRENT_READS: usize = 128;
 
 /// The groups whose rows one transaction may have moved, for one plan.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -58,8 +64,8 @@ pub(crate) struct Moves {
     flights: Map<Move, Flight>,
     /// In log order.
     deferred: Map<PlanId, Vec<Deferred>>,
-    /// For the follower to start.
-    pub to_read: Vec<Move>,
+    /// For the follower to start, in log order, each with when it was first wanted.
+    pub to_read: VecDeque<(Move, Instant)>,
 }
 
 impl Moves {
@@ -82,20 +88,22 @@ impl Moves {
         let flight = self.flights.entry(of.clone()).or_insert(Flight::Read(Weak::new()));
         if let Flight::Read(_) = flight {
             *flight = Flight::Reading(Vec::new());
-            self.to_read.push(of.clone());
+            let at = self.to_read.partition_point(|(other, _)| other.position <= of.position);
+            self.to_read.insert(at, (of.clone(), Instant::now()));
         }
         let Flight::Reading(waiting) = flight else { unreachable!("just set") };
         waiting
     }
 
-    /// The first deferred move after `after` that the subscription cannot pass, since its value flipped for it.
+    /// The first deferred move after `after` that the subscription cannot pass, as its value may have flipped for it.
     pub fn barrier(&self, views: &Views, plan: PlanId, shared: &Shared, after: Position) -> Option<&Move> {
         let blocks = |touch: &Touch| {
             let reader = views.recent(touch.position.before(), &shared.plan, &shared.params);
             reader.is_none_or(|reader| reader.flipped(touch) != Ok(false))
         };
         let deferred = self.deferred.get(&plan)?;
-        deferred.iter().find(|d| d.touch.position > after && blocks(&d.touch)).map(|d| &d.of)
+        let later = &deferred[deferred.partition_point(|d| d.touch.position <= after)..];
+        later.iter().take(LOOK_AHEAD).find(|d| blocks(&d.touch)).or(later.get(LOOK_AHEAD)).map(|d| &d.of)
     }
 
     pub fn forget_finished(&mut self) {
@@ -136,7 +144,9 @@ impl State {
         let Some(moved) = moved.map(Arc::new) else {
             let route =
                 |d: &Deferred| self.routing.route_key(&self.views, of.plan, d.at.0, &d.at.1, usize::MAX);
-            let everyone: Vec<_> = deferred.iter().flat_map(route).chain(waiting).collect();
+            let mut everyone: Vec<_> = deferred.iter().flat_map(route).chain(waiting).collect();
+            // Moves fail in runs, and those who pulled after the first have no need of the rest.
+            everyone.retain(|id| !self.has_passed(*id, of.position));
             return everyone.into_iter().for_each(|id| self.cut_loose(id, "move_not_read"));
         };
         let rows = Pending::Moved(moved.clone());

@@ -1,8 +1,9 @@
 //! The serve role's front door.
 
+use std::convert::Infallible;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::RwLock;
@@ -13,6 +14,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::hearing::{self, Hearing};
 use crate::state::State;
 use crate::subscription::Shared;
 use crate::{Config, Refusal, Subscription, follower};
@@ -21,7 +23,6 @@ use crate::{Config, Refusal, Subscription, follower};
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A client's own retry starts at a second, so a short outage of the store is cheaper to wait out here.
 const STORE_RETRIES: Duration = Duration::from_secs(3);
-const HEALTH_CHECKS: Duration = Duration::from_millis(500);
 /// An offset this far beyond the source's log is put down to a restore that nobody has noticed, and not to a mistake.
 const UNDONE_BYTES: u64 = 1 << 30;
 const SHORT_FILTER_BYTES: usize = 1024;
@@ -37,7 +38,7 @@ pub struct Status {
 #[derive(Clone)]
 pub struct Serve {
     node: Arc<Node>,
-    _follower: Arc<JoinSet<()>>,
+    _tasks: Arc<JoinSet<Infallible>>,
 }
 
 pub(crate) struct Node {
@@ -49,20 +50,22 @@ pub(crate) struct Node {
     pub state: RwLock<State>,
     /// How far `state` has come, for those who wait on it.
     pub progress: watch::Sender<Option<(Epoch, Mark)>>,
-    pub hearing: AtomicBool,
+    pub hearing: Hearing,
     /// Each bounds the pages in memory, and they are apart so that none can crowd out another.
     pub first_syncs: Semaphore,
     pub scans: Semaphore,
     pub catch_ups: Semaphore,
     pub resumes: Semaphore,
     pub scan_catch_ups: Semaphore,
+    /// The views of a wave of resuming clients are loaded this few at a time, or live moves would wait for all.
+    pub resume_loads: Semaphore,
     long_filters: Semaphore,
     /// Tasks with long work that may be in the runtime's queue at once.
     pub bulk: Arc<Semaphore>,
 }
 
 impl Serve {
-    /// Spawns the task that follows the log. It ends when the last clone is dropped.
+    /// Spawns the tasks that follow the log. They end when the last clone is dropped.
     pub fn start(config: Config, log: Arc<dyn Log>, store: Arc<dyn Store>, ingest: Arc<dyn Ingest>) -> Serve {
         let node = Arc::new(Node {
             config,
@@ -71,18 +74,20 @@ impl Serve {
             ingest,
             state: RwLock::default(),
             progress: watch::Sender::new(None),
-            hearing: AtomicBool::new(false),
+            hearing: Hearing::new(),
             first_syncs: Semaphore::new(128),
             scans: Semaphore::new(8),
             catch_ups: Semaphore::new(256),
             resumes: Semaphore::new(256),
             scan_catch_ups: Semaphore::new(16),
+            resume_loads: Semaphore::new(64),
             long_filters: Semaphore::new(2),
             bulk: Arc::new(Semaphore::new(16)),
         });
-        let mut follower = JoinSet::new();
-        follower.spawn(follower::run(node.clone()));
-        Serve { node, _follower: Arc::new(follower) }
+        let mut tasks = JoinSet::new();
+        tasks.spawn(follower::run(node.clone()));
+        tasks.spawn(hearing::watch(node.clone()));
+        Serve { node, _tasks: Arc::new(tasks) }
     }
 
     /// `Err` with the reason while the node is starting or cut off from the log.
@@ -117,7 +122,7 @@ impl Serve {
         {
             return Ok(());
         }
-        Box::pin(self.node.while_hearing(self.node.reach(epoch, position))).await
+        Box::pin(self.node.hearing.unless_let_go(self.node.reach(epoch, position))).await
     }
 
     /// [`Serve::reach`], and then as far as it takes for [`Subscription::continues`] to judge the client: it may
@@ -145,7 +150,7 @@ impl Serve {
         let known = self.node.state.read().find(name);
         let shared = match known {
             Some(shared) => shared,
-            None => Box::pin(self.node.while_hearing(self.node.subscribe(name, shape))).await?,
+            None => Box::pin(self.node.hearing.unless_let_go(self.node.subscribe(name, shape))).await?,
         };
         shared.used.store(true, Ordering::Relaxed);
         Ok(Subscription { node: self.node.clone(), shared })
@@ -170,24 +175,9 @@ fn name_of(shape: &Shape) -> Digest {
 
 impl Node {
     pub fn health(&self) -> Result<(), Refusal> {
-        match self.hearing.load(Ordering::Relaxed) {
-            true => Ok(()),
-            false if self.epoch().is_none() => Err(Refusal::unavailable("waiting for the log to start")),
-            false => Err(Refusal::unavailable("cut off from the log")),
-        }
-    }
-
-    /// A node that is cut off must also let go of the clients who are waiting for its peers.
-    pub async fn while_hearing<T>(
-        &self,
-        work: impl Future<Output = Result<T, Refusal>>,
-    ) -> Result<T, Refusal> {
-        let mut work = std::pin::pin!(work);
-        loop {
-            match timeout(HEALTH_CHECKS, &mut work).await {
-                Ok(outcome) => return outcome,
-                Err(_) => self.health()?,
-            }
+        match self.hearing.hears() {
+            Err(_) if self.epoch().is_none() => Err(Refusal::unavailable("waiting for the log to start")),
+            outcome => outcome,
         }
     }
 
@@ -210,7 +200,7 @@ impl Node {
     }
 
     async fn pass_head(&self, epoch: Epoch) -> Result<(), Refusal> {
-        self.while_hearing(async { self.pass(epoch, self.ingest.head().await?).await }).await
+        self.hearing.unless_let_go(async { self.pass(epoch, self.ingest.head().await?).await }).await
     }
 
     pub async fn between_transactions(&self) -> Result<(), Refusal> {

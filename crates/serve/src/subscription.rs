@@ -11,6 +11,7 @@ use sv_views::{SharedPlan, SubscriptionId};
 use tokio::sync::Notify;
 
 use crate::node::Node;
+use crate::pulled::CatchingUp;
 use crate::tail::Tail;
 use crate::{Event, Feed};
 
@@ -46,7 +47,7 @@ pub(crate) struct Shared {
     pub began: Position,
     pub tail: Mutex<Tail>,
     pub changed: Notify,
-    pub catching_up: tokio::sync::Mutex<()>,
+    pub catching_up: CatchingUp,
     /// Set by each request, so that upkeep notices clients who come and go between its visits.
     pub used: AtomicBool,
 }

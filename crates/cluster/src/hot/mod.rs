@@ -96,6 +96,10 @@ impl Store for HotGroups {
         }
         merge(&read, parts)
     }
+
+    async fn is_log_silent(&self) -> bool {
+        self.inner.is_log_silent().await
+    }
 }
 
 #[async_trait]

@@ -190,6 +190,7 @@ pub struct CopyState {
     pub copying: bool,
     /// It holds no groups, so every read of rows goes to the source.
     pub cold: bool,
+    pub silent: bool,
     pub delay: Duration,
     pub reads: usize,
     pub fills: usize,
@@ -236,7 +237,8 @@ impl StoreCopy for ModelCopy {
         let state = &mut *self.state.lock();
         state.complete =
             state.kept.iter().filter(|shard| !state.copying || state.complete.contains(*shard)).collect();
-        CopyStatus { kept: state.kept, complete: state.complete, ..Default::default() }
+        let CopyState { kept, complete, silent, .. } = *state;
+        CopyStatus { frontier: Some(Default::default()), silent, kept, complete, ..Default::default() }
     }
 
     async fn read_held(&self, read: Read) -> Result<Page, StoreError> {

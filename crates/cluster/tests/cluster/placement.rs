@@ -370,3 +370,16 @@ async fn calls_follow_the_leader() {
     let table = sv_log::TableName { schema: "public".into(), name: "missing".into() };
     assert!(matches!(cluster.join(table).await, Err(IngestError::Refused(_))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_log_is_silent_only_if_most_stores_say_so_and_none_hears_it() {
+    let (world, copies, cluster) = World::with_stores(4).await;
+    copies[1..].iter().for_each(|copy| copy.state.lock().silent = true);
+    assert!(!cluster.is_log_silent().await);
+    world.pause(&[0]);
+    assert!(cluster.is_log_silent().await);
+    // Those that are left may be on the wrong side of a partition, however long it has lasted.
+    world.pause(&[0, 1]);
+    sleep(10 * SECOND).await;
+    assert!(!cluster.is_log_silent().await);
+}

@@ -1,3 +1,4 @@
+mod outages;
 #[path = "../../../../tools/simulation/src/predicate.rs"]
 mod predicate;
 mod random;

@@ -11,11 +11,11 @@ use tokio::time::sleep;
 
 use crate::world::{Values, World, shape, values};
 
-const TASKS: u32 = 0;
-const TEAM_PROJECTS: u32 = 1;
-const MEMBERS: u32 = 2;
+pub const TASKS: u32 = 0;
+pub const TEAM_PROJECTS: u32 = 1;
+pub const MEMBERS: u32 = 2;
 
-fn kestrel() -> Arc<World> {
+pub fn kestrel() -> Arc<World> {
     World::new(&[
         ("tasks", &["id", "project", "assignee"]),
         ("team_projects", &["id", "team", "project"]),
@@ -23,16 +23,16 @@ fn kestrel() -> Arc<World> {
     ])
 }
 
-fn put(table: u32, id: i64, a: i64, b: i64) -> (u32, i64, Option<Values>) {
+pub fn put(table: u32, id: i64, a: i64, b: i64) -> (u32, i64, Option<Values>) {
     (table, id, Some(vec![Some(a), Some(b)]))
 }
 
-fn visible_to(user: i64) -> String {
+pub fn visible_to(user: i64) -> String {
     let teams = format!("SELECT team FROM members WHERE member = {user}");
     format!("project IN (SELECT project FROM team_projects WHERE team IN ({teams}))")
 }
 
-async fn live(serve: &Serve, filter: &str) -> Feed {
+pub async fn live(serve: &Serve, filter: &str) -> Feed {
     let subscription = serve.subscribe(&shape("tasks", filter)).await.unwrap();
     let mut feed = subscription.follow(subscription.head());
     while !feed.next().await.unwrap().current {}
@@ -46,7 +46,7 @@ fn received(feed: &mut Feed) -> Vec<(Operation, i64)> {
     chunk.unwrap().events.iter().map(|event| (event.operation, id(&event.candidate.after))).collect()
 }
 
-async fn pass_time(world: &World, seconds: u64) {
+pub async fn pass_time(world: &World, seconds: u64) {
     for _ in 0..seconds * 2 {
         world.commit([]);
         sleep(Duration::from_millis(500)).await;

@@ -26,6 +26,9 @@ pub struct Inner {
     /// How long each read of the store takes.
     pub delay: Option<Box<dyn FnMut() -> Duration + Send>>,
     pub reads: usize,
+    pub store_is_away: bool,
+    /// What the store says when it is asked.
+    pub log_is_silent: bool,
     /// Leaves changes out of the store, so that a benchmark sees only the serve role's memory.
     pub forgetful: bool,
     catalog: Arc<Catalog>,
@@ -189,6 +192,9 @@ impl Store for World {
         }
         let mut inner = self.0.lock();
         inner.reads += 1;
+        if inner.store_is_away {
+            return Err(StoreError::Unavailable("away".into()));
+        }
         let mut all = BTreeMap::new();
         for (index, group) in (0..).zip(&read.groups) {
             for (position, primary_key, old, new) in inner.items(group, read.want) {
@@ -207,6 +213,10 @@ impl Store for World {
             }
         }
         Ok(page)
+    }
+
+    async fn is_log_silent(&self) -> bool {
+        self.0.lock().log_is_silent
     }
 }
 

@@ -114,7 +114,7 @@ impl StoreCopy for StoreNode {
         let closed =
             || CopyStatus { kept: self.life.context.shards.get().unwrap_or_default(), ..Default::default() };
         let Some(session) = self.life.current.get() else { return closed() };
-        let status = session.replica.status();
+        let status = session.status();
         let complete = if session.caught_up.load(Relaxed) { status.complete } else { ShardSet::default() };
         CopyStatus { complete, ..status }
     }

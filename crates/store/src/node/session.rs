@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sv_log::{Group, Mark};
-use sv_ports::{Page, Priority, Read, Shard, ShardSet, StoreError, Want, watch};
+use sv_ports::{CopyStatus, Page, Priority, Read, Shard, ShardSet, StoreError, Want, watch};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,6 +21,8 @@ use crate::replica::{Answer, Failure, Range, Replica, unavailable};
 const FEW_GROUPS: usize = 256;
 /// A read gives up if its groups are released this often between their fill and its turn.
 const MAX_ATTEMPTS: usize = 5;
+/// Batches come at least twice as often.
+const SILENCE: Duration = Duration::from_secs(1);
 
 /// Each kind of work queues on its own, so that none can crowd out another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,6 +68,7 @@ pub struct Session {
     /// Whether it has replayed what it missed while it was closed.
     pub caught_up: AtomicBool,
     mark: watch::Sender<Mark>,
+    heard: Mutex<Instant>,
     /// Set when the session must end.
     failure: watch::Sender<Option<DiskError>>,
     lanes: [Arc<Semaphore>; Lane::ALL.len()],
@@ -75,6 +79,7 @@ impl Session {
         Arc::new(Session {
             context,
             mark: watch::Sender::new(replica.coverage().mark),
+            heard: Mutex::new(Instant::now()),
             replica,
             id: RandomState::new().hash_one(()).to_le_bytes(),
             flights: Flights::default(),
@@ -160,6 +165,11 @@ impl Session {
 
     pub fn announce_mark(&self) {
         self.mark.send_replace(self.replica.coverage().mark);
+        *self.heard.lock() = Instant::now();
+    }
+
+    pub fn status(&self) -> CopyStatus {
+        CopyStatus { silent: self.heard.lock().elapsed() > SILENCE, ..self.replica.status() }
     }
 
     pub async fn reach(&self, mark: Mark, patience: Duration) -> Result<(), StoreError> {

@@ -172,6 +172,7 @@ impl Replica {
         let (coverage, held) = (self.coverage(), self.held.read());
         let complete = coverage.ranges.iter().flatten().filter(|range| range.complete);
         CopyStatus {
+            silent: false,
             frontier: Some((self.epoch, coverage.mark.frontier())),
             kept: coverage.shards(|_| true),
             complete: coverage.shards(|range| range.complete),

@@ -1,0 +1,116 @@
+//! Whether the node hears the log, and so whether its clients would be better off on another.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Refusal;
+use crate::node::Node;
+
+const CHECKS: Duration = Duration::from_millis(100);
+/// After this much silence, and then as often, the node asks whether the store hears the log.
+const ASK_AFTER: Duration = Duration::from_secs(1);
+
+pub(crate) struct Hearing {
+    last: Mutex<Instant>,
+    /// Without it the node takes no new clients, and tells none that it is up to date.
+    hears: AtomicBool,
+    /// It has let its clients go, since other nodes may hear what it does not.
+    alone: AtomicBool,
+    let_go: Notify,
+}
+
+fn cut_off() -> Refusal {
+    Refusal::unavailable("cut off from the log")
+}
+
+impl Hearing {
+    pub fn new() -> Hearing {
+        let (hears, alone, let_go) = Default::default();
+        Hearing { last: Mutex::new(Instant::now()), hears, alone, let_go }
+    }
+
+    /// The log has said something. Only a batch shows that the source is there.
+    pub fn note(&self, is_batch: bool) {
+        *self.last.lock() = Instant::now();
+        self.hears.store(is_batch, Ordering::Relaxed);
+        self.alone.store(false, Ordering::Relaxed);
+    }
+
+    pub fn hears(&self) -> Result<(), Refusal> {
+        self.hears.load(Ordering::Relaxed).then_some(()).ok_or_else(cut_off)
+    }
+
+    pub fn keeps_clients(&self) -> Result<(), Refusal> {
+        if self.alone.load(Ordering::Relaxed) { Err(cut_off()) } else { Ok(()) }
+    }
+
+    /// A node that lets its clients go must include those who are waiting for its peers.
+    pub async fn unless_let_go<T>(
+        &self,
+        work: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
+        let let_go = self.let_go.notified();
+        self.keeps_clients()?;
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            () = let_go => Err(cut_off()),
+        }
+    }
+
+    fn silence(&self) -> Duration {
+        self.last.lock().elapsed()
+    }
+}
+
+/// While nobody hears the log, clients stay. Sent away, they would all reconnect at once and bring their
+/// subscriptions to nodes that lack them, which takes far longer to get over than the outage.
+pub(crate) async fn watch(node: Arc<Node>) -> Infallible {
+    let (hearing, limit) = (&node.hearing, node.config.silence);
+    let excused = Mutex::new(Instant::now());
+    let ask = async {
+        loop {
+            sleep(ASK_AFTER).await;
+            let is_in_doubt = hearing.silence() > ASK_AFTER && hearing.keeps_clients().is_ok();
+            if is_in_doubt && timeout(2 * ASK_AFTER, node.store.is_log_silent()).await == Ok(true) {
+                *excused.lock() = Instant::now();
+            }
+        }
+    };
+    let judge = async {
+        loop {
+            sleep(CHECKS).await;
+            // Held so that a batch cannot come between the judgement and its effects.
+            let last = hearing.last.lock();
+            if last.elapsed() <= limit {
+                continue;
+            }
+            if hearing.hears.swap(false, Ordering::Relaxed) {
+                tracing::warn!(silence = ?limit, "cut off from the log");
+            }
+            // When the log comes back, the node has as long again to mend its gap.
+            if excused.lock().elapsed() > limit && !hearing.alone.swap(true, Ordering::Relaxed) {
+                drop(last);
+                let_clients_go(&node);
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        never = ask => never,
+        never = judge => never,
+    }
+}
+
+fn let_clients_go(node: &Node) {
+    tracing::warn!("other nodes may hear the log: letting clients go");
+    node.hearing.let_go.notify_waiters();
+    // Idle clients wait on their subscriptions alone, so that a delivery takes no lock that all of them share.
+    node.state.read().subscriptions.values().for_each(|entry| entry.shared.changed.notify_waiters());
+}

@@ -1,0 +1,175 @@
+//! What an outage of the log or the store leaves to do, and whom it sends away.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use sv_serve::{Config, Feed, Refusal, Serve};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep};
+
+use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, live, pass_time, put, visible_to};
+use crate::world::{World, shape};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// The store takes one read at a time.
+fn limit_store(world: &World, reads_per_second: u32, latency: Duration) {
+    let mut free_at = Instant::now();
+    world.0.lock().delay = Some(Box::new(move || {
+        free_at = free_at.max(Instant::now()) + SECOND / reads_per_second;
+        free_at - Instant::now() + latency
+    }));
+}
+
+/// Follows until it has so many events, and says when that was.
+fn expect(mut feed: Feed, mut events: usize) -> JoinHandle<Result<Instant, Refusal>> {
+    tokio::spawn(async move {
+        while events > 0 {
+            events -= feed.next().await?.events.len();
+        }
+        Ok(Instant::now())
+    })
+}
+
+async fn last_of(clients: Vec<JoinHandle<Result<Instant, Refusal>>>) -> Instant {
+    assert!(clients.iter().all(JoinHandle::is_finished), "some clients are still behind");
+    join_all(clients)
+        .await
+        .into_iter()
+        .map(|done| done.unwrap().expect("a client was sent away"))
+        .max()
+        .unwrap()
+}
+
+/// A hundred assignees in one team, each with a task in every hundredth of so many projects that it lacks.
+async fn assignees(projects: i64) -> (Arc<World>, Serve, Vec<Feed>) {
+    let world = kestrel();
+    world.commit((0..100).map(|user| put(MEMBERS, user, 1, user)));
+    world.commit((0..projects).map(|project| put(TASKS, project, project, project % 100)));
+    let serve = world.serve(Config::default()).await;
+    let mut feeds = Vec::new();
+    for user in 0..100 {
+        feeds.push(live(&serve, &format!("assignee = {user} AND {}", visible_to(user))).await);
+    }
+    (world, serve, feeds)
+}
+
+async fn give_projects(world: &World, projects: std::ops::Range<i64>) {
+    for project in projects {
+        world.commit([put(TEAM_PROJECTS, project, 1, project)]);
+        sleep(SECOND / 50).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_moves_that_pile_up_while_the_store_is_away_are_read_once_each_and_together() {
+    let (world, _serve, feeds) = assignees(500).await;
+    let clients = feeds.into_iter().map(|feed| expect(feed, 5)).collect();
+    world.0.lock().store_is_away = true;
+    give_projects(&world, 0..500).await;
+
+    let (back, refused) = (Instant::now(), std::mem::take(&mut world.0.lock().reads));
+    world.0.lock().store_is_away = false;
+    limit_store(&world, 500, SECOND / 10);
+    pass_time(&world, 60).await;
+    let (took, reads) = (last_of(clients).await - back, world.0.lock().reads);
+    assert!(
+        took < 2 * SECOND && reads == 500 && refused < 6000,
+        "{took:?}, {reads} reads, {refused} refused"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_that_cannot_be_read_cuts_nobody_loose_who_has_passed_it() {
+    let (world, _serve, feeds) = assignees(100).await;
+    let clients = feeds.into_iter().map(|feed| expect(feed, 2)).collect();
+    limit_store(&world, 1, 3600 * SECOND);
+    give_projects(&world, 0..100).await;
+    world.0.lock().delay = None;
+    world.0.lock().reads = 0;
+    pass_time(&world, 40).await;
+    world.commit((0..100).map(|user| put(TASKS, 1000 + user, 0, user)));
+    pass_time(&world, 1).await;
+    last_of(clients).await;
+    // Each pulls its changes, its own rows, and its one move.
+    let reads = world.0.lock().reads;
+    assert!(reads <= 400, "{reads}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_resume_together_wait_for_as_long_as_the_queue_moves() {
+    let world = kestrel();
+    let left_at = world.commit([]);
+    world.commit((0..2000).map(|user| put(TASKS, user, 7, user)));
+    let serve = world.serve(Config::default()).await;
+    limit_store(&world, 100, Duration::ZERO);
+    let mut clients = Vec::new();
+    for user in 0..2000 {
+        let subscription = serve.subscribe(&shape("tasks", &format!("assignee = {user}"))).await.unwrap();
+        clients.push(expect(subscription.follow(left_at), 1));
+    }
+    pass_time(&world, 21).await;
+    last_of(clients).await;
+    assert_eq!(world.0.lock().reads, 2000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_share_a_catch_up_of_many_pages() {
+    let world = kestrel();
+    let offsets: Vec<_> = (0..100).map(|task| world.commit([put(TASKS, task, 7, 1)])).collect();
+    let serve = world.serve(Config { page_bytes: 100, ..Config::default() }).await;
+    let subscription = serve.subscribe(&shape("tasks", "assignee = 1")).await.unwrap();
+    limit_store(&world, 100, Duration::ZERO);
+    let clients = (0..1000).map(|client| expect(subscription.follow(offsets[client % 10]), 99 - client % 10));
+    let clients = clients.collect();
+    pass_time(&world, 2).await;
+    let reads = world.0.lock().reads;
+    last_of(clients).await;
+    assert!(reads < 30, "{reads}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_alone_is_cut_off_lets_go_at_once_of_those_who_wait_for_its_peers() {
+    let world = kestrel();
+    let left_at = world.commit([]);
+    let serve = world.serve(Config::default()).await;
+    let (subscription, heard) =
+        (serve.subscribe(&shape("tasks", "assignee = 1")).await.unwrap(), Instant::now());
+    limit_store(&world, 1, 3600 * SECOND);
+    let when = async |refusal: Option<Refusal>| (refusal, heard.elapsed().as_millis() / 250);
+    let (syncing, resuming, ahead) = tokio::join!(
+        async { when(subscription.first_sync(subscription.head(), None).await.err()).await },
+        async { when(subscription.follow(left_at).next().await.err()).await },
+        async {
+            sleep(11 * SECOND / 2).await;
+            when(serve.reach(subscription.identity().epoch, sv_log::Position(1000)).await.err()).await
+        },
+    );
+    let let_go = (Some(Refusal::Unavailable("cut off from the log".into())), 24);
+    assert_eq!([syncing, resuming, ahead], [(); 3].map(|()| let_go.clone()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_stay_while_nobody_hears_the_log_and_for_a_while_after_others_do() {
+    let world = kestrel();
+    let serve = world.serve(Config::default()).await;
+    let mut idle = live(&serve, "assignee = 1").await;
+    let client = expect(live(&serve, "assignee = 1").await, 1);
+    world.0.lock().log_is_silent = true;
+    sleep(100 * SECOND).await;
+    assert!(serve.health().is_err() && idle.is_waiting_for_log() && idle.now().await.is_err());
+
+    world.0.lock().log_is_silent = false;
+    sleep(4 * SECOND).await;
+    world.commit([put(TASKS, 70, 7, 1)]);
+    pass_time(&world, 1).await;
+    last_of(vec![client]).await;
+
+    idle.next().await.unwrap();
+    world.0.lock().log_is_silent = true;
+    sleep(100 * SECOND).await;
+    world.0.lock().log_is_silent = false;
+    let others_hear = Instant::now();
+    assert!(idle.next().await.is_err() && others_hear.elapsed() < 7 * SECOND);
+}
