@@ -7,6 +7,7 @@ mod flights;
 mod handover;
 mod mirror;
 mod peer;
+mod progress;
 mod session;
 mod supervise;
 

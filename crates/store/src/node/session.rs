@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sv_log::{Group, Mark};
 use sv_ports::{CopyStatus, Page, Priority, Read, Shard, ShardSet, StoreError, Want, watch};
@@ -14,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Context;
 use super::flights::Flights;
+use super::progress::Progress;
 use crate::DiskError;
 use crate::replica::{Answer, Failure, Range, Replica, unavailable};
 
@@ -67,8 +67,7 @@ pub struct Session {
     pub shards_changed: Notify,
     /// Whether it has replayed what it missed while it was closed.
     pub caught_up: AtomicBool,
-    mark: watch::Sender<Mark>,
-    heard: Mutex<Instant>,
+    progress: Progress,
     /// Set when the session must end.
     failure: watch::Sender<Option<DiskError>>,
     lanes: [Arc<Semaphore>; Lane::ALL.len()],
@@ -78,8 +77,7 @@ impl Session {
     pub fn new(context: Arc<Context>, replica: Replica) -> Arc<Session> {
         Arc::new(Session {
             context,
-            mark: watch::Sender::new(replica.coverage().mark),
-            heard: Mutex::new(Instant::now()),
+            progress: Progress::new(replica.coverage().mark),
             replica,
             id: RandomState::new().hash_one(()).to_le_bytes(),
             flights: Flights::default(),
@@ -164,16 +162,15 @@ impl Session {
     }
 
     pub fn announce_mark(&self) {
-        self.mark.send_replace(self.replica.coverage().mark);
-        *self.heard.lock() = Instant::now();
+        self.progress.advance(self.replica.coverage().mark);
     }
 
     pub fn status(&self) -> CopyStatus {
-        CopyStatus { silent: self.heard.lock().elapsed() > SILENCE, ..self.replica.status() }
+        CopyStatus { silent: self.progress.silence() > SILENCE, ..self.replica.status() }
     }
 
     pub async fn reach(&self, mark: Mark, patience: Duration) -> Result<(), StoreError> {
-        let reached = self.mark.until(|applied| (*applied >= mark).then_some(()));
+        let reached = self.progress.reach(mark);
         timeout(patience, reached).await.map_err(|_| unavailable("the store has not reached that position"))
     }
 

@@ -1,0 +1,100 @@
+//! How far the log has been applied, and the reads that wait for it to go further.
+//!
+//! Each is woken once, when its mark has come. A node that is catching up has thousands waiting, and if
+//! every batch woke them all it would replay more slowly than the log grows.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sv_log::Mark;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+pub struct Progress(Mutex<State>);
+
+struct State {
+    applied: Mark,
+    heard: Instant,
+    /// By mark, and then in the order that they came.
+    waiting: BTreeMap<(Mark, u64), oneshot::Sender<()>>,
+    tickets: u64,
+}
+
+/// Takes a reader that gives up out of the queue.
+struct Ticket<'a>(&'a Progress, (Mark, u64));
+
+impl Drop for Ticket<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().waiting.remove(&self.1);
+    }
+}
+
+impl Progress {
+    pub fn new(applied: Mark) -> Progress {
+        Progress(Mutex::new(State { applied, heard: Instant::now(), waiting: BTreeMap::new(), tickets: 0 }))
+    }
+
+    pub fn advance(&self, applied: Mark) {
+        let state = &mut *self.0.lock();
+        (state.applied, state.heard) = (applied, Instant::now());
+        while let Some(first) = state.waiting.first_entry().filter(|first| first.key().0 <= applied) {
+            _ = first.remove().send(());
+        }
+    }
+
+    /// How long it is since the log said anything.
+    pub fn silence(&self) -> Duration {
+        self.0.lock().heard.elapsed()
+    }
+
+    pub async fn reach(&self, mark: Mark) {
+        let (_ticket, reached) = {
+            let state = &mut *self.0.lock();
+            if state.applied >= mark {
+                return;
+            }
+            let (wake, reached) = oneshot::channel();
+            state.tickets += 1;
+            state.waiting.insert((mark, state.tickets), wake);
+            (Ticket(self, (mark, state.tickets)), reached)
+        };
+        reached.await.expect("only its ticket removes a reader unwoken");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    use std::task::{Context, Wake, Waker};
+
+    use sv_log::Position;
+
+    use super::*;
+
+    #[derive(Default)]
+    struct Wakes(AtomicUsize);
+
+    impl Wake for Wakes {
+        fn wake(self: Arc<Self>) {
+            self.0.fetch_add(1, Relaxed);
+        }
+    }
+
+    #[test]
+    fn a_reader_is_woken_only_by_its_mark_and_leaves_nothing_behind() {
+        let at = |position| Mark::whole(Position(position));
+        let (progress, wakes) = (Progress::new(at(0)), Arc::new(Wakes::default()));
+        let waker = Waker::from(wakes.clone());
+        let (mut reader, mut context) = (pin!(progress.reach(at(100))), Context::from_waker(&waker));
+        assert!(pin!(progress.reach(at(200))).poll(&mut context).is_pending());
+        for position in 1..=100 {
+            assert!(reader.as_mut().poll(&mut context).is_pending());
+            progress.advance(at(position));
+        }
+        assert!(reader.poll(&mut context).is_ready());
+        assert_eq!((wakes.0.load(Relaxed), progress.0.lock().waiting.len()), (1, 0));
+    }
+}
