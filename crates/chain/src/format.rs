@@ -101,7 +101,7 @@ pub enum Answer {
     Lacking,
     /// Of a list of links.
     Part(Part),
-    /// They have just been sent to everyone.
+    /// They have just been sent to everyone, or soon will be.
     Broadcast,
 }
 

@@ -26,7 +26,7 @@ pub struct Repairer {
     epoch: Epoch,
     /// The last answer. A large one is asked for part by part.
     last: Option<(Mark, Mark, Vec<Part>)>,
-    /// The stretches that were sent in the last round.
+    /// The stretches that were asked for in the last round.
     sent: VecDeque<Sent>,
 }
 
@@ -35,6 +35,7 @@ struct Sent {
     after: Mark,
     to: Mark,
     askers: usize,
+    is_broadcast: bool,
 }
 
 impl Repairer {
@@ -50,26 +51,36 @@ impl Repairer {
     fn find(&mut self, after: Mark, index: usize) -> Option<Answer> {
         while self.sent.pop_front_if(|sent| sent.at.elapsed() >= ROUND).is_some() {}
         // Readers lose the log a few batches apart, so their gaps need not begin at one mark.
-        let mut covering = self.sent.iter_mut().filter(|sent| sent.after <= after && after < sent.to);
-        let Some(sent) = covering.next() else {
-            let (to, parts) = self.stretch(after)?;
-            let (part, is_whole) = (parts.get(index)?.clone(), parts.len() == 1);
-            if is_whole && self.sent.len() < MAX_STRETCHES {
-                self.sent.push_back(Sent { at: Instant::now(), after, to, askers: 1 });
-            }
-            return Some(Answer::Part(part));
+        let covering = self.sent.iter().position(|sent| sent.after <= after && after < sent.to);
+        let Some(place) = covering.or_else(|| self.begin(after)) else {
+            return self.part(after, index).map(Answer::Part);
         };
+        // A crowd that has been sent one stretch will want the next, so those who ask first wait for more.
+        let is_crowded = self.sent.iter().any(|sent| sent.is_broadcast && sent.after <= after);
+        let sent = &mut self.sent[place];
         sent.askers += 1;
-        if sent.askers < CROWD {
-            return self.stretch(after)?.1.get(index).cloned().map(Answer::Part);
-        }
-        if sent.askers == CROWD {
+        if !sent.is_broadcast && sent.askers >= if is_crowded { CROWD / 2 } else { CROWD } {
+            sent.is_broadcast = true;
             let from = sent.after;
-            let part = self.stretch(from)?.1.first()?.clone();
+            let part = self.part(from, 0)?;
             metrics::counter!("sharedview_log_repeated_bytes_total").increment(part.piece.len() as u64);
             self.network.broadcast(seal(&Broadcast::Repair(part)));
+        } else if !is_crowded {
+            return self.part(after, index).map(Answer::Part);
         }
         Some(Answer::Broadcast)
+    }
+
+    /// Starts to count who asks for a stretch, if it would fit in a broadcast.
+    fn begin(&mut self, after: Mark) -> Option<usize> {
+        let (to, _) = self.stretch(after).filter(|(_, parts)| parts.len() == 1)?;
+        let place = Some(self.sent.len()).filter(|place| *place < MAX_STRETCHES)?;
+        self.sent.push_back(Sent { at: Instant::now(), after, to, askers: 0, is_broadcast: false });
+        Some(place)
+    }
+
+    fn part(&mut self, after: Mark, index: usize) -> Option<Part> {
+        self.stretch(after)?.1.get(index).cloned()
     }
 
     /// A message's worth of links, and where they end.

@@ -212,7 +212,7 @@ async fn a_reader_that_was_away_when_the_epoch_changed_gets_all_of_the_new_one()
     reader.reach(10).await;
 }
 
-/// Two readers in each of so many processes miss 20 batches of 100 kB. Returns how many times over that was fetched.
+/// Two readers in each of so many processes miss 20 batches of 100 kB. Returns how many whole times that was fetched.
 async fn fetches_of_a_shared_gap(processes: u64, leader_answers: bool) -> usize {
     let (memory, mut writer, _) = pair().await;
     memory.medium().max_message_bytes = 150_000;
@@ -240,6 +240,5 @@ async fn the_followers_of_one_process_fetch_a_gap_once() {
 
 #[tokio::test(start_paused = true)]
 async fn a_gap_that_a_crowd_has_is_broadcast_again() {
-    let fetches = fetches_of_a_shared_gap(100, true).await;
-    assert!(fetches < 8, "{fetches}");
+    assert_eq!(fetches_of_a_shared_gap(100, true).await, 0);
 }
