@@ -18,20 +18,20 @@ const TORN: u16 = 8;
 /// checkpoint, which also ends crash recovery; a change of `full_page_writes`; and the end of archive recovery.
 const RESTART_KINDS: [u8; 3] = [0x00, 0x80, 0x90];
 
+/// Hosts refuse in many ways, so any failure counts as one. A lost server ends the whole session anyway.
 pub async fn find(address: &Address, saved: &Saved) -> Result<Vec<Restart>> {
-    match read_wal(address, saved.checkpoint.position).await {
-        Err(error @ (Error::Server { .. } | Error::Protocol(_))) => {
-            let assumed = answered(assume(address, saved)).await?;
-            if assumed.is_some() {
-                tracing::warn!(%error, "cannot see where Postgres restarted: clients ahead of the log will refetch");
-            }
-            Ok(assumed.into_iter().collect())
-        }
-        found => found,
+    let error = match read_wal(address, saved.checkpoint.position).await {
+        Ok(found) => return Ok(found),
+        Err(error) => error,
+    };
+    let assumed = answered(assume(address, saved)).await?;
+    if assumed.is_some() {
+        tracing::warn!(%error, "cannot see where Postgres restarted: clients ahead of the log will refetch");
     }
+    Ok(assumed.into_iter().collect())
 }
 
-/// Some hosts refuse physical replication. Then only what ingest can prove is taken to have survived a restart.
+/// Without the WAL, only what ingest can prove is taken to have survived a restart.
 async fn assume(address: &Address, saved: &Saved) -> Result<Option<Restart>> {
     let sql = "SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::int8";
     let started: i64 = Connection::open(address).await?.json(sql, &[]).await?;
@@ -67,14 +67,18 @@ async fn read_wal(address: &Address, after: Position) -> Result<Vec<Restart>> {
 }
 
 async fn receive(connection: &mut Connection, wal: &mut Vec<u8>) -> Result<()> {
-    match connection.receive().await? {
-        (b'd', Reader([b'w', message @ ..])) => wal.extend_from_slice(message.get(24..).unwrap_or_default()),
-        // A status that claims no position, so that this is never taken for a synchronous standby.
-        (b'd', _) => connection.send_copy_data(&[&b"r"[..], &[0; 33]].concat()).await?,
-        (b'E', body) => return Err(body.into_error()),
-        _ => {}
+    loop {
+        match connection.receive().await? {
+            (b'd', Reader([b'w', message @ ..])) => {
+                wal.extend_from_slice(message.get(24..).unwrap_or_default());
+                return Ok(());
+            }
+            // A status that claims no position, so that this is never taken for a synchronous standby.
+            (b'd', _) => connection.send_copy_data(&[&b"r"[..], &[0; 33]].concat()).await?,
+            (b'E', body) => return Err(body.into_error()),
+            _ => {}
+        }
     }
-    Ok(())
 }
 
 #[derive(Default)]
