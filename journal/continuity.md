@@ -21,7 +21,7 @@ zone takes the primary and the ingest leader at the same instant, with the repli
 **A process that is alone** has no standby, and its readers die with it, so a review found the last two rows open there. Saving before broadcasting would put an fsync in every change's
 path. Beginning an epoch whenever both Postgres and the engine have restarted would make every reboot a refetch. Instead the tip is written to a small file before each broadcast, and never
 synced. Such a write took 16 µs at the median, 90 µs at p99.9 and 3.6 ms at worst (3,903 of them from a script, beside a file being synced, on ext4 at a load average of 65–100).
-After a power cut it is still open, as is a restore of both source and log. Only an anchor in each client's offset could close those.
+After a power cut it was still open, as was a restore of both source and log, until [handles named a life](#when-only-a-client-remembers).
 
 **An epoch begins at an anchor.** It starts at a transaction that is committed for the purpose, and not at the slot's position.
 Then there is no moment without an anchor in which to crash. It is also the fence: a leader that was paused and lost its slot can
@@ -32,3 +32,53 @@ The price is that an old slot's backlog is streamed and thrown away before the e
 and up to half of all messages lost. In 1,500 seeds no reader saw a second epoch, or a change other than the model's. It had passed at its
 first run, which proves little, so I planted eleven bugs. The tests caught eight. The three that got through (a checkpoint inside a transaction that changes
 the catalog, a replica still in the last epoch, and standbys evicting each other during a slow eviction) each have a test now.
+
+## When only a client remembers
+
+**The problem.** All of the above needs a witness on our side. With none, a restore looks exactly like a power cut: the log ends at S, Postgres has run
+on past P, and a client asks to go on from P. One must be refused and the other must not. The simulation found wrong rows this way in 4 of its first 2,000 seeds.
+
+**My first guess was wrong.** I had written above that an anchor in each offset would close it. But on SSE Electric's client makes its own offset,
+`global_last_seen_lsn` and `_0`, and that number must be the position. Such a client brings back a position, and whatever it was given when the stream *opened*.
+So the evidence can only be in the handle, and must hold for positions that do not exist yet.
+
+| option | cost | what is left |
+|---|---|---|
+| Save before broadcasting | An acknowledged append in every change's path: p50 2.1 ms, p99 8.6 ms, worst 24 ms. With the stream's leader killed, 4.3, 4.4 and 7.5 s. | A restore of the log too. |
+| The same, but broadcast anyway during an election | The 2 ms, and five times as many appends. | That, and every election. |
+| A fingerprint in the offset | A fingerprint for every retained position, in the store. | Every SSE client. |
+| Commit a witness to Postgres after each batch, and then broadcast | A commit in every change's path, and 100 more a second on the source. | Nothing. |
+| A new epoch if Postgres and the leader restarted together | Everybody refetches after a power cut. | A snapshot of memory. |
+| The handle names Postgres's run, which ends at `pg_last_wal_replay_lsn()` | One query. | That knows only the last recovery. Restore, write, restart once more, and it vouches for the wrong writer. It is NULL after a clean start. |
+| **The handle names Postgres's run, and the WAL says where that ended** | A walk over record headers at each leader's start. Nothing for each change. | A snapshot of memory. |
+
+Only the last was built. The appends are `cargo bench -p sv-jetstream --bench append`, in the dev profile: 1,500 of 20 KB, to three servers on one disk that sync each write, at a load
+average of 40. The rest is on paper. During an election there is nowhere else that is both durable and shared, short of a quorum of our own among the ingesters.
+
+**Why it is enough.** A disk can be put back only while Postgres is down, and every stop or recovery leaves a record in the WAL. Between two such records there is one writer.
+The walk took 8 ms with nothing to read, 37–47 ms for 34 MB and 0.5 s for 543 MB (dev profile, loopback, load average 42). So it adds about 1% to the time for which the engine was down, at 15 MB/s.
+
+**A life is a function of the log**, like everything else: its name is a hash of its first transaction. Naming it by the postmaster's start time would have needed
+that name saved before any broadcast, which puts JetStream back in the path. The record itself will not do either, since two restores of a cold backup share it. It follows that the
+frontier must wait at the restart until that transaction comes. Otherwise the saved log could pass the record, and the next leader would never see it.
+
+**The price.** A handle now changes on a 200, once after each restart of Postgres, and the node's subscriptions end so that every client comes for it. That is what keeps any check out of delivery.
+
+**Nodes needed it as much as clients.** With the restore fault widened, each check was taken out in turn:
+
+| without | the simulation, in 1,500 seeds or more |
+|---|---|
+| the client's check | `WrongState`, seed 43 |
+| the end of a life, so that any earlier one is refused | `NeedlessRefetch`, seed 5 |
+| dropping held rows that were ahead of a store's saved history | `WrongState`, seed 342. **I had missed this**: it was 3 of the first 1,000 seeds. |
+| the reader's life in a read | `Duplicate`, seed 610 |
+| a follower's check of each batch | `NoRecovery`, seed 40 |
+| the life in fills and between stores | Nothing in 3,000. The stores' side of it rests on the argument alone. |
+| the wait at a restart; a reader's report that it is ahead of the log | Nothing. Each has a test in `continuity.rs` that fails without it. |
+
+**Two more seeds failed, and neither was a wrong answer.** Seed 1,867 was `Late` because the simulation took a client at an undone position for current, and began its 2 s
+while that client was still waiting on a killed node. Recovery now also needs every client to be in the current life. Seed 6,228 was a real livelock: a load of views outlasted the lease, the views
+loaded before it were trimmed, and it began again, for 54 s. A hold is now renewed during a load, which took that seed from 13,430 calls between nodes to 1,713.
+
+**Counts.** Seeds 0 to 9,999 on `db52a21` gave no violation. They had 1,927 restores alone, 1,272 with a power cut, 1,218 with the log, and 1,199 power cuts that lost nothing.
+In 478 seeds a client was refused by its handle alone.

@@ -69,7 +69,7 @@ The last column should be 0, and **is missed**.
 | The test of nodes that missed more than the log keeps also restarts the ingester | Right. Otherwise the leader repairs the gap, and the path is never taken. It asserts what it did before. |
 | Kestrel waits 90 s for real clients that are backing off | Right to wait, since they must still end exact and current. But it came on top of the crowd's own 90 s, and a back-off is at most 32 s. It is now 45 s. |
 | PGlite gets a `fetchClient`, and may show one empty table | Right: both are that library's, and documented, and only the state straight after the `TRUNCATE` is excused. Nothing checked that a response had really been cut. Now something does. |
-| The simulation's restore goes back before something saved | **It hides a real wrong answer**, which stays as a documented limit. It also left out restores of unsaved commits that the next leader has heard, which we do promise to notice. One seed in eight now has one, and seeds 0 to 1,999 pass. |
+| The simulation's restore goes back before something saved | **It hides a real wrong answer**, which has since been [fixed](continuity.md#when-only-a-client-remembers), and the fault widened again. It also left out restores of unsaved commits that the next leader has heard, which we do promise to notice. One seed in eight now has one, and seeds 0 to 1,999 pass. |
 
 ## A power cut
 

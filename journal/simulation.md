@@ -35,16 +35,13 @@ engine or the faults gives a seed another story, so each fix has a plain test to
 | | what happened | fix |
 |---|---|---|
 | **wrong rows** | Rows at an old position are made by undoing history from today's, so after `ALTER TYPE … USING` they have the new values. The store assumed that its reader knew. A serve node that was behind the log did not, and sent them. | A read says how far its reader has heard, and the store makes it wait. The first 10,000 seeds missed this and the next found it 4 times, so it is now a fault of its own. |
-| **wrong rows, not fixed** | The source is restored, on the same timeline, to a moment that was broadcast but not saved, and the next leader never heard that broadcast. A client then resumes on the other history. 4 of the first 2,000 seeds. | See below. |
+| **wrong rows** | The source is restored, on the same timeline, to a moment that was broadcast but not saved, and the next leader never heard that broadcast. A client then resumes on the other history. 4 of the first 2,000 seeds. | See below. |
 | needless refetch | `columns=` with every column shared a plan with no list, and after `ADD COLUMN` the first subscriber's query decided for both. By the same reading the other could go without its new column. | They have different digests. |
 | history lost | A new copy called itself complete when it had not heard of a paused holder. That holder came back, saw two complete owners, and discarded the only history. A node whose disk was closed also announced that it had nothing. | Copies compare their ranges every second and go back to copying, and none is discarded without asking. |
 | history lost | A store node that was down when an epoch began started at the head. If the other owner was down too, or then lost its disk, nobody had the start of the epoch, though the log did. | It starts at the epoch's beginning. That took three more fixes, each found by a later round: it forgot its shards with the old epoch, it forgot them in a crash before its first save, and on a full disk it forgot its place. |
 
-**The restore.** To the engine it looks exactly like a restart of Postgres. Only two things close it: saving before broadcasting, which
-[the log](log.md) chose against, or a new epoch whenever Postgres and the leader restart together, which makes everyone refetch after each power cut.
-The documents had said that it took a restore of the log too, and now give [the real limit](../docs/log.md#what-it-cannot-notice).
-**The fault was narrowed to match**: a simulated restore now goes back before something saved. To see the failure again, give `Fault::Restore`
-the same `go_back` as `Fault::Failover`.
+**The restore.** To the engine it looked exactly like a restart of Postgres. For a time it was left as a documented limit, and **the fault was narrowed to match**.
+It is now [closed](continuity.md#when-only-a-client-remembers), and restores go to any moment again, also with a power cut and with the log.
 
 **Two failures were the simulation's own.** Its source never let go of a slot whose holder had died behind a partition. It also let a read
 end on another server than the one being streamed, which the real source checks for.

@@ -90,6 +90,8 @@ async fn a_fill_fails_if_its_table_its_leader_or_its_epoch_is_not_what_it_was() 
     let disconnect = |world: &World| world.database.set(|state| state.holder = None);
     for fault in [truncate, disconnect] {
         let (world, leader, reader) = World::running(config()).await;
+        let undone = FillRequest { life: sv_log::Life(7), ..request(&reader, &[1], Priority::Move) };
+        assert!(matches!(leader.fill(undone).await, Err(IngestError::Unavailable(_))));
         let elsewhen = FillRequest { epoch: Default::default(), ..request(&reader, &[1], Priority::Move) };
         assert!(leader.fill(elsewhen).await.is_err());
         world.database.set(|state| state.read_delay = millis(50));
