@@ -4,6 +4,7 @@
 
 use std::cell::RefCell;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use flate2::{Compress, Compression, Crc, FlushCompress};
@@ -15,8 +16,8 @@ use crate::framer::TRANSACTION_END;
 
 /// Less than this fits in a packet or two as it is.
 pub const WORTH_COMPRESSING_BYTES: usize = 2048;
-/// Level 1 leaves a third more bytes, and level 6 takes three times as long to save an eighth.
-const LEVEL: u32 = 2;
+/// A text that has been sent this often is compressed again, thoroughly.
+const CROWD: usize = 32;
 /// At this bound all are forgotten, and whichever is still wanted is compressed again.
 const RECENT_BYTES: usize = 4 << 20;
 
@@ -30,8 +31,16 @@ static RECENT: LazyLock<RwLock<Recent>> = LazyLock::new(RwLock::default);
 
 #[derive(Default)]
 struct Recent {
-    deflated: HashMap<Box<[u8]>, Bytes>,
+    /// Each with how often it has been sent.
+    deflated: HashMap<Box<[u8]>, (Bytes, AtomicUsize)>,
     bytes: usize,
+}
+
+/// The second takes three times as long, and saves an eighth.
+#[derive(Clone, Copy, PartialEq)]
+enum Level {
+    Fast = 2,
+    Thorough = 6,
 }
 
 /// One response's encoder.
@@ -78,7 +87,7 @@ fn large_transactions(text: &[u8]) -> impl Iterator<Item = std::ops::Range<usize
 
 fn write_own(out: &mut Vec<u8>, text: &[u8]) {
     if text.len() >= WORTH_COMPRESSING_BYTES {
-        out.extend_from_slice(&deflate(text));
+        out.extend_from_slice(&deflate(text, Level::Fast));
     } else if !text.is_empty() {
         let length = text.len() as u16;
         for part in [&[0], &length.to_le_bytes()[..], &(!length).to_le_bytes(), text] {
@@ -88,32 +97,38 @@ fn write_own(out: &mut Vec<u8>, text: &[u8]) {
 }
 
 fn write_shared(out: &mut Vec<u8>, text: &[u8]) {
-    if let Some(deflated) = RECENT.read().deflated.get(text) {
-        metrics::counter!("sharedview_gzip_bytes_total", "how" => "shared").increment(text.len() as u64);
-        return out.extend_from_slice(deflated);
-    }
-    let deflated = deflate(text);
+    let (level, uses) = match RECENT.read().deflated.get(text) {
+        None => (Level::Fast, 1),
+        Some((_, uses)) if uses.fetch_add(1, Ordering::Relaxed) == CROWD => (Level::Thorough, CROWD + 1),
+        Some((deflated, _)) => {
+            metrics::counter!("sharedview_gzip_bytes_total", "how" => "shared").increment(text.len() as u64);
+            return out.extend_from_slice(deflated);
+        }
+    };
+    let deflated = deflate(text, level);
     out.extend_from_slice(&deflated);
     let bytes = text.len() + deflated.len();
     if bytes <= RECENT_BYTES {
-        let (text, deflated) = (text.into(), Bytes::copy_from_slice(&deflated));
+        let (text, deflated) = (text.into(), deflated.into());
         let mut recent = RECENT.write();
         if recent.bytes + bytes > RECENT_BYTES {
             *recent = Recent::default();
         }
         recent.bytes += bytes;
-        recent.deflated.insert(text, deflated);
+        recent.deflated.insert(text, (deflated, AtomicUsize::new(uses)));
     }
 }
 
 /// Blocks that end on a byte, and are not the last.
-fn deflate(text: &[u8]) -> Vec<u8> {
+fn deflate(text: &[u8], level: Level) -> Vec<u8> {
     thread_local! {
-        static COMPRESSOR: RefCell<Compress> = RefCell::new(Compress::new(Compression::new(LEVEL), false));
+        static COMPRESSORS: RefCell<[Option<Compress>; 2]> = const { RefCell::new([None, None]) };
     }
     metrics::counter!("sharedview_gzip_bytes_total", "how" => "compressed").increment(text.len() as u64);
     let mut deflated = Vec::new();
-    COMPRESSOR.with_borrow_mut(|compressor| {
+    COMPRESSORS.with_borrow_mut(|compressors| {
+        let compressor = compressors[usize::from(level == Level::Thorough)]
+            .get_or_insert_with(|| Compress::new(Compression::new(level as u32), false));
         compressor.reset();
         // It has finished once it leaves room unused.
         while deflated.len() == deflated.capacity() {
@@ -155,5 +170,14 @@ mod tests {
             assert!(reader.finish().unwrap().is_empty());
             assert!(RECENT.read().bytes <= RECENT_BYTES);
         }
+    }
+
+    #[test]
+    fn a_crowd_gets_fewer_bytes() {
+        let text: String = (0..2000).map(|number| format!("row {} of the table,", number * number)).collect();
+        // Enough that it holds even if the other test has everything forgotten now and then.
+        let mut sizes = (0..1000 * CROWD).map(|_| Gzip::default().piece(text.as_bytes()).len());
+        let first = sizes.next().unwrap();
+        assert!(sizes.any(|size| size < first));
     }
 }
