@@ -66,6 +66,8 @@ struct Source {
     events: Mutex<Option<mpsc::Receiver<LogEvent>>>,
     sender: mpsc::Sender<LogEvent>,
     head: AtomicU64,
+    /// Picks the project of a write, given a uniform number below one.
+    project: fn(f64) -> u64,
 }
 
 #[async_trait]
@@ -112,7 +114,12 @@ impl Ingest for Source {
 }
 
 impl Source {
-    fn new() -> Arc<Source> {
+    fn new(steady: bool) -> Arc<Source> {
+        // Zipf's law with Kestrel's exponent of two thirds, or with one.
+        let project: fn(f64) -> u64 = match steady {
+            true => |unit| (PROJECTS as f64 * unit.powi(3)) as u64,
+            false => |unit| (PROJECTS as f64).powf(unit) as u64,
+        };
         let name = TableName { schema: "public".into(), name: "tasks".into() };
         let (generation, deleted_shapes) = (Position(0), BTreeMap::new());
         let table =
@@ -127,7 +134,7 @@ impl Source {
         sender
             .try_send(LogEvent::Start(Checkpoint { epoch: Epoch::default(), position: Position(1), catalog }))
             .unwrap();
-        Arc::new(Source { events: Mutex::new(Some(events)), sender, head: AtomicU64::new(1) })
+        Arc::new(Source { events: Mutex::new(Some(events)), sender, head: AtomicU64::new(1), project })
     }
 
     fn position(&self) -> Position {
@@ -160,8 +167,13 @@ impl Source {
             due += Duration::from_secs(1) / BATCHES_PER_SECOND as u32;
             let (from, to) = (self.position().0, self.position().0 + RATE / BATCHES_PER_SECOND);
             let transactions = (from + 1..=to).map(|position| {
-                let project = (PROJECTS as f64).powf(random.random()) as u64;
-                (position, vec![update(project * 100 + random.random_range(0..100), position)])
+                (
+                    position,
+                    vec![update(
+                        (self.project)(random.random()) * 100 + random.random_range(0..100),
+                        position,
+                    )],
+                )
             });
             self.publish(Mark::whole(Position(from)), Mark::whole(Position(to)), transactions);
         }
@@ -300,7 +312,7 @@ async fn watch_steady(node: &StoreNode, source: &Arc<Source>, seconds: u64) {
         let (cores, megabytes) = (all - own / PERIOD as f64, bytes / 1e6);
         let name =
             format!("{second:>4} s: {cores:.2} cores, {tree:.2} the tree's, {megabytes:>3.0} MB/s; a move:");
-        let project = || (PROJECTS as f64).powf(rand::random()) as u64 / 2 * 2;
+        let project = || (source.project)(rand::random()) / 2 * 2;
         time(node, &name, 2000, |at| (groups(PROJECT, [project()].into_iter()), Want::Untouched { at }))
             .await;
     }
@@ -309,13 +321,13 @@ async fn watch_steady(node: &StoreNode, source: &Arc<Source>, seconds: u64) {
 #[tokio::main(worker_threads = 2)]
 async fn main() {
     let seconds: u64 = std::env::args().find_map(|argument| argument.parse().ok()).unwrap_or(60);
-    let (folder, source) = (tempfile::tempdir().unwrap(), Source::new());
+    let steady = std::env::args().any(|argument| argument == "steady");
+    let (folder, source) = (tempfile::tempdir().unwrap(), Source::new(steady));
     let disk = Arc::new(DirectoryDisk::new(folder.path()));
     let config = Config { fill_timeout: Duration::from_secs(600), ..Config::default() };
     let node =
         StoreNode::start(config, disk, source.clone(), source.clone(), Arc::new(NoPeers)).await.unwrap();
     let node = Arc::new(node);
-    let steady = std::env::args().any(|argument| argument == "steady");
     for slot in [PROJECT, ASSIGNEE] {
         let held = |at| (groups(slot, (0..PROJECTS).step_by(if steady { 2 } else { 10 })), Want::Rows { at });
         read(&node, vec![], Want::Rows { at: Position(1) }).await;
