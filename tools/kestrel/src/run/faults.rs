@@ -1,7 +1,10 @@
 //! Failures that a run can inject into a cluster that it started.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use serde::Serialize;
+use tokio::time::sleep;
 
 use super::deployment::Deployment;
 use crate::postgres::Database;
@@ -18,6 +21,8 @@ pub enum Fault {
     PauseIngest,
     /// Every engine process and NATS server at once. They are restarted straight away.
     KillEverything,
+    /// Every store node at once. They come back a second apart, from 3 s later. It is not part of `all`.
+    KillStores,
     All,
 }
 
@@ -49,7 +54,7 @@ impl Fault {
     /// In seconds: the longest that a delivery may take, or for a serve node that its clients may.
     pub fn limit(self) -> Option<f64> {
         match self {
-            Fault::KillEverything | Fault::All => None,
+            Fault::KillEverything | Fault::KillStores | Fault::All => None,
             Fault::KillServe | Fault::PauseIngest => Some(5.0),
             _ => Some(2.0),
         }
@@ -77,12 +82,20 @@ impl Fault {
                 Fault::KillJetstreamLeader => nats.kill(victim),
                 Fault::KillIngest => deployment.ingest[victim].kill(),
                 Fault::PauseIngest => deployment.ingest[victim].pause(),
+                Fault::KillStores => deployment.store.iter_mut().for_each(|store| store.kill()),
                 Fault::KillEverything | Fault::All => {}
             }
             anyhow::Ok(())
         })?;
         if self == Fault::KillEverything {
             kill_and_restart_everything(deployment).await?;
+        }
+        if self == Fault::KillStores {
+            sleep(Duration::from_secs(2)).await;
+            for store in &mut deployment.store {
+                sleep(Duration::from_secs(1)).await;
+                store.respawn()?;
+            }
         }
         Ok(Injected { fault: self, at, victim })
     }
