@@ -81,4 +81,4 @@ while that client was still waiting on a killed node. Recovery now also needs ev
 loaded before it were trimmed, and it began again, for 54 s. A hold is now renewed during a load, which took that seed from 13,430 calls between nodes to 1,713.
 
 **Counts.** Seeds 0 to 9,999 on `db52a21` gave no violation. They had 1,927 restores alone, 1,272 with a power cut, 1,218 with the log, and 1,199 power cuts that lost nothing.
-In 478 seeds a client was refused by its handle alone.
+In 478 seeds a client was refused by its handle alone. Seeds 60,000 to 69,999 on `9ea7730` gave no violation either.
