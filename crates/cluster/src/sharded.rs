@@ -66,6 +66,15 @@ impl Store for Cluster {
         // A few may be cut off together with this node.
         !answers.contains(&Some(false)) && 2 * answers.iter().flatten().count() > answers.len()
     }
+
+    async fn is_out_of_reach(&self) -> bool {
+        let mut awake = self.roster.stores();
+        awake.retain(|store| self.roster.member(store.id).is_some_and(|(_, silent)| !silent));
+        let fails =
+            async |member: Member| !matches!(self.call(&member, Request::Silence).next().await, Some(Ok(_)));
+        let failures = join_all(awake.into_iter().map(fails)).await;
+        failures.contains(&true) && !failures.contains(&false)
+    }
 }
 
 /// The search for some shards' parts of a read, after some nodes have been asked.

@@ -13,6 +13,9 @@ use tokio::time::{Instant, sleep_until};
 use crate::body::Pieces;
 use crate::framer::Framer;
 
+/// A comment, for when there is no position to vouch for.
+const KEEP_ALIVE: Bytes = Bytes::from_static(b": keep-alive\n\n");
+
 /// Up to a quarter less, so that clients that arrived together are not all woken together for ever.
 pub fn jittered(interval: Duration) -> Duration {
     static SPREAD: AtomicU32 = AtomicU32::new(0);
@@ -33,6 +36,7 @@ pub fn events(
 ) -> Pieces {
     let heartbeat = jittered(heartbeat);
     let due = move |sent: Instant| expiry.map_or(sent + heartbeat, |expiry| expiry.min(sent + heartbeat));
+    let has_expired = move |now: Instant| expiry.is_some_and(|expiry| expiry <= now);
     Box::pin(try_stream! {
         let mut sent = Instant::now();
         // Set once for each heartbeat, not for each message: when it fires early it is put back.
@@ -63,16 +67,33 @@ pub fn events(
                     chunk = feed.next() => break Some(chunk),
                 }
                 let now = Instant::now();
-                if expiry.is_some_and(|expiry| expiry <= now) {
+                if has_expired(now) {
                     break None;
                 }
                 announce |= due(sent) <= now;
                 timer.as_mut().reset(due(if announce { now } else { sent }));
-                if announce && feed.is_waiting_for_log() {
-                    yield Bytes::from_static(b": keep-alive\n\n");
-                } else if announce {
-                    break Some(feed.now().await);
+                if !announce {
+                    continue;
+                } else if feed.is_waiting_for_log() {
+                    yield KEEP_ALIVE;
+                    continue;
                 }
+                // A catch-up may have to wait for the store, and would lose its turn if it were begun again.
+                let mut news = pin!(feed.now());
+                break loop {
+                    tokio::select! {
+                        biased;
+                        chunk = &mut news => break Some(chunk),
+                        () = &mut drained => break None,
+                        () = &mut timer => {}
+                    }
+                    let now = Instant::now();
+                    if has_expired(now) {
+                        break None;
+                    }
+                    timer.as_mut().reset(due(now));
+                    yield KEEP_ALIVE;
+                };
             };
             next = if inside { outcome.transpose()? } else { outcome.and_then(Result::ok) };
         }

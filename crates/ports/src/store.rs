@@ -110,4 +110,9 @@ pub trait Store: Send + Sync + 'static {
     async fn is_log_silent(&self) -> bool {
         false
     }
+
+    /// Whether store nodes say that they are up, and none of them answers. Another serve node may fare better.
+    async fn is_out_of_reach(&self) -> bool {
+        false
+    }
 }

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use sv_log::{Group, Position, Xid};
-use sv_ports::{Cursor, Item, Page, Priority, Read, Want};
+use sv_ports::{Cursor, Item, Page, Priority, Read, StoreError, Want};
 use sv_views::{Reach, Reader, Set, Touch};
 
 use crate::held::{Held, Stop, persist};
@@ -44,7 +44,7 @@ struct CatchUp<'a> {
 impl Subscription {
     /// One page of the events after `from`, going no further than where the tail takes over.
     pub(crate) async fn catch_up(&self, from: Position, within: Option<&Within>) -> Result<Caught, Refusal> {
-        persist(|| self.catch_up_page(from, within.cloned())).await
+        persist(&self.node, self.shared.priority(from), || self.catch_up_page(from, within.cloned())).await
     }
 
     async fn catch_up_page(&self, from: Position, within: Option<Within>) -> Result<Caught, Stop> {
@@ -211,7 +211,7 @@ impl CatchUp<'_> {
         self.held.read_each(items, decide).await.map(drop)
     }
 
-    async fn read(&self, groups: &Reach, want: Want, after: Option<Cursor>) -> Result<Page, Refusal> {
+    async fn read(&self, groups: &Reach, want: Want, after: Option<Cursor>) -> Result<Page, StoreError> {
         let Subscription { node, shared } = self.subscription;
         let (epoch, limit_bytes) = (shared.identity.epoch, node.config.page_bytes);
         node.read(Read { after, ..Read::new(epoch, groups.to_vec(), want, limit_bytes, self.priority) }).await

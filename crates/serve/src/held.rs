@@ -4,12 +4,13 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use sv_log::Position;
+use sv_ports::{Priority, StoreError};
 use sv_query::EvalError;
 use sv_views::{Cover, Hold, Reader, UNCOVERED};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 
-use crate::node::turn;
+use crate::node::{Node, turn};
 use crate::state::State;
 use crate::{Refusal, Subscription};
 
@@ -25,9 +26,11 @@ pub(crate) struct Held<'a> {
     started: Instant,
 }
 
+#[derive(Clone)]
 pub(crate) enum Stop {
     /// The lease ran out. The views can be extended backwards again from the store.
     CutLoose,
+    StoreAway(String),
     Refused(Refusal),
 }
 
@@ -37,15 +40,35 @@ impl From<Refusal> for Stop {
     }
 }
 
-/// Runs a reader again if it is cut loose.
+impl From<StoreError> for Stop {
+    fn from(error: StoreError) -> Stop {
+        match error {
+            StoreError::TooOld => Refusal::Refetch("retention").into(),
+            StoreError::Refused(message) => Refusal::invalid("where", message).into(),
+            StoreError::Unavailable(reason) => Stop::StoreAway(reason),
+        }
+    }
+}
+
+/// Runs a reader again if it is cut loose. For a client that has been live here it also waits for the store,
+/// unless another node might reach it: the client would only take the same work there, and its views too.
 pub(crate) async fn persist<T, F: Future<Output = Result<T, Stop>>>(
+    node: &Node,
+    priority: Priority,
     attempt: impl Fn() -> F,
 ) -> Result<T, Refusal> {
-    for _ in 0..3 {
+    let (began, mut leases) = (Instant::now(), 0);
+    while leases < 3 {
         match attempt().await {
             Ok(done) => return Ok(done),
             Err(Stop::Refused(refusal)) => return Err(refusal),
-            Err(Stop::CutLoose) => {}
+            Err(Stop::CutLoose) => leases += 1,
+            Err(Stop::StoreAway(reason)) => {
+                let is_patient = priority == Priority::Move && began.elapsed() / 2 < node.config.lease;
+                if !is_patient || node.out_of_reach.get(node.store.is_out_of_reach()).await {
+                    return Err(Refusal::Unavailable(reason));
+                }
+            }
         }
     }
     Err(Refusal::unavailable("the store is too slow"))

@@ -37,7 +37,7 @@ pub use first_sync::SyncPage;
 pub use node::{Serve, Status};
 pub use snapshot::Snapshot;
 pub use subscription::{Identity, Subscription};
-use sv_ports::{IngestError, StoreError};
+use sv_ports::IngestError;
 use sv_query::QueryError;
 pub use sv_views::Operation;
 
@@ -98,16 +98,6 @@ impl Refusal {
 
     fn unavailable(reason: impl ToString) -> Refusal {
         Refusal::Unavailable(reason.to_string())
-    }
-}
-
-impl From<StoreError> for Refusal {
-    fn from(error: StoreError) -> Refusal {
-        match error {
-            StoreError::TooOld => Refusal::Refetch("retention"),
-            StoreError::Refused(message) => Refusal::invalid("where", message),
-            StoreError::Unavailable(reason) => Refusal::Unavailable(reason),
-        }
     }
 }
 

@@ -10,13 +10,14 @@ use sv_ports::{Item, Priority, Read, Want};
 use sv_views::{Missing, ViewId};
 
 use crate::Refusal;
+use crate::held::Stop;
 use crate::node::Node;
 use crate::state::State;
 
 /// Rows are loaded this many at a time, since the follower may be waiting for the lock.
 const SLICE: usize = 256;
 
-pub(crate) type Loading = Shared<BoxFuture<'static, Result<(), Refusal>>>;
+pub(crate) type Loading = Shared<BoxFuture<'static, Result<(), Stop>>>;
 
 /// Views that need the same read. Those of different families may be of the same group.
 struct Load {
@@ -34,7 +35,7 @@ impl State {
         from: Position,
         priority: Priority,
         missing: Vec<(Missing, Group, ViewId)>,
-    ) -> impl Future<Output = Result<(), Refusal>> + use<> {
+    ) -> impl Future<Output = Result<(), Stop>> + use<> {
         let mut waits = Vec::new();
         let mut loads = BTreeMap::<Missing, BTreeMap<Group, Vec<ViewId>>>::new();
         // One read serves all extensions, since a view ignores the changes that it already has.
@@ -55,8 +56,10 @@ impl State {
             // A task of its own, so that it outlives the client that happened to ask first.
             let task =
                 tokio::spawn(Load { node: node.clone(), epoch: self.epoch, priority, views }.run(need, from));
-            let loading =
-                task.map(|done| done.unwrap_or_else(|e| Err(Refusal::unavailable(e)))).boxed().shared();
+            let loading = task
+                .map(|done| done.unwrap_or_else(|e| Err(Refusal::unavailable(e).into())))
+                .boxed()
+                .shared();
             self.loading.extend(ids.into_iter().map(|id| (id, loading.clone())));
             waits.push((loading, true));
         }
@@ -64,7 +67,7 @@ impl State {
             for (loading, ours) in waits {
                 match loading.await {
                     // Someone else's refusal may be about an older position, or a view that we do not need.
-                    Err(Refusal::Refetch(_) | Refusal::Invalid(_)) if !ours => {}
+                    Err(Stop::Refused(Refusal::Refetch(_) | Refusal::Invalid(_))) if !ours => {}
                     outcome => outcome?,
                 }
             }
@@ -74,7 +77,7 @@ impl State {
 }
 
 impl Load {
-    async fn run(self, need: Missing, from: Position) -> Result<(), Refusal> {
+    async fn run(self, need: Missing, from: Position) -> Result<(), Stop> {
         let _turn = match self.priority {
             Priority::Resume => self.node.resume_loads.acquire().await.ok(),
             _ => None,
@@ -95,7 +98,7 @@ impl Load {
         outcome
     }
 
-    async fn rows(&self, at: Position) -> Result<(), Refusal> {
+    async fn rows(&self, at: Position) -> Result<(), Stop> {
         let outcome = self
             .each_slice(Want::Rows { at }, |items| {
                 let mut state = self.node.state.write();
@@ -104,21 +107,22 @@ impl Load {
                 }
                 match state.views.bytes() <= self.node.config.view_bytes {
                     true => Ok(()),
-                    false => Err(Refusal::unavailable("this node has no room for the subquery's values")),
+                    false => {
+                        Err(Refusal::unavailable("this node has no room for the subquery's values").into())
+                    }
                 }
             })
             .await;
         // It is this node's frontier that the store has no history for, not the client's offset.
-        outcome.map_err(|refusal| {
-            if let Refusal::Refetch(_) = refusal {
-                Refusal::unavailable("the store has moved past this node")
-            } else {
-                refusal
+        outcome.map_err(|stop| match stop {
+            Stop::Refused(Refusal::Refetch(_)) => {
+                Refusal::unavailable("the store has moved past this node").into()
             }
+            stop => stop,
         })
     }
 
-    async fn extend(&self, after: Position, through: Position) -> Result<(), Refusal> {
+    async fn extend(&self, after: Position, through: Position) -> Result<(), Stop> {
         metrics::counter!("sharedview_views_extended_total").increment(self.views.len() as u64);
         let mut deltas: BTreeMap<ViewId, Vec<_>> =
             self.views.values().flatten().map(|id| (*id, Vec::new())).collect();
@@ -133,7 +137,7 @@ impl Load {
             }
             // Starting afresh is cheaper than replaying this much.
             if bytes > self.node.config.view_bytes / 4 {
-                Err(Refusal::Refetch("too_far_behind"))
+                Err(Refusal::Refetch("too_far_behind").into())
             } else {
                 Ok(())
             }
@@ -148,8 +152,8 @@ impl Load {
     async fn each_slice(
         &self,
         want: Want,
-        mut take: impl FnMut(&mut dyn Iterator<Item = (&Item, ViewId)>) -> Result<(), Refusal>,
-    ) -> Result<(), Refusal> {
+        mut take: impl FnMut(&mut dyn Iterator<Item = (&Item, ViewId)>) -> Result<(), Stop>,
+    ) -> Result<(), Stop> {
         let views: Vec<_> = self.views.values().collect();
         let groups = self.views.keys().cloned().collect();
         // Rows are urgent, since a view holds up every subscription that reaches it, and is small beside theirs.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 
 use sv_log::{Epoch, Key, Position, Xid};
-use sv_ports::{Priority, Read, Want};
+use sv_ports::{Priority, Read, StoreError, Want};
 use sv_query::{EvalError, Keys, Path, Plan};
 use sv_views::{Map, PathId, PlanId, Reach, Reader, SharedPlan, SubscriptionId, Touch, Views};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -15,7 +15,7 @@ use crate::live::Pending;
 use crate::node::Node;
 use crate::state::State;
 use crate::subscription::Shared;
-use crate::{Candidate, Event, Refusal};
+use crate::{Candidate, Event};
 
 /// A touch that reaches more subscriptions than this is routed by its rows, if it can be.
 const CROWD: usize = 16;
@@ -186,7 +186,7 @@ impl Moved {
             let page = match node.read(read.clone()).await {
                 // Giving up would turn this one read into several for each subscription, just when the
                 // store is struggling.
-                Err(Refusal::Unavailable(_)) => continue,
+                Err(StoreError::Unavailable(_)) => continue,
                 outcome => outcome.ok()?,
             };
             let mut bytes = 0;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use sv_log::{Catalog, Epoch, Life, Mark, Position};
-use sv_ports::{Ingest, Log, Page, Read, Store, StoreError, watch};
+use sv_ports::{Ingest, Log, Page, Read, SharedReading, Store, StoreError, watch};
 use sv_query::{Digest, Params, Plan, Query, Shape};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
@@ -51,6 +51,7 @@ pub(crate) struct Node {
     /// How far `state` has come, for those who wait on it.
     pub progress: watch::Sender<Option<(Epoch, Mark)>>,
     pub hearing: Hearing,
+    pub out_of_reach: SharedReading<bool>,
     /// Each bounds the pages in memory, and they are apart so that none can crowd out another.
     pub first_syncs: Semaphore,
     pub scans: Semaphore,
@@ -75,6 +76,7 @@ impl Serve {
             state: RwLock::default(),
             progress: watch::Sender::new(None),
             hearing: Hearing::new(),
+            out_of_reach: SharedReading::new(Duration::from_millis(250)),
             first_syncs: Semaphore::new(128),
             scans: Semaphore::new(8),
             catch_ups: Semaphore::new(256),
@@ -304,7 +306,7 @@ impl Node {
         !Arc::ptr_eq(&self.state.read().catalog, catalog)
     }
 
-    pub async fn read(&self, mut read: Read) -> Result<Page, Refusal> {
+    pub async fn read(&self, mut read: Read) -> Result<Page, StoreError> {
         if read.groups.is_empty() {
             return Ok(Page::default());
         }
@@ -315,7 +317,7 @@ impl Node {
             read.life = self.state.read().catalog.lineage.current();
             match self.store.read(read.clone()).await {
                 Err(StoreError::Unavailable(_)) if Instant::now() < give_up => sleep(pause).await,
-                outcome => return Ok(outcome?),
+                outcome => return outcome,
             }
             pause = (pause * 2).min(Duration::from_millis(320));
         }

@@ -100,6 +100,10 @@ impl Store for HotGroups {
     async fn is_log_silent(&self) -> bool {
         self.inner.is_log_silent().await
     }
+
+    async fn is_out_of_reach(&self) -> bool {
+        self.inner.is_out_of_reach().await
+    }
 }
 
 #[async_trait]

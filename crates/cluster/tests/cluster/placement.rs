@@ -30,6 +30,7 @@ struct Network {
     /// They announce nothing, and a call to one fails after a second.
     paused: Vec<u64>,
     nats_is_down: bool,
+    calls_fail: bool,
     census: (u64, Bytes),
     census_is_down: bool,
     tasks: Vec<AbortHandle>,
@@ -44,7 +45,7 @@ struct World {
 impl Transport for World {
     fn call(&self, to: &Announcement, request: Request) -> Replies {
         let network = self.network.lock();
-        if network.paused.contains(&to.id.0) {
+        if network.calls_fail || network.paused.contains(&to.id.0) {
             return sleep(SECOND).map(|()| Err(Unreachable("paused".into()))).into_stream().boxed();
         }
         match network.nodes.get(&to.id.0) {
@@ -382,4 +383,20 @@ async fn the_log_is_silent_only_if_most_stores_say_so_and_none_hears_it() {
     world.pause(&[0, 1]);
     sleep(10 * SECOND).await;
     assert!(!cluster.is_log_silent().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stores_are_out_of_reach_only_if_they_are_heard_and_do_not_answer() {
+    let (world, _copies, cluster) = World::with_stores(2).await;
+    world.start(
+        9,
+        Some(Ingester { ingest: Arc::new(ModelIngest::default()), leads: Box::new(|| true) }),
+        None,
+    );
+    assert!(!cluster.is_out_of_reach().await);
+    world.network.lock().calls_fail = true;
+    assert!(cluster.is_out_of_reach().await);
+    world.pause(&[0, 1]);
+    sleep(3 * SECOND).await;
+    assert!(!cluster.is_out_of_reach().await);
 }

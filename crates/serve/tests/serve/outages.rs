@@ -98,6 +98,25 @@ async fn a_move_that_cannot_be_read_cuts_nobody_loose_who_has_passed_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn live_clients_wait_out_the_store_unless_only_this_node_cannot_reach_it() {
+    for out_of_reach in [false, true] {
+        let (world, _serve, feeds) = assignees(100).await;
+        let clients: Vec<_> = feeds.into_iter().map(|feed| expect(feed, 1)).collect();
+        world.0.lock().store_is_away = true;
+        world.0.lock().store_is_out_of_reach = out_of_reach;
+        give_projects(&world, 0..100).await;
+        pass_time(&world, 35).await;
+        assert!(clients.iter().all(|client| client.is_finished() == out_of_reach));
+        if !out_of_reach {
+            pass_time(&world, 35).await;
+            world.0.lock().store_is_away = false;
+            pass_time(&world, 1).await;
+            last_of(clients).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn clients_that_resume_together_wait_for_as_long_as_the_queue_moves() {
     let world = kestrel();
     let left_at = world.commit([]);

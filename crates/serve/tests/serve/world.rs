@@ -29,6 +29,7 @@ pub struct Inner {
     pub store_is_away: bool,
     /// What the store says when it is asked.
     pub log_is_silent: bool,
+    pub store_is_out_of_reach: bool,
     /// Leaves changes out of the store, so that a benchmark sees only the serve role's memory.
     pub forgetful: bool,
     catalog: Arc<Catalog>,
@@ -217,6 +218,10 @@ impl Store for World {
 
     async fn is_log_silent(&self) -> bool {
         self.0.lock().log_is_silent
+    }
+
+    async fn is_out_of_reach(&self) -> bool {
+        self.0.lock().store_is_out_of_reach
     }
 }
 
