@@ -18,6 +18,7 @@ use crate::format::{Answer, Broadcast, Part, Question, piece_bytes, seal, split,
 /// A stretch is broadcast once this many have asked for it within one `ROUND`.
 const CROWD: usize = 8;
 pub const ROUND: Duration = Duration::from_millis(500);
+const STRETCHES_AT_ONCE: usize = 4;
 const MAX_STRETCHES: usize = 256;
 
 pub struct Repairer {
@@ -50,9 +51,7 @@ impl Repairer {
 
     fn find(&mut self, after: Mark, index: usize) -> Option<Answer> {
         while self.sent.pop_front_if(|sent| sent.at.elapsed() >= ROUND).is_some() {}
-        // Readers lose the log a few batches apart, so their gaps need not begin at one mark.
-        let covering = self.sent.iter().position(|sent| sent.after <= after && after < sent.to);
-        let Some(place) = covering.or_else(|| self.begin(after)) else {
+        let Some(place) = self.covering(after).or_else(|| self.begin(after)) else {
             return self.part(after, index).map(Answer::Part);
         };
         // A crowd that has been sent one stretch will want the next, so those who ask first wait for more.
@@ -60,15 +59,34 @@ impl Repairer {
         let sent = &mut self.sent[place];
         sent.askers += 1;
         if !sent.is_broadcast && sent.askers >= if is_crowded { CROWD / 2 } else { CROWD } {
-            sent.is_broadcast = true;
-            let from = sent.after;
-            let part = self.part(from, 0)?;
-            metrics::counter!("sharedview_log_repeated_bytes_total").increment(part.piece.len() as u64);
-            self.network.broadcast(seal(&Broadcast::Repair(part)));
+            self.broadcast(place);
         } else if !is_crowded {
             return self.part(after, index).map(Answer::Part);
         }
         Some(Answer::Broadcast)
+    }
+
+    /// The stretch, and a few after it, so that the links do not stand idle while the next question travels.
+    fn broadcast(&mut self, mut place: usize) -> Option<()> {
+        for left in (0..STRETCHES_AT_ONCE).rev() {
+            let Sent { after, to, .. } = self.sent[place];
+            let part = self.part(after, 0)?;
+            metrics::counter!("sharedview_log_repeated_bytes_total").increment(part.piece.len() as u64);
+            self.network.broadcast(seal(&Broadcast::Repair(part)));
+            self.sent[place].is_broadcast = true;
+            if left > 0 {
+                place = self
+                    .covering(to)
+                    .or_else(|| self.begin(to))
+                    .filter(|next| !self.sent[*next].is_broadcast)?;
+            }
+        }
+        Some(())
+    }
+
+    /// Readers lose the log a few batches apart, so their gaps need not begin at one mark.
+    fn covering(&self, mark: Mark) -> Option<usize> {
+        self.sent.iter().position(|sent| sent.after <= mark && mark < sent.to)
     }
 
     /// Starts to count who asks for a stretch, if it would fit in a broadcast.
