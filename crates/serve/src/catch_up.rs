@@ -14,6 +14,9 @@ use crate::{Candidate, Event, Refusal, Subscription};
 
 /// With more touches than this, one read of a subscription's own groups pays for itself.
 const FEW_TOUCHES: usize = 2;
+/// A page ends after this fraction of a lease. The next reads all the later changes again, so if a slow
+/// store made pages short it would make them many.
+const PAGE_SHARE: u32 = 2;
 
 pub(crate) struct Caught {
     pub events: Arc<[Event]>,
@@ -48,7 +51,7 @@ impl Subscription {
     }
 
     async fn catch_up_page(&self, from: Position, within: Option<Within>) -> Result<Caught, Stop> {
-        let priority = self.shared.priority(from);
+        let mut priority = self.shared.priority(from);
         let queue = match priority {
             _ if self.shared.plan.is_scan() => &self.node.scan_catch_ups,
             Priority::Resume => &self.node.resumes,
@@ -71,6 +74,8 @@ impl Subscription {
             // It has one place for each subscription, and no time limit: a client that was sent away would
             // only bring the same work to another node. Meanwhile the tail moves on, so `to` is found again.
             turn = Some(queue.acquire().await.map_err(Refusal::unavailable)?);
+            // So many must not hold up the moves of those who are live.
+            priority = Priority::Resume;
         };
         let mut page = CatchUp { subscription: self, held, priority, events: Vec::new(), bytes: 0 };
         let (groups, after) = match within {
@@ -133,7 +138,7 @@ impl CatchUp<'_> {
             };
             items = later;
             if within.is_some()
-                || self.held.time_is_up()
+                || self.held.has_used(PAGE_SHARE)
                 || self.bytes >= self.subscription.node.config.page_bytes
             {
                 return Ok(self.finish(position, within));

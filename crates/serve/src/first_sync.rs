@@ -11,6 +11,8 @@ use crate::{Refusal, Subscription};
 
 /// Groups are asked for this many at a time, so that a page does not wait for fills that it will not use.
 const WINDOW: usize = 512;
+/// A page ends after this fraction of a lease.
+const PAGE_SHARE: u32 = 16;
 
 pub struct SyncPage {
     pub rows: Vec<Row>,
@@ -66,7 +68,7 @@ impl Subscription {
             // The empty key comes before every primary key.
             let next_window = |group| Cursor { position: at, group, primary_key: Key::default() };
             after = page.more.or_else(|| reach.get(end).cloned().map(next_window));
-            if after.is_none() || held.time_is_up() {
+            if after.is_none() || held.has_used(PAGE_SHARE) {
                 return Ok(SyncPage { rows, more: after });
             }
         }

@@ -59,7 +59,9 @@ pub(crate) async fn run(node: Arc<Node>) -> Infallible {
                 // After that the views will have lost the versions that its subscriptions need.
                 let deadline = wanted_at + node.config.lease;
                 let (node, epoch, memory) = (node.clone(), state.epoch, move_memory.clone());
-                let plan = state.routing.plan(of.plan).filter(|_| Instant::now() < deadline).cloned();
+                let now = Instant::now();
+                let is_of_use = now < deadline && (now - wanted_at < TICK || state.is_needed(&of));
+                let plan = state.routing.plan(of.plan).filter(|_| is_of_use).cloned();
                 reads.spawn(async move {
                     let read = async { Moved::read(&node, epoch, &*plan?, of.clone(), memory).await };
                     let moved = timeout_at(deadline, read).await.ok().flatten();

@@ -141,8 +141,8 @@ impl Held<'_> {
     }
 
     /// A page that needs many reads ends early, so that it keeps its progress instead of losing its lease.
-    pub fn time_is_up(&self) -> bool {
-        self.started.elapsed() > self.subscription.node.config.lease / 16
+    pub fn has_used(&self, share_of_lease: u32) -> bool {
+        self.started.elapsed() > self.subscription.node.config.lease / share_of_lease
     }
 
     fn reader<'a>(&'a self, state: &'a State) -> Result<Reader<'a>, Stop> {

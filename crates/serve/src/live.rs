@@ -120,11 +120,11 @@ impl State {
         }
     }
 
-    pub fn has_passed(&self, id: SubscriptionId, position: Position) -> bool {
+    pub fn is_live_before(&self, id: SubscriptionId, position: Position) -> bool {
         self.subscriptions
             .get(id)
             .and_then(|entry| entry.live.as_ref())
-            .is_some_and(|live| position <= live.after)
+            .is_some_and(|live| live.after < position)
     }
 
     pub fn post(&mut self, id: SubscriptionId, pending: &Pending) {

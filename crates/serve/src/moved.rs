@@ -142,11 +142,7 @@ impl State {
             .collect();
         let Some(Flight::Reading(waiting)) = self.moves.flights.remove(&of) else { return };
         let Some(moved) = moved.map(Arc::new) else {
-            let route =
-                |d: &Deferred| self.routing.route_key(&self.views, of.plan, d.at.0, &d.at.1, usize::MAX);
-            let mut everyone: Vec<_> = deferred.iter().flat_map(route).chain(waiting).collect();
-            // Moves fail in runs, and those who pulled after the first have no need of the rest.
-            everyone.retain(|id| !self.has_passed(*id, of.position));
+            let everyone: Vec<_> = self.in_need(&of, &deferred, &waiting).collect();
             return everyone.into_iter().for_each(|id| self.cut_loose(id, "move_not_read"));
         };
         let rows = Pending::Moved(moved.clone());
@@ -159,6 +155,25 @@ impl State {
             self.resume(id);
         }
         self.moves.flights.insert(of, Flight::Read(Arc::downgrade(&moved)));
+    }
+
+    /// Whether reading it is still of use. When one move fails, those who waited for it pull past all that
+    /// are queued behind it.
+    pub fn is_needed(&self, of: &Move) -> bool {
+        let Some(Flight::Reading(waiting)) = self.moves.flights.get(of) else { return false };
+        let deferred = self.moves.deferred.get(&of.plan).map_or(&[][..], Vec::as_slice);
+        self.in_need(of, deferred, waiting).next().is_some()
+    }
+
+    fn in_need(
+        &self,
+        of: &Move,
+        deferred: &[Deferred],
+        waiting: &[SubscriptionId],
+    ) -> impl Iterator<Item = SubscriptionId> {
+        let route = |d: &Deferred| self.routing.route_key(&self.views, of.plan, d.at.0, &d.at.1, usize::MAX);
+        let reached = deferred.iter().filter(move |deferred| deferred.of == *of).flat_map(route);
+        waiting.iter().copied().chain(reached).filter(|id| self.is_live_before(*id, of.position))
     }
 
     fn route_rows(&self, moved: &Moved) -> Vec<SubscriptionId> {

@@ -98,6 +98,24 @@ async fn a_move_that_cannot_be_read_cuts_nobody_loose_who_has_passed_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_slow_store_is_not_asked_for_what_has_been_pulled_past_nor_for_the_same_changes_again() {
+    let (world, _serve, feeds) = assignees(1600).await;
+    let clients = feeds.into_iter().map(|feed| expect(feed, 16)).collect();
+    world.0.lock().store_is_away = true;
+    give_projects(&world, 0..1490).await;
+    pass_time(&world, 1).await;
+    world.0.lock().store_is_away = false;
+    world.0.lock().reads = 0;
+    limit_store(&world, 1000, 3 * SECOND / 2);
+    give_projects(&world, 1490..1600).await;
+    pass_time(&world, 100).await;
+    // Each move is read once, and each subscription takes up to three pages, with two reads apart from its moves.
+    let reads = world.0.lock().reads;
+    last_of(clients).await;
+    assert!(reads < 1600 + 600 + 2 * 128, "{reads}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn live_clients_wait_out_the_store_unless_only_this_node_cannot_reach_it() {
     for out_of_reach in [false, true] {
         let (world, _serve, feeds) = assignees(100).await;
