@@ -24,7 +24,7 @@ const SEGMENT_BYTES: u32 = WINDOW_BYTES / 8;
 /// A burst of this size may have closed the window, so there may be more behind it.
 const FULL_BYTES: usize = WINDOW_BYTES as usize / 4;
 /// After a full burst the rest is this many times longer, so that the window is closed for most of it.
-const BUSY_RESTS: u32 = 5;
+const BUSY_RESTS: u32 = 10;
 
 pub struct Paced {
     /// At most one of these two is there, and neither only after an error.
