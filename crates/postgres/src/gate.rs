@@ -25,9 +25,6 @@ const HELD_BYTES: usize = 2 << 20;
 /// The rest after a look is at least this many times what it cost the source, however many tables it covered.
 const RESTS_PER_COST: u32 = 3;
 const LONGEST_REST: Duration = Duration::from_millis(100);
-/// A busy stream comes in bursts of several reads. What missed a burst's batch would wait for the next one.
-const BURST_BYTES: usize = 2 << 10;
-const BURST: Duration = Duration::from_millis(1);
 /// While a commit that may be a migration is not visible yet.
 const RETRY: Duration = Duration::from_millis(2);
 /// Another server's catalog would prove nothing, so it gives no row.
@@ -124,16 +121,8 @@ struct Queue {
 
 impl Queue {
     async fn take(&mut self, due: impl Fn(Haste) -> Instant) -> Result<(Vec<SourceEvent>, Haste)> {
-        let mut burst_ends = None;
-        loop {
-            if (BURST_BYTES..HELD_BYTES).contains(&self.held.bytes) {
-                burst_ends.get_or_insert_with(|| Instant::now() + BURST);
-            }
-            let due = burst_ends.into_iter().fold(due(self.haste), Instant::max);
-            let has_events = !self.held.events.is_empty();
-            if has_events && due <= Instant::now() {
-                break;
-            }
+        while self.held.events.is_empty() || Instant::now() < due(self.haste) {
+            let (due, has_events) = (due(self.haste), !self.held.events.is_empty());
             tokio::select! {
                 biased;
                 () = sleep_until(due), if has_events => {}
