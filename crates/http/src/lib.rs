@@ -12,6 +12,7 @@ mod access;
 mod api;
 mod body;
 mod connection;
+mod crew;
 mod events;
 mod framer;
 #[cfg(test)]
