@@ -12,7 +12,6 @@ mod access;
 mod api;
 mod body;
 mod connection;
-mod crew;
 mod events;
 mod framer;
 #[cfg(test)]

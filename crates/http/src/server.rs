@@ -65,14 +65,13 @@ impl Server {
     }
 
     async fn accept(&self, free: &Arc<Semaphore>) {
-        let crew = crate::crew::Crew::new();
         while let Ok(place) = free.clone().acquire_owned().await {
             match self.listener.accept().await {
                 Ok((stream, _)) => {
                     let (api, tls) = (self.api.clone(), self.tls.clone());
                     let crowded = free.available_permits() < CROWD;
                     let connections = metrics::gauge!("sharedview_connections");
-                    crew.spawn(async move {
+                    tokio::spawn(async move {
                         connections.increment(1);
                         connection::serve(api, tls, stream, crowded).await;
                         connections.decrement(1);
