@@ -119,7 +119,7 @@ impl Framer {
 
     fn begin_message(&mut self) {
         // Enough that the usual piece, one change and an `up-to-date`, takes one allocation.
-        self.piece.reserve(1024);
+        self.piece.reserve(1024usize.saturating_sub(self.piece.len()));
         match self.format {
             Format::Events => self.piece.extend_from_slice(b"data: "),
             Format::Array => self.piece.push(if self.started { b',' } else { b'[' }),
