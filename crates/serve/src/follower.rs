@@ -29,6 +29,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Infallible {
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut busy = false;
     loop {
+        let mut is_behind = false;
         tokio::select! {
             biased;
             _ = ticks.tick() => upkeep.tick(),
@@ -37,8 +38,9 @@ pub(crate) async fn run(node: Arc<Node>) -> Infallible {
                 // A node that is behind takes its backlog in one go, so that each client is written to once
                 // for all of it. The busier it is, the less each change costs.
                 let heard = Instant::now();
-                while heard.elapsed() < BACKLOG_SLICE && let Some(Some(event)) = log.next().now_or_never() {
+                while !is_behind && let Some(Some(event)) = log.next().now_or_never() {
                     hear(&node, event);
+                    is_behind = heard.elapsed() > BACKLOG_SLICE;
                 }
             }
             Some(Ok((of, moved))) = reads.join_next() => node.state.write().finish_move(of, moved),
@@ -69,7 +71,10 @@ pub(crate) async fn run(node: Arc<Node>) -> Infallible {
                 });
             }
         }
-        tokio::task::yield_now().await;
+        // Otherwise it is about to wait anyway, and a yield on an idle runtime wakes another thread for nothing.
+        if busy || is_behind {
+            tokio::task::yield_now().await;
+        }
     }
 }
 
