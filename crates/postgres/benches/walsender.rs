@@ -16,9 +16,9 @@ use sv_ports::{Fact, Opened, Source, SourceEvent};
 use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions, connect, eventually};
 
-const BACKLOG: u32 = 200_000;
+const BACKLOG: u32 = 400_000;
 const RATE: u32 = 25_000;
-const LIVE_SECONDS: u32 = 4;
+const LIVE_SECONDS: u32 = 8;
 const WRITERS: u32 = 8;
 const ROUNDS: usize = 3;
 
@@ -69,8 +69,9 @@ async fn main() -> Result<()> {
         let ((), (costs, mut lags)) =
             tokio::try_join!(write(&url, commits, RATE), consume(&url, &mut opened, commits))?;
         lags.sort_unstable();
-        let [p50, p99] = [50, 99].map(|percent| lags[lags.len() * percent / 100] as f64 / 1e3);
-        println!("live {variant}: {costs}, lag p50 {p50:.1} ms, p99 {p99:.1} ms");
+        let [p50, p99, most] =
+            [50, 99, 100].map(|percent| lags[(lags.len() - 1) * percent / 100] as f64 / 1e3);
+        println!("live {variant}: {costs}, lag p50 {p50:.1} ms, p99 {p99:.1} ms, most {most:.0} ms");
     }
     Ok(())
 }

@@ -106,7 +106,7 @@ impl Stream<'_> {
         decoder: &mut Decoder,
         commits: &mut Vec<(Position, Xid)>,
     ) -> Result<Vec<SourceEvent>> {
-        let mut events = Vec::new();
+        let (mut events, mut sent_at) = (Vec::new(), None);
         while let Some((tag, mut body)) = self.connection.buffered() {
             match tag {
                 b'd' => {}
@@ -116,7 +116,8 @@ impl Stream<'_> {
             }
             match body.u8()? {
                 b'w' => {
-                    let _positions_and_time = body.bytes(24)?;
+                    let _positions = body.bytes(16)?;
+                    sent_at = Some(body.u64()? as i64);
                     let output = Output::parse(body)?;
                     if let (Output::Commit, Some(begun)) = (&output, decoder.transaction()) {
                         commits.push((begun.position, begun.xid));
@@ -131,6 +132,7 @@ impl Stream<'_> {
                 _ => {}
             }
         }
+        sent_at.map(|sent_at| self.connection.note_sent(sent_at)).transpose()?;
         Ok(events)
     }
 

@@ -6,6 +6,7 @@ mod paced;
 mod reader;
 mod startup;
 mod tls;
+mod window;
 
 use std::io;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 pub use self::address::Address;
 pub use self::reader::Reader;
+use self::window::Window;
 use crate::error::{Error, Result};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,11 +38,12 @@ pub struct Connection {
     output: BytesMut,
     /// Nothing is under way, and no transaction is open.
     idle: bool,
+    window: Option<Window>,
 }
 
 impl Connection {
-    fn new(socket: Box<dyn Socket>) -> Connection {
-        Connection { socket, input: BytesMut::new(), taken: 0, output: BytesMut::new(), idle: false }
+    fn new(socket: Box<dyn Socket>, window: Option<Window>) -> Connection {
+        Connection { socket, input: BytesMut::new(), taken: 0, output: BytesMut::new(), idle: false, window }
     }
 
     /// An idle server says nothing, unless it is to say goodbye.
@@ -145,6 +148,11 @@ impl Connection {
             0 => Err(io::Error::from(io::ErrorKind::UnexpectedEof).into()),
             count => Ok(count),
         }
+    }
+
+    /// Says when the last message that was taken since the last read was sent, by the source's clock.
+    pub fn note_sent(&mut self, micros: i64) -> Result<()> {
+        Ok(self.window.as_mut().map_or(Ok(()), |window| window.observe(self.taken, micros))?)
     }
 
     fn peek(&self) -> Option<(u8, usize)> {

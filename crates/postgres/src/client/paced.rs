@@ -5,7 +5,7 @@
 //! is still woken, so the socket is taken out of the runtime while it rests.
 //!
 //! Each of those sends is also a packet, unless the TCP window is closed, when it only appends to a buffer.
-//! So on loopback the window is kept narrow. Over a network that would cap the rate at a window a round trip.
+//! So on loopback the window is kept narrow. Over a network that would cap the rate, so `window` steers it.
 
 use std::io;
 use std::pin::Pin;
@@ -17,6 +17,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{Instant, Sleep, sleep};
 
+use super::window::Window;
+
 /// The kernel doubles this, and charges each small packet far more than its bytes.
 const WINDOW_BYTES: u32 = 32 << 10;
 /// A window smaller than a segment reopens only on TCP's 200 ms timer, and loopback's segments are 64 KB.
@@ -25,6 +27,8 @@ const SEGMENT_BYTES: u32 = WINDOW_BYTES / 8;
 const FULL_BYTES: usize = WINDOW_BYTES as usize / 4;
 /// After a full burst the rest is this many times longer, so that the window is closed for most of it.
 const BUSY_RESTS: u32 = 10;
+/// With shorter rests, a steered window would be so narrow that the kernel dropped packets.
+const STEERED_RESTS: u32 = 2;
 
 pub struct Paced {
     /// At most one of these two is there, and neither only after an error.
@@ -41,7 +45,7 @@ pub struct Paced {
 
 impl Paced {
     /// With no rest, it is an ordinary socket.
-    pub async fn connect(host: &str, port: u16, rest: Duration) -> io::Result<Paced> {
+    pub async fn connect(host: &str, port: u16, rest: Duration) -> io::Result<(Paced, Option<Window>)> {
         let mut error = io::Error::from(io::ErrorKind::AddrNotAvailable);
         for address in lookup_host((host, port)).await? {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -50,11 +54,17 @@ impl Paced {
                 socket.set_recv_buffer_size(WINDOW_BYTES)?;
                 SockRef::from(&socket).set_tcp_mss(SEGMENT_BYTES)?;
             }
+            let steered = cfg!(target_os = "linux") && !rest.is_zero() && !narrow;
+            let window = if steered { Window::steer(&socket, address).await.ok().flatten() } else { None };
+            let rest = if window.is_some() { rest * STEERED_RESTS } else { rest };
             socket.set_nodelay(true)?;
             match socket.connect(address).await {
                 Ok(socket) => {
                     let (awake, timer) = (Some(socket), Box::pin(sleep(Duration::ZERO)));
-                    return Ok(Paced { awake, resting: None, rest, burst: 0, narrow, busy: false, timer });
+                    return Ok((
+                        Paced { awake, resting: None, rest, burst: 0, narrow, busy: false, timer },
+                        window,
+                    ));
                 }
                 Err(failure) => error = failure,
             }

@@ -57,8 +57,7 @@ impl Connection {
 
     async fn open_with(address: &Address, extra: Option<(&str, &str)>, rest: Duration) -> Result<Connection> {
         let open = async {
-            let (socket, binding) = open_socket(address, rest).await?;
-            let mut connection = Connection::new(socket);
+            let (mut connection, binding) = open_socket(address, rest).await?;
             let login = [("user", &*address.user), ("database", &*address.database)];
             let options = address.options.as_deref().map(|options| ("options", options));
             let parameters = SETTINGS.iter().copied().chain(login).chain(options).chain(extra);
@@ -119,14 +118,15 @@ impl Connection {
     }
 }
 
-async fn open_socket(address: &Address, rest: Duration) -> Result<(Box<dyn Socket>, Option<Vec<u8>>)> {
+async fn open_socket(address: &Address, rest: Duration) -> Result<(Connection, Option<Vec<u8>>)> {
     if address.host.starts_with('/') {
         let socket = UnixStream::connect(format!("{}/.s.PGSQL.{}", address.host, address.port)).await?;
-        return Ok((Box::new(socket), None));
+        return Ok((Connection::new(Box::new(socket), None), None));
     }
-    let socket = Paced::connect(&address.host, address.port, rest).await?;
-    match &address.tls {
-        Some(tls) => tls.negotiate(socket, &address.host).await,
-        None => Ok((Box::new(socket), None)),
-    }
+    let (socket, window) = Paced::connect(&address.host, address.port, rest).await?;
+    let (socket, binding) = match &address.tls {
+        Some(tls) => tls.negotiate(socket, &address.host).await?,
+        None => (Box::new(socket) as Box<dyn Socket>, None),
+    };
+    Ok((Connection::new(socket, window), binding))
 }
