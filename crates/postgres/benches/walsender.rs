@@ -3,7 +3,8 @@
 //! `cargo bench -p sv-postgres`. Each argument after `--` is added to the URL for a run of its own, as in
 //! `-- sslmode=disable sslmode=require`. CPU times need Linux.
 //!
-//! `TABLES` is how many tables are followed. `DATABASE_URL` names an empty database on this machine to use,
+//! `TABLES` is how many tables are followed, and `RATE` the live commits a second.
+//! `DATABASE_URL` names an empty database on this machine to use,
 //! such as one in another network namespace.
 
 use std::sync::Arc;
@@ -17,7 +18,6 @@ use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions, connect, eventually};
 
 const BACKLOG: u32 = 400_000;
-const RATE: u32 = 25_000;
 const LIVE_SECONDS: u32 = 8;
 const WRITERS: u32 = 8;
 const ROUNDS: usize = 3;
@@ -54,6 +54,8 @@ async fn main() -> Result<()> {
     execute(&url, SCHEMA).await?;
     let catalog = join(&url, std::env::var("TABLES").map_or(Ok(1), |count| count.parse())?).await?;
 
+    let rate: u32 = std::env::var("RATE").map_or(Ok(25_000), |rate| rate.parse())?;
+
     write(&url, BACKLOG, u32::MAX).await?;
     for variant in variants.iter().cycle().take(ROUNDS * variants.len()) {
         let mut opened = open(&url, variant, &catalog).await?;
@@ -65,9 +67,9 @@ async fn main() -> Result<()> {
         })
         .await?;
         let mut opened = open(&url, variant, &catalog).await?;
-        let commits = RATE * LIVE_SECONDS;
+        let commits = rate * LIVE_SECONDS;
         let ((), (costs, mut lags)) =
-            tokio::try_join!(write(&url, commits, RATE), consume(&url, &mut opened, commits))?;
+            tokio::try_join!(write(&url, commits, rate), consume(&url, &mut opened, commits))?;
         lags.sort_unstable();
         let [p50, p99, most] =
             [50, 99, 100].map(|percent| lags[(lags.len() - 1) * percent / 100] as f64 / 1e3);

@@ -20,6 +20,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 pub use self::address::Address;
 pub use self::reader::Reader;
+pub use self::window::Sent;
 use self::window::Window;
 use crate::error::{Error, Result};
 
@@ -150,9 +151,9 @@ impl Connection {
         }
     }
 
-    /// Says when the last message that was taken since the last read was sent, by the source's clock.
-    pub fn note_sent(&mut self, micros: i64) -> Result<()> {
-        Ok(self.window.as_mut().map_or(Ok(()), |window| window.observe(self.taken, micros))?)
+    /// For the last of the messages that have been taken since the last read.
+    pub fn note_sent(&mut self, sent: Sent) {
+        self.window.iter_mut().for_each(|window| window.observe(self.taken, sent));
     }
 
     fn peek(&self) -> Option<(u8, usize)> {

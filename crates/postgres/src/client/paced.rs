@@ -9,6 +9,8 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -41,6 +43,8 @@ pub struct Paced {
     /// Whether there has been a full burst since the last rest.
     busy: bool,
     timer: Pin<Box<Sleep>>,
+    /// From the window, if it is steered.
+    wanted: Option<Arc<AtomicUsize>>,
 }
 
 impl Paced {
@@ -60,9 +64,10 @@ impl Paced {
             socket.set_nodelay(true)?;
             match socket.connect(address).await {
                 Ok(socket) => {
+                    let wanted = window.as_ref().map(|window| window.wanted.clone());
                     let (awake, timer) = (Some(socket), Box::pin(sleep(Duration::ZERO)));
                     return Ok((
-                        Paced { awake, resting: None, rest, burst: 0, narrow, busy: false, timer },
+                        Paced { awake, resting: None, rest, burst: 0, narrow, busy: false, timer, wanted },
                         window,
                     ));
                 }
@@ -70,6 +75,14 @@ impl Paced {
             }
         }
         Err(error)
+    }
+
+    /// A read promises the sender the whole buffer. Shrinking it just afterwards would drop packets.
+    fn resize(&mut self) -> io::Result<()> {
+        match self.wanted.as_ref().map_or(0, |wanted| wanted.swap(0, Ordering::Relaxed)) {
+            0 => Ok(()),
+            bytes => SockRef::from(&*self.wake()?).set_recv_buffer_size(bytes),
+        }
     }
 
     fn wake(&mut self) -> io::Result<Pin<&mut TcpStream>> {
@@ -89,6 +102,7 @@ impl AsyncRead for Paced {
         if self.resting.is_some() {
             ready!(self.timer.as_mut().poll(context));
         }
+        self.resize()?;
         let before = buffer.filled().len();
         ready!(self.wake()?.poll_read(context, buffer))?;
         self.burst = self.burst.saturating_add(buffer.filled().len() - before);

@@ -3,16 +3,23 @@
 //! Each of the walsender's sends is a packet, unless the window is closed, when it only appends to a buffer.
 //! But a fixed window caps the rate at a window a round trip. Each message says when it was sent, so the
 //! receive buffer is steered to keep a few milliseconds of them waiting, whatever the rate and the distance.
+//!
+//! That adds latency, and now and then a dropped packet, so it is done only for a walsender that has been behind.
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use socket2::{SockRef, Socket};
+use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::Instant;
 
 // Times are in seconds, and rates in bytes a second.
 
+/// A walsender that takes this long over a commit is behind, and is helped for the time below.
+const BEHIND: f64 = 0.15;
+const HELP: f64 = 300.0;
 /// How long messages should wait, or half a round trip if that is longer.
 const WAIT: f64 = 0.006;
 /// What the reader's rests add to a round trip.
@@ -33,8 +40,16 @@ const SHORTEST_STEP: f64 = 0.01;
 /// Once in this many steps the window opens, to see again how long a message takes that does not wait.
 const STEPS_PER_PROBE: u32 = 64;
 
+/// When a message was sent by the source's clock, and how long after its commit.
+#[derive(Clone, Copy)]
+pub struct Sent {
+    pub at: f64,
+    pub lag: f64,
+}
+
 pub struct Window {
-    socket: Socket,
+    /// The size that `Paced` is to give the buffer, or 0 once it has.
+    pub wanted: Arc<AtomicUsize>,
     origin: Instant,
     steering: Steering,
 }
@@ -51,17 +66,18 @@ impl Window {
         // Linux reports twice what it has granted.
         let widest = trial.recv_buffer_size()? / 2;
         let Some(steering) = Steering::new(round_trip, widest as f64) else { return Ok(None) };
-        let socket = SockRef::from(socket).try_clone()?;
+        let socket = SockRef::from(socket);
         socket.set_recv_buffer_size(widest)?;
         socket.set_tcp_mss(SEGMENT_BYTES)?;
-        Ok(Some(Window { socket, origin, steering }))
+        Ok(Some(Window { wanted: Arc::default(), origin, steering }))
     }
 
-    /// Notes a read, and when its last message was sent by the source's clock.
-    pub fn observe(&mut self, bytes: usize, sent_micros: i64) -> io::Result<()> {
+    /// Notes a read, and its last message.
+    pub fn observe(&mut self, bytes: usize, sent: Sent) {
         let now = self.origin.elapsed().as_secs_f64();
-        let resized = self.steering.observe(now, bytes as f64, sent_micros as f64 / 1e6);
-        resized.map_or(Ok(()), |bytes| self.socket.set_recv_buffer_size(bytes as usize))
+        if let Some(size) = self.steering.observe(now, bytes as f64, sent) {
+            self.wanted.store(size as usize, Ordering::Relaxed);
+        }
     }
 }
 
@@ -77,6 +93,7 @@ struct Steering {
     /// The least that our clock has been ahead of a message's. If a clock jumps, the window can only open.
     transit: f64,
     earlier_wait: f64,
+    helped_until: f64,
 }
 
 struct Step {
@@ -104,12 +121,16 @@ impl Steering {
             step: Step::new(0.0),
             transit: f64::INFINITY,
             earlier_wait: 0.0,
+            helped_until: 0.0,
         })
     }
 
     /// The buffer's new size, if a step has ended.
-    fn observe(&mut self, now: f64, bytes: f64, sent: f64) -> Option<f64> {
-        self.step.least_transit = self.step.least_transit.min(now - sent);
+    fn observe(&mut self, now: f64, bytes: f64, sent: Sent) -> Option<f64> {
+        if sent.lag > BEHIND {
+            self.helped_until = now + HELP;
+        }
+        self.step.least_transit = self.step.least_transit.min(now - sent.at);
         self.step.received += bytes;
         let elapsed = now - self.step.began;
         // A change takes a cycle to show.
@@ -121,7 +142,9 @@ impl Steering {
         let wait = least_transit - self.transit;
         let change = wait - std::mem::replace(&mut self.earlier_wait, wait);
         self.steps = (self.steps + 1) % STEPS_PER_PROBE;
-        let growth = if wait < self.aim / 4.0 && self.bytes > 1.25 * received / elapsed * self.cycle {
+        let growth = if now > self.helped_until {
+            1.0
+        } else if wait < self.aim / 4.0 && self.bytes > 1.25 * received / elapsed * self.cycle {
             -0.25
         } else {
             // Half of what would stop the wait from changing, and a little of what would put it right.
@@ -146,6 +169,7 @@ mod tests {
         /// When the last message that has arrived was sent.
         sent: f64,
         clock: f64,
+        lag: f64,
     }
 
     impl Link {
@@ -158,7 +182,7 @@ mod tests {
                     (self.steering.bytes * 0.001 / (round_trip + REST)).min((self.now - self.sent) * rate);
                 self.sent += bytes / rate;
                 self.clock -= 0.001 * DRIFT / 2.0;
-                self.steering.observe(self.now, bytes, self.sent + self.clock);
+                self.steering.observe(self.now, bytes, Sent { at: self.sent + self.clock, lag: self.lag });
                 waits.push(self.now - self.sent);
             }
             let waits = &waits[waits.len() / 2..];
@@ -170,7 +194,7 @@ mod tests {
     fn messages_wait_a_little_whatever_the_rate_the_distance_and_the_clock() {
         for round_trip in [0.0001, 0.001, 0.01] {
             let steering = Steering::new(round_trip, 4e6).unwrap();
-            let mut link = Link { steering, now: 0.0, sent: 0.0, clock: 8e8 };
+            let mut link = Link { steering, now: 0.0, sent: 0.0, clock: 8e8, lag: 1.0 };
             // The last is for an hour, in which a wait that was taken for the transit would add up.
             for (seconds, rate, farther) in
                 [(10, 13e6, 1.0), (4, 80e6, 1.0), (10, 13e6, 3.0), (3600, 13e6, 1.0)]
@@ -182,6 +206,9 @@ mod tests {
                 link.clock += jump;
                 assert!(link.run(4, 80e6, round_trip).1 < 0.03, "{round_trip} {jump}");
             }
+            (link.lag, link.clock) = (0.0, link.clock + 7200.0);
+            assert!(link.run(200, 13e6, round_trip).0 > 0.001);
+            assert!(link.run(400, 13e6, round_trip).1 < 1e-6, "a source that keeps up is left alone");
         }
         assert!(Steering::new(0.01, 212_992.0).is_none());
     }
