@@ -94,23 +94,18 @@ async fn without_event_triggers_no_client_sees_a_state_with_the_old_values() -> 
     let capture = Capture::begin(&postgres.url()).await?;
     let url = postgres.url().replace("//postgres:", "//app:");
     let engine = Engine::start_with(EngineOptions::default().flag("--database-url", url)).await?;
-    let mut scene = Scene::around(vec![engine.url()], engine, postgres, capture)?;
-    scene.follow(&visible_to(1)).await?;
-    let (source, from) = (scene.postgres.connect().await?, now());
-    for _ in 0..3 {
-        migrate(&source, "ALTER TABLE tasks ALTER priority TYPE int USING priority + 1").await?;
-        scene.commit_for_all("UPDATE tasks SET title = md5(random()::text) WHERE id = 10").await?;
-    }
-    scene.excuse(from, Refetches::All);
-    scene.judge().await.map(drop)
+    rewrite_unannounced(Scene::around(vec![engine.url()], engine, postgres, capture)?, "").await
 }
 
 #[tokio::test]
 async fn with_the_event_triggers_switched_off_no_client_sees_a_state_with_the_old_values() -> Result<()> {
-    let mut scene = Scene::start(TEAMS).await?;
+    rewrite_unannounced(Scene::start(TEAMS).await?, "SET event_triggers = off").await
+}
+
+async fn rewrite_unannounced(mut scene: Scene, setting: &str) -> Result<()> {
     scene.follow(&visible_to(1)).await?;
     let (source, from) = (scene.postgres.connect().await?, now());
-    source.batch_execute("SET event_triggers = off").await?;
+    source.batch_execute(setting).await?;
     for _ in 0..3 {
         migrate(&source, "ALTER TABLE tasks ALTER priority TYPE int USING priority + 1").await?;
         scene.commit_for_all("UPDATE tasks SET title = md5(random()::text) WHERE id = 10").await?;
