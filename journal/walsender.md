@@ -67,5 +67,44 @@ It now looks at the whole burst. **Kept: 32 KB, resting 5 ms after a full burst 
 I expected the live cost to fall, and it rose a little. A walsender that keeps up spends what it saves on waking for smaller pieces of the log, so only its
 cost when behind says how much room it has.
 
-**Where that leaves it.** On loopback a backlog drains faster than the aim of 75,000 commits/s, with TLS too. Over a network the window is left to the kernel,
-since a fixed one would cap the rate at a window a round trip. The "before" rows are then the better guide, and **with TLS they miss the aim.**
+On loopback a backlog now drains faster than the aim of 75,000 commits/s, with TLS too.
+
+## Across a network
+
+There the window was left to the kernel, since a fixed one caps the rate at a window a round trip, and a walsender [fell 20 s behind](fleet.md#the-walsender-across-a-link).
+A window sized once from the round trip would fail as soon as that grew under load. But each message says when it was sent. So `client/window.rs` steers the receive buffer to
+keep about 6 ms of messages waiting at the sender: the window is always closed, and is never the limit for long.
+
+Postgres and the benchmark ran in two network namespaces, joined by a relay between two `tun` devices that added the delay, with an MTU of 1,500, offloads on, and BBR.
+Old and new alternated three times, at a load average of 20 to 60. The backlog is 400,000 commits. The first two rounds had the first form of the steering.
+
+| round trip | | drain, 1,000/s | with TLS | walsender µs, with TLS | packets a commit |
+|---|---|--:|--:|--:|--:|
+| 0.1 ms | before | 71–100 | 62–69 | 13.7–16.2 | 1.8–3.0 |
+| | **after** | 85–121 | 61–107 | 9.3–10.9 | 0.02–0.4 |
+| 1 ms | before | 74–78 | 58–71 | 13.8–16.8 | 2.0–3.0 |
+| | **after** | 124–145 | 82–99 | 9.6–12.2 | 0.1–0.6 |
+| 10 ms | before | 52–81 | 48–58 | 17.2–18.4 | 2.9–3.0 |
+| | **after** | 82–110 | **64–76** | 13.1–15.1 | 0.4–1.1 |
+
+The 61 came while a build was running. **At 10 ms with TLS the aim is still missed** in two runs of three.
+
+That first form always steered. Live at 25,000 commits/s for 8 s, twice each with and without TLS, with lag measured to where a batch is cut:
+
+| round trip | | packets a commit | walsender µs | lag p50, ms | slowest |
+|---|---|--:|--:|--:|--:|
+| 0.1 ms | left alone | 3.4–3.5 | 21–26 | 8–9 | 22–41 |
+| | steered | 0.3–0.8 | 15–20 | 15–18 | 31–324 |
+| 1 ms | left alone | 3.3–3.5 | 23–27 | 11 | 26–31 |
+| | steered | 0.3–0.4 | 16–20 | 17–18 | 33–246 |
+| 10 ms | left alone | 3.2–3.5 | 20–27 | 29–35 | 60–81 |
+| | steered | 0.6–0.8 | 17–22 | 35–38 | 66–96 |
+
+**Five of those twelve steered runs stalled for about 200 ms.** The kernel's counters showed packets dropped at a full receive buffer, and then a retransmission timeout. Shrinking the buffer
+just before a read, and not after, made drops rarer but did not end them. Nor did shrinking more slowly, or sending a packet to wake the sender. Over a bare `veth` pair there were more
+drops still, though most were repaired quickly.
+
+**So the window stays wide until the walsender is 150 ms behind, and is then steered for five minutes.** A source that keeps up sends as before: 2.6–3.3 packets a commit, and no stall
+in six runs. At 64,000 commits/s with TLS and 1 ms, in one run each, the old code carried 45,800 and fell 3.2 s behind, and the new kept up, with a p50 of 39 ms and a p99 of 504 ms.
+
+Only Linux 7.3 was tried, with `net.core.rmem_max` at 4 MB. At the older default of 208 KB, a round trip of over 1.7 ms is left to the kernel, as before.
