@@ -217,7 +217,7 @@ impl Client {
     fn has_cause(&self, Offset { handle, position, .. }: &Offset, reason: &str) -> bool {
         let (database, mut audience) = (self.world.database.lock(), self.audience.lock());
         if reason == "restored" {
-            return database.timelines.len() > 1;
+            return database.undone.iter().any(|undone| undone.contains(position));
         }
         let since = database.timelines.iter().flat_map(|it| &it.commits[it.count_through(*position)..]);
         if since.filter_map(|commit| commit.upheaval).any(|upheaval| self.query.can_see(upheaval))

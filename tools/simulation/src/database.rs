@@ -1,5 +1,6 @@
 //! The source's tables and log. It remembers every state that it ever had, for the checks.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,6 +66,8 @@ pub struct Database {
     pub random: StdRng,
     /// The last is the current one.
     pub timelines: Vec<Timeline>,
+    /// The positions that each restore or failover took back.
+    pub undone: Vec<RangeInclusive<Position>>,
     /// Commits that are in the log, and may have been streamed, but that no snapshot sees until a time.
     invisible: Vec<(Arc<Commit>, Duration)>,
     pub identity: u32,
@@ -104,6 +107,7 @@ impl Database {
             now,
             random,
             timelines,
+            undone: Vec::new(),
             invisible,
             identity,
             slot,
@@ -289,6 +293,7 @@ impl Database {
     pub fn restore(&mut self, Backup { timeline, identity, slot }: Backup) {
         (self.identity, self.slot, self.acknowledged) =
             (identity, slot, self.acknowledged.min(timeline.head));
+        self.undone.push(Position(timeline.head.0 + 1)..=self.timeline().head);
         self.timelines.push(timeline);
         self.crash();
     }
