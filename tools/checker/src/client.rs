@@ -9,18 +9,21 @@ use rand::seq::IndexedRandom;
 use reqwest::Response;
 use serde::Deserialize;
 
+use crate::body::Body;
 use crate::record::Exchange;
 use crate::{Entry, Event, Position, Query, Recorder, now};
 
 /// Electric's client gives up on a silent connection after this long.
 const SILENCE: Duration = Duration::from_secs(45);
-const RECORDED_HEADERS: [&str; 6] = [
+const RECORDED_HEADERS: [&str; 8] = [
     "electric-handle",
     "electric-offset",
     "electric-cursor",
     "electric-schema",
     "content-type",
+    "content-encoding",
     "retry-after",
+    "vary",
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -49,6 +52,7 @@ impl Nodes {
             name: new_name(),
             query: query.clone(),
             transport,
+            gzip: false,
             place: Place::start(None),
             events: 0,
             rejected: false,
@@ -93,6 +97,7 @@ pub struct Client {
     name: String,
     pub(crate) query: Query,
     transport: Transport,
+    gzip: bool,
     place: Place,
     events: usize,
     /// It got a status after which Electric's client does not ask again.
@@ -124,6 +129,11 @@ impl Client {
     pub(crate) fn record(&mut self, event: Event) {
         self.events += 1;
         self.nodes.recorder.write(&Entry::Client { name: self.name.clone(), at: now(), event });
+    }
+
+    /// Makes it ask for gzip or not. Browsers and Node do.
+    pub fn accepting_gzip(self, gzip: bool) -> Self {
+        Self { gzip, ..self }
     }
 
     /// Makes it keep every offset that it is given, for [`Self::resumers`].
@@ -211,7 +221,10 @@ impl Client {
         if sse {
             parameters.extend([("live_sse", "true"), ("experimental_live_sse", "true")]);
         }
-        let request = self.nodes.http.get(format!("{node}/v1/shape"));
+        let mut request = self.nodes.http.get(format!("{node}/v1/shape"));
+        if self.gzip {
+            request = request.header("accept-encoding", "gzip, deflate");
+        }
         request.query(&self.query.url_parameters()).query(&parameters).send().await
     }
 
@@ -231,23 +244,30 @@ impl Client {
         let headers =
             RECORDED_HEADERS.iter().filter_map(|&name| Some((name.to_owned(), header(name)?))).collect();
         let status = response.status().as_u16();
+        let body = Body::new(header("content-encoding").is_some());
+        let (gzip, refusal) = (self.gzip, String::new());
         let mut exchange =
-            Box::new(Exchange { node, handle, offset, live, sse, status, headers, refusal: String::new() });
+            Box::new(Exchange { node, handle, offset, live, sse, gzip, status, headers, refusal });
         if status != 200 {
-            exchange.refusal = response.text().await?;
+            exchange.refusal = self.decoded(body.whole(&response.bytes().await?))?;
             self.record(Event::Response(exchange));
             return self.refused(status, place.handle);
         }
         if sse {
             self.record(Event::Response(exchange));
             self.place = place;
-            return self.read_events(response).await;
+            return self.read_events(response, body).await;
         }
-        let body = response.text().await?;
+        let body = self.decoded(body.whole(&response.bytes().await?))?;
         self.record(Event::Response(exchange));
         let messages: Vec<Glance> = serde_json::from_str(&body).unwrap_or_default();
         self.deliver(body, place, messages.last().and_then(Glance::up_to_date));
         Ok(())
+    }
+
+    /// Asking again would hide a body that cannot be decoded, so it goes in the record.
+    fn decoded<T>(&mut self, outcome: std::io::Result<T>) -> Result<T> {
+        Ok(outcome.inspect_err(|error| self.record(Event::Garbled(error.to_string())))?)
     }
 
     fn refused(&mut self, status: u16, handle: Option<String>) -> Result<()> {
@@ -274,10 +294,10 @@ impl Client {
     }
 
     /// Messages are held until an up-to-date, and dropped if the stream ends first.
-    async fn read_events(&mut self, mut response: Response) -> Result<()> {
+    async fn read_events(&mut self, mut response: Response, mut body: Body) -> Result<()> {
         let (mut line, mut held) = (Vec::new(), Vec::new());
         while let Some(chunk) = response.chunk().await.map_err(reqwest::Error::without_url)? {
-            for piece in chunk.split_inclusive(|&byte| byte == b'\n') {
+            for piece in self.decoded(body.feed(&chunk))?.split_inclusive(|&byte| byte == b'\n') {
                 line.extend_from_slice(piece);
                 if !line.ends_with(b"\n") {
                     continue;
@@ -294,6 +314,6 @@ impl Client {
             }
             self.stall().await;
         }
-        Ok(())
+        self.decoded(body.finish())
     }
 }

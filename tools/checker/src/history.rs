@@ -104,6 +104,12 @@ impl Capture {
         Ok(Self(History { began_at: now(), schema, before, transactions: Vec::new(), after: Vec::new() }))
     }
 
+    /// The capture to go on with if a copy of the source's disk, made now, is put back. The copy has the slot,
+    /// so that history too starts where this one did.
+    pub fn fork(&self) -> Self {
+        Self(History { began_at: now(), ..self.0.clone() })
+    }
+
     /// Nobody may write to the tables meanwhile.
     pub async fn finish(self, url: &str) -> Result<History> {
         let (source, slot) = (connect(&url.parse()?).await?, Self::SLOT);

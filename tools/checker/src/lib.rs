@@ -7,6 +7,7 @@
 //!
 //! It is written from the documents alone, and shares no code with the engine.
 
+mod body;
 mod client;
 mod crowd;
 mod history;

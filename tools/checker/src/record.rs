@@ -44,6 +44,8 @@ pub enum Event {
     Refetch,
     /// A request got no complete answer.
     Failure(String),
+    /// A body arrived, and could not be decoded.
+    Garbled(String),
     /// It chose not to read until then.
     Away {
         until: Micros,
@@ -62,6 +64,8 @@ pub struct Exchange {
     pub offset: String,
     pub live: bool,
     pub sse: bool,
+    /// Whether it asked for gzip.
+    pub gzip: bool,
     pub status: u16,
     pub headers: BTreeMap<String, String>,
     /// The body, unless the status is 200.
@@ -84,6 +88,8 @@ pub enum Refetches {
     None,
     /// Those whose query reads this table.
     Reading(String),
+    /// Those that were served after it began, and so may have seen what it undid.
+    Served,
     All,
 }
 
@@ -113,7 +119,7 @@ impl Recorder {
 #[derive(Clone, Debug, Default)]
 pub struct Record {
     pub clients: BTreeMap<String, Vec<(Micros, Event)>>,
-    /// Oldest first. There is more than one if the source failed over.
+    /// Oldest first. There is more than one if the source failed over or was restored.
     pub histories: Vec<History>,
     pub disturbances: Vec<Disturbance>,
 }

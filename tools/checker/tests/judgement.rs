@@ -136,6 +136,34 @@ async fn delays_and_refetches_need_a_disturbance_to_excuse_them() -> Result<()> 
             vec![Disturbance { what: "fault".into(), from: committed_at, until, refetches }];
         assert_eq!(kinds(&postgres, &record).await?, expected);
     }
+    // It was last served 5 s after the commit, so a later restore undid nothing that it saw.
+    for (after, expected) in
+        [(5 * SECOND, &[Kind::Late][..]), (5 * SECOND + 1, &[Kind::Late, Kind::NeedlessRefetch])]
+    {
+        let (from, until) = (committed_at + after, committed_at + 6 * SECOND);
+        record.disturbances =
+            vec![Disturbance { what: "restore".into(), from, until, refetches: Refetches::Served }];
+        assert_eq!(kinds(&postgres, &record).await?, expected);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_client_may_outlive_a_restore_only_if_it_saw_nothing_that_was_undone() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let undone = history(&postgres).await?;
+    let mut restored = undone.clone();
+    restored.transactions.drain(..3);
+    restored.after = Vec::new();
+    let mut deliveries = right_answer(&undone);
+    deliveries[3][1]["value"]["title"] = json!(null);
+    let record_of = |deliveries: &Deliveries| Record {
+        histories: vec![undone.clone(), restored.clone()],
+        ..record(&undone, deliveries)
+    };
+    assert_eq!(kinds(&postgres, &record_of(&deliveries)).await?, [Kind::Invented]);
+    deliveries.drain(1..3);
+    assert_eq!(kinds(&postgres, &record_of(&deliveries)).await?, []);
     Ok(())
 }
 

@@ -52,7 +52,7 @@ fn library() -> Result<PathBuf> {
     Ok(install::built(&source, "cc -shared -fPIC -O2 -o machine.so machine.c -ldl")?.join("machine.so"))
 }
 
-fn copy(from: &Path, to: &Path) -> Result<()> {
+pub fn copy(from: &Path, to: &Path) -> Result<()> {
     let _ = fs::remove_dir_all(to);
     ensure!(Command::new("cp").arg("-a").arg(from).arg(to).status()?.success(), "copying {from:?} failed");
     Ok(())

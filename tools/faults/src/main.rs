@@ -2,6 +2,7 @@
 
 mod machine;
 mod plan;
+mod restore;
 mod round;
 mod workload;
 mod world;
@@ -89,6 +90,9 @@ struct Campaign {
     /// Only kinds of fault that contain one of these, such as `Disk,Kill Store`.
     #[arg(long, value_delimiter = ',')]
     only: Vec<String>,
+    /// Leaves out these kinds. With `Restore,Unannounced` a seed draws what it did before there were such faults.
+    #[arg(long, value_delimiter = ',')]
+    without: Vec<String>,
     /// Counts a round even if the machine could not keep up its commits.
     #[arg(long)]
     any_load: bool,
@@ -122,7 +126,10 @@ impl Campaign {
     async fn round(&self, seed: u64) -> Result<Vec<plan::Fault>> {
         let folder = self.out.join(format!("seed-{seed}"));
         let _ = std::fs::remove_dir_all(&folder);
-        let episodes = plan::draw(seed, self.faults, self.overlap, &self.only);
+        let among = |words: &[String], kind: &str| words.iter().any(|word| kind.contains(word));
+        let wanted =
+            |kind: &str| (self.only.is_empty() || among(&self.only, kind)) && !among(&self.without, kind);
+        let episodes = plan::draw(seed, self.faults, self.overlap, wanted);
         let round::Outcome { report, faults, commits_per_second } =
             round::run(self.workload, &episodes, seed, self.latency.limits(), &folder).await?;
         for (what, slowest) in &report.slowest_during {

@@ -44,6 +44,17 @@ pub enum Trouble {
     Reset,
 }
 
+/// What goes with Postgres's disk being put back to the moment at which the fault began.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Restored {
+    /// Nothing: the engine runs on, and remembers what was undone.
+    Alone,
+    /// JetStream has no quorum from that moment, so what is undone was broadcast and never saved. Every node restarts.
+    Unsaved,
+    /// The disks of the NATS servers and the nodes go back too, and all restart, so only clients remember.
+    Everything,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
     Kill(Node),
@@ -65,8 +76,11 @@ pub enum Fault {
     PassingStore,
     DropSlot,
     Failover,
+    Restore(Restored),
     HarmlessMigration,
     RewritingMigration(&'static str),
+    /// The same, with the event triggers off.
+    UnannouncedMigration(&'static str),
     ClockJump(Node, i64),
     StallClients,
     ReconnectWave,
@@ -74,7 +88,8 @@ pub enum Fault {
 
 impl Fault {
     /// One of each kind, and more of the kinds that have many targets.
-    fn deck(random: &mut StdRng) -> Vec<Self> {
+    /// Kinds that were added later draw from `later`, so that the others stay as each seed had them.
+    fn deck(random: &mut StdRng, later: &mut StdRng) -> Vec<Self> {
         use {Fault::*, Trouble::*};
         let mut deck =
             vec![KillEverything, CrashPostgres, PausePostgres, RestartPostgres, PassingStore, DropSlot];
@@ -95,6 +110,11 @@ impl Fault {
             deck.push(Network(wires[pick(5)], trouble));
         }
         deck.shuffle(random);
+        let restores = [Restored::Alone, Restored::Unsaved, Restored::Everything].map(Restore);
+        let migration = UnannouncedMigration(["tasks", "projects"][later.random_range(0..2)]);
+        for fault in restores.into_iter().chain([migration]) {
+            deck.insert(later.random_range(0..=deck.len()), fault);
+        }
         deck
     }
 
@@ -104,7 +124,7 @@ impl Fault {
             text.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty()).collect();
         match self {
             Self::Network(_, trouble) => format!("Network {trouble:?}"),
-            Self::Kill(_) | Self::Pause(_) | Self::Restart(_) => words.join(" "),
+            Self::Kill(_) | Self::Pause(_) | Self::Restart(_) | Self::Restore(_) => words.join(" "),
             _ => words[0].to_owned(),
         }
     }
@@ -121,11 +141,21 @@ impl Fault {
             | RestartPostgres
             | DropSlot
             | Failover
+            | Restore(_)
             | HarmlessMigration
+            | UnannouncedMigration(_)
             | RewritingMigration(_) => "Postgres".to_owned(),
             Network(wire, _) => format!("{wire:?}"),
             _ => self.kind(),
         }
+    }
+
+    fn can_overlap(self, other: Self) -> bool {
+        use Fault::*;
+        let takes_every_process = |fault| matches!(fault, Restore(Restored::Unsaved | Restored::Everything));
+        let takes_none = |fault| matches!(fault, Network(..) | ClockJump(..) | StallClients | ReconnectWave);
+        let clash = |one, other| takes_every_process(one) && !takes_none(other);
+        self.target() != other.target() && !clash(self, other) && !clash(other, self)
     }
 
     fn loses_a_copy(self) -> bool {
@@ -144,30 +174,33 @@ pub struct Episode {
 impl Episode {
     /// Only the loss of history excuses a refetch: the source's, a table's, or both copies in the store.
     pub fn refetches(&self) -> Refetches {
-        let breaks_history =
-            self.faults.iter().any(|fault| matches!(fault, Fault::DropSlot | Fault::Failover));
+        use {Fault::*, Restored::*};
+        let breaks_history = self.faults.iter().any(|fault| {
+            matches!(fault, DropSlot | Failover | Restore(Alone | Unsaved) | UnannouncedMigration(_))
+        });
         if breaks_history || self.faults.iter().filter(|fault| fault.loses_a_copy()).count() > 1 {
             return Refetches::All;
         }
-        let rewritten = self.faults.iter().find_map(|fault| match fault {
-            Fault::RewritingMigration(table) => Some(Refetches::Reading((*table).to_owned())),
+        let some = self.faults.iter().find_map(|fault| match fault {
+            RewritingMigration(table) => Some(Refetches::Reading((*table).to_owned())),
+            Restore(Everything) => Some(Refetches::Served),
             _ => None,
         });
-        rewritten.unwrap_or_default()
+        some.unwrap_or_default()
     }
 }
 
-/// `count` faults whose kind contains one of `only`, if that is not empty, `overlap` at a time at most.
-pub fn draw(seed: u64, count: usize, overlap: usize, only: &[String]) -> Vec<Episode> {
+/// `count` faults whose kind is `wanted`, `overlap` at a time at most.
+pub fn draw(seed: u64, count: usize, overlap: usize, wanted: impl Fn(&str) -> bool) -> Vec<Episode> {
     let random = &mut StdRng::seed_from_u64(seed);
-    let wanted = |fault: &Fault| only.is_empty() || only.iter().any(|word| fault.kind().contains(word));
-    let decks = (0..count).flat_map(|_| Fault::deck(random));
-    let mut faults: Vec<_> = decks.filter(wanted).take(count).collect();
+    let later = &mut StdRng::seed_from_u64(!seed);
+    let decks = (0..count).flat_map(|_| Fault::deck(random, later));
+    let mut faults: Vec<_> = decks.filter(|fault| wanted(&fault.kind())).take(count).collect();
     let mut episodes = Vec::new();
     while !faults.is_empty() {
         let (size, mut chosen) = (random.random_range(1..=overlap), Vec::<Fault>::new());
         faults.retain(|&fault| {
-            let fits = chosen.len() < size && chosen.iter().all(|other| other.target() != fault.target());
+            let fits = chosen.len() < size && chosen.iter().all(|other| other.can_overlap(fault));
             chosen.extend(fits.then_some(fault));
             !fits
         });

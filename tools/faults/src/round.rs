@@ -158,10 +158,9 @@ impl Round {
         timeout(RECOVERY / 6, self.world.cluster.wait_until_placed(3))
             .await
             .context("shards lack copies")??;
-        let source = self.world.postgres.connect().await?;
-        let head: i64 = source.query_one("SELECT (pg_current_wal_lsn() - '0/0')::int8", &[]).await?.get(0);
+        let head = self.world.end_of_log().await?;
         sleep(PULSE).await;
-        let share = self.world.crowd.share_at(head as u64, Workload::is_busy);
+        let share = self.world.crowd.share_at(head, Workload::is_busy);
         ensure!(share >= 0.97, "only {:.0}% of the busy clients are current", share * 100.0);
         Ok(())
     }

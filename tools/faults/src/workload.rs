@@ -94,7 +94,7 @@ impl Workload {
 
     fn client(nodes: &Nodes, user: u32) -> Client {
         let transport = if user.is_multiple_of(3) { Transport::LongPoll } else { Transport::Sse };
-        nodes.client(&Self::query(user), transport)
+        nodes.client(&Self::query(user), transport).accepting_gzip(user % 7 < 4)
     }
 
     /// Starts the clients. Latecomers arrive over `span`.

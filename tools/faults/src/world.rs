@@ -10,6 +10,7 @@ use tokio::task::block_in_place;
 
 use crate::machine::{Machine, corrupt};
 use crate::plan::{Fault, NODES, Node, Trouble, Wire};
+use crate::restore::Snapshot;
 use crate::workload::{Workload, Writers};
 
 pub struct World {
@@ -20,9 +21,10 @@ pub struct World {
     pub recorder: Recorder,
     /// Takes over in a failover. It follows the primary only when told to, so it is always behind.
     replica: Option<Postgres>,
-    capture: Option<Capture>,
+    pub snapshot: Option<Snapshot>,
+    pub capture: Option<Capture>,
     /// One for each ingest node.
-    postgres_proxies: Vec<Proxy>,
+    pub postgres_proxies: Vec<Proxy>,
     /// In the order of [`NODES`].
     machines: Vec<Machine>,
     /// The processes that have been sent SIGTERM.
@@ -71,6 +73,7 @@ impl World {
             postgres,
             recorder,
             replica: None,
+            snapshot: None,
             capture,
             postgres_proxies,
             machines,
@@ -86,6 +89,25 @@ impl World {
         let end = history.end();
         self.recorder.write(&Entry::History(history));
         Ok(end)
+    }
+
+    pub async fn end_of_log(&self) -> Result<Position> {
+        let source = self.postgres.connect().await?;
+        let end: i64 = source.query_one("SELECT (pg_current_wal_lsn() - '0/0')::int8", &[]).await?.get(0);
+        Ok(end as Position)
+    }
+
+    pub fn kill_everything(&mut self) {
+        self.cluster.nodes().for_each(|node| node.kill());
+        (0..3).for_each(|server| self.cluster.nats.kill(server));
+    }
+
+    pub async fn start_everything(&mut self) -> Result<()> {
+        self.cluster.nodes().try_for_each(|node| node.respawn())?;
+        for server in 0..3 {
+            self.cluster.nats.restart(server).await?;
+        }
+        Ok(())
     }
 
     pub fn node(&mut self, node: Node) -> &mut sv_testbed::Node {
@@ -127,10 +149,7 @@ impl World {
                 self.cluster.nats.process(server).iter().for_each(|server| server.pause())
             }
             Fault::WipeNats(server) => self.cluster.nats.wipe(server)?,
-            Fault::KillEverything => {
-                self.cluster.nodes().for_each(|node| node.kill());
-                (0..3).for_each(|server| self.cluster.nats.kill(server));
-            }
+            Fault::KillEverything => self.kill_everything(),
             Fault::CrashPostgres => self.postgres.crash(),
             Fault::PausePostgres => self.postgres.pause(),
             Fault::RestartPostgres => self.postgres.stop().await,
@@ -144,14 +163,11 @@ impl World {
             Fault::DropSlot => self.drop_slots().await?,
             Fault::Failover => self.leave_a_replica_behind().await?,
             Fault::HarmlessMigration => self.migrate_harmlessly().await?,
-            Fault::RewritingMigration(table) => {
-                let change = if table == "tasks" {
-                    "priority TYPE int USING 10 - priority"
-                } else {
-                    "org_id TYPE int USING 1 - org_id"
-                };
-                self.migrate(&format!("ALTER TABLE {table} ALTER {change}")).await?;
+            Fault::RewritingMigration(table) => self.migrate(&rewrite(table)).await?,
+            Fault::UnannouncedMigration(table) => {
+                self.migrate(&format!("SET LOCAL event_triggers = off; {}", rewrite(table))).await?
             }
+            Fault::Restore(restored) => self.take_snapshot(restored).await?,
             Fault::ClockJump(node, seconds) => self.machine(node).set_clock_offset(seconds)?,
             Fault::StallClients => self.crowd.stall(10, duration),
             Fault::ReconnectWave => self.crowd.disconnect(duration),
@@ -168,12 +184,7 @@ impl World {
             Fault::PauseNats(server) => {
                 self.cluster.nats.process(server).iter().for_each(|server| server.resume())
             }
-            Fault::KillEverything => {
-                self.cluster.nodes().try_for_each(|node| node.respawn())?;
-                for server in 0..3 {
-                    self.cluster.nats.restart(server).await?;
-                }
-            }
+            Fault::KillEverything => self.start_everything().await?,
             Fault::CrashPostgres | Fault::RestartPostgres => self.postgres.restart().await?,
             Fault::PausePostgres => self.postgres.resume(),
             Fault::Network(wire, trouble) => {
@@ -196,10 +207,12 @@ impl World {
             Fault::FullDisk(node) => self.machine(node).set_disk_full(false)?,
             Fault::PassingStore => drop(self.cluster.store.pop()),
             Fault::Failover => self.fail_over().await?,
+            Fault::Restore(restored) => self.restore_snapshot(restored).await?,
             Fault::ClockJump(node, _) => self.machine(node).set_clock_offset(0)?,
             Fault::DropSlot
             | Fault::HarmlessMigration
             | Fault::RewritingMigration(_)
+            | Fault::UnannouncedMigration(_)
             | Fault::StallClients
             | Fault::ReconnectWave => {}
         }
@@ -279,6 +292,16 @@ impl World {
         self.capture = Some(Capture::begin(&self.postgres.url()).await?);
         Ok(())
     }
+}
+
+/// A migration that changes values which queries filter by, and leaves the column's type as it was.
+fn rewrite(table: &str) -> String {
+    let change = if table == "tasks" {
+        "priority TYPE int USING 10 - priority"
+    } else {
+        "org_id TYPE int USING 1 - org_id"
+    };
+    format!("ALTER TABLE {table} ALTER {change}")
 }
 
 fn link(trouble: Trouble) -> Link {

@@ -1,11 +1,21 @@
-//! A round small enough for any machine. It judges everything but speed, which `make faults` does.
+//! Rounds small enough for any machine. They judge everything but speed, which `make faults` does.
+#![cfg(target_os = "linux")]
+
+fn round(choice: &str) {
+    let load = "--subscriptions 100 --commits 200 --any-load --latency-ms 15000";
+    let mut faults = std::process::Command::new(env!("CARGO_BIN_EXE_faults"));
+    faults.arg("run").args(choice.split(' ')).args(load.split(' '));
+    assert!(
+        faults.args(["--out", concat!(env!("CARGO_TARGET_TMPDIR"), "/faults")]).status().unwrap().success()
+    );
+}
 
 #[test]
-#[cfg(target_os = "linux")]
 fn a_short_round_of_faults_breaks_no_promise() {
-    let arguments =
-        "run --seed 1 --faults 12 --subscriptions 100 --commits 200 --any-load --latency-ms 15000";
-    let mut faults = std::process::Command::new(env!("CARGO_BIN_EXE_faults"));
-    faults.args(arguments.split(' ')).args(["--out", concat!(env!("CARGO_TARGET_TMPDIR"), "/faults")]);
-    assert!(faults.status().unwrap().success());
+    round("--seed 1 --faults 12 --without Restore,Unannounced");
+}
+
+#[test]
+fn nor_do_restores_or_a_migration_with_the_triggers_off() {
+    round("--seed 2 --faults 4 --only Restore,Unannounced");
 }

@@ -5,7 +5,7 @@ mod report;
 mod stream;
 mod timing;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -55,7 +55,9 @@ pub async fn judge(record: &Record, oracle_url: &str, limits: Limits) -> Result<
         }
         report
     };
-    let transactions = record.histories.iter().map(|history| history.transactions.len()).sum();
+    // Histories that a restore parted have their beginning in common.
+    let all = record.histories.iter().flat_map(|history| &history.transactions);
+    let transactions = all.map(|one| (one.position, one.committed_at)).collect::<HashSet<_>>().len();
     let mut report =
         Report { transactions, queries: queries.len(), clients: clients.len(), ..Report::default() };
     std::thread::scope(|scope| {
@@ -136,6 +138,7 @@ impl<'a> Case<'a> {
             let concerned = match &disturbance.refetches {
                 Refetches::None => false,
                 Refetches::Reading(table) => self.query.table == *table || self.query.mentions(table),
+                Refetches::Served => disturbance.from <= last_heard_at,
                 Refetches::All => true,
             };
             concerned && disturbance.from <= at && last_heard_at <= disturbance.until
@@ -204,6 +207,9 @@ impl<'a> Reading<'a> {
             }
             Event::Response(exchange) => {
                 self.report.responses += 1;
+                self.report.gzipped += usize::from(exchange.headers.contains_key("content-encoding"));
+                let (old, new) = (exchange.handle.as_ref(), exchange.headers.get("electric-handle"));
+                self.report.new_handles += usize::from(exchange.status == 200 && old.is_some() && old != new);
                 let up_to_date = match events.get(1) {
                     Some((_, Event::Messages(json))) if !exchange.live => {
                         parse(json)?.last().is_some_and(Message::is_up_to_date)
@@ -214,6 +220,7 @@ impl<'a> Reading<'a> {
             }
             Event::Shown(rows) => require!(*rows == stream.rows, WrongState, "the library shows {rows:?}"),
             Event::Failure(_) => self.report.failed_requests += 1,
+            Event::Garbled(error) => return Err((Kind::Protocol, format!("a garbled body: {error}"))),
             _ => {}
         }
         Ok(())

@@ -6,12 +6,16 @@ use crate::record::Exchange;
 
 /// `up_to_date` is whether its body ended in an up-to-date.
 pub(super) fn check(exchange: &Exchange, up_to_date: bool) -> Verdict {
-    let Exchange { handle, offset, live, sse, status, refusal, .. } = exchange;
+    let Exchange { handle, offset, live, sse, gzip, status, refusal, .. } = exchange;
     let header = |name: &str| exchange.headers.get(name);
     let rule = |holds: bool, rule: &str| {
         require!(holds, Protocol, "{rule}: {exchange:?}");
         Ok(())
     };
+    let encoding = header("content-encoding");
+    rule(encoding.is_none_or(|encoding| *gzip && encoding == "gzip"), "an encoding that was not asked for")?;
+    let varies = header("vary").is_some_and(|names| names.to_lowercase().contains("accept-encoding"));
+    rule(encoding.is_none() || varies, "a cache could give gzip to anybody")?;
     match status {
         200 => {
             let moved = header("electric-offset") != Some(offset);
@@ -21,6 +25,7 @@ pub(super) fn check(exchange: &Exchange, up_to_date: bool) -> Verdict {
             )?;
             rule(header("electric-cursor").is_some() == *live, "a cursor belongs on live responses alone")?;
             rule(*live || header("electric-schema").is_some(), "no schema")?;
+            rule(!(*sse && *gzip) || encoding.is_some(), "a stream is not gzipped")?;
             rule(!(*sse && moved), "a stream must open at the request's offset")?;
             rule(*live || moved || up_to_date, "it neither advances nor is up to date")
         }

@@ -46,6 +46,9 @@ pub struct Report {
     pub states: usize,
     pub changes: usize,
     pub responses: usize,
+    pub gzipped: usize,
+    /// Responses that gave a client another handle, and no refetch.
+    pub new_handles: usize,
     pub failed_requests: usize,
     pub refetches: usize,
     /// From commit to receipt, in order, of the transactions that met no disturbance on their way.
@@ -61,6 +64,8 @@ impl Report {
         self.states += other.states;
         self.changes += other.changes;
         self.responses += other.responses;
+        self.gzipped += other.gzipped;
+        self.new_handles += other.new_handles;
         self.failed_requests += other.failed_requests;
         self.refetches += other.refetches;
         self.calm_latencies.extend(other.calm_latencies);
@@ -99,6 +104,7 @@ impl fmt::Display for Report {
         writeln!(f, "{transactions} transactions, {queries} queries, {clients} clients")?;
         writeln!(f, "{states} states and {changes} changes checked")?;
         writeln!(f, "{responses} responses, {failed_requests} failed requests, {refetches} refetches")?;
+        writeln!(f, "{} responses were gzipped, and {} changed a handle", self.gzipped, self.new_handles)?;
         let [median, p99, slowest] = [0.5, 0.99, 1.0].map(|quantile| self.calm_latency(quantile) / 1000);
         let count = self.calm_latencies.len();
         writeln!(f, "{count} undisturbed deliveries: p50 {median} ms, p99 {p99} ms, slowest {slowest} ms")?;
