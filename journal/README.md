@@ -35,6 +35,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 ## The cluster
 
 - [Membership](membership.md): nodes announce themselves and agree on nothing, and "too old" is believed only from every copy.
+- [The census](census.md): the store nodes are listed beside the log, so a new node knows whom to wait for.
 - [Calls between nodes](calls-between-nodes.md): HTTP/2 on two connections, so that a move never queues behind a copy.
 - [Hot groups](hot-groups.md): each serve node keeps a copy of what it reads most, current from the log.
 

@@ -28,11 +28,11 @@ the seeds from 2000. `a964463` is the final engine, and `7881f40` differs from i
 560 faults at full load were clean, with an undisturbed p99 of 25 to 117 ms, and two rounds did not pass.
 [Another 520](fleet.md#the-fault-campaign-on-machines-of-its-own) ran on machines of their own, where seed 908 failed.
 
-**Seed 2500, and seed 908. Open.** I aimed this round at 908's failure, and it came back. In both, the first episode destroyed both copies of some shards,
+**Seed 2500, and seed 908. Since fixed by [the census](census.md).** I aimed this round at 908's failure, and it came back. In both, the first episode destroyed both copies of some shards,
 in a cluster that was under 30 s old. The record shows the late clients getting `503 a store node that has the history may be starting`, until they
 chanced on a serve node that could answer them. A young cluster doubts for `--peer-patience` that it has heard from every node, and prefers a delay to a
 refetch. Meanwhile every node was healthy and 97% of the busy clients were current, so the check had called it recovered. The same loss three times later in the
-round made nobody late. It is a delay and not a wrong answer. I changed neither the engine nor the check, and it is now a documented limit.
+round made nobody late. It is a delay and not a wrong answer. I changed neither the engine nor the check, and it was for a time a documented limit.
 
 **Seed 1301.** Three seconds after the cluster had recovered from a fault, delays rose on all three serve nodes at once. They passed 2 s on the one that
 had most of the clients, and were back under 0.3 s a second later. No node logged anything. Eight seconds earlier I had started
@@ -54,7 +54,7 @@ exact, with no refetch and every client current at the end. The gates on time do
 | `7881f40` | 952732887 | 29 million | 1.0 s | 3.5 s | 11.3 s | 0.8 s | **1**, **4** |
 | `a964463` | 246910247 | 30 million | 1.2 s | 3.8 s | 17.6 s | 0.5 s | **2**, **2** |
 
-The last column should be 0, and **is missed**.
+The last column should be 0, and **was missed**: see [below](#groups-that-were-read-again).
 
 ### Tests that had been changed, judged again
 
@@ -139,7 +139,24 @@ The last run of `make test`, and simulation seeds 60,000 to 69,999, found three 
   that were waiting for its peers. That this was the cause is an inference from the code. Those waits now end when its health check fails.
 - **A 400 where a 409 was due** (seeds 68,969 and 69,704). After a restore, an offset can lie beyond the source's log before the epoch is known to
   have ended, and a 400 stops a client for good. An offset up to 1 GiB beyond the log now gets a refetch. Both seeds pass.
-- **Seed 63,143 is `Late`, and open.** It has a restore, a lost log, an isolated node and a pause. It was not diagnosed.
+- **Seed 63,143 was `Late`, and the test was wrong.** The simulation commits a mark when the faults have healed, and waits for everyone to reach it. A restore had put the
+  source back to 354, so the mark fell at a position that the dead epoch had passed. The cluster counted as recovered at once, 0.7 s before any ingester led, and the 2 s ran out
+  on a client that had chosen to sleep for 4 s. The mark is now beyond every undone history. The 60 s then applies to a recovery that it used to skip, and no other seed changes
+  unless its mark was ambiguous too. The seed passed with that change alone, on `359659d`.
 
 The two fixes were checked by `make test`, with its short round of faults, and by the simulation. The full campaign was not repeated on them.
 Of three full-load rounds of 12 faults, seeds 7001 and 7003 were clean, and 7002 was stopped for time before it was judged.
+
+## Groups that were read again
+
+Killing or wiping a store node made up to five groups be read from Postgres again. The guess was a lost offer to the second copy. Reading the code showed one gap, and logging
+every fill on every node showed another.
+
+- **A node that was away never learnt what was filled meanwhile.** Its shards were complete on its disk, so it copied nothing, and the node that had stood in for it dropped them. Those
+  groups had one copy until the next fault. Each node now also reads on through its peers' lists of held groups, once a second ([`mirror.rs`](../crates/store/src/node/mirror.rs)).
+  That covers a lost offer too, with no queue of retries.
+- **A node that had just restarted asked no peer.** For its first 0.7 s it did not know them, and it took that for having none. In the trace it read from Postgres a group that its
+  peer had filled 2 s before. It now waits for them, and is asked last until it has caught up.
+
+Answering a fill only once both copies have it was not built. It would add a round trip to every first read, and a node that dies during that wait costs the same second read.
+So a group that is being filled at the moment of a fault can still be read twice, as can one whose holder takes over 0.5 s to say that it has it.

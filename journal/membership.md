@@ -33,6 +33,7 @@ brings one back two seconds early.
 
 The price: in a cluster's first 30 s, and for 30 s after a store node stops, a client whose history really is gone
 gets 503s before its 409. A copy that stays down for longer is given up, because a refetch beats waiting for ever.
+[The census](census.md) has since replaced the third rule, and removed the first of those waits.
 
 **Handing over.** A node keeps a shard that it no longer owns until both owners announce complete copies. Three nodes
 with different rosters cannot all drop one shard, since the one that ranks highest always counts itself an owner. A

@@ -72,3 +72,27 @@ and because a fill now reads while the tree writes.
 ## Still open
 
 A fill that outruns a slow disk fills the queue, and the log's writes then wait behind it. The worst move on the slow disk did not improve, and was not traced.
+
+## Why the store's CPU rose during a run
+
+[In the fleet](../docs/fleet.md#the-main-run) it went from 8.4 to 12.8 cores in three minutes. At a 32nd of that load it stayed at
+0.35 to 0.42 cores, but for one sample. So the two suspects were each scaled up alone, and both grow. Neither is a leak. Their shares of the fleet's rise were not measured.
+
+**Compaction, until the tree settles.** A run begins with every group freshly filled and in one piece, and updates take about two minutes to
+work down through the levels. `cargo bench -p sv-store -- 600 steady` has 10 million held rows and 25,000 changes a second, with Kestrel's skew, which is about
+one of the fleet's five stores. These four ran side by side, once, at a load average of 30 to 90. Each cell is cores in all, and the tree's part of them.
+
+| | first minute | 1 to 3 | 3 to 5 | last 2.5 of 10 | a move at the end, p50 |
+|---|--:|--:|--:|--:|--:|
+| as it is (kept) | 0.43, 0.22 | 0.55, 0.34 | 0.57, 0.37 | 0.56, 0.37 | 284 µs |
+| memtable and tables four times the size | 0.41, 0.18 | 0.47, 0.23 | 0.49, 0.24 | 0.48, 0.28 | 399 µs |
+| 8 runs in the first level, not 4 | 0.30, 0.08 | 0.38, 0.16 | 0.43, 0.21 | 0.49, 0.29 | 440 µs |
+| levels 4 times apart, not 10 | 0.33, 0.12 | 0.43, 0.22 | 0.45, 0.24 | 0.52, 0.32 | 372 µs |
+
+It is level from the third minute. The others looked better after three minutes than they were after ten. They save at most 0.08 core, which their slower
+reads give back at under 1,000 moves a second, and each of the fleet's stores answers more than that.
+
+**Resumes, for as long as absences lengthen.** Kestrel resumes a random one of the clients that have left, so the mean absence grows with the age of the run. With its
+churn raised sixteenfold, to half the fleet's, two stores went from 0.49 to 0.71 cores in 180 s. Reading history went from too little to show to 23% of a profile,
+and scanning rows from 13% to 16%. That is a block read for each change that a client missed, or that a roll-back undoes. It follows
+the clients' habits and not the node's uptime, and `--retention` bounds it. It was left alone. Smaller blocks would cut it, at the price of larger tables of blocks.

@@ -19,7 +19,8 @@ use crate::replica::Inventory;
 
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 /// A node that reaches its peers' marks within this long is as good as current.
-const CLOSE_BEHIND: Duration = Duration::from_millis(100);
+const CLOSE_BEHIND: Duration = Duration::from_millis(500);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub async fn run(session: &Arc<Session>) -> Infallible {
     let shards = &session.context.shards;
@@ -42,7 +43,7 @@ pub async fn run(session: &Arc<Session>) -> Infallible {
 /// A node that was away has to replay the log. Until it has, reads and shards should stay with the others.
 pub async fn catch_up(session: &Session) -> Infallible {
     while !is_current(session).await {
-        sleep(CLOSE_BEHIND).await;
+        sleep(RETRY_DELAY).await;
     }
     tracing::info!("the store is as far along the log as its peers");
     session.caught_up.store(true, Relaxed);
