@@ -8,7 +8,7 @@ use std::time::Duration;
 use metrics::counter;
 use sv_log::{Batch, Checkpoint, Epoch, Lineage, Mark};
 use sv_ports::{Anchor, LogError, LogEvent, Place, watch};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 
 use crate::chain::Shared;
 use crate::format::{Answer, Assembler, Link, Question, seal, unseal};
@@ -25,8 +25,6 @@ const STUCK: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(50);
 /// A paused leader never answers, and the saved log probably has what it would have said.
 const LEADER_PATIENCE: Duration = Duration::from_millis(300);
-/// How long a follower leaves a gap to another of its process, whose reader may have stopped.
-const SIBLING_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Why a follower turns from the broadcasts to the slower ways of reading.
 #[derive(Clone, Copy, PartialEq)]
@@ -193,10 +191,13 @@ impl Follower {
             _ if self.doubts_epoch => Doubt::Epoch,
             _ => Doubt::Silence,
         };
-        if let Some(place) = self.place.filter(|_| doubt == Doubt::Gap && self.shared.network.is_some()) {
-            return self.fill_gap(place).await;
-        }
-        let attempt = self.attempt();
+        let attempt = Attempt {
+            shared: &self.shared,
+            place: self.place,
+            replaying: self.replaying.take(),
+            failures: self.failures,
+        };
+        let repeated = |heard: &Heard| heard.repairs.after(self.place?);
         // The saved log may be slow to answer, and must not hold up a broadcast that fits.
         let repair = tokio::select! {
             biased;
@@ -205,59 +206,12 @@ impl Follower {
                 self.failures = 0;
                 return if let News::Next(arrival) = news { Found::Arrival(arrival) } else { Found::Nothing };
             }
+            link = self.shared.heard.until(repeated), if doubt == Doubt::Gap => {
+                return Found::Arrival(Arrival::new(link, None));
+            }
             repair = attempt.run(doubt) => repair,
         };
         self.doubts_epoch &= repair.is_err() || doubt == Doubt::Gap || self.place.is_none();
-        self.conclude(repair)
-    }
-
-    /// Takes what another follower has fetched or the leader has broadcast again, or else fetches it for all.
-    async fn fill_gap(&mut self, place: (Epoch, Mark)) -> Found {
-        let shared = self.shared.clone();
-        let fetch = async {
-            let claim = shared.heard.borrow().repairs.fetching.filter(|(at, _)| *at == place);
-            if let Some((_, since)) = claim {
-                let is_over = |heard: &Heard| (heard.repairs.fetching != claim).then_some(());
-                if timeout_at(since + SIBLING_PATIENCE, shared.heard.until(is_over)).await.is_ok() {
-                    return Found::Nothing;
-                }
-            }
-            let claim = Some((place, Instant::now()));
-            shared.heard.send_modify(|heard| {
-                heard.repairs.fetching = claim;
-                let theirs = heard.repairs.replayed.take_if(|(at, _)| *at == place);
-                self.replaying = theirs.map(|(_, sequence)| sequence).or(self.replaying);
-            });
-            let repair = self.attempt().run(Doubt::Gap).await;
-            shared.heard.send_modify(|heard| {
-                let repairs = &mut heard.repairs;
-                repairs.fetching.take_if(|fetching| Some(*fetching) == claim);
-                match &repair {
-                    Ok(Found::Links(links)) => repairs.add(links),
-                    Ok(Found::Replayed(Stretch { links, resume })) => {
-                        repairs.add(links);
-                        repairs.replayed = links.last().map(|last| ((place.0, last.tip.to), *resume));
-                    }
-                    _ => {}
-                }
-            });
-            self.conclude(repair)
-        };
-        let link = tokio::select! {
-            biased;
-            link = shared.heard.until(|heard| heard.repairs.after(place)) => link,
-            found = fetch => return found,
-        };
-        self.replaying = None;
-        Found::Arrival(Arrival::new(link, None))
-    }
-
-    fn attempt(&mut self) -> Attempt {
-        let (shared, replaying) = (self.shared.clone(), self.replaying.take());
-        Attempt { shared, place: self.place, replaying, failures: self.failures }
-    }
-
-    fn conclude(&mut self, repair: Result<Found, LogError>) -> Found {
         self.failures = self.failures.saturating_add(1);
         repair.unwrap_or_else(|error| {
             if self.failures % 32 == 8 {
@@ -286,14 +240,14 @@ async fn fresh_news(
 }
 
 /// One try at finding what comes next. It changes nothing, so it can be abandoned.
-struct Attempt {
-    shared: Arc<Shared>,
+struct Attempt<'a> {
+    shared: &'a Shared,
     place: Option<(Epoch, Mark)>,
     replaying: Option<u64>,
     failures: u32,
 }
 
-impl Attempt {
+impl Attempt<'_> {
     async fn run(&self, doubt: Doubt) -> Result<Found, LogError> {
         let records = &*self.shared.records;
         if let (Some(sequence), Some(place)) = (self.replaying, self.place)

@@ -1,4 +1,4 @@
-//! Links that fill a gap. A process's followers have the same gaps, so they fetch each once between them.
+//! Links that the leader has broadcast again, kept until a slow follower has had time to reach them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,10 +18,6 @@ pub struct Repairs {
     links: BTreeMap<Mark, Link>,
     bytes: usize,
     added: Option<Instant>,
-    /// Where the latest replay stopped, and the sequence that it goes on from.
-    pub replayed: Option<((Epoch, Mark), u64)>,
-    /// What one of the followers is fetching, and since when.
-    pub fetching: Option<((Epoch, Mark), Instant)>,
 }
 
 impl Repairs {

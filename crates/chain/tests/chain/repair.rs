@@ -212,33 +212,21 @@ async fn a_reader_that_was_away_when_the_epoch_changed_gets_all_of_the_new_one()
     reader.reach(10).await;
 }
 
-/// Two readers in each of so many processes miss 20 batches of 100 kB. Returns how many whole times that was fetched.
-async fn fetches_of_a_shared_gap(processes: u64, leader_answers: bool) -> usize {
+#[tokio::test(start_paused = true)]
+async fn a_gap_that_a_crowd_has_is_broadcast_again() {
     let (memory, mut writer, _) = pair().await;
     memory.medium().max_message_bytes = 150_000;
-    let logs: Vec<_> = (0..processes).map(|index| process(&memory, 10 + index)).collect();
     let mut readers: Vec<_> =
-        logs.iter().flat_map(|log| [(); 2].map(|()| Reader::new(&**log, writer.place()))).collect();
-    memory.medium().cut_off.extend(10..10 + processes);
+        (10..110).map(|seed| Reader::new(&*process(&memory, seed), writer.place())).collect();
+    memory.medium().cut_off.extend(10..110);
     writer.row_bytes = 100_000;
     writer.save(20).await;
     memory.medium().cut_off.clear();
     writer.publish(0);
-    sleep(Duration::from_millis(1)).await;
-    memory.medium().cut_off.extend((!leader_answers).then_some(1));
     (memory.medium().fetched_bytes, memory.medium().delay) = (0, Duration::from_millis(5));
+    sleep(Duration::from_millis(1)).await;
+    let started = Instant::now();
     futures::future::join_all(readers.iter_mut().map(|reader| reader.reach(40))).await;
-    let fetched_bytes = memory.medium().fetched_bytes;
-    fetched_bytes / 2_000_000
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_followers_of_one_process_fetch_a_gap_once() {
-    assert_eq!(fetches_of_a_shared_gap(1, true).await, 1);
-    assert_eq!(fetches_of_a_shared_gap(1, false).await, 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_gap_that_a_crowd_has_is_broadcast_again() {
-    assert_eq!(fetches_of_a_shared_gap(100, true).await, 0);
+    // Less than one reader would have fetched for itself.
+    assert!(memory.medium().fetched_bytes < 2_000_000 && started.elapsed() < Duration::from_millis(100));
 }

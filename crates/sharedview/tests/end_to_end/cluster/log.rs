@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use sv_checker::{Refetches, now};
 use sv_testbed::{ClusterOptions, eventually};
 use tokio::time::sleep;
 
 use super::{Stage, small, total};
-use crate::scene::PATIENCE;
+use crate::scene::{PATIENCE, header};
 
 async fn number(stage: &Stage, sql: &str) -> Result<i64> {
     Ok(stage.scene.postgres.connect().await?.query_one(sql, &[]).await?.get(0))
@@ -101,5 +101,34 @@ async fn without_nats_the_slot_stands_still_and_an_emptied_log_starts_an_epoch()
     sleep(Duration::from_millis(500)).await;
     stage.flows().await?;
     stage.scene.excuse(from, Refetches::All);
+    stage.judge().await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn while_no_node_hears_the_log_a_stream_stays_open_and_is_not_told_that_it_is_up_to_date() -> Result<()>
+{
+    let options = ClusterOptions { engine: small().engine.flag("--heartbeat", "1s"), ..small() };
+    let (mut stage, from) = (Stage::start(options).await?, now());
+    let shape = format!("{}/v1/shape?table=tasks&where=id%3D10", stage.scene.engine.serve[0].url());
+    let http = reqwest::Client::builder().no_proxy().read_timeout(PATIENCE).build()?;
+    let first = http.get(format!("{shape}&offset=-1")).send().await?;
+    let (handle, offset) = (header(&first, "electric-handle")?, header(&first, "electric-offset")?);
+    let live = format!("{shape}&handle={handle}&offset={offset}&live=true&live_sse=true");
+    let mut stream = http.get(live).send().await?;
+    let mut next = async || {
+        Ok::<_, Error>(String::from_utf8(stream.chunk().await?.context("the stream ended")?.into())?)
+    };
+
+    stage.cluster().nats.kill(0);
+    stage.scene.commit("UPDATE tasks SET title = 'unheard' WHERE id = 10").await?;
+    while !next().await?.contains("keep-alive") {}
+    for _ in 0..3 {
+        let text = next().await?;
+        ensure!(text.contains("keep-alive") && !text.contains("up-to-date"), "{text}");
+    }
+    stage.cluster().nats.restart(0).await?;
+    while !next().await?.contains("unheard") {}
+    stage.flows().await?;
+    stage.scene.excuse(from, Refetches::None);
     stage.judge().await.map(drop)
 }
