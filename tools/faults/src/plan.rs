@@ -55,6 +55,15 @@ pub enum Restored {
     Everything,
 }
 
+/// What is killed all at once.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Down {
+    Nats,
+    Stores,
+    /// Postgres, NATS and every node.
+    Site,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
     Kill(Node),
@@ -64,6 +73,7 @@ pub enum Fault {
     PauseNats(usize),
     WipeNats(usize),
     KillEverything,
+    Outage(Down),
     CrashPostgres,
     PausePostgres,
     RestartPostgres,
@@ -112,7 +122,8 @@ impl Fault {
         deck.shuffle(random);
         let restores = [Restored::Alone, Restored::Unsaved, Restored::Everything].map(Restore);
         let migration = UnannouncedMigration(["tasks", "projects"][later.random_range(0..2)]);
-        for fault in restores.into_iter().chain([migration]) {
+        let outages = [Down::Nats, Down::Stores, Down::Site].map(Outage);
+        for fault in restores.into_iter().chain([migration]).chain(outages) {
             deck.insert(later.random_range(0..=deck.len()), fault);
         }
         deck
@@ -124,7 +135,9 @@ impl Fault {
             text.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty()).collect();
         match self {
             Self::Network(_, trouble) => format!("Network {trouble:?}"),
-            Self::Kill(_) | Self::Pause(_) | Self::Restart(_) | Self::Restore(_) => words.join(" "),
+            Self::Kill(_) | Self::Pause(_) | Self::Restart(_) | Self::Restore(_) | Self::Outage(_) => {
+                words.join(" ")
+            }
             _ => words[0].to_owned(),
         }
     }
@@ -142,6 +155,7 @@ impl Fault {
             | DropSlot
             | Failover
             | Restore(_)
+            | Outage(Down::Site)
             | HarmlessMigration
             | UnannouncedMigration(_)
             | RewritingMigration(_) => "Postgres".to_owned(),

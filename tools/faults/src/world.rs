@@ -9,7 +9,7 @@ use sv_testbed::{Cluster, ClusterOptions, Link, NatsOptions, Postgres, PostgresO
 use tokio::task::block_in_place;
 
 use crate::machine::{Machine, corrupt};
-use crate::plan::{Fault, NODES, Node, Trouble, Wire};
+use crate::plan::{Down, Fault, NODES, Node, Trouble, Wire};
 use crate::restore::Snapshot;
 use crate::workload::{Workload, Writers};
 
@@ -104,6 +104,10 @@ impl World {
 
     pub async fn start_everything(&mut self) -> Result<()> {
         self.cluster.nodes().try_for_each(|node| node.respawn())?;
+        self.start_nats().await
+    }
+
+    async fn start_nats(&mut self) -> Result<()> {
         for server in 0..3 {
             self.cluster.nats.restart(server).await?;
         }
@@ -150,6 +154,12 @@ impl World {
             }
             Fault::WipeNats(server) => self.cluster.nats.wipe(server)?,
             Fault::KillEverything => self.kill_everything(),
+            Fault::Outage(Down::Nats) => (0..3).for_each(|server| self.cluster.nats.kill(server)),
+            Fault::Outage(Down::Stores) => self.cluster.store.iter_mut().for_each(|store| store.kill()),
+            Fault::Outage(Down::Site) => {
+                self.postgres.crash();
+                self.kill_everything();
+            }
             Fault::CrashPostgres => self.postgres.crash(),
             Fault::PausePostgres => self.postgres.pause(),
             Fault::RestartPostgres => self.postgres.stop().await,
@@ -185,6 +195,14 @@ impl World {
                 self.cluster.nats.process(server).iter().for_each(|server| server.resume())
             }
             Fault::KillEverything => self.start_everything().await?,
+            Fault::Outage(Down::Nats) => self.start_nats().await?,
+            Fault::Outage(Down::Stores) => {
+                self.cluster.store.iter_mut().try_for_each(|store| store.respawn())?
+            }
+            Fault::Outage(Down::Site) => {
+                self.start_everything().await?;
+                self.postgres.restart().await?;
+            }
             Fault::CrashPostgres | Fault::RestartPostgres => self.postgres.restart().await?,
             Fault::PausePostgres => self.postgres.resume(),
             Fault::Network(wire, trouble) => {
