@@ -7,7 +7,7 @@ use sv_log::{Batch, DecodeError, Epoch, Life, Mark, Position};
 use sv_ports::Anchor;
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 /// Room for everything in a message or record but its piece.
 const ENVELOPE_BYTES: usize = 1024;
 /// Postgres's largest row, old and new, fits.

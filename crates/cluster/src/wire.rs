@@ -10,8 +10,8 @@ use sv_ports::{FillPart, FillRequest, IngestError, NodeId, Page, Priority, Read,
 
 /// The range of versions that this build speaks. A release that changes a message raises `VERSION` and
 /// goes on speaking the one before, so that nodes can be upgraded one at a time.
-pub const VERSION: u8 = 1;
-pub const OLDEST_VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
+pub const OLDEST_VERSION: u8 = 2;
 
 /// A message holds about a page, but always at least one change, however large its rows are.
 pub const MAX_FRAME_BYTES: usize = 512 << 20;

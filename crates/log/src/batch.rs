@@ -75,7 +75,7 @@ pub enum DecodeError {
     Damaged,
 }
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 const CHECKSUM_BYTES: usize = 8;
 /// LZ4 cannot expand its input by more than this, so a larger claimed size is a lie.
 const MAX_EXPANSION: usize = 255;

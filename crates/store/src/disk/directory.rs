@@ -18,7 +18,7 @@ use super::write_behind::WriteBehind;
 use super::{Disk, DiskError, Visit, Volume, Writes};
 
 /// Covers everything in the directory, the encoding of the catalog included.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 const FORMAT_PREFIX: &str = "sharedview store format ";
 const DEFAULT_CACHE_BYTES: u64 = 64 << 20;
 const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
