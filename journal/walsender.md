@@ -67,6 +67,8 @@ It now looks at the whole burst. **Kept: 32 KB, resting 5 ms after a full burst 
 I expected the live cost to fall, and it rose a little. A walsender that keeps up spends what it saves on waking for smaller pieces of the log, so only its
 cost when behind says how much room it has.
 
+The rest after a full burst [later became 10 ms](late-seconds.md#the-walsenders-window-was-not-closing).
+
 On loopback a backlog now drains faster than the aim of 75,000 commits/s, with TLS too.
 
 ## Across a network
