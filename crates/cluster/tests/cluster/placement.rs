@@ -247,7 +247,7 @@ async fn after_everything_restarts_the_first_node_back_does_not_speak_for_the_re
             assert!(matches!(cluster.read(world.everything()).await, Err(StoreError::Unavailable(_))));
         }
         world.store(1);
-        sleep(6 * SECOND).await;
+        sleep(if census_is_down { 6 } else { 2 } * SECOND).await;
         world.time(&cluster).await;
     }
 }

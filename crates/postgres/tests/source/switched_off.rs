@@ -12,6 +12,7 @@ use crate::follower::{Follower, LIMIT, name, until};
 on_each_version!(
     nothing_after_a_change_of_values_is_passed_on,
     a_later_command_does_not_hide_it,
+    a_command_in_its_own_transaction_does_not_hide_it,
     a_command_that_waited_behind_it_does_not_hide_it,
     its_own_changes_wait_until_it_is_visible,
     what_fires_no_trigger_or_fires_them_twice_is_not_taken_for_it,
@@ -130,6 +131,20 @@ async fn a_later_command_does_not_hide_it(options: PostgresOptions) -> Result<()
         let follower = Follower::open(&world.postgres.url(), catalog).await?;
         if follower.opened.identity == identity {
             world.assert_starts_over(follower, later).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn a_command_in_its_own_transaction_does_not_hide_it(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    for table in ["t", "narrow", "parted"] {
+        for then in ["ALTER TABLE # ALTER a SET DEFAULT 3", "ALTER SCHEMA s OWNER TO postgres"] {
+            let follower = world.follow().await?;
+            let sql = format!("{}; {then}", world.switched_off("ALTER TABLE # ALTER a TYPE int USING 5"));
+            world.postgres.execute(&sql.replace('#', table)).await?;
+            world.postgres.execute(WITNESS).await?;
+            world.assert_starts_over(follower, &sql.replace('#', table)).await?;
         }
     }
     Ok(())
