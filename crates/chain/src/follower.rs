@@ -1,6 +1,7 @@
 //! One reader's unbroken stream, made from broadcasts where it can be and repaired where it cannot.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -24,7 +25,8 @@ const SILENCE: Duration = Duration::from_secs(1);
 const STUCK: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(50);
 /// A paused leader never answers, and the saved log probably has what it would have said.
-const LEADER_PATIENCE: Duration = Duration::from_millis(300);
+const HEAD_START: Duration = Duration::from_millis(300);
+const LEADER_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Why a follower turns from the broadcasts to the slower ways of reading.
 #[derive(Clone, Copy, PartialEq)]
@@ -261,13 +263,34 @@ impl Attempt<'_> {
             sleep(RETRY * self.failures.min(4)).await;
         }
         let Some(place) = self.place else { return self.start().await };
-        if let Some(network) = self.shared.network.as_deref().filter(|_| doubt == Doubt::Gap)
-            && let Some(found) = ask_leader(network, place).await
-            // One that keeps missing the broadcast turns to the saved log.
-            && (self.failures < 2 || !matches!(found, Found::Nothing))
-        {
-            return Ok(found);
+        let Some(network) = self.shared.network.as_deref().filter(|_| doubt == Doubt::Gap) else {
+            return self.replay(place, doubt).await;
+        };
+        // One that keeps missing the broadcast turns to the saved log.
+        let is_of_use = |found: &Found| self.failures < 2 || !matches!(found, Found::Nothing);
+        let mut leader = pin!(async { ask_leader(network, place).await.filter(is_of_use) });
+        match timeout(HEAD_START, &mut leader).await {
+            Ok(Some(found)) => return Ok(found),
+            Ok(None) => return self.replay(place, doubt).await,
+            Err(_) => {}
         }
+        // On a crowded link the answer may still come, and the saved log may have no leader to read it from.
+        let mut replay = pin!(self.replay(place, doubt));
+        tokio::select! {
+            biased;
+            found = &mut leader => match found {
+                Some(found) => Ok(found),
+                None => replay.await,
+            },
+            replayed = &mut replay => match replayed {
+                Ok(Found::Nothing) | Err(_) => leader.await.map_or(replayed, Ok),
+                found => found,
+            },
+        }
+    }
+
+    async fn replay(&self, place: (Epoch, Mark), doubt: Doubt) -> Result<Found, LogError> {
+        let records = &*self.shared.records;
         // A replica can supply links, but only the authority can say that they are gone. Ask it now and
         // then anyway, in case the replica is stuck.
         if doubt != Doubt::Epoch && self.failures % 4 != 3 {

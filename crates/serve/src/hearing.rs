@@ -109,8 +109,11 @@ pub(crate) async fn watch(node: Arc<Node>) -> Infallible {
 }
 
 fn let_clients_go(node: &Node) {
-    tracing::warn!("other nodes may hear the log: letting clients go");
     node.hearing.let_go.notify_waiters();
+    let subscriptions = &node.state.read().subscriptions;
+    if !subscriptions.is_empty() {
+        tracing::warn!("other nodes may hear the log: letting clients go");
+    }
     // Idle clients wait on their subscriptions alone, so that a delivery takes no lock that all of them share.
-    node.state.read().subscriptions.values().for_each(|entry| entry.shared.changed.notify_waiters());
+    subscriptions.values().for_each(|entry| entry.shared.changed.notify_waiters());
 }

@@ -230,3 +230,17 @@ async fn a_gap_that_a_crowd_has_is_broadcast_again() {
     // Less than one reader would have fetched for itself.
     assert!(memory.medium().fetched_bytes < 2_000_000 && started.elapsed() < Duration::from_millis(100));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_late_answer_from_the_leader_is_not_thrown_away() {
+    let (memory, mut writer, mut reader) = pair().await;
+    memory.medium().electing = true;
+    memory.medium().cut_off.push(2);
+    writer.publish(1);
+    memory.medium().cut_off.clear();
+    writer.publish(0);
+    memory.medium().delay = Duration::from_millis(800);
+    let started = Instant::now();
+    reader.reach(21).await;
+    assert!(started.elapsed() < Duration::from_secs(1));
+}
