@@ -42,7 +42,7 @@ nobody could reach. The two changes were not measured apart. An absence of more 
 
 ## What did not recover
 
-With all stores and then all NATS servers cut, a third of the clients were not current two minutes later. **This is open.** What we saw, and would try:
+With all stores and then all NATS servers cut, a third of the clients were not current two minutes later. [It has since been traced and fixed](recovery.md). What we saw then, and meant to try:
 
 - A serve node that hears nothing lets its clients go, which is right if it alone is cut off. When all are, it turns a pause into a million reconnections
   and 4.7 million 503s. It could keep its clients while its peers are no better off.
