@@ -49,6 +49,13 @@ pub struct Transaction {
     pub changes: Vec<Change>,
 }
 
+impl Transaction {
+    /// A restore uses positions and ids again, but not at the same instant.
+    pub(crate) fn identity(&self) -> (Position, Micros) {
+        (self.position, self.committed_at)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
     /// An update need not have `old`. `unchanged` are the columns of `new` that Postgres left out.

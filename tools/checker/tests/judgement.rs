@@ -153,7 +153,7 @@ async fn a_client_may_outlive_a_restore_only_if_it_saw_nothing_that_was_undone()
     let postgres = Postgres::start().await?;
     let undone = history(&postgres).await?;
     let mut restored = undone.clone();
-    restored.transactions.drain(..3);
+    restored.transactions.drain(1..3);
     restored.after = Vec::new();
     let mut deliveries = right_answer(&undone);
     deliveries[3][1]["value"]["title"] = json!(null);
@@ -162,7 +162,7 @@ async fn a_client_may_outlive_a_restore_only_if_it_saw_nothing_that_was_undone()
         ..record(&undone, deliveries)
     };
     assert_eq!(kinds(&postgres, &record_of(&deliveries)).await?, [Kind::Invented]);
-    deliveries.drain(1..3);
+    deliveries.remove(2);
     assert_eq!(kinds(&postgres, &record_of(&deliveries)).await?, []);
     Ok(())
 }

@@ -40,10 +40,8 @@ pub async fn judge(record: &Record, oracle_url: &str, limits: Limits) -> Result<
         });
         clients.push((name, number, events));
     }
-    let mut answers = Vec::new();
-    for history in &record.histories {
-        answers.push(oracle::answers(oracle_url, history, &queries).await.context("the oracle failed")?);
-    }
+    let answers =
+        oracle::answers(oracle_url, &record.histories, &queries).await.context("the oracle failed")?;
 
     let judge_share = |share: &[(&String, usize, Vec<_>)]| {
         let mut report = Report::default();
@@ -57,7 +55,7 @@ pub async fn judge(record: &Record, oracle_url: &str, limits: Limits) -> Result<
     };
     // Histories that a restore parted have their beginning in common.
     let all = record.histories.iter().flat_map(|history| &history.transactions);
-    let transactions = all.map(|one| (one.position, one.committed_at)).collect::<HashSet<_>>().len();
+    let transactions = all.map(|one| one.identity()).collect::<HashSet<_>>().len();
     let mut report =
         Report { transactions, queries: queries.len(), clients: clients.len(), ..Report::default() };
     std::thread::scope(|scope| {

@@ -23,7 +23,7 @@ const LONGEST_RUN: usize = 2000;
 const MOST_CONNECTIONS: usize = 8;
 
 /// How one transaction changed a query's result. The first step, at position 0, is the result at the start.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Step {
     pub position: Position,
     pub xid: u32,
@@ -120,17 +120,51 @@ impl<'a> Follower<'a> {
     }
 }
 
-/// Each query's steps. The copy is made in a new database on the server at `url`, and dropped afterwards.
-pub(crate) async fn answers(url: &str, history: &History, queries: &[&Query]) -> Result<Vec<Vec<Step>>> {
+/// For each history, each query's steps. Copies are made in new databases on the server at `url`, and dropped.
+pub(crate) async fn answers(
+    url: &str,
+    histories: &[History],
+    queries: &[&Query],
+) -> Result<Vec<Vec<Vec<Step>>>> {
+    let mut all: Vec<Vec<Vec<Step>>> = Vec::new();
+    for (index, history) in histories.iter().enumerate() {
+        // After a restore the beginning is the previous history's, whose answers are known.
+        let previous = histories[..index].last().map_or(&[][..], |previous| &previous.transactions);
+        let pairs = previous.iter().zip(&history.transactions);
+        let known = pairs.take_while(|(one, other)| one.identity() == other.identity()).count();
+        let mut answers = replay_on_a_copy(url, history, known, queries).await?;
+        if let Some(fork) = previous[..known].last() {
+            for (steps, earlier) in answers.iter_mut().zip(&all[index - 1]) {
+                let shared = earlier.iter().take_while(|step| step.position <= fork.position).cloned();
+                *steps = shared.chain(steps.drain(..).filter(|step| step.position > 0)).collect();
+            }
+        }
+        all.push(answers);
+    }
+    Ok(all)
+}
+
+/// The steps start from the state after the first `known` transactions.
+async fn replay_on_a_copy(
+    url: &str,
+    history: &History,
+    known: usize,
+    queries: &[&Query],
+) -> Result<Vec<Vec<Step>>> {
     let mut config: Config = url.parse()?;
     let (server, name) = (connect(&config).await?, format!("checker_{:x}", rand::random::<u64>()));
     server.batch_execute(&format!("CREATE DATABASE {name} TEMPLATE template0")).await?;
-    let steps = replay(config.dbname(&name), history, queries).await;
+    let steps = replay(config.dbname(&name), history, known, queries).await;
     server.batch_execute(&format!("DROP DATABASE {name} WITH (FORCE)")).await?;
     steps
 }
 
-async fn replay(config: &Config, history: &History, queries: &[&Query]) -> Result<Vec<Vec<Step>>> {
+async fn replay(
+    config: &Config,
+    history: &History,
+    known: usize,
+    queries: &[&Query],
+) -> Result<Vec<Vec<Step>>> {
     let mut copy = Copy::create(connect(config).await?, history).await?;
     let count = queries.len().div_ceil(50).min(MOST_CONNECTIONS);
     let databases = try_join_all((0..count).map(|_| connect(config))).await?;
@@ -138,6 +172,9 @@ async fn replay(config: &Config, history: &History, queries: &[&Query]) -> Resul
     let mut followers =
         try_join_all(assigned.map(|(query, database)| Follower::new(query, database, history))).await?;
 
+    for run in history.transactions[..known].chunks(LONGEST_RUN) {
+        copy.apply(run).await?;
+    }
     let start = Transaction { position: 0, committed_at: history.began_at, xid: 0, changes: Vec::new() };
     try_join_all(followers.iter_mut().map(|follower| follower.evaluate_in_full(&start, &copy.versions)))
         .await?;
@@ -148,7 +185,7 @@ async fn replay(config: &Config, history: &History, queries: &[&Query]) -> Resul
     let is_plain = |transaction: &Transaction| {
         transaction.changes.iter().all(|change| change.table().is_some_and(|name| only_outer.contains(name)))
     };
-    let runs = history.transactions.chunk_by(|one, next| is_plain(one) && is_plain(next));
+    let runs = history.transactions[known..].chunk_by(|one, next| is_plain(one) && is_plain(next));
     for run in runs.flat_map(|run| run.chunks(LONGEST_RUN)) {
         copy.apply(run).await?;
         let touched: HashSet<_> =
