@@ -93,7 +93,8 @@ impl<'a> Case<'a> {
         while let Some(session) = sessions.next() {
             let (ended_at, ending) = session[session.len() - 1];
             let is_last = sessions.peek().is_none() && !matches!(ending, Event::Left);
-            let reading = self.best_reading(session, is_last);
+            // One that ends with a refetch has not recovered, but what it had may well have been right.
+            let reading = self.best_reading(session, is_last && !matches!(ending, Event::Refetch));
             self.judge_latency(&reading, session, &mut report);
             report.merge(reading.report);
             if matches!(ending, Event::Refetch) {
