@@ -80,7 +80,7 @@ fn sample_batch() -> Batch {
         xid: 7,
         committed_at: 1 << 50,
         catalog: (position == 20).then(|| catalog.clone()),
-        changes: vec![Change { table: id, old: row(), new: row() }; 2],
+        changes: vec![Change { table: id, old: row(), new: row() }; 2].into(),
     };
     let [from, to] = [10, 30].map(|position| Mark { position: Position(position), changes: 2 });
     Batch { epoch: Epoch::default(), from, to, transactions: [10, 20, 30].map(transaction).into() }

@@ -57,7 +57,7 @@ impl Cutter {
             xid,
             committed_at,
             catalog,
-            changes: Vec::new(),
+            changes: Default::default(),
         });
     }
 
@@ -68,17 +68,13 @@ impl Cutter {
         self.open_bytes += change.bytes();
         self.bytes += change.bytes();
         self.batch.to.changes += 1;
-        let changes = &mut self.batch.transactions.last_mut().expect("a transaction is open").changes;
-        if changes.is_empty() {
-            changes.reserve_exact(1);
-        }
-        changes.push(change);
+        self.batch.transactions.last_mut().expect("a transaction is open").changes.push(change);
         full
     }
 
     pub fn cut(&mut self) -> Batch {
         let open = self.batch.transactions.last().filter(|_| !self.batch.to.is_whole());
-        let rest = open.map(|open| Transaction { catalog: None, changes: Vec::new(), ..*open });
+        let rest = open.map(|open| Transaction { catalog: None, changes: Default::default(), ..*open });
         let next = Batch { from: self.batch.to, transactions: rest.into_iter().collect(), ..self.batch };
         (self.bytes, self.open_bytes) = (0, 0);
         std::mem::replace(&mut self.batch, next)

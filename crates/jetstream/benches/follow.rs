@@ -83,7 +83,7 @@ async fn write(interval_millis: u64, fault: &str) -> Result<()> {
             xid: at as u32,
             committed_at: now_micros(),
             catalog: None,
-            changes: vec![change],
+            changes: [change].into(),
         };
         let transactions = (from + 1..=from + size).zip(&mut changes).map(transaction).collect();
         let [from, to] = [from, from + size].map(|position| Mark::whole(Position(position)));

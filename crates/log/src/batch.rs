@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{Catalog, Epoch, KeySpec, Mark, Position, Row, TableId, Xid};
 
@@ -46,7 +47,8 @@ pub struct Transaction {
     /// before the changes. A table whose generation is this position has no changes here.
     pub catalog: Option<Arc<Catalog>>,
     /// At most one for each primary key, in an order that depends on the source's log alone.
-    pub changes: Vec<Change>,
+    /// Most transactions have only one, and every node decodes them all.
+    pub changes: SmallVec<[Change; 1]>,
 }
 
 /// Everything in the log in `(from, to]`. With `from == to` it only says that the source is still there.
@@ -144,7 +146,7 @@ impl Batch {
         for _ in 0..count {
             let (position, xid, committed_at, catalog, count): (_, _, _, _, usize) =
                 Deserialize::deserialize(&mut *input)?;
-            let mut changes = Vec::with_capacity(count.min(TRUSTED_COUNT));
+            let mut changes = SmallVec::with_capacity(count.min(TRUSTED_COUNT));
             for _ in 0..count {
                 let (table, old, new) = Deserialize::deserialize(&mut *input)?;
                 changes.push(Change { table, old: row(old), new: row(new) });

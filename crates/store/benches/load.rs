@@ -147,7 +147,7 @@ impl Source {
             xid: position as u32,
             committed_at: 0,
             catalog: None,
-            changes,
+            changes: Vec::into(changes),
         };
         let batch = Batch {
             epoch: Epoch::default(),

@@ -59,7 +59,8 @@ impl Writer {
             xid: position as u32,
             committed_at: 0,
             catalog: position.is_multiple_of(10).then(|| catalog(position)),
-            changes: vec![Change { table: TableId(1), old: None, new: Some(row(position, self.row_bytes)) }],
+            changes: [Change { table: TableId(1), old: None, new: Some(row(position, self.row_bytes)) }]
+                .into(),
         };
         let (from, to) = (self.position, self.position + transactions);
         let transactions = (from + 1..=to).map(transaction).collect();

@@ -75,7 +75,7 @@ async fn answers_are_the_stores_own_through_splits_truncates_folding_and_evictio
         for step in 0..300 {
             fixture.store.state.lock().delay = Duration::from_millis(random.random_range(0..8));
             let mut transaction = fixture.history.lock().commit(random);
-            let rest = transaction.changes.split_off(transaction.changes.len() / 2);
+            let rest = transaction.changes.drain(transaction.changes.len() / 2..).collect();
             fixture.publish(transaction.clone(), transaction.changes.len() as u32);
             fixture.check(random, truncated).await;
             fixture.publish(Transaction { changes: rest, ..transaction }, u32::MAX);

@@ -92,7 +92,7 @@ impl History {
             xid: 1,
             committed_at: 0,
             catalog: Some(catalog(position)),
-            changes: vec![],
+            changes: Default::default(),
         });
         self.0[self.0.len() - 1].clone()
     }

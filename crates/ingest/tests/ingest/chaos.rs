@@ -60,6 +60,8 @@ async fn run(seed: u64) {
         let got = seen.transactions.iter().filter(|it| !it.changes.is_empty());
         let wanted =
             expected.iter().filter(|(at, changes)| *at > seen.starts[0].position && !changes.is_empty());
-        assert!(got.map(|it| (it.position, &it.changes)).eq(wanted.map(|(at, changes)| (*at, changes))));
+        assert!(
+            got.map(|it| (it.position, &it.changes[..])).eq(wanted.map(|(at, changes)| (*at, &changes[..])))
+        );
     }
 }

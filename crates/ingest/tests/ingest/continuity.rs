@@ -62,7 +62,7 @@ async fn a_new_leader_that_cuts_differently_continues_inside_a_transaction() {
         world.memory.medium().electing = false;
         let _second = world.ingester_with(Config { batch_bytes: 1777, ..config() });
         let expected: Vec<_> = keys.map(|key| change("", &format!("{key} a"))).collect();
-        assert_eq!(reader.transaction(position).await.changes, expected);
+        assert_eq!(reader.transaction(position).await.changes[..], expected);
         assert_eq!(reader.epochs(), 1);
     }
 }
@@ -158,7 +158,7 @@ async fn a_lost_end_is_refilled_from_the_slot_if_the_slot_still_has_it() {
         behind.reach(Position(0)).await;
         let _leader = world.ingester();
         if slot_has_it {
-            assert_eq!(behind.transaction(first).await.changes, [change("", "1 a")]);
+            assert_eq!(behind.transaction(first).await.changes[..], [change("", "1 a")]);
             assert_eq!((behind.epochs(), reader.epochs()), (1, 1));
         } else {
             assert_new_epoch(&world, &reader).await;

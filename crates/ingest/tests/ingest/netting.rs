@@ -9,7 +9,7 @@ use crate::world::*;
 
 async fn net(events: impl IntoIterator<Item = SourceEvent>) -> Vec<Change> {
     let (world, _leader, reader) = World::running(config()).await;
-    reader.transaction(world.database.commit(events)).await.changes
+    reader.transaction(world.database.commit(events)).await.changes.into_vec()
 }
 
 #[tokio::test(start_paused = true)]
@@ -98,7 +98,7 @@ async fn any_transaction_nets_to_its_difference_whether_or_not_it_spills() {
             let (before, count) = (rows.clone(), *[1, 2, 5, 200].choose(&mut random).unwrap());
             let keys = *[3, 40].choose(&mut random).unwrap();
             let position = world.database.commit(random_writes(&mut random, &mut rows, keys, count));
-            assert_eq!(reader.transaction(position).await.changes, difference(&before, &rows));
+            assert_eq!(reader.transaction(position).await.changes[..], difference(&before, &rows));
         }
         assert_eq!(reader.seen().batches.iter().any(|(_, batch)| !batch.to.is_whole()), splits);
     }

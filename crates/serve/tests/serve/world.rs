@@ -137,7 +137,7 @@ impl Inner {
             } else {
                 Mark { position, changes: (done * part) as u32 }
             };
-            let (xid, catalog, changes) = (position.0 as Xid, catalog.clone(), changes.to_vec());
+            let (xid, catalog, changes) = (position.0 as Xid, catalog.clone(), (*changes).into());
             let transactions = vec![Transaction { position, xid, committed_at: 0, catalog, changes }];
             let batch = Arc::new(Batch { epoch: Epoch::default(), from, to, transactions });
             self.followers.retain(|follower| follower.unbounded_send(LogEvent::Batch(batch.clone())).is_ok());

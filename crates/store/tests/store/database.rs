@@ -179,7 +179,7 @@ impl State {
                 end = self.random.random_range(start + 1..end);
                 to.changes = end as u32;
             }
-            part.changes = part.changes[start..end].to_vec();
+            part.changes = part.changes[start..end].into();
             batch.transactions.push(part);
             batch.to = to;
             if !to.is_whole() {
@@ -213,8 +213,13 @@ impl Database {
             arrangements: arrangements().map(|arrangement| (arrangement.id(), (arrangement, START))).into(),
             ..Catalog::default()
         };
-        let transaction =
-            Transaction { position: START, xid: 0, committed_at: 0, catalog: None, changes: vec![] };
+        let transaction = Transaction {
+            position: START,
+            xid: 0,
+            committed_at: 0,
+            catalog: None,
+            changes: Default::default(),
+        };
         let state = State {
             epoch: Epoch { number: 1, nonce: seed },
             commits: vec![Commit {
@@ -269,8 +274,13 @@ impl Database {
         }
         let catalog = Arc::new(catalog);
         let changed = (catalog != last.catalog).then(|| catalog.clone());
-        let transaction =
-            Transaction { position, xid: position.0 as u32, committed_at: 0, catalog: changed, changes };
+        let transaction = Transaction {
+            position,
+            xid: position.0 as u32,
+            committed_at: 0,
+            catalog: changed,
+            changes: changes.into(),
+        };
         state.commits.push(Commit { transaction, at: Instant::now(), catalog, rows: rows.into() });
         self.changed.notify_waiters();
         position
