@@ -88,7 +88,7 @@ fn sample_batch() -> Batch {
 
 fn batches(random: &mut SmallRng, inputs: usize) {
     let plain = postcard::to_stdvec(&sample_batch()).unwrap();
-    let envelope = |body: &[u8]| [&[2], &blake3::hash(body).as_bytes()[..8], body].concat();
+    let envelope = |body: &[u8]| [&[2], &xxh3_64(body).to_le_bytes()[..], body].concat();
     let compressed = lz4_flex::compress_prepend_size(&plain);
     assert_eq!(envelope(&compressed), sample_batch().encode());
     let (mut accepted, mut worst) = (0, 0);

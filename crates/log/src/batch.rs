@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Catalog, Epoch, KeySpec, Mark, Position, Row, TableId, Xid};
 
@@ -78,7 +79,6 @@ pub enum DecodeError {
 }
 
 const FORMAT: u8 = 2;
-const CHECKSUM_BYTES: usize = 8;
 /// LZ4 cannot expand its input by more than this, so a larger claimed size is a lie.
 const MAX_EXPANSION: usize = 255;
 /// No more room than this is made for a list before its items have been seen.
@@ -116,7 +116,7 @@ impl Batch {
     /// The form for wires and disks: a format number, a checksum, and the compressed batch.
     pub fn encode(&self) -> Bytes {
         let body = lz4_flex::compress_prepend_size(&postcard::to_stdvec(self).expect("plain data encodes"));
-        [&[FORMAT], &blake3::hash(&body).as_bytes()[..CHECKSUM_BYTES], &body[..]].concat().into()
+        [&[FORMAT], &xxh3_64(&body).to_le_bytes()[..], &body[..]].concat().into()
     }
 
     pub fn decode(encoded: &[u8]) -> Result<Batch, DecodeError> {
@@ -125,9 +125,9 @@ impl Batch {
             return Err(DecodeError::Version(format));
         }
         let decode = || {
-            let (checksum, body) = rest.split_at_checked(CHECKSUM_BYTES)?;
+            let (checksum, body) = rest.split_first_chunk()?;
             let (size, block) = lz4_flex::block::uncompressed_size(body).ok()?;
-            let intact = blake3::hash(body).as_bytes().starts_with(checksum);
+            let intact = xxh3_64(body) == u64::from_le_bytes(*checksum);
             if !intact || size > block.len() * MAX_EXPANSION {
                 return None;
             }
