@@ -57,7 +57,6 @@ impl<'a> Run<'a> {
             }
             Contender::Sharedview => {
                 let options = EngineOptions::default().flag("--database-url", postgres.url());
-                let options = options.flag("--threads", cores.server.len());
                 let engine = cores.on(&cores.server, Engine::start_with(options)).await?;
                 (engine.port(), engine.pid().context("the engine has ended")?, Box::new(engine))
             }
