@@ -91,6 +91,10 @@ fn hear(node: &Node, event: LogEvent) {
             ((batch.epoch, batch.to), true)
         }
     };
+    let before = node.epoch();
     node.progress.send_replace(Some(progress));
+    if before != node.epoch() {
+        node.left_epoch.notify_waiters();
+    }
     node.hearing.note(is_batch);
 }

@@ -201,7 +201,7 @@ impl Moved {
             let page = match node.read(read.clone()).await {
                 // Giving up would turn this one read into several for each subscription, just when the
                 // store is struggling.
-                Err(StoreError::Unavailable(_)) => continue,
+                Err(StoreError::Unavailable(_)) if node.epoch() == Some(epoch) => continue,
                 outcome => outcome.ok()?,
             };
             let mut bytes = 0;

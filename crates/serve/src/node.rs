@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 use sv_log::{Catalog, Epoch, Life, Mark, Position};
 use sv_ports::{Ingest, Log, Page, Read, SharedReading, Store, StoreError, watch};
 use sv_query::{Digest, Params, Plan, Query, Shape};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -50,6 +50,8 @@ pub(crate) struct Node {
     pub state: RwLock<State>,
     /// How far `state` has come, for those who wait on it.
     pub progress: watch::Sender<Option<(Epoch, Mark)>>,
+    /// Told when `progress` has moved to another epoch.
+    pub left_epoch: Notify,
     pub hearing: Hearing,
     pub out_of_reach: SharedReading<bool>,
     /// Each bounds the pages in memory, and they are apart so that none can crowd out another.
@@ -75,6 +77,7 @@ impl Serve {
             ingest,
             state: RwLock::default(),
             progress: watch::Sender::new(None),
+            left_epoch: Notify::new(),
             hearing: Hearing::new(),
             out_of_reach: SharedReading::new(Duration::from_millis(250)),
             first_syncs: Semaphore::new(128),
@@ -183,7 +186,7 @@ impl Node {
         }
     }
 
-    fn epoch(&self) -> Option<Epoch> {
+    pub fn epoch(&self) -> Option<Epoch> {
         self.progress.borrow().map(|(epoch, _)| epoch)
     }
 
@@ -306,7 +309,20 @@ impl Node {
         !Arc::ptr_eq(&self.state.read().catalog, catalog)
     }
 
-    pub async fn read(&self, mut read: Read) -> Result<Page, StoreError> {
+    /// It ends with its epoch. The store would keep it waiting, and with it a turn that the next epoch needs.
+    pub async fn read(&self, read: Read) -> Result<Page, StoreError> {
+        let left = self.left_epoch.notified();
+        if self.epoch() == Some(read.epoch) {
+            tokio::select! {
+                biased;
+                () = left => {}
+                outcome = self.read_with_retries(read) => return outcome,
+            }
+        }
+        Err(StoreError::Unavailable("this node has left that epoch".into()))
+    }
+
+    async fn read_with_retries(&self, mut read: Read) -> Result<Page, StoreError> {
         if read.groups.is_empty() {
             return Ok(Page::default());
         }

@@ -210,3 +210,35 @@ async fn clients_stay_while_nobody_hears_the_log_and_for_a_while_after_others_do
     let others_hear = Instant::now();
     assert!(idle.next().await.is_err() && others_hear.elapsed() < 7 * SECOND);
 }
+
+#[tokio::test(start_paused = true)]
+async fn work_for_an_epoch_that_has_ended_holds_up_neither_its_clients_nor_those_of_the_next() {
+    let (world, serve, feeds) = assignees(200).await;
+    let mut old: Vec<_> = feeds.into_iter().map(|feed| expect(feed, 1)).collect();
+    let left_at = world.0.lock().position;
+    world.0.lock().store_is_away = true;
+    give_projects(&world, 0..200).await;
+    for user in 100..1100 {
+        let filter = if user % 2 == 0 { visible_to(user) } else { format!("assignee = {user}") };
+        old.push(expect(serve.subscribe(&shape("tasks", &filter)).await.unwrap().follow(left_at), 1));
+    }
+    sleep(SECOND).await;
+
+    world.0.lock().store_is_away = false;
+    world.0.lock().begin_epoch();
+    let left_at = world.commit([]);
+    world.commit([put(TASKS, 1000, 0, 0), put(TASKS, 1001, 1000, 0)]);
+    pass_time(&world, 1).await;
+    assert!(old.iter().all(JoinHandle::is_finished), "some clients are still waiting");
+    for client in old {
+        assert!(matches!(client.await.unwrap(), Err(Refusal::Unavailable(_))));
+    }
+
+    // A resume, and then a move.
+    let subscription = serve.subscribe(&shape("tasks", &visible_to(0))).await.unwrap();
+    let client = expect(subscription.follow(left_at), 2);
+    pass_time(&world, 1).await;
+    give_projects(&world, 1000..1001).await;
+    pass_time(&world, 1).await;
+    last_of(vec![client]).await;
+}

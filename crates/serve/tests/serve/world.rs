@@ -32,6 +32,7 @@ pub struct Inner {
     pub store_is_out_of_reach: bool,
     /// Leaves changes out of the store, so that a benchmark sees only the serve role's memory.
     pub forgetful: bool,
+    epoch: Epoch,
     catalog: Arc<Catalog>,
     log: Vec<Logged>,
     groups: HashMap<Group, Vec<Logged>>,
@@ -118,6 +119,19 @@ impl World {
 }
 
 impl Inner {
+    pub fn begin_epoch(&mut self) {
+        self.epoch.number += 1;
+        self.followers.iter().for_each(|follower| _ = follower.unbounded_send(self.start()));
+    }
+
+    fn start(&self) -> LogEvent {
+        LogEvent::Start(Checkpoint {
+            epoch: self.epoch,
+            position: self.position,
+            catalog: self.catalog.clone(),
+        })
+    }
+
     fn publish(&mut self, changes: Vec<Change>, catalog: Option<Arc<Catalog>>, part: usize) -> Position {
         let mut from = Mark::whole(self.position);
         // Both neighbouring positions and gaps occur.
@@ -139,7 +153,7 @@ impl Inner {
             };
             let (xid, catalog, changes) = (position.0 as Xid, catalog.clone(), (*changes).into());
             let transactions = vec![Transaction { position, xid, committed_at: 0, catalog, changes }];
-            let batch = Arc::new(Batch { epoch: Epoch::default(), from, to, transactions });
+            let batch = Arc::new(Batch { epoch: self.epoch, from, to, transactions });
             self.followers.retain(|follower| follower.unbounded_send(LogEvent::Batch(batch.clone())).is_ok());
             from = to;
         }
@@ -190,6 +204,11 @@ impl Store for World {
         let delay = self.0.lock().delay.as_mut().map(|delay| delay());
         if let Some(delay) = delay {
             tokio::time::sleep(delay).await;
+        }
+        if read.epoch != self.0.lock().epoch {
+            // A store waits, since the epoch may be one that it has yet to hear of.
+            tokio::time::sleep(Duration::from_secs(10)).await;
+            return Err(StoreError::Unavailable("another epoch".into()));
         }
         let mut inner = self.0.lock();
         inner.reads += 1;
@@ -246,15 +265,13 @@ impl Log for World {
     fn follow(&self, _: Option<sv_ports::Place>) -> BoxStream<'static, LogEvent> {
         let (sender, events) = mpsc::unbounded();
         let mut inner = self.0.lock();
-        let start =
-            Checkpoint { epoch: Epoch::default(), position: inner.position, catalog: inner.catalog.clone() };
-        sender.unbounded_send(LogEvent::Start(start)).unwrap();
+        sender.unbounded_send(inner.start()).unwrap();
         inner.followers.push(sender);
         events.ready_chunks(4).flat_map(|events| futures::stream::iter(join(events))).boxed()
     }
 
     async fn current_epoch(&self) -> Result<Option<Epoch>, LogError> {
-        Ok(Some(Epoch::default()))
+        Ok(Some(self.0.lock().epoch))
     }
 }
 
