@@ -2,7 +2,7 @@
 //
 //   node follow.mjs URL[,URL...] FOLDER long-poll|sse QUERY_JSON
 //
-// Each request goes to one of the URLs at random.
+// Each request goes to one of the URLs at random, and is noted in FOLDER/<transport>.requests.
 // It creates FOLDER/<transport>.ready once it is up to date, and ends at the position in FOLDER/finish.
 
 import { appendFileSync, existsSync, readFileSync, writeFileSync } from "node:fs"
@@ -32,6 +32,7 @@ const stream = new ShapeStream({
   fetchClient: (address, options) => {
     const asked = new URL(address).searchParams
     if (asked.has("live")) lastLiveTransport = asked.has("live_sse") ? "sse" : "long-poll"
+    appendFileSync(`${folder}/${transport}.requests`, `${asked}\n`)
     return fetch(`${address}`.replace(nodes[0], nodes[Math.floor(Math.random() * nodes.length)]), options)
   },
   // With no load balancer, requests keep meeting dead nodes, and the client's own back-off grows to 32 s.

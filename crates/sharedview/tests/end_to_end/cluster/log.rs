@@ -8,7 +8,7 @@ use sv_testbed::{ClusterOptions, eventually};
 use tokio::time::sleep;
 
 use super::{Stage, small, total};
-use crate::scene::{PATIENCE, header};
+use crate::scene::{PATIENCE, header, visible_to};
 
 async fn number(stage: &Stage, sql: &str) -> Result<i64> {
     Ok(stage.scene.postgres.connect().await?.query_one(sql, &[]).await?.get(0))
@@ -131,4 +131,32 @@ async fn while_no_node_hears_the_log_a_stream_stays_open_and_is_not_told_that_it
     stage.flows().await?;
     stage.scene.excuse(from, Refetches::None);
     stage.judge().await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn electrics_client_keeps_its_stream_while_every_nats_server_is_down() -> Result<()> {
+    let engine = small().engine.flag("--heartbeat", "1s");
+    let mut stage = Stage::start(ClusterOptions { nats_servers: 3, engine, ..small() }).await?;
+    let (mut beside, noted) = (stage.stream(&visible_to(1)).await?, stage.scene.folder.join("sse.requests"));
+    let streaming = || async {
+        let requests = std::fs::read_to_string(&noted)?;
+        ensure!(requests.lines().last().is_some_and(|last| last.contains("live_sse")));
+        Ok(requests)
+    };
+    let (requests, from) = (eventually("the client's stream", PATIENCE, streaming).await?, now());
+
+    (0..3).for_each(|server| stage.cluster().nats.kill(server));
+    stage.scene.commit("UPDATE tasks SET title = 'unheard' WHERE id = 10").await?;
+    // Comments begin when a node that alone was cut off would let its clients go.
+    for _ in 0..4 {
+        beside.until("keep-alive").await?;
+    }
+    assert_eq!(std::fs::read_to_string(&noted)?, requests, "the client had to ask again");
+    for server in 0..3 {
+        stage.cluster().nats.restart(server).await?;
+    }
+    stage.flows().await?;
+    stage.scene.excuse(from, Refetches::None);
+    assert_eq!(stage.judge().await?.refetches, 0);
+    Ok(())
 }

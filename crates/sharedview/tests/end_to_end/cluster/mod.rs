@@ -9,9 +9,9 @@ mod store;
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use sv_checker::{Capture, Report, Transport};
+use sv_checker::{Capture, Query, Report, Transport};
 use sv_testbed::{Cluster, ClusterOptions, EngineOptions, Node, Postgres, Process};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -89,12 +89,34 @@ impl Stage {
         Ok(())
     }
 
+    /// A stream from the first serve node, outside the record. It has said that it is up to date.
+    async fn stream(&self, query: &Query) -> Result<Events> {
+        let (handle, offset) = self.scene.place(query).await?;
+        let live = [("handle", &*handle), ("offset", &offset), ("live", "true"), ("live_sse", "true")];
+        let mut events = Events(self.scene.ask("GET", query, &live).await?);
+        events.until("up-to-date").await?;
+        Ok(events)
+    }
+
     async fn judge(mut self) -> Result<Report> {
         drop(self.stop_writing);
         self.writer.await??;
         let end = electric_client::finish(&mut self.scene, self.electric).await?;
         std::mem::take(&mut self.scene.crowd).finish(end, PATIENCE).await?;
         self.scene.judge().await
+    }
+}
+
+struct Events(reqwest::Response);
+
+impl Events {
+    async fn until(&mut self, wanted: &str) -> Result<()> {
+        loop {
+            let text = self.0.chunk().await?.context("the stream ended")?;
+            if String::from_utf8_lossy(&text).contains(wanted) {
+                return Ok(());
+            }
+        }
     }
 }
 

@@ -1,11 +1,12 @@
 //! Serve nodes come and go, and keep nothing that matters.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use sv_checker::{Capture, Refetches, Transport, now};
 use sv_testbed::{Balancer, Cluster, ClusterOptions, Link, Postgres, eventually, free_port, http_get};
+use tokio::time::timeout;
 
-use super::{MORE_TEAMS, Stage, small, total};
+use super::{Events, MORE_TEAMS, Stage, small, total};
 use crate::scene::{PATIENCE, Scene, TEAMS, visible_to};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -31,6 +32,27 @@ async fn clients_go_on_when_a_node_is_killed_paused_or_cut_off_from_the_log() ->
     };
     eventually("the health check to fail", PATIENCE, unwell).await?;
     assert_eq!(cut_off.get("/v1/shape?table=team_members&offset=-1").await?.0, 503);
+    stage.scene.excuse(from, Refetches::None);
+    assert_eq!(stage.judge().await?.refetches, 0);
+    Ok(())
+}
+
+/// Clients of a store that is merely down would be kept for three leases, which here is longer than the test.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_hears_the_log_but_reaches_no_store_lets_its_waiting_clients_go() -> Result<()> {
+    let engine = small().engine.flag("--lease", "10m");
+    let stage = Stage::start(ClusterOptions { proxied: true, engine, ..small() }).await?;
+    let (Events(waiting), from) = (stage.stream(&visible_to(1)).await?, now());
+    let Cluster { store, serve, .. } = &stage.scene.engine;
+    let set_links = |link| store.iter().flat_map(|node| &node.peer_proxy).for_each(|proxy| proxy.set(link));
+
+    set_links(Link::CUT);
+    // So many values at once are pulled from the store, and not routed.
+    stage.scene.commit("INSERT INTO team_projects SELECT 1, p FROM generate_series(1000, 1299) p").await?;
+    timeout(PATIENCE, waiting.bytes()).await.context("the client was kept")??;
+    assert!(!serve[0].log().contains("letting clients go"), "it was the log that the node had lost");
+    set_links(Link::default());
+    stage.flows().await?;
     stage.scene.excuse(from, Refetches::None);
     assert_eq!(stage.judge().await?.refetches, 0);
     Ok(())
