@@ -242,3 +242,24 @@ async fn work_for_an_epoch_that_has_ended_holds_up_neither_its_clients_nor_those
     pass_time(&world, 1).await;
     last_of(vec![client]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn clients_whose_history_is_away_hold_up_nobody_who_needs_less_of_their_view() {
+    let world = kestrel();
+    let long_ago = world.commit([put(TASKS, 70, 7, 0), put(TASKS, 80, 8, 0)]);
+    let lately = world.commit([put(TEAM_PROJECTS, 1, 1, 7)]);
+    world.commit([put(TEAM_PROJECTS, 2, 1, 8)]);
+    let serve = world.serve(Config::default()).await;
+    world.0.lock().history_is_away_through = lately;
+    limit_store(&world, 1000, Duration::ZERO);
+    let resume = async |user, from| {
+        let filter =
+            format!("assignee <> {user} AND project IN (SELECT project FROM team_projects WHERE team = 1)");
+        expect(serve.subscribe(&shape("tasks", &filter)).await.unwrap().follow(from), 1)
+    };
+    let (refused, bystander) = (resume(1, long_ago).await, resume(2, lately).await);
+    pass_time(&world, 1).await;
+    last_of(vec![bystander]).await;
+    pass_time(&world, 3).await;
+    assert!(matches!(refused.await.unwrap(), Err(Refusal::Unavailable(_))));
+}

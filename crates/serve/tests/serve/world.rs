@@ -27,6 +27,8 @@ pub struct Inner {
     pub delay: Option<Box<dyn FnMut() -> Duration + Send>>,
     pub reads: usize,
     pub store_is_away: bool,
+    /// The changes up to here are on a store node that is away.
+    pub history_is_away_through: Position,
     /// What the store says when it is asked.
     pub log_is_silent: bool,
     pub store_is_out_of_reach: bool,
@@ -212,7 +214,7 @@ impl Store for World {
         }
         let mut inner = self.0.lock();
         inner.reads += 1;
-        if inner.store_is_away {
+        if inner.store_is_away || read.want.span().0 < inner.history_is_away_through {
             return Err(StoreError::Unavailable("away".into()));
         }
         let mut all = BTreeMap::new();
