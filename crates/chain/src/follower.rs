@@ -24,7 +24,7 @@ const SILENCE: Duration = Duration::from_secs(1);
 /// The pause after a batch that cannot be used.
 const STUCK: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(50);
-/// A paused leader never answers, and the saved log probably has what it would have said.
+/// The leader is asked this long before the saved log, since a paused one never answers.
 const HEAD_START: Duration = Duration::from_millis(300);
 const LEADER_PATIENCE: Duration = Duration::from_secs(1);
 

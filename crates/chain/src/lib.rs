@@ -5,8 +5,10 @@
 //! publisher ───┤                                                │ on a gap
 //!              └── backlog ──► appender ──► Records ◄── replay ─┤
 //!                     ▲                                         │
-//!                     └─────────────── ask the leader ──────────┘
+//!                     └──────────────── repairer ◄──────────────┘
 //! ```
+//!
+//! What a crowd asks of the repairer is broadcast again, and kept in each process's `repairs`.
 //!
 //! Nothing here trusts the transport: it may lose, repeat, reorder or damage anything. The same code
 //! runs over one process's disk, over JetStream, and over memory in a simulation.

@@ -6,7 +6,7 @@
 //!   and whenever something is unusual it drops the subscription, whose clients then pull.
 //!
 //! Both end in the same decision, and leave their events in the subscription's short `tail`. A client is
-//! a [`Feed`]: a position, and nothing else.
+//! a [`Feed`]: a position, and nothing else. `hearing` decides whether it would be better off on another node.
 
 mod catch_up;
 mod delays;
@@ -53,12 +53,13 @@ pub struct Config {
     pub max_subscriptions: usize,
     /// How long a subscription outlives its last client.
     pub linger: Duration,
-    /// How long views keep their history, and how long a hold may keep them from trimming it.
+    /// How long views keep their history, and how long a hold may keep them from trimming it. A live
+    /// client waits for the store for one lease in a move, and for two more in the pull that follows.
     pub lease: Duration,
     /// How long the store keeps history. Arrangements in use are renewed well within it.
     pub retention: Duration,
     /// After this long without a batch, the node takes itself to be cut off from the log. Its clients stay
-    /// until the store has not shared its silence for as long.
+    /// while the store hears nothing either, and this much longer.
     pub silence: Duration,
 }
 

@@ -255,9 +255,9 @@ async fn clients_whose_history_is_away_hold_up_nobody_who_needs_less_of_their_vi
     let resume = async |user, from| {
         let filter =
             format!("assignee <> {user} AND project IN (SELECT project FROM team_projects WHERE team = 1)");
-        expect(serve.subscribe(&shape("tasks", &filter)).await.unwrap().follow(from), 1)
+        serve.subscribe(&shape("tasks", &filter)).await.unwrap().follow(from)
     };
-    let (refused, bystander) = (resume(1, long_ago).await, resume(2, lately).await);
+    let (refused, bystander) = (expect(resume(1, long_ago).await, 1), expect(resume(2, lately).await, 1));
     pass_time(&world, 1).await;
     last_of(vec![bystander]).await;
     pass_time(&world, 3).await;

@@ -56,7 +56,8 @@ pub trait Disk: Send + Sync + 'static {
 }
 
 pub trait Volume: Send + Sync + 'static {
-    /// Visits keys and values in order. Damage is an error, never a wrong value.
+    /// Visits keys and values in order. Damage is an error, never a wrong value. It is no snapshot: of the
+    /// writes that are made meanwhile it may see any part.
     fn scan(&self, keys: Range<&[u8]>, visit: Visit<'_>) -> Result<(), DiskError>;
 
     /// Atomic. A crash loses only calls since the last [`Volume::sync`], and only the latest of them.

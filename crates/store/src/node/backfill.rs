@@ -1,5 +1,5 @@
 //! Completing a shard that this node has gained or rebuilt. It has followed the log since then, so what it
-//! lacks is older history and held groups, and it takes both from peers.
+//! lacks is older history and held groups, and it takes both from peers: the groups as `mirror` does.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;

@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use async_trait::async_trait;
 use bytes::Bytes;
 use session::Session;
-use supervise::Life;
+use supervise::Supervisor;
 use sv_log::Epoch;
 use sv_ports::{CopyStatus, Ingest, Log, Page, Peers, Read, ShardSet, Store, StoreCopy, StoreError, watch};
 use tokio::task::AbortHandle;
@@ -28,7 +28,7 @@ use crate::{Config, Disk, DiskError};
 
 /// Runs until it is dropped, which is as abrupt as a crash.
 pub struct StoreNode {
-    life: Arc<Life>,
+    supervisor: Arc<Supervisor>,
     task: AbortHandle,
 }
 
@@ -71,22 +71,22 @@ impl StoreNode {
             Err(error @ (DiskError::Version { .. } | DiskError::Io(_))) => return Err(error),
             other => other,
         };
-        let life = Arc::new(Life::new(context));
-        let task = tokio::spawn(life.clone().run(recovered)).abort_handle();
-        Ok(StoreNode { life, task })
+        let supervisor = Arc::new(Supervisor::new(context));
+        let task = tokio::spawn(supervisor.clone().run(recovered)).abort_handle();
+        Ok(StoreNode { supervisor, task })
     }
 
     /// Saves, and closes the disk.
     pub async fn shutdown(&self) {
-        self.life.stop().await;
+        self.supervisor.stop().await;
     }
 
     async fn session(&self, epoch: Epoch) -> Result<Arc<Session>, StoreError> {
         let current = self
-            .life
+            .supervisor
             .current
             .until(|session| session.clone().filter(|session| session.replica.epoch == epoch));
-        let session = timeout(self.life.context.config.position_timeout, current).await;
+        let session = timeout(self.supervisor.context.config.position_timeout, current).await;
         session.map_err(|_| unavailable("the store is not open in that epoch"))
     }
 }
@@ -107,14 +107,16 @@ impl Store for StoreNode {
 #[async_trait]
 impl StoreCopy for StoreNode {
     fn keep(&self, shards: ShardSet) {
-        self.life.context.shards.send_replace(Some(shards));
+        self.supervisor.context.shards.send_replace(Some(shards));
     }
 
     fn status(&self) -> CopyStatus {
         // While its disk is closed it still has its history, and peers must know to wait for that.
-        let closed =
-            || CopyStatus { kept: self.life.context.shards.get().unwrap_or_default(), ..Default::default() };
-        let Some(session) = self.life.current.get() else { return closed() };
+        let closed = || CopyStatus {
+            kept: self.supervisor.context.shards.get().unwrap_or_default(),
+            ..Default::default()
+        };
+        let Some(session) = self.supervisor.current.get() else { return closed() };
         let status = session.status();
         let complete = if session.caught_up.load(Relaxed) { status.complete } else { ShardSet::default() };
         CopyStatus { complete, ..status }
@@ -125,6 +127,6 @@ impl StoreCopy for StoreNode {
     }
 
     async fn answer(&self, request: Bytes) -> Bytes {
-        peer::answer(self.life.current.get(), &request).await
+        peer::answer(self.supervisor.current.get(), &request).await
     }
 }

@@ -1,4 +1,4 @@
-//! The node's life: open the disk, follow the log, and start again when either breaks.
+//! What a node does until it stops: open the disk, follow the log, and start again when either breaks.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -45,16 +45,16 @@ async fn create(context: &Context, start: Checkpoint) -> Result<Replica, DiskErr
         .await
 }
 
-pub struct Life {
+pub struct Supervisor {
     pub context: Arc<Context>,
     pub current: watch::Sender<Option<Arc<Session>>>,
     stopping: watch::Sender<bool>,
     ended: watch::Sender<bool>,
 }
 
-impl Life {
-    pub fn new(context: Arc<Context>) -> Life {
-        Life {
+impl Supervisor {
+    pub fn new(context: Arc<Context>) -> Supervisor {
+        Supervisor {
             context,
             current: watch::Sender::default(),
             stopping: watch::Sender::default(),
