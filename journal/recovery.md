@@ -61,6 +61,15 @@ more are skipped, and catch-ups that had to queue leave the store's lane for mov
 no views. The queue has one place for each subscription and now has no time limit. A live client waits out the store, with comments to keep its stream
 open, unless the stores are heard through NATS and only this node cannot reach them. Clients of one subscription share every page, and not just the last.
 
+## What waiting broke
+
+The fault campaign found two ways in which one client's wait became another's. Each has a test that failed first.
+
+- **Work for an epoch that had ended kept its turn.** The store holds such a read for 10 s, so with no time limit the queue drained at 64 loads in 10 s,
+  and a failover took 41 s. A read now ends with its epoch. Ending only the client's request would have left the shared loads and moves in place.
+- **A resume waited 3 s behind an older one** whose history was on a lost store node, since they shared a view. Once the store has failed a resume's
+  extension, whoever needs less reads their own. Live clients' extensions are still waited for, or in an outage each would start another.
+
 ## What is still slow
 
 - **The stores' CPU sets the pace.** Every serve node reads every move for itself, and two stores of 4 cores answered about 10,000 such reads a second, of
@@ -68,6 +77,8 @@ open, unless the stores are heard through NATS and only this node cannot reach t
 - **Losing every serve node at once costs as much as a cold start.** 138,149 clients were behind 70 s after the restart, and the last was current after
   about 130 s, of which 56 had no writes. It did not collapse, and that run's answers were not checked. Clients that had waited 45 s for their turn gave up and asked
   elsewhere, which made 311,000 subscriptions of 100,000. A request that is not live has no way to say that it is still waiting.
+- **More than 64 resumes on one node whose history is away** fill the queue for views, 3 s at a time, and others wait behind them.
+- **A stream that stalls on a comment keeps its turn** to catch up, until its lease ends. Its catch-up must already have lasted a heartbeat. Both were found by reading.
 - **A machine that dies silently** can tell its clients nothing. That is for the load balancer's TCP keep-alives.
 
 ## Wrong guesses
