@@ -44,6 +44,7 @@ keep listing it again for each other. Entries are signed like announcements, or 
 ## Numbers
 
 Seed 2500 passes on the census alone: no violation in 20 faults at 2,280 commits/s, and the slowest delivery in its first episode took 0.8 s.
+Seed 908 passes on `b0a7345`, with 26 faults at 2,241 commits/s. In its first episode the slowest took 1.5 s, where it had taken 20. Each was run once.
 
 All four stores are killed, and come back 3, 4, 5 and 6 s later, twice in each run. One run each, one after the other, on tmpfs, at a load average of 30 to 90:
 

@@ -160,3 +160,13 @@ every fill on every node showed another.
 
 Answering a fill only once both copies have it was not built. It would add a round trip to every first read, and a node that dies during that wait costs the same second read.
 So a group that is being filled at the moment of a fault can still be read twice, as can one whose holder takes over 0.5 s to say that it has it.
+
+Kestrel's `machine` profile at 3,000 commits/s and 15,000 clients, with three stores that are killed, wiped and paused in turn, at a load average of 20 to 110:
+
+| build | runs | faults | faults after which a group was read again | groups |
+|---|--:|--:|--:|--:|
+| `359659d` | 3 | 16 | 8 | 9 |
+| with both fixes | 2 | 12 | 1 | 1 |
+| the same, with eight times the arrivals | 3 | 24 | 1 | 1 |
+
+So the target of none **is still missed, now and then**. Neither of the last two was traced: the 16 faults that had every fill logged gave none.
