@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use async_stream::{stream, try_stream};
 use futures::StreamExt;
+use hyper::StatusCode;
 use sv_log::Position;
 use sv_ports::Cursor;
 use sv_query::Shape;
@@ -24,6 +25,8 @@ use crate::request::{Mode, Place};
 
 /// How long a first sync waits for memory before it is told to try again.
 const QUEUE_TIME: Duration = Duration::from_secs(5);
+/// For a long poll that ends with its token to be answered.
+const EXPIRY_GRACE: Duration = Duration::from_secs(1);
 
 pub struct Shapes {
     pub serve: Serve,
@@ -54,6 +57,10 @@ impl Shapes {
             Err(problem) => Err(problem),
         };
         match answer {
+            // It waited for the store or the source, so it may hold what came after the token's end.
+            _ if expiry.is_some_and(|expiry| expiry + EXPIRY_GRACE < Instant::now()) => {
+                Err(Problem::other(StatusCode::UNAUTHORIZED, "the token has expired"))
+            }
             Err(Problem::Refetch(reason, _)) => Err(Box::pin(self.refetch(shape, place, reason)).await),
             answer => answer,
         }

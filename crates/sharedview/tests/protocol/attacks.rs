@@ -193,6 +193,18 @@ async fn an_expired_token_ends_its_streams() {
 }
 
 #[tokio::test]
+async fn an_answer_that_was_held_up_past_its_token_is_not_given() {
+    let world = world(&["--jwt-secret", KEY]).await;
+    assert_eq!(status(&user(&world, json!({}))).await, 200);
+    let locker = world.postgres.connect().await.unwrap();
+    locker.batch_execute("BEGIN; LOCK tasks").await.unwrap();
+    let other = user(&world, json!({ "sub": "2", "exp": get_current_timestamp() + 2 }));
+    let (status, unlocked) = tokio::join!(status(&other), locker.batch_execute("SELECT pg_sleep(4); COMMIT"));
+    unlocked.unwrap();
+    assert_eq!(status, 401);
+}
+
+#[tokio::test]
 async fn limits_hold_one_user_and_not_the_next() {
     let world = world(&["--jwt-secret", KEY, "--allow-table", "public.tasks"]).await;
     let (me, next) = (user(&world, json!({})), user(&world, json!({ "sub": "2", "roles": ["admin"] })));
