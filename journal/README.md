@@ -29,6 +29,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Catch-up and moves](catch-up.md): any stretch of a stream can be pulled from the store, and live delivery is a short cut.
 - [The protocol](protocol.md): a handle and an offset say all that any node needs.
 - [Fan-out](fan-out.md): a live response is written on the bare socket, so that an idle client keeps none of hyper's buffers.
+- [CPU for a write and a node](cpu.md): a batch is routed an index at a time, and wakes one thread unless it has deliveries.
 - [Storms on the wire](storms.md): a large transaction is gzipped once for all its clients, with no compressor for each connection.
 - [The real clients](clients.md): what four libraries needed, and how a first sync confirms a write.
 

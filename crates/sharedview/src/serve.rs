@@ -18,7 +18,7 @@ use crate::{process, telemetry};
 pub fn run(arguments: &ServeArguments) -> Result<()> {
     telemetry::start_logs(&arguments.log, arguments.log_format)?;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    // Each thread is woken for every batch, so one that is not needed only costs: `journal/fan-out.md`.
+    // A batch's deliveries wake every thread, so each one costs CPU: `journal/cpu.md`.
     let threads = arguments.threads.map_or(cores.min(arguments.cluster.role_count() + 1), usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let _lock = process::lock(&arguments.data_dir)?;
