@@ -9,7 +9,7 @@ and nothing in the report said why.
 | late seconds | what they showed | p99 of such a second, ms |
 |---|---|--:|
 | Runs of 1 to 6, at no particular event | The walsender used a whole core, waited for none, and fell up to 1 s behind. | 135–1,450 |
-| A 100-task storm, and the failover | The serve nodes used up to 7.5 cores. With 32 threads a node, and with 2: | 260–477, and 131–214 |
+| A 100-task storm, and the failover | The serve nodes used up to 7.5 cores. With 4 threads a node, and with 2: | 260–477, and 131–214 |
 | Two runs, for 5 s or more | The host took 3 to 12 cores from the guest. | 200–1,340 |
 
 ## Wrong guesses
@@ -44,8 +44,13 @@ was not worth its code.
 
 ## Threads
 
-A serve node had a thread for each of the machine's cores, so twelve nodes had 384. The default is now one more than the node has roles. We did not find out why more threads
-made bystanders wait longer; our guess is the one lock that they all take.
+A serve node had four threads. The default is [now](cpu.md) one more than the node has roles. We did not find out why more threads made bystanders wait longer, and with
+three runs each on a shared host the difference is not certain. Our guess is the one lock that they all take.
+
+## The result
+
+Six more runs of 75 s, at `8c7f536`, all passed the gate. The worst 10 s had a p99 of 194, 134 and 140 ms with `--no-gzip`, and 214, 142 and 156 ms with gzip, and the walsender took 0.58 to 0.60 core.
+What is left is the 100-task storm and the failover, at 150 to 350 ms for their own seconds. In the storm each of Kestrel's workers parses 135,000 rows on one thread, so much of that is probably the clients'.
 
 ## The host
 
