@@ -70,6 +70,11 @@ The fault campaign found two ways in which one client's wait became another's. E
 - **A resume waited 3 s behind an older one** whose history was on a lost store node, since they shared a view. Once the store has failed a resume's
   extension, whoever needs less reads their own. Live clients' extensions are still waited for, or in an outage each would start another.
 
+**7. A client whose history was on a lost node held up those whose history was not** (fault seed 3001, 3 s late). Its read was retried for 3 s, or for a minute if its
+subscription had stayed live, while it had a shared view's load, a place in the queue, and its subscription's turn. The first fix let others read the view for themselves once a resume's
+read had failed (`be8f229`). The same seed failed again, since that freed only one of the three, and only for resumes. Now the store says which kind of failure it is. If the copies that answer
+lack the history, the client gets its 503 at once and holds nothing. That also took the first fix's code away.
+
 ## What is still slow
 
 - **The stores' CPU sets the pace.** Every serve node reads every move for itself, and two stores of 4 cores answered about 10,000 such reads a second, of
@@ -77,8 +82,7 @@ The fault campaign found two ways in which one client's wait became another's. E
 - **Losing every serve node at once costs as much as a cold start.** 138,149 clients were behind 70 s after the restart, and the last was current after
   about 130 s, of which 56 had no writes. It did not collapse, and that run's answers were not checked. Clients that had waited 45 s for their turn gave up and asked
   elsewhere, which made 311,000 subscriptions of 100,000. A request that is not live has no way to say that it is still waiting.
-- **More than 64 resumes on one node whose history is away** fill the queue for views, 3 s at a time, and others wait behind them.
-- **A stream that stalls on a comment keeps its turn** to catch up, until its lease ends. Its catch-up must already have lasted a heartbeat. Both were found by reading.
+- **A stream that stalls on a comment keeps its turn** to catch up, until its lease ends. Its catch-up must already have lasted a heartbeat. This was found by reading.
 - **A machine that dies silently** can tell its clients nothing. That is for the load balancer's TCP keep-alives.
 
 ## Wrong guesses

@@ -43,6 +43,7 @@ impl Store for Cluster {
             read: &read,
             asked: Vec::new(),
             failure: None,
+            is_lacking: false,
             may_fill: true,
         };
         let parts = match search.gather(shards.clone()).await {
@@ -86,6 +87,8 @@ struct Search<'a> {
     asked: Vec<NodeId>,
     /// Set unless every node that was asked said that the history is too old.
     failure: Option<String>,
+    /// Whether any answered that it does not have the history.
+    is_lacking: bool,
     may_fill: bool,
 }
 
@@ -110,14 +113,13 @@ impl<'a> Search<'a> {
     fn verdict(&self, shard: Shard) -> StoreError {
         let now = self.cluster.roster.placement();
         let unasked = now.of(shard).holders.iter().any(|member| !self.asked.contains(&member.id));
-        StoreError::Unavailable(match &self.failure {
-            Some(reason) => reason.clone(),
-            None if self.asked.is_empty() => "no store node is known".to_owned(),
-            None if unasked || !self.cluster.roster.knows_everyone() => {
-                "a store node that has the history may be starting".to_owned()
-            }
-            None => return StoreError::TooOld,
-        })
+        match &self.failure {
+            Some(_) if self.is_lacking => StoreError::Awaited,
+            Some(reason) => StoreError::Unavailable(reason.clone()),
+            None if self.asked.is_empty() => StoreError::Unavailable("no store node is known".to_owned()),
+            None if unasked || !self.cluster.roster.knows_everyone() => StoreError::Awaited,
+            None => StoreError::TooOld,
+        }
     }
 
     async fn ask(&self, member: &Member, shards: Shards) -> Result<Vec<Part>, StoreError> {
@@ -139,7 +141,10 @@ impl<'a> Search<'a> {
         };
         match reply {
             Some(Ok(Reply::Page(page))) => return Ok(vec![Part { groups, page }]),
-            Some(Ok(Reply::StoreFailed(StoreError::TooOld))) => {}
+            Some(Ok(Reply::StoreFailed(StoreError::TooOld))) => others.is_lacking = true,
+            Some(Ok(Reply::StoreFailed(copying @ StoreError::Awaited))) => {
+                (others.is_lacking, others.failure) = (true, Some(copying.to_string()));
+            }
             Some(Ok(Reply::StoreFailed(refused @ StoreError::Refused(_)))) => return Err(refused),
             Some(Ok(Reply::StoreFailed(StoreError::Unavailable(reason))) | Err(Unreachable(reason))) => {
                 others.failure.get_or_insert(reason);

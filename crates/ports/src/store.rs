@@ -99,6 +99,10 @@ pub enum StoreError {
     /// Try again. This includes another epoch, and a position that did not arrive in time.
     #[error("{0}")]
     Unavailable(String),
+    /// The copies that answer lack the history, and a node that is away may have it. That can take as long
+    /// as the cluster's patience, so the reader must not wait for it while it has a turn that others need.
+    #[error("a store node that may have that history is away")]
+    Awaited,
 }
 
 #[async_trait]

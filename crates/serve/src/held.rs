@@ -46,6 +46,7 @@ impl From<StoreError> for Stop {
             StoreError::TooOld => Refusal::Refetch("retention").into(),
             StoreError::Refused(message) => Refusal::invalid("where", message).into(),
             StoreError::Unavailable(reason) => Stop::StoreAway(reason),
+            StoreError::Awaited => Refusal::unavailable(error).into(),
         }
     }
 }

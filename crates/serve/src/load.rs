@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use sv_log::{Epoch, Group, Position};
-use sv_ports::{Item, Priority, Read, Want, watch};
+use sv_ports::{Item, Priority, Read, Want};
 use sv_views::{Missing, ViewId};
 
 use crate::Refusal;
@@ -17,19 +17,7 @@ use crate::state::State;
 /// Rows are loaded this many at a time, since the follower may be waiting for the lock.
 const SLICE: usize = 256;
 
-#[derive(Clone)]
-pub(crate) struct Loading {
-    done: Shared<BoxFuture<'static, Result<(), Stop>>>,
-    doubt: Arc<Doubt>,
-}
-
-/// Where a resume's extension begins, once the store has failed it. That history may be on a node that is
-/// away, so whoever needs less of it reads their own. Two extensions of one view do no harm.
-type Doubt = watch::Sender<Option<Position>>;
-
-fn spares(doubt: &Option<Position>, from: Position) -> bool {
-    doubt.is_some_and(|doubted| doubted < from)
-}
+pub(crate) type Loading = Shared<BoxFuture<'static, Result<(), Stop>>>;
 
 /// Views that need the same read. Those of different families may be of the same group.
 struct Load {
@@ -37,11 +25,10 @@ struct Load {
     epoch: Epoch,
     priority: Priority,
     views: BTreeMap<Group, Vec<ViewId>>,
-    doubt: Arc<Doubt>,
 }
 
 impl State {
-    /// Starts the reads that are not under way already. The future ends when it is worth looking again.
+    /// Starts the reads that are not under way already. The future ends when all of them have.
     pub fn load(
         &mut self,
         node: &Arc<Node>,
@@ -54,7 +41,7 @@ impl State {
         // One read serves all extensions, since a view ignores the changes that it already has.
         let newest = missing.iter().map(|(need, ..)| *need).max();
         for (need, group, view) in missing {
-            if let Some(theirs) = self.loading.get(&view).filter(|it| !spares(&it.doubt.get(), from)) {
+            if let Some(theirs) = self.loading.get(&view) {
                 waits.push((theirs.clone(), false));
                 continue;
             }
@@ -66,25 +53,21 @@ impl State {
         }
         for (need, views) in loads {
             let ids: Vec<ViewId> = views.values().flatten().copied().collect();
-            let doubt = Arc::<Doubt>::default();
-            let load = Load { node: node.clone(), epoch: self.epoch, priority, views, doubt: doubt.clone() };
             // A task of its own, so that it outlives the client that happened to ask first.
-            let task = tokio::spawn(load.run(need, from));
-            let done = task.map(|done| done.unwrap_or_else(|e| Err(Refusal::unavailable(e).into())));
-            let loading = Loading { done: done.boxed().shared(), doubt };
+            let task =
+                tokio::spawn(Load { node: node.clone(), epoch: self.epoch, priority, views }.run(need, from));
+            let loading = task
+                .map(|done| done.unwrap_or_else(|e| Err(Refusal::unavailable(e).into())))
+                .boxed()
+                .shared();
             self.loading.extend(ids.into_iter().map(|id| (id, loading.clone())));
             waits.push((loading, true));
         }
         async move {
-            for (Loading { done, doubt }, ours) in waits {
-                let outcome = tokio::select! {
-                    biased;
-                    () = doubt.until(|doubt| spares(doubt, from).then_some(())) => continue,
-                    outcome = done => outcome,
-                };
-                match outcome {
+            for (loading, ours) in waits {
+                match loading.await {
                     // Someone else's refusal may be about an older position, or a view that we do not need.
-                    Err(Stop::Refused(Refusal::Refetch(_) | Refusal::Invalid(_))) if !ours => {}
+                    Err(Stop::Refused(_)) if !ours => {}
                     outcome => outcome?,
                 }
             }
@@ -176,15 +159,8 @@ impl Load {
         // Rows are urgent, since a view holds up every subscription that reaches it, and is small beside theirs.
         let priority = if let Want::Rows { .. } = want { Priority::Move } else { self.priority };
         let mut read = Read::new(self.epoch, groups, want, self.node.config.page_bytes, priority);
-        // Not for live clients, who wait out the store: through an outage each would start a read of its own.
-        let on_failure = || {
-            if let (Want::Changes { after, .. }, Priority::Resume, None) = (want, priority, self.doubt.get())
-            {
-                self.doubt.send_replace(Some(after));
-            }
-        };
         loop {
-            let page = self.node.read_noting_failures(read.clone(), on_failure).await?;
+            let page = self.node.read(read.clone()).await?;
             for items in page.items.chunks(SLICE) {
                 take(
                     &mut items

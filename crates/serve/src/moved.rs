@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use sv_log::{Epoch, Key, Position, Xid};
 use sv_ports::{Priority, Read, StoreError, Want};
@@ -19,6 +20,7 @@ use crate::{Candidate, Event};
 
 /// A touch that reaches more subscriptions than this is routed by its rows, if it can be.
 const CROWD: usize = 16;
+const AWAITED_PAUSE: Duration = Duration::from_millis(320);
 const SPREAD_LIMIT: usize = 1024;
 /// Enough for all that come while the store is away. Past it each subscription finds its moves one by one,
 /// and waits for each read before it asks for the next.
@@ -202,6 +204,10 @@ impl Moved {
                 // Giving up would turn this one read into several for each subscription, just when the
                 // store is struggling.
                 Err(StoreError::Unavailable(_)) if node.epoch() == Some(epoch) => continue,
+                Err(StoreError::Awaited) => {
+                    tokio::time::sleep(AWAITED_PAUSE).await;
+                    continue;
+                }
                 outcome => outcome.ok()?,
             };
             let mut bytes = 0;

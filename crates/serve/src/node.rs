@@ -309,24 +309,20 @@ impl Node {
         !Arc::ptr_eq(&self.state.read().catalog, catalog)
     }
 
-    pub async fn read(&self, read: Read) -> Result<Page, StoreError> {
-        self.read_noting_failures(read, || {}).await
-    }
-
     /// It ends with its epoch. The store would keep it waiting, and with it a turn that the next epoch needs.
-    pub async fn read_noting_failures(&self, read: Read, note: impl Fn()) -> Result<Page, StoreError> {
+    pub async fn read(&self, read: Read) -> Result<Page, StoreError> {
         let left = self.left_epoch.notified();
         if self.epoch() == Some(read.epoch) {
             tokio::select! {
                 biased;
                 () = left => {}
-                outcome = self.read_with_retries(read, note) => return outcome,
+                outcome = self.read_with_retries(read) => return outcome,
             }
         }
         Err(StoreError::Unavailable("this node has left that epoch".into()))
     }
 
-    async fn read_with_retries(&self, mut read: Read, note: impl Fn()) -> Result<Page, StoreError> {
+    async fn read_with_retries(&self, mut read: Read) -> Result<Page, StoreError> {
         if read.groups.is_empty() {
             return Ok(Page::default());
         }
@@ -336,10 +332,9 @@ impl Node {
             read.heard = self.progress.borrow().map_or(read.heard, |(_, mark)| mark.frontier());
             read.life = self.state.read().catalog.lineage.current();
             match self.store.read(read.clone()).await {
-                Err(StoreError::Unavailable(_)) if Instant::now() < give_up => note(),
+                Err(StoreError::Unavailable(_)) if Instant::now() < give_up => sleep(pause).await,
                 outcome => return outcome,
             }
-            sleep(pause).await;
             pause = (pause * 2).min(Duration::from_millis(320));
         }
     }

@@ -224,7 +224,7 @@ async fn a_copy_that_is_down_is_waited_for_even_by_a_node_that_never_met_it() {
     let newcomer = world.serve();
     for _ in 0..10 {
         for cluster in [&cluster, &newcomer] {
-            assert!(matches!(cluster.read(world.everything()).await, Err(StoreError::Unavailable(_))));
+            assert_eq!(cluster.read(world.everything()).await, Err(StoreError::Awaited));
         }
         sleep(SECOND).await;
     }
@@ -244,7 +244,8 @@ async fn after_everything_restarts_the_first_node_back_does_not_speak_for_the_re
         wiped.state.lock().lost = ShardSet::ALL;
         for _ in 0..100 {
             sleep(SECOND / 10).await;
-            assert!(matches!(cluster.read(world.everything()).await, Err(StoreError::Unavailable(_))));
+            let read = cluster.read(world.everything()).await;
+            assert!(matches!(read, Err(StoreError::Unavailable(_) | StoreError::Awaited)), "{read:?}");
         }
         world.store(1);
         sleep(if census_is_down { 6 } else { 2 } * SECOND).await;

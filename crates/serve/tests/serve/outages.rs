@@ -263,3 +263,30 @@ async fn clients_whose_history_is_away_hold_up_nobody_who_needs_less_of_their_vi
     pass_time(&world, 3).await;
     assert!(matches!(refused.await.unwrap(), Err(Refusal::Unavailable(_))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_they_when_they_are_many_or_their_subscription_has_stayed_live() {
+    let world = kestrel();
+    let serve = world.serve(Config::default()).await;
+    let filter = |user| {
+        format!("assignee <> {user} AND project IN (SELECT project FROM team_projects WHERE team = 1)")
+    };
+    let _stayed = live(&serve, &filter(1)).await;
+    let long_ago = world.commit([put(TASKS, 70, 7, 0), put(TASKS, 80, 8, 0)]);
+    let lately = world.commit([put(TEAM_PROJECTS, 1, 1, 7)]);
+    world.commit([put(TEAM_PROJECTS, 2, 1, 8)]);
+    pass_time(&world, 40).await;
+    world.0.lock().history_is_away_through = lately;
+    limit_store(&world, 1000, Duration::ZERO);
+    let resume = async |filter: String, from| {
+        expect(serve.subscribe(&shape("tasks", &filter)).await.unwrap().follow(from), 1)
+    };
+    let mut refused = vec![resume(filter(1), long_ago).await];
+    for user in 100..200 {
+        refused.push(resume(visible_to(user), long_ago).await);
+    }
+    let bystanders = vec![resume(filter(1), lately).await, resume(filter(2), lately).await];
+    pass_time(&world, 1).await;
+    last_of(bystanders).await;
+    assert!(join_all(refused).await.iter().all(|client| matches!(client, Ok(Err(Refusal::Unavailable(_))))));
+}

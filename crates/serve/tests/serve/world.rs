@@ -214,8 +214,10 @@ impl Store for World {
         }
         let mut inner = self.0.lock();
         inner.reads += 1;
-        if inner.store_is_away || read.want.span().0 < inner.history_is_away_through {
+        if inner.store_is_away {
             return Err(StoreError::Unavailable("away".into()));
+        } else if read.want.span().0 < inner.history_is_away_through {
+            return Err(StoreError::Awaited);
         }
         let mut all = BTreeMap::new();
         for (index, group) in (0..).zip(&read.groups) {

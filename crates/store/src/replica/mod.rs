@@ -139,7 +139,7 @@ impl Replica {
                 }
                 Some(range) if range.since <= after => {}
                 Some(Range { complete: true, .. }) => return Err(StoreError::TooOld),
-                Some(_) => return Err(unavailable("this store node is still copying the shard")),
+                Some(_) => return Err(StoreError::Awaited),
             }
         }
         Ok(coverage)

@@ -98,7 +98,7 @@ async fn a_regained_shard_is_unavailable_until_a_peer_fills_its_gap_or_cannot() 
     cluster.kill(0).await;
     cluster.assign(1, ShardSet::ALL);
     sleep(SECOND * 10).await;
-    assert!(matches!(cluster.check_changes(1, &by_a(8..9), START).await, Err(StoreError::Unavailable(_))));
+    assert_eq!(cluster.check_changes(1, &by_a(8..9), START).await, Err(StoreError::Awaited));
     cluster.assign(0, ShardSet::default());
     cluster.settle(1).await;
     assert_eq!(cluster.check_changes(1, &by_a(8..9), START).await, Err(StoreError::TooOld));
