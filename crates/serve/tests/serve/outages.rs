@@ -278,14 +278,13 @@ async fn nor_do_they_when_they_are_many_or_their_subscription_has_stayed_live() 
     pass_time(&world, 40).await;
     world.0.lock().history_is_away_through = lately;
     limit_store(&world, 1000, Duration::ZERO);
-    let resume = async |filter: String, from| {
-        expect(serve.subscribe(&shape("tasks", &filter)).await.unwrap().follow(from), 1)
-    };
-    let mut refused = vec![resume(filter(1), long_ago).await];
+    let feed =
+        async |filter: String, from| serve.subscribe(&shape("tasks", &filter)).await.unwrap().follow(from);
+    let mut refused = vec![expect(feed(filter(1), long_ago).await, 1)];
     for user in 100..200 {
-        refused.push(resume(visible_to(user), long_ago).await);
+        refused.push(expect(feed(visible_to(user), long_ago).await, 1));
     }
-    let bystanders = vec![resume(filter(1), lately).await, resume(filter(2), lately).await];
+    let bystanders = vec![expect(feed(filter(1), lately).await, 1), expect(feed(filter(2), lately).await, 1)];
     pass_time(&world, 1).await;
     last_of(bystanders).await;
     assert!(join_all(refused).await.iter().all(|client| matches!(client, Ok(Err(Refusal::Unavailable(_))))));
