@@ -66,7 +66,8 @@ pub struct Database {
     pub random: StdRng,
     /// The last is the current one.
     pub timelines: Vec<Timeline>,
-    /// The positions that each restore or failover took back.
+    /// The positions that each restore or failover took back. If it took back a restart they are all the earlier
+    /// ones too, since a client that is catching up is given the newest life with an old position.
     pub undone: Vec<RangeInclusive<Position>>,
     /// Commits that are in the log, and may have been streamed, but that no snapshot sees until a time.
     invisible: Vec<(Arc<Commit>, Duration)>,
@@ -293,7 +294,9 @@ impl Database {
     pub fn restore(&mut self, Backup { timeline, identity, slot }: Backup) {
         (self.identity, self.slot, self.acknowledged) =
             (identity, slot, self.acknowledged.min(timeline.head));
-        self.undone.push(Position(timeline.head.0 + 1)..=self.timeline().head);
+        let keeps_every_life = timeline.restarts.starts_with(&self.timeline().restarts);
+        let first = if keeps_every_life { timeline.head.0 + 1 } else { 0 };
+        self.undone.push(Position(first)..=self.timeline().head);
         self.timelines.push(timeline);
         self.crash();
     }
