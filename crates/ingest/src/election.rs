@@ -178,7 +178,9 @@ impl Contender {
     async fn resume(&self, opened: &mut Opened, saved: &Saved) -> Result<Infallible, Stop> {
         let head = opened.session.head().await?;
         let proof = Proof::begin(saved, &opened.identity, opened.start, head).map_err(Stop::Broken)?;
-        let restarts = opened.session.restarts(saved).await?;
+        let mut restarts = opened.session.restarts(saved).await?;
+        // A restore may go back to between the anchor and the saved position. Neither history has a transaction there.
+        restarts.iter_mut().for_each(|restart| restart.last = restart.last.max(saved.checkpoint.position));
         opened.session.follow(saved.checkpoint.catalog.clone());
         self.leader(opened, saved, Some(proof), restarts).run(opened, Vec::new()).await
     }

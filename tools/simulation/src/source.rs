@@ -159,7 +159,8 @@ impl SourceSession for Session {
 
     async fn restarts(&self, saved: &Saved) -> Result<Vec<Restart>, IngestError> {
         let restarts = self.port.query(|database| database.timeline().restarts.clone()).await?;
-        let ahead = restarts.into_iter().filter(|last| *last >= saved.checkpoint.position);
+        let ahead =
+            restarts.into_iter().filter(|last| *last >= saved.checkpoint.position.min(saved.anchor.position));
         Ok(ahead.map(|last| Restart { last, birthmark: 0 }).collect())
     }
 

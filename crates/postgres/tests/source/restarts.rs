@@ -60,8 +60,10 @@ async fn every_stop_and_crash_is_found_and_nothing_else(options: PostgresOptions
         assert_eq!(found.last(), Some(&Position(record).before()));
         known = found;
     }
-    for (position, passed) in [(known[0], 0), (Position(known[0].0 + 1), 1)] {
-        saved.checkpoint.position = position;
+    // A restore can put a restart behind the saved position, but not behind a transaction that streams again.
+    let (at, past) = (known[0], Position(known[0].0 + 1));
+    for (anchor, position, passed) in [(at, at, 0), (at, past, 0), (past, past, 1)] {
+        (saved.anchor.position, saved.checkpoint.position) = (anchor, position);
         assert_eq!(restarts(&postgres, &saved).await?, known[passed..]);
     }
     Ok(())
