@@ -86,3 +86,20 @@ state, gap, duplicate or needless refetch. 19 rounds, with 494 faults, were clea
 The cluster was called recovered after 4.4 s, but deliveries that began in that episode took up to 20 s. We guess that those clients were waiting out
 `--peer-patience` for history that no copy had. We did not confirm it, and did not run the seed again.
 The logs do show two store nodes starting empty within a second, so that some shards had lost both copies.
+
+## The second visit: 15 machines
+
+We came back with [compressed storms](storms.md) and [the fixes to recovery](recovery.md), and asked for 90 machines. We were given 11, and 4 more after
+three quarters of an hour. Since the limit had been each machine's tunnel, we kept the full run's 70,000 clients to a serve machine and scaled the rest down.
+[The results](../docs/fleet.md#the-present-engine-on-a-share-of-the-fleet) are therefore no proof about 1.5 million.
+
+- **The share reproduces the miss.** With `--no-gzip`, the same build on the same machines missed the same two gates, with a storm of 2.0 s. With gzip, giving 100 tasks took
+  0.3 to 0.7 s in eight storms. Serve nodes used 6.5 cores without it and 6.5 to 7.0 with it, and sent 185 MB/s against 107 to 111.
+- **Packets did not change,** at about 220,000 a second, nor did the tunnels' 2.1 cores. They carry packets of up to 60,000 bytes. So a machine holds no more clients than before.
+- **The p99 of a whole run is no better:** it was 99 ms without gzip and 119 to 148 ms with it. That is one run against three on busy hosts, so we cannot say whether compressing first syncs
+  and moves costs bystanders anything.
+- **The first run with gzip failed,** in seconds that began with no large storm. A load machine lost 4.3 of its 8 cores to its host, and it and every serve machine began to retransmit. It is reported as failed.
+- **Cutting a serve machine's power is worse than killing it.** In the run that did, 44,000 clients that only listen waited their whole 45 s. Nothing in the engine can help them.
+  A balancer with health checks would.
+- **We guessed that an ingester on Postgres's machine would pass every gate,** since across the link the walsender's own p99 was 264 ms. It passed `latency`, but at 21,000 commits/s on a starved guest,
+  which shows nothing about 25,000.

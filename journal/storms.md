@@ -40,6 +40,8 @@ caused late seconds of its own, so the middle columns are for the storm alone. E
 Without gzip this is the first fleet's 2.4 s. With it, what is left is still the link: 35 MB take 280 ms. The extra CPU is mostly first syncs and moves that few clients share.
 We kept compressing those: all of a run's rows took 73 bytes each on the wire instead of 315, and the crowd gathered in 24 to 98 s instead of 140.
 
+On real machines the storm went [from 2.0 s to 0.5 s](../docs/fleet.md#the-gates).
+
 ## Pacing lost
 
 The other idea was to keep the link's queue short, so that small messages pass the storm. Live writes of over 1,400 bytes shared a rate on each node (`f37a063`): 80 Mbit/s, and 110 in the
