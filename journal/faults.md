@@ -1,7 +1,92 @@
 # The fault campaign: counts, and what it found
 
-[Guarantees](../docs/guarantees.md) says what is done and what is checked. There were two campaigns, both on one shared
+[Guarantees](../docs/guarantees.md) says what is done and what is checked. There were three campaigns, all on one shared
 32-core machine. That is good for shaking out races and poor for judging speed.
+
+## The third campaign
+
+Run by someone who wrote none of the engine, after [lives](continuity.md#when-only-a-client-remembers), [the gate](trust.md), [the census](census.md), gzip and [the work on recovery](recovery.md).
+Full load, on tmpfs, two to five rounds at once beside other work. Every round that was started is here. Seeds from 4000 were fresh, and each was run once.
+
+| build | seeds | faults | load average | outcome |
+|---|---|--:|--:|---|
+| `b828960` | 908 and 2500, which had failed | 46 | 42–64 | clean |
+| `b828960` | 1301, which had failed | 39 | 26–82 | **`NoRecovery`**, for another reason than before: 2 below |
+| `0790923` | 3000: restores, and the triggers off | 12 | 26–82 | clean |
+| `376a677` | 3001: `--faults 24 --only Outage,Disk,Nats,Passing` | 24 | 26–82 | **one `Late`**, of 3.0 s: 3 below |
+| `140537d` | 3002: failovers and dropped slots; 3003 | 44 | 22–63 | clean |
+| `f18f3e7` | 1301 again; 3004 | 70 | 12–45 | clean |
+| `f18f3e7` | 3001 again | 24 | 20–45 | **one `Late`**, of 3.1 s: 3 below |
+| `660ed0c` | 4000, 4001, 4200; 4100: stores | 132 | 11–33 | clean |
+| `3d99ea6` | 3001 again; 4002, 4003, 4202, 4300 | 168 | 17–55 | clean |
+| `3d99ea6` | 4201, 4301 | 72 | 17–55 | No violation, but **only 1,965 and 1,967 commits/s** |
+| **`445e731`** | 4004, 4005, 4203, 4204, 4302, 4303, 4401, 4500, 4501; 4400: restores and Postgres | **314** | 11–55 | **clean** |
+
+**No wrong state, gap, duplicate or needless refetch on real servers**, in 945 faults, 14 million transactions and 81 million states. `445e731` is the last engine. Its 314 faults had every kind
+at least five times, and 23 restores. They checked 25 million states, 218,593 gzipped responses and 91,007 changes of handle. Undisturbed, the p99 was 32 to 100 ms and the slowest delivery 245 ms.
+The slowest recovery took 15 s. Seeds 908, 1301 and 2500 now need `--without Restore,Unannounced,Outage`. They and 3001 were not run again on the last build.
+
+| beside them | build | outcome |
+|---|---|---|
+| simulation seeds 100,000 to 109,999 | `3d99ea6` | **One `WrongState`**: 1 below. One refetch was the test's fault. |
+| simulation seeds 120,000 to 129,999 | `445e731` | **One `NeedlessRefetch`**: 4 below |
+| simulation seeds 300,000 to 359,999, run by the engine's authors | `445e731` | **Nine `NeedlessRefetch`**: 4 to 6 below. Nothing wrong or late. |
+| `make planted` | `445e731` | all 15 caught |
+| `make fuzz`, 12.26 million inputs | `445e731` | nothing |
+| [Kestrel with every fault](../docs/performance.md#faults) | `660ed0c`, `3d99ea6`, `445e731` | exact, with no refetch |
+
+### Found in the engine
+
+1. **Wrong rows after a restore** (simulation seed 104,928, on `3d99ea6`). The saved log stood at 1018, and its last transaction at 1016. The source was restored to 1016. The leader looked for
+   restarts only from 1018, so it named no new life, and a client at 1032 went on in the other history. On Postgres that gap is all the WAL since the last published commit. `445e731` looks from the
+   last transaction. It took 1 seed in 10,000, and none of the campaign's real restores met it.
+2. **Reads of a dead epoch held up a serve node for over a minute** (seed 1301, on `b828960`). The node was paused across a failover, and admitted about a thousand resumes just before it learnt of
+   the new epoch. Each read then waited 10 s at the store while holding one of 64 turns, and the new epoch's clients queued behind them. In seed 3002 a failover alone took 41 s this way. Fixed in `64dcbf3`.
+3. **Clients whose history was on a lost store node delayed others by 3 s** (seed 3001, twice). They are meant to get 503s for `--peer-patience`. But each try held a shared view for 3 s, and
+   others waited for that view. `be8f229` fixed it only for subscriptions that were new to the node, and the seed failed again. Since `3d99ea6` such a client is refused at once, and the seed passes.
+4. **A lost census is rewritten without the nodes that are down. Open** (simulation seed 121,422, on `445e731`). One store node was wiped while the other two were down, and then JetStream's data was lost.
+   It listed only itself, read that back, struck the others off, and ordered a refetch 3 s into its 30 s of patience. The guarantees let the loss of JetStream's data cost a refetch, but the simulation
+   asks for more, and was left so. Seed 317,857 lost its census too, and 350,548, 351,301 and 352,822 probably did, but were not traced.
+5. **A new cluster can order a refetch with no fault at all. Open** (seeds 346,684, 353,725, 358,144 and 358,568, two of them traced). In its first 1.6 s a serve node can be behind the position from which
+   the stores keep their shards. It gives an empty first sync there, and the next request gets a 409.
+6. **An empty store starts at the log's head, though the log still has what both copies lost. Open** (seed 333,982). One disk was emptied, and the other was full and then killed before it had saved anything.
+
+So about one seed in 7,000 fails, and **`make simulate SEED=120000` is red**.
+
+### What the campaign gained
+
+Three restores of Postgres's disk, a rewrite with the event triggers off, the loss of every NATS server, every store node or the whole site, and clients that ask for gzip.
+To see that they can fail, small rounds were run on `359659d`, which was before the fixes. Apart from `Protocol` for the missing gzip, they gave:
+
+| fault | violations |
+|---|---|
+| every disk is restored | 2 `WrongState`, 1 `Gap`, 69 `Invented` |
+| what was broadcast and not saved is restored away | 19 `WrongState`, 84 `Invented`, 2 `InsertOfHeldKey` |
+| a rewrite with the triggers off | 3 `Gap` |
+
+A snapshot holds the checker's slot too, so the history after a restore starts where the first did. A client that outlives a restore or changes its handle is thus still judged as one stream.
+Replaying that beginning for each restore took 563 s for seed 3000. It is now evaluated once, with the same verdicts on the first two records above.
+The new faults keep Postgres down for longer, so some rounds fell short of 2,000 commits/s. They count as failed, and the limit was not changed.
+
+The checker had one fault of its own. Seed 1301 ended early, just as one client got its 409, and that client's right rows were compared with the history after the failover and called a `WrongState`.
+It is now only the `NoRecovery` that it also was.
+
+### Changes to tests, judged
+
+| change | verdict |
+|---|---|
+| The simulation's mark of healing lies beyond every undone history (seed 63,143) | Right. Replayed before and after: the 2 s began 0.7 s before any ingester led, on a client that slept from 7.1 s to 11.2 s. |
+| Its clients must be in the current life to count as recovered (seed 1,867) | Right, by reading. It is one more condition within the same 60 s. |
+| It excused any refetch for `restored` once the source had ever gone back | **Weaker.** Now the client's position must have been undone. That was too strict (seeds 101,580 and 114,489): one that is catching up holds the newest life with an old position. So a restore that undoes a restart excuses earlier positions too. |
+| Its restore of the log and the disks excuses any refetch until the recovery | Loose, but only in seeds with that new fault. The campaign's is stricter: only clients served after the snapshot may refetch. |
+| The first store node back after a power cut: the next gets 6 s to serve, not 2 | **Weaker.** Only the new case, with no census, needs 6 s. The other has 2 s again. |
+| Rewrites with the triggers off must now end the epoch before any change passes | Stricter, but **it dropped** the rewrite that an announced command follows in the same transaction. That is back, and passes. |
+| Forged messages; a forged definition; a migration from before the installation | Stricter. A forgery may no longer last at all, and the migration may no longer fail. |
+| A fill is one statement, not counting the gate's two | As strict for fills. |
+| Reads that were `Unavailable` are `Awaited`; restarts are looked for from the anchor | As strict, or stricter. |
+| Kestrel's clients ask for gzip | No gate or limit changed, and they inflate and check everything. But a third of the bytes cross the wire, so **it is another load**: compare with earlier runs by `--no-gzip`. |
+| The testbed probes a port without listening | Right. It is set-up, and a port that is taken still fails the test. |
+| The second campaign's own tightenings | All are stricter. Putting back the `OR` removed the only query with both a nested subquery and a range, which the random test can still draw. |
 
 ## The second campaign
 
