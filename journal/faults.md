@@ -255,3 +255,8 @@ Kestrel's `machine` profile at 3,000 commits/s and 15,000 clients, with three st
 | the same, with eight times the arrivals | 3 | 24 | 1 | 1 |
 
 So the target of none **is still missed, now and then**. Neither of the last two was traced: the 16 faults that had every fill logged gave none.
+
+## The last check's own changes
+
+Three of them were afterwards read by someone who had not written them. `77be255` still excuses fewer `restored` refetches than the rule that it replaced. `140537d` still fails
+a client that ends on a 409, under the right name. `6ee8d37` reuses answers only for transactions with the same position and commit time. None was found weaker.

@@ -103,3 +103,7 @@ three quarters of an hour. Since the limit had been each machine's tunnel, we ke
   A balancer with health checks would.
 - **We guessed that an ingester on Postgres's machine would pass every gate,** since across the link the walsender's own p99 was 264 ms. It passed `latency`, but at 21,000 commits/s on a starved guest,
   which shows nothing about 25,000.
+
+Twenty machines were to be had later. That is too few tunnels for 1.5 million clients, but enough cores, so [two runs](../docs/fleet.md#the-present-engine-in-full-with-clients-beside-their-nodes) put the clients beside their nodes.
+The stores and NATS shared machines there, which showed a case that [the recovery work](recovery.md) had not tried: when both go at once, nobody can tell a serve node that the silence is everyone's.
+Asking the other serve nodes would. As in the run at half size, the slowest delivery came in the last second, when 15,000 clients that had been away since the start resume together. That is the first place to look.
