@@ -78,6 +78,14 @@ pub struct Saved {
     pub broadcast: Position,
 }
 
+impl Saved {
+    /// A restore to any earlier position would keep the anchor from streaming again. One to here or later
+    /// would not, even if that is behind the checkpoint.
+    pub fn proven_through(&self) -> Position {
+        self.checkpoint.position.min(self.anchor.position)
+    }
+}
+
 /// The end of the durable log.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Tail {

@@ -97,7 +97,7 @@ pub trait SourceSession: Send + Sync + 'static {
 
     async fn head(&self) -> Result<Position, IngestError>;
 
-    /// Every restart since the saved anchor, in order. A source that cannot tell where one was
+    /// Every restart since [`Saved::proven_through`], in order. A source that cannot tell where one was
     /// puts it just after what was broadcast.
     async fn restarts(&self, saved: &Saved) -> Result<Vec<Restart>, IngestError>;
 

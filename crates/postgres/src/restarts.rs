@@ -20,7 +20,7 @@ const RESTART_KINDS: [u8; 3] = [0x00, 0x80, 0x90];
 
 /// Hosts refuse in many ways, so any failure counts as one. A lost server ends the whole session anyway.
 pub async fn find(address: &Address, saved: &Saved) -> Result<Vec<Restart>> {
-    let error = match read_wal(address, saved.checkpoint.position.min(saved.anchor.position)).await {
+    let error = match read_wal(address, saved.proven_through()).await {
         Ok(found) => return Ok(found),
         Err(error) => error,
     };

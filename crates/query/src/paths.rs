@@ -130,7 +130,7 @@ impl Chooser<'_> {
         let values = output.0.iter().filter_map(|(slot, _)| inner.column(*slot)?.distinct).max().unwrap_or(0);
         let key = self.table.primary_key.iter().filter_map(|slot| self.table.column(*slot)?.distinct);
         let rows = key.fold(1, u64::saturating_mul);
-        paths.iter().any(|path| path.index.by.0.is_empty()) && values > MANY_VALUES && values >= rows / 2
+        paths.iter().any(|path| path.index.by.is_whole_table()) && values > MANY_VALUES && values >= rows / 2
     }
 
     fn union(&self, sides: &[Expr]) -> Option<Access> {

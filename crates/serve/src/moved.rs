@@ -3,7 +3,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use sv_log::{Epoch, Key, Position, Xid};
 use sv_ports::{Priority, Read, StoreError, Want};
@@ -13,14 +12,13 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::live::Pending;
-use crate::node::Node;
+use crate::node::{LONGEST_PAUSE, Node};
 use crate::state::State;
 use crate::subscription::Shared;
 use crate::{Candidate, Event};
 
 /// A touch that reaches more subscriptions than this is routed by its rows, if it can be.
 const CROWD: usize = 16;
-const AWAITED_PAUSE: Duration = Duration::from_millis(320);
 const SPREAD_LIMIT: usize = 1024;
 /// Enough for all that come while the store is away. Past it each subscription finds its moves one by one,
 /// and waits for each read before it asks for the next.
@@ -205,7 +203,7 @@ impl Moved {
                 // store is struggling.
                 Err(StoreError::Unavailable(_)) if node.epoch() == Some(epoch) => continue,
                 Err(StoreError::Awaited) => {
-                    tokio::time::sleep(AWAITED_PAUSE).await;
+                    tokio::time::sleep(LONGEST_PAUSE).await;
                     continue;
                 }
                 outcome => outcome.ok()?,

@@ -23,6 +23,8 @@ use crate::{Config, Refusal, Subscription, follower};
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A client's own retry starts at a second, so a short outage of the store is cheaper to wait out here.
 const STORE_RETRIES: Duration = Duration::from_secs(3);
+/// Between two tries of one read.
+pub(crate) const LONGEST_PAUSE: Duration = Duration::from_millis(320);
 /// An offset this far beyond the source's log is put down to a restore that nobody has noticed, and not to a mistake.
 const UNDONE_BYTES: u64 = 1 << 30;
 const SHORT_FILTER_BYTES: usize = 1024;
@@ -335,7 +337,7 @@ impl Node {
                 Err(StoreError::Unavailable(_)) if Instant::now() < give_up => sleep(pause).await,
                 outcome => return outcome,
             }
-            pause = (pause * 2).min(Duration::from_millis(320));
+            pause = (pause * 2).min(LONGEST_PAUSE);
         }
     }
 }

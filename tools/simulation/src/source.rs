@@ -159,8 +159,7 @@ impl SourceSession for Session {
 
     async fn restarts(&self, saved: &Saved) -> Result<Vec<Restart>, IngestError> {
         let restarts = self.port.query(|database| database.timeline().restarts.clone()).await?;
-        let ahead =
-            restarts.into_iter().filter(|last| *last >= saved.checkpoint.position.min(saved.anchor.position));
+        let ahead = restarts.into_iter().filter(|last| *last >= saved.proven_through());
         Ok(ahead.map(|last| Restart { last, birthmark: 0 }).collect())
     }
 

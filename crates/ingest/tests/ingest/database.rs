@@ -251,8 +251,7 @@ impl SourceSession for Session {
 
     async fn restarts(&self, saved: &Saved) -> Result<Vec<Restart>, IngestError> {
         let restarts = self.connection.database.state().restarts.clone();
-        let ahead =
-            restarts.into_iter().filter(|last| *last >= saved.checkpoint.position.min(saved.anchor.position));
+        let ahead = restarts.into_iter().filter(|last| *last >= saved.proven_through());
         Ok(ahead.map(|last| Restart { last, birthmark: 0 }).collect())
     }
 

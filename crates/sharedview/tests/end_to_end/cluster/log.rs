@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, ensure};
-use sv_checker::{Refetches, now};
+use sv_checker::{Micros, Refetches, now};
 use sv_testbed::{ClusterOptions, eventually};
 use tokio::time::sleep;
 
@@ -12,6 +12,17 @@ use crate::scene::{PATIENCE, header, visible_to};
 
 async fn number(stage: &Stage, sql: &str) -> Result<i64> {
     Ok(stage.scene.postgres.connect().await?.query_one(sql, &[]).await?.get(0))
+}
+
+/// Ends a test in which all three servers have been down since `from`.
+async fn nats_returns_and_nobody_refetches(mut stage: Stage, from: Micros) -> Result<()> {
+    for server in 0..3 {
+        stage.cluster().nats.restart(server).await?;
+    }
+    stage.flows().await?;
+    stage.scene.excuse(from, Refetches::None);
+    assert_eq!(stage.judge().await?.refetches, 0);
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -56,13 +67,7 @@ async fn nothing_is_lost_with_the_jetstream_leader_or_with_every_process_at_once
     stage.cluster().nodes().for_each(|node| node.kill());
     // The nodes come up first, and find no NATS.
     stage.cluster().nodes().try_for_each(|node| node.respawn())?;
-    for server in 0..3 {
-        stage.cluster().nats.restart(server).await?;
-    }
-    stage.flows().await?;
-    stage.scene.excuse(from, Refetches::None);
-    assert_eq!(stage.judge().await?.refetches, 0);
-    Ok(())
+    nats_returns_and_nobody_refetches(stage, from).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -152,11 +157,5 @@ async fn electrics_client_keeps_its_stream_while_every_nats_server_is_down() -> 
         beside.until("keep-alive").await?;
     }
     assert_eq!(std::fs::read_to_string(&noted)?, requests, "the client had to ask again");
-    for server in 0..3 {
-        stage.cluster().nats.restart(server).await?;
-    }
-    stage.flows().await?;
-    stage.scene.excuse(from, Refetches::None);
-    assert_eq!(stage.judge().await?.refetches, 0);
-    Ok(())
+    nats_returns_and_nobody_refetches(stage, from).await
 }
