@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use sv_ports::{LogError, Register};
+use sv_ports::{LogError, Register, ShardSet};
 use tokio::time::sleep;
 
 use crate::Roster;
-use crate::wire::{Announcement, Secret};
+use crate::wire::{Announcement, Holdings, Secret};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
@@ -21,6 +21,12 @@ pub(crate) struct Census<'a> {
     pub roster: &'a Roster,
 }
 
+/// How a store node is listed. Until it is heard, it may have any shard.
+pub(crate) fn entry(node: &Announcement) -> Announcement {
+    let shards = Some(Holdings { kept: ShardSet::ALL, ..Holdings::default() });
+    Announcement { leading: None, shards, leaving: false, ..node.clone() }
+}
+
 impl Census<'_> {
     /// Returns once every listed node has been heard, or has gone. From then on announcements are enough.
     pub async fn learn(&self) {
@@ -29,7 +35,8 @@ impl Census<'_> {
         }
     }
 
-    /// Never returns. A node adds nobody but itself, so one that is dead cannot be listed again.
+    /// Never returns. A node adds others only when it has to add itself, as after the loss of the list.
+    /// Otherwise two that gave up on a third a moment apart would keep listing it again for each other.
     pub async fn keep(&self, own: Announcement) {
         loop {
             let soon = matches!(self.correct(&own).await, Ok(true) | Err(LogError::Superseded(_)));
@@ -41,7 +48,12 @@ impl Census<'_> {
     async fn correct(&self, own: &Announcement) -> Result<bool, LogError> {
         let (revision, listed) = self.read().await?;
         let stays = |node: &&Announcement| node.id != own.id && self.roster.member(node.id).is_some();
-        let mut next: Vec<_> = listed.iter().filter(stays).chain([own]).cloned().collect();
+        let others = if listed.iter().any(|node| node.id == own.id) {
+            listed.clone()
+        } else {
+            self.roster.stores().iter().map(|store| entry(store)).collect()
+        };
+        let mut next: Vec<_> = others.iter().filter(stays).chain([own]).cloned().collect();
         next.sort_by_key(|node| node.id);
         if next == listed {
             return Ok(false);

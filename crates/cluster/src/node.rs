@@ -7,10 +7,10 @@ use std::time::Duration;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use sv_log::Position;
-use sv_ports::{Ingest, IngestError, NodeId, Page, Register, ShardSet, StoreCopy, StoreError};
+use sv_ports::{Ingest, IngestError, NodeId, Page, Register, StoreCopy, StoreError};
 use tokio::time::{Instant, sleep};
 
-use crate::census::Census;
+use crate::census::{Census, entry};
 use crate::wire::{ANNOUNCE_EVERY, Announcement, Holdings, Reply, Request, Secret};
 use crate::{Places, Roster};
 
@@ -86,9 +86,7 @@ impl Node {
         if self.store.is_none() {
             return census.learn().await;
         }
-        // Until it is heard, it may have any shard.
-        let shards = Some(Holdings { kept: ShardSet::ALL, ..Holdings::default() });
-        census.keep(Announcement { leading: None, shards, leaving: false, ..self.announcement() }).await;
+        census.keep(entry(&self.announcement())).await;
     }
 
     /// Tells everyone that this node is leaving, and waits until its shards have complete copies that stay, or

@@ -169,15 +169,14 @@ impl Roster {
         }
     }
 
-    /// Takes the census. A node that is new to it counts as silent until it is heard, or struck off.
+    /// Takes the census. A node that is new to it counts as silent until it is heard, or patience runs out.
+    /// One that is missing from it is still waited for, since the list may have been lost and begun again.
     pub(crate) fn expect(&self, census: &[Announcement]) {
         let State { clock, nodes, listed, placement, .. } = &mut *self.state.lock();
         let ids: BTreeSet<_> = census.iter().map(|node| node.id).collect();
-        // An empty list may be one that was lost, so it strikes nobody off.
         if *listed.get_or_insert_default() == ids || ids.is_empty() {
             return;
         }
-        nodes.retain(|id, node| node.met || ids.contains(id));
         let before = listed.replace(ids).unwrap_or_default();
         for node in census.iter().filter(|node| !before.contains(&node.id)) {
             nodes.entry(node.id).or_insert_with(|| Node::unmet(Arc::new(node.clone()), *clock));

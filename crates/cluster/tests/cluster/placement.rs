@@ -254,6 +254,40 @@ async fn after_everything_restarts_the_first_node_back_does_not_speak_for_the_re
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lost_census_is_written_again_with_the_nodes_that_are_down() {
+    let (world, ..) = World::with_stores(2).await;
+    world.cut_power();
+    let (wiped, cluster) = (world.store(100), world.serve());
+    wiped.state.lock().lost = ShardSet::ALL;
+    sleep(2 * SECOND).await;
+    world.network.lock().census = Default::default();
+    sleep(3 * SECOND).await;
+    let newcomer = world.serve();
+    sleep(PATIENCE / 2).await;
+    for cluster in [&cluster, &newcomer] {
+        assert_eq!(cluster.read(world.everything()).await, Err(StoreError::Awaited));
+    }
+    sleep(PATIENCE / 2 + SECOND).await;
+    let latecomer = world.serve();
+    sleep(SECOND).await;
+    for cluster in [&cluster, &newcomer, &latecomer] {
+        assert_eq!(cluster.read(world.everything()).await, Err(StoreError::TooOld));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_census_begun_by_a_node_that_knows_nobody_ends_no_wait() {
+    let (world, ..) = World::with_stores(2).await;
+    world.cut_power();
+    let cluster = world.serve();
+    sleep(SECOND / 2).await;
+    world.network.lock().census = Default::default();
+    world.store(100).state.lock().lost = ShardSet::ALL;
+    sleep(PATIENCE / 2).await;
+    assert_eq!(cluster.read(world.everything()).await, Err(StoreError::Awaited));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_young_cluster_does_not_wait_for_nodes_that_do_not_exist() {
     let world = World::default();
     world.history.lock().commit(&mut StdRng::seed_from_u64(0));
