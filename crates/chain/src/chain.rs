@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use sv_log::{Checkpoint, DecodeError, Epoch, Mark};
+use futures::{StreamExt, TryFutureExt};
+use sv_log::{Batch, Checkpoint, DecodeError, Epoch, Mark};
 use sv_ports::{
     Anchor, Log, LogError, LogEvent, LogWriter, Place, Publisher, Saved, SharedReading, Tail, watch,
 };
@@ -146,6 +146,10 @@ impl Log for Chain {
     fn follow(&self, from: Option<Place>) -> BoxStream<'static, LogEvent> {
         let next = |mut follower: Follower| async move { Some((follower.next().await, follower)) };
         stream::unfold(Follower::new(self.0.clone(), from), next).boxed()
+    }
+
+    fn before(&self, place: Place) -> BoxStream<'static, Result<Batch, LogError>> {
+        replay::before(self.0.records.clone(), place).try_flatten_stream().boxed()
     }
 
     async fn current_epoch(&self) -> Result<Option<Epoch>, LogError> {

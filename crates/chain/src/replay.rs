@@ -1,16 +1,21 @@
-//! Reading the saved log: its end, its catalog, and the links after a mark.
+//! Reading the saved log: its end, its catalog, and the links after a mark or before it.
 
+use std::future::ready;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use sv_log::{Catalog, Checkpoint, DecodeError, Epoch, Mark};
-use sv_ports::LogError;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use sv_log::{Batch, Catalog, Checkpoint, DecodeError, Epoch, Mark};
+use sv_ports::{LogError, Place};
 
-use crate::format::{Assembler, Link, Payload, Pointer, Record, Summary, unseal};
+use crate::format::{Assembler, Link, Payload, Pointer, Record, Summary, Tip, unseal};
 use crate::{Freshness, Records, Stored};
 
 /// How many records are fetched at once, so that replay outruns the log on a slow network.
 const WINDOW: u64 = 8;
+/// In records. Under load that is most of a second.
+const SHORTEST_STRETCH: u64 = 16;
 
 /// Links that chain from a mark, and the sequence to go on from.
 pub struct Stretch {
@@ -84,9 +89,21 @@ pub async fn after(
     if last.summary.tip.to <= mark {
         return Ok(Replay::NotYet);
     }
-    // Find the first record that reaches past the mark. Most gaps are recent, so gallop back from the
-    // end before bisecting.
-    let (mut low, mut high, mut start, mut stride) = (0, stored.sequence, last.start, 1u64);
+    let is_past = |tip: &Tip| tip.epoch == epoch && tip.to > mark;
+    let payload = first_payload(records, last.start..=stored.sequence, is_past, freshness).await?;
+    let stretch = read_on(records, *payload.start(), (epoch, mark), freshness).await?;
+    Ok(stretch.map_or(Replay::Lost, Replay::Found))
+}
+
+/// The sequences of the payload with which the log first got so far, given a later one.
+async fn first_payload(
+    records: &dyn Records,
+    mut found: RangeInclusive<u64>,
+    is_far_enough: impl Fn(&Tip) -> bool,
+    freshness: Freshness,
+) -> Result<RangeInclusive<u64>, LogError> {
+    // Most gaps are recent, so gallop back from the end before bisecting.
+    let (mut low, mut high, mut stride) = (0, *found.end(), 1u64);
     while low + 1 < high {
         let probe = high.saturating_sub(stride).max(low.midpoint(high));
         stride = stride.saturating_mul(2);
@@ -95,13 +112,51 @@ pub async fn after(
             continue;
         };
         match open(&stored)? {
-            Some(record) if record.summary.tip.epoch == epoch && record.summary.tip.to > mark => {
-                (high, start) = (probe, record.start);
+            Some(record) if is_far_enough(&record.summary.tip) => {
+                (high, found) = (probe, record.start..=stored.sequence);
             }
             _ => low = stored.sequence,
         }
     }
-    Ok(read_on(records, start, (epoch, mark), freshness).await?.map_or(Replay::Lost, Replay::Found))
+    Ok(found)
+}
+
+/// The batches that lead up to the place, from as far before it as the log's end is after it.
+pub async fn before(
+    records: Arc<dyn Records>,
+    (epoch, mark, lineage): Place,
+) -> Result<impl Stream<Item = Result<Batch, LogError>>, LogError> {
+    let is_there = |tip: &Tip| tip.epoch == epoch && tip.to >= mark;
+    // Only a log that ends in the reader's own history can show that something is gone.
+    let elsewhere = || LogError::Unavailable("the saved log is not where this reader is".into());
+    let stored = records.last(Freshness::Latest).await?.ok_or_else(elsewhere)?;
+    let record = open(&stored)?.filter(|record| is_there(&record.summary.tip)).ok_or_else(elsewhere)?;
+    let (last, Record { summary, start, .. }) = (stored.sequence, record);
+    let is_ours = |end: &Checkpoint| lineage.includes(end.catalog.lineage.current(), end.position);
+    checkpoint(&*records, &summary).await?.filter(is_ours).ok_or_else(elsewhere)?;
+
+    let payload = first_payload(&*records, start..=last, is_there, Freshness::Latest).await?;
+    let first = payload.start().saturating_sub(SHORTEST_STRETCH.max(last - payload.end()));
+    // The oldest records may have been dropped.
+    let first = records.first_from(first, Freshness::Latest).await?.map_or(last, |stored| stored.sequence);
+    let fetch = move |sequence| {
+        let records = records.clone();
+        async move {
+            let stored = records.first_from(sequence, Freshness::Latest).await?;
+            stored.filter(|stored| stored.sequence == sequence).as_ref().map_or(Ok(None), open)
+        }
+    };
+    let mut assembler = Assembler::default();
+    let links =
+        stream::iter(first..=*payload.end()).map(fetch).buffered(WINDOW as usize).map_ok(move |record| {
+            let record = record.filter(|record| record.payload == Payload::Links);
+            let links = record.and_then(|record| assembler.push::<Vec<Link>>(&record.part));
+            stream::iter(links.into_iter().flatten().map(Ok))
+        });
+    Ok(links.try_flatten().try_filter_map(move |link| {
+        let is_ours = link.tip.epoch == epoch && lineage.includes(link.life, link.tip.to.position);
+        ready(Ok((is_ours && link.from < mark).then(|| link.decode().ok()).flatten()))
+    }))
 }
 
 /// Reads from `sequence` until it has some links. `None` at the end of the log, or at a hole.

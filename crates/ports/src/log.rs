@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
 use serde::{Deserialize, Serialize};
 use sv_log::{Batch, Checkpoint, Epoch, Lineage, Mark, Position, Transaction, Xid};
 
@@ -35,6 +35,12 @@ pub trait Log: Send + Sync + 'static {
     /// An endless stream without gaps or overlap. It resumes after `from` if it can, and otherwise opens
     /// with a [`LogEvent::Start`]: of a new epoch from its beginning, or else near the head. A slow reader delays nobody else.
     fn follow(&self, from: Option<Place>) -> BoxStream<'static, LogEvent>;
+
+    /// A stretch of the saved log that leads up to a place, oldest first. It may have holes, and is empty if
+    /// nothing from before there is kept. Asking again from where it began gives one that is twice as long.
+    fn before(&self, _: Place) -> BoxStream<'static, Result<Batch, LogError>> {
+        Box::pin(stream::empty())
+    }
 
     /// Asks the authority, since this node may not have heard of the newest epoch yet.
     async fn current_epoch(&self) -> Result<Option<Epoch>, LogError>;

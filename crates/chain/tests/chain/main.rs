@@ -1,5 +1,6 @@
 //! The log over a faulty medium on paused time, and over a real directory.
 
+mod before;
 mod disk;
 mod repair;
 mod saving;

@@ -1,5 +1,6 @@
 //! Completing a shard that this node has gained or rebuilt. It has followed the log since then, so what it
 //! lacks is older history and held groups, and it takes both from peers: the groups as `mirror` does.
+//! If no peer has a complete copy, `salvage` looks in the saved log for what they all lack.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -13,6 +14,7 @@ use tokio::time::timeout;
 
 use super::mirror::{Place, copy_held};
 use super::peer::{Export, PeerError, Request, ask};
+use super::salvage::salvage;
 use super::session::{Lane, Session};
 use crate::history::Bookmark;
 use crate::replica::{Coverage, Inventory, Range, Wanted, unavailable};
@@ -25,24 +27,28 @@ type Sources = BTreeMap<(NodeId, Position), ShardSet>;
 #[derive(Default)]
 struct Plan {
     history: Sources,
-    /// No peer has older history of these.
+    /// Shards that are left to the saved log, by where this node's history starts.
+    orphans: BTreeMap<Position, ShardSet>,
+    /// There is no older history of these.
     current: ShardSet,
     /// The peers that may hold groups of those.
     lenders: BTreeMap<NodeId, ShardSet>,
 }
 
 pub async fn run(session: &Arc<Session>) -> Infallible {
+    // The saved log has nothing that leads up to here.
+    let mut log_start = Position::default();
     loop {
         let coverage = session.replica.coverage();
         if coverage.shards(|range| !range.complete).is_empty() {
             session.shards_changed.notified().await;
             continue;
         }
-        match advance(session, coverage).await {
+        match advance(session, coverage, &mut log_start).await {
             Ok(true) => continue,
             Ok(false) => {}
             Err(error) => {
-                tracing::warn!(%error, "copying shards from a peer failed, and will be tried again")
+                tracing::warn!(%error, "copying shards failed, and will be tried again")
             }
         }
         let _ = timeout(RETRY_DELAY, session.shards_changed.notified()).await;
@@ -50,8 +56,12 @@ pub async fn run(session: &Arc<Session>) -> Infallible {
 }
 
 /// Says whether it got anywhere.
-async fn advance(session: &Arc<Session>, coverage: Arc<Coverage>) -> Result<bool, PeerError> {
-    let Plan { history, current, lenders } = plan(session, &coverage).await;
+async fn advance(
+    session: &Arc<Session>,
+    coverage: Arc<Coverage>,
+    log_start: &mut Position,
+) -> Result<bool, PeerError> {
+    let Plan { history, orphans, current, lenders } = plan(session, &coverage, *log_start).await;
     for ((node, through), shards) in &history {
         copy_history(session, *node, *shards, *through).await?;
     }
@@ -65,10 +75,16 @@ async fn advance(session: &Arc<Session>, coverage: Arc<Coverage>) -> Result<bool
     // A shard that was lost and gained again meanwhile has a new range, of which nothing has been learnt.
     let complete = move |shard, range: &mut Range| range.complete |= coverage.range(shard) == Some(*range);
     session.update_ranges(current, complete).await;
-    Ok(!history.is_empty() || !current.is_empty())
+    // One stretch at a time, since a peer that comes back is quicker. Newest first, so that shards join up.
+    if let Some((through, shards)) = orphans.last_key_value()
+        && !salvage(session, *shards, *through).await?
+    {
+        *log_start = *through;
+    }
+    Ok(!history.is_empty() || !current.is_empty() || !orphans.is_empty())
 }
 
-async fn plan(session: &Session, coverage: &Coverage) -> Plan {
+async fn plan(session: &Session, coverage: &Coverage, log_start: Position) -> Plan {
     let holders = |shard| Some((shard, session.context.peers.holders(shard)?));
     let shards: Vec<_> = coverage.shards(|range| !range.complete).iter().filter_map(holders).collect();
     let nodes: BTreeSet<_> = shards.iter().flat_map(|(_, nodes)| nodes.clone()).collect();
@@ -79,12 +95,17 @@ async fn plan(session: &Session, coverage: &Coverage) -> Plan {
         let Some(own) = coverage.range(shard).map(|range| range.since) else { continue };
         let since = |node: &NodeId| Some((inventories[node].as_ref().ok()?.since(shard)?, *node));
         let silent = nodes.iter().any(|node| matches!(inventories[node], Err(PeerError::Failed(_))));
+        let is_complete = |node| inventories[node].as_ref().is_ok_and(|it| it.complete.contains(shard));
+        // No history is of use from before the first arrangement.
+        let lacks = coverage.first_start().is_some_and(|start| start.max(floor) < own);
         match nodes.iter().filter_map(since).min_by_key(|(since, _)| *since) {
             Some((since, node)) if since.max(floor) < own => {
                 plan.history.entry((node, own)).or_default().insert(shard)
             }
-            // No history is of use from before the first arrangement, so there may be nothing to wait for.
-            _ if silent && coverage.first_start().is_some_and(|start| start.max(floor) < own) => {}
+            _ if lacks && log_start < own && !nodes.iter().any(is_complete) => {
+                plan.orphans.entry(own).or_default().insert(shard)
+            }
+            _ if lacks && silent => {}
             _ => {
                 plan.current.insert(shard);
                 nodes

@@ -8,6 +8,7 @@ mod handover;
 mod mirror;
 mod peer;
 mod progress;
+mod salvage;
 mod session;
 mod supervise;
 

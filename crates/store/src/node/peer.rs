@@ -16,7 +16,7 @@ use crate::history::{Bookmark, Record};
 use crate::replica::{Inventory, Wanted, unavailable};
 
 /// The first byte of every message. Any change to the types below needs a new one.
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Each has its own type of reply.

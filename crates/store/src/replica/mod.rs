@@ -74,7 +74,7 @@ pub struct Coverage {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Range {
     pub since: Position,
-    /// No peer has anything older to copy.
+    /// Neither a peer nor the log has anything older to copy.
     pub complete: bool,
 }
 

@@ -21,6 +21,8 @@ pub struct Inventory {
     pub mark: Mark,
     /// By shard: where its unbroken history starts, if it is kept.
     since: Vec<Option<Position>>,
+    /// The shards of which it has all that could be found.
+    pub complete: ShardSet,
 }
 
 impl Inventory {
@@ -60,7 +62,7 @@ impl Replica {
     pub fn inventory(&self) -> Inventory {
         let (coverage, floor) = (self.coverage(), self.history.floor());
         let since = Shard::all().map(|shard| Some(coverage.range(shard)?.since.max(floor))).collect();
-        Inventory { mark: coverage.mark, since }
+        Inventory { mark: coverage.mark, since, complete: coverage.shards(|range| range.complete) }
     }
 
     pub fn export(

@@ -89,6 +89,10 @@ pub struct State {
     pub commits: Vec<Commit>,
     /// The log cannot be resumed from before this.
     pub replay_from: Position,
+    /// Nor read back to before this, or at all with `None`. At first it keeps nothing, so that only copies help.
+    pub salvage_from: Option<Position>,
+    /// How many batches have been read back.
+    pub salvaged: usize,
     /// Whether fills see odd snapshots and fail, and transactions come in parts.
     pub hostile: bool,
     pub fill_delay: Duration,
@@ -229,6 +233,8 @@ impl Database {
                 rows: Arc::default(),
             }],
             replay_from: START,
+            salvage_from: Some(Position(u64::MAX)),
+            salvaged: 0,
             hostile: false,
             fill_delay: Duration::from_millis(5),
             fills: Vec::new(),
@@ -352,6 +358,23 @@ impl Log for Database {
             Some((event, (database, Some(at))))
         };
         stream::unfold((self.clone(), from.map(|(epoch, mark, _)| (epoch, mark))), next).boxed()
+    }
+
+    fn before(&self, (_, to, _): sv_ports::Place) -> BoxStream<'static, Result<Batch, LogError>> {
+        let mut state = self.state.lock();
+        let Some(oldest) = state.salvage_from else {
+            return stream::iter([Err(LogError::Unavailable("down".into()))]).boxed();
+        };
+        let wanted = Position(to.position.0.saturating_sub(state.random.random_range(1..100)));
+        let start = state.at(wanted).transaction.position.max(oldest).max(state.replay_from);
+        let (mut from, mut batches) = (Mark::whole(start), Vec::new());
+        while from < to {
+            let batch = state.batch(from);
+            from = batch.to;
+            batches.push(Ok(batch));
+        }
+        state.salvaged += batches.len();
+        stream::iter(batches).boxed()
     }
 
     async fn current_epoch(&self) -> Result<Option<Epoch>, LogError> {

@@ -8,4 +8,5 @@ mod model;
 #[path = "../../../cluster/tests/cluster/mutate.rs"]
 mod mutate;
 mod peers;
+mod salvage;
 mod scenarios;

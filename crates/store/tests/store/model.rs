@@ -24,6 +24,8 @@ enum Mode {
     Alone,
     /// Shards move and disks are wiped, but one copy always survives, so again no history may be lost.
     Replicated,
+    /// The only copy is wiped and loses shards, but the log keeps everything, so no history may be lost.
+    Salvaged,
     Aging,
     /// Anything goes, and any history may be lost.
     Lossy,
@@ -105,7 +107,14 @@ impl Run {
                     disk.set_full(false);
                 }
                 (Mode::Replicated, 3..6) => self.replace(node, &mut random).await,
-                (Mode::Lossy, 3 | 4) => cluster.assign(node, some_shards(&mut random)),
+                (Mode::Salvaged, 3) => {
+                    cluster.kill(node).await;
+                    disk.wipe().unwrap();
+                    cluster.start(node).await;
+                }
+                (Mode::Salvaged, 4 | 5) | (Mode::Lossy, 3 | 4) => {
+                    cluster.assign(node, some_shards(&mut random))
+                }
                 (Mode::Lossy, 5) => disk.rot(random.random()),
                 (Mode::Lossy, _) => {
                     let mut state = cluster.database.state.lock();
@@ -236,6 +245,9 @@ async fn run(mode: Mode, seed: u64) -> (u64, u64) {
     }
     let cluster = Cluster::new(Database::new(seed), config);
     cluster.database.state.lock().hostile = true;
+    if mode == Mode::Salvaged {
+        cluster.database.state.lock().salvage_from = Some(START);
+    }
     let count = if matches!(mode, Mode::Replicated | Mode::Lossy) { 2 } else { 1 };
     let disks: Vec<_> = (0..count).map(|_| MemoryDisk::default()).collect();
     let folder = (mode == Mode::Threads).then(|| tempfile::tempdir().unwrap());
@@ -284,6 +296,11 @@ fn one_node_loses_nothing_to_crashes_or_a_full_disk() {
 #[test]
 fn two_nodes_lose_nothing_while_one_copy_survives() {
     simulate(Mode::Replicated);
+}
+
+#[test]
+fn one_node_loses_nothing_while_the_log_keeps_it() {
+    simulate(Mode::Salvaged);
 }
 
 #[test]

@@ -1,0 +1,68 @@
+//! Taking history from the saved log, when no peer has it: in a new cluster, or after the loss of both copies.
+//!
+//! The node goes on following the head, and works backwards from where its own history starts. Most
+//! clients are only a little behind, so they are served long before all of the log has been read.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use sv_log::{Batch, Mark, Position, Transaction};
+use sv_ports::{ShardSet, StoreError};
+
+use super::session::Session;
+use crate::history::Record;
+use crate::replica::{Range, unavailable};
+
+/// Extends the shards' history some way back from `through`. Returns false if the log cannot.
+pub async fn salvage(
+    session: &Arc<Session>,
+    shards: ShardSet,
+    through: Position,
+) -> Result<bool, StoreError> {
+    tracing::info!(shards = shards.len(), before = %through, "reading history from the saved log");
+    let mut reached = Mark::whole(through);
+    // Part of a transaction is of no use.
+    while reached.position == through {
+        let Some(from) = import_stretch(session, shards, reached).await? else { return Ok(false) };
+        reached = from;
+    }
+    let extend = move |_, range: &mut Range| {
+        if range.since <= through {
+            range.since = range.since.min(reached.position);
+        }
+    };
+    session.update_ranges(shards, extend).await;
+    Ok(true)
+}
+
+/// Returns the mark from which what it imported is unbroken up to `to`.
+async fn import_stretch(
+    session: &Arc<Session>,
+    shards: ShardSet,
+    to: Mark,
+) -> Result<Option<Mark>, StoreError> {
+    let (epoch, _, lineage) = session.replica.place();
+    let mut batches = session.context.log.before((epoch, to, lineage));
+    let mut unbroken = None::<(Mark, Mark)>;
+    while let Some(batch) = batches.try_next().await.map_err(unavailable)? {
+        let earlier = unbroken.filter(|(from, end)| (from..=end).contains(&&batch.from));
+        unbroken = Some((earlier.map_or(batch.from, |(from, _)| from), batch.to));
+        let coverage = session.replica.coverage();
+        if shards.iter().all(|shard| coverage.range(shard).is_none()) {
+            return Err(unavailable("the shards have been given up"));
+        }
+        session.work(move |replica| replica.import(shards, records(batch, to.position), false)).await?;
+    }
+    session.work(move |replica| replica.import(shards, Vec::new(), true)).await?;
+    Ok(unbroken.filter(|(_, end)| *end >= to).map(|(from, _)| from))
+}
+
+fn records(batch: Batch, through: Position) -> Vec<Record> {
+    let wanted = batch.transactions.into_iter().filter(|transaction| transaction.position <= through);
+    let split = |Transaction { position, xid, changes, .. }| {
+        changes.into_iter().map(move |change| Record { position, xid, change })
+    };
+    let records: Vec<_> = wanted.flat_map(split).collect();
+    metrics::counter!("sharedview_store_salvaged_changes_total").increment(records.len() as u64);
+    records
+}
