@@ -37,14 +37,15 @@ pub enum Request {
 }
 
 impl Request {
-    /// Whether live clients are waiting for it.
-    pub fn is_urgent(&self) -> bool {
+    /// Who is waiting for it.
+    pub fn priority(&self) -> Priority {
         match self {
-            Request::Read(read) | Request::ReadHeld(read) => read.priority != Priority::FirstSync,
-            Request::Fill(fill) => fill.priority == Priority::Move && !fill.arrangement.by.is_whole_table(),
-            Request::Copy { urgent, .. } => *urgent,
-            Request::Join(_) | Request::Arrange(_) | Request::DeleteShape(..) | Request::Head => true,
-            Request::Silence => true,
+            Request::Read(read) | Request::ReadHeld(read) => read.priority,
+            Request::Fill(fill) if fill.arrangement.by.is_whole_table() => Priority::FirstSync,
+            Request::Fill(fill) => fill.priority,
+            Request::Copy { urgent: false, .. } => Priority::FirstSync,
+            Request::Copy { urgent: true, .. } | Request::Silence | Request::Head => Priority::Move,
+            Request::Join(_) | Request::Arrange(_) | Request::DeleteShape(..) => Priority::Move,
         }
     }
 }

@@ -59,12 +59,14 @@ pub fn events(
                 (sent, announce) = (Instant::now(), false);
             }
             let inside = framer.is_open();
+            let mut is_asking = false;
             let outcome = loop {
+                let news = async { if is_asking { feed.now().await } else { feed.next().await } };
                 tokio::select! {
                     biased;
                     () = &mut drained, if !inside => break None,
                     () = &mut timer, if !inside => {}
-                    chunk = feed.next() => break Some(chunk),
+                    chunk = news => break Some(chunk),
                 }
                 let now = Instant::now();
                 if has_expired(now) {
@@ -72,28 +74,12 @@ pub fn events(
                 }
                 announce |= due(sent) <= now;
                 timer.as_mut().reset(due(if announce { now } else { sent }));
-                if !announce {
-                    continue;
-                } else if feed.is_waiting_for_log() {
+                // There is no position to be had while nobody hears the log, or a catch-up waits for the store.
+                let is_silent = announce && feed.is_waiting_for_log();
+                if is_silent || is_asking {
                     yield KEEP_ALIVE;
-                    continue;
                 }
-                // A catch-up may have to wait for the store, and would lose its turn if it were begun again.
-                let mut news = pin!(feed.now());
-                break loop {
-                    tokio::select! {
-                        biased;
-                        chunk = &mut news => break Some(chunk),
-                        () = &mut drained => break None,
-                        () = &mut timer => {}
-                    }
-                    let now = Instant::now();
-                    if has_expired(now) {
-                        break None;
-                    }
-                    timer.as_mut().reset(due(now));
-                    yield KEEP_ALIVE;
-                };
+                is_asking = announce && !is_silent;
             };
             next = if inside { outcome.transpose()? } else { outcome.and_then(Result::ok) };
         }

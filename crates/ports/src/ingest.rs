@@ -21,7 +21,7 @@ pub enum IngestError {
 pub enum Priority {
     Move,
     FirstSync,
-    /// Clients that bring their offsets from elsewhere. They come in waves, which must not hold up the others.
+    /// Clients that come from another node, or from long ago. They come in waves, which must not hold up the others.
     Resume,
 }
 

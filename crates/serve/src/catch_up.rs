@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use sv_log::{Group, Position, Xid};
 use sv_ports::{Cursor, Item, Page, Priority, Read, StoreError, Want};
-use sv_views::{Reach, Reader, Set, Touch};
+use sv_views::{Cover, Reach, Reader, Set, Touch};
 
 use crate::held::{Held, Stop, persist};
 use crate::rolled::Rolled;
@@ -47,11 +47,11 @@ struct CatchUp<'a> {
 impl Subscription {
     /// One page of the events after `from`, going no further than where the tail takes over.
     pub(crate) async fn catch_up(&self, from: Position, within: Option<&Within>) -> Result<Caught, Refusal> {
-        persist(&self.node, self.shared.priority(from), || self.catch_up_page(from, within.cloned())).await
+        persist(&self.node, from >= self.shared.began, || self.catch_up_page(from, within.cloned())).await
     }
 
     async fn catch_up_page(&self, from: Position, within: Option<Within>) -> Result<Caught, Stop> {
-        let mut priority = self.shared.priority(from);
+        let mut priority = self.node.state.read().priority(&self.shared, from);
         let queue = match priority {
             _ if self.shared.plan.is_scan() => &self.node.scan_catch_ups,
             Priority::Resume => &self.node.resumes,
@@ -94,8 +94,7 @@ impl Subscription {
             return Ok(page.finish(after.position, Some(Within { moved_by: None, groups, after })));
         }
         let items = &items[..items.partition_point(|item| item.position <= through)];
-        let touches = page.held.read(|reader| Ok(cover.touches(reader, through)))?;
-        page.replay(&groups, items, &touches, through).await
+        page.replay(&cover, &groups, items, through).await
     }
 }
 
@@ -109,24 +108,28 @@ impl CatchUp<'_> {
     /// Interleaves the changes with the moves that the touches caused.
     async fn replay(
         mut self,
+        cover: &Cover,
         groups: &Reach,
         all: &[Item],
-        touches: &[Touch],
         through: Position,
     ) -> Result<Caught, Stop> {
-        let relevant =
-            if touches.len() > FEW_TOUCHES { self.relevant(groups, all, through).await? } else { None };
         let plan = &self.subscription.shared.plan;
+        let are_many =
+            self.held.read(|reader| Ok(cover.touches(reader, through).nth(FEW_TOUCHES).is_some()))?;
+        let relevant = if are_many { self.relevant(groups, all, through).await? } else { None };
+        let is_relevant = |group: &Group| relevant.as_ref().is_none_or(|relevant| relevant.contains(group));
+        let may_matter = |touch: &Touch| plan.group_behind(touch).is_none_or(|group| is_relevant(&group));
+        let mut touches: Vec<Touch> =
+            self.held.read(|reader| Ok(cover.touches(reader, through).filter(may_matter).collect()))?;
+        touches.sort_unstable();
         // A page that goes on inside a transaction has only some of its changes, but then it has no other.
         let is_several = touches.first().map(|it| it.position) != touches.last().map(|it| it.position);
         let mut rolled = is_several.then(|| Rolled::new(plan, groups));
         let mut items = all;
         for touches in touches.chunk_by(|a, b| a.position == b.position) {
             let Touch { position, xid, .. } = touches[0];
-            let mut moved = self.held.read(|reader| reader.moves(position, touches))?;
-            if let Some(relevant) = &relevant {
-                moved = Reach::new(moved.iter().filter(|group| relevant.contains(group)).cloned().collect());
-            }
+            let moved = self.held.read(|reader| reader.moves(position, touches))?;
+            let moved = Reach::new(moved.iter().filter(|group| is_relevant(group)).cloned().collect());
             if moved.is_empty() {
                 continue;
             }

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use sv_log::Position;
+use sv_ports::Priority;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::catch_up::{Caught, Within};
 use crate::tail::Found;
 use crate::{Chunk, Refusal, Subscription};
 
-/// It pins nothing while the client is not reading.
+/// It pins a page at most while the client is not reading.
 pub struct Feed {
     subscription: Subscription,
     /// The client has everything up to here.
@@ -16,11 +18,14 @@ pub struct Feed {
     /// How far it is through the next transaction, if that takes several chunks.
     within: Option<Box<Within>>,
     current: bool,
+    /// A pull has turns that others wait for, so it must go on even if nobody polls the feed. It is made by
+    /// a copy of the feed, which then takes this one's place.
+    pulling: Option<AbortOnDropHandle<Result<(Chunk, Feed), Refusal>>>,
 }
 
 impl Feed {
     pub(crate) fn new(subscription: Subscription, position: Position) -> Feed {
-        Feed { subscription, position, within: None, current: false }
+        Feed { subscription, position, within: None, current: false, pulling: None }
     }
 
     /// Returns at once while there is anything to catch up on, and in any case until it has returned a
@@ -58,13 +63,27 @@ impl Feed {
 
     async fn catch_up(&mut self) -> Result<Chunk, Refusal> {
         self.subscription.node.hearing.keeps_clients()?;
-        if let Some(chunk) = self.in_tail()? {
-            return Ok(self.pass(chunk));
+        if self.pulling.is_none() {
+            if let Some(chunk) = self.in_tail()? {
+                return Ok(self.pass(chunk));
+            }
+            self.begin_pull();
         }
-        // Boxed, so that an idle connection does not carry room for it.
-        let node = self.subscription.node.clone();
-        let chunk = Box::pin(node.hearing.unless_let_go(self.pull())).await?;
+        let pulled = self.pulling.as_mut().expect("just begun").await;
+        self.pulling = None;
+        let (chunk, feed) = pulled.map_err(Refusal::unavailable)??;
+        *self = feed;
         Ok(self.pass(chunk))
+    }
+
+    fn begin_pull(&mut self) {
+        let mut feed = Feed { within: self.within.clone(), ..self.subscription.follow(self.position) };
+        let pull = async move {
+            let node = feed.subscription.node.clone();
+            let chunk = node.hearing.unless_let_go(feed.pull()).await?;
+            Ok((chunk, feed))
+        };
+        (self.current, self.pulling) = (false, Some(AbortOnDropHandle::new(tokio::spawn(pull))));
     }
 
     /// See [`Subscription::give_way`].
@@ -98,7 +117,9 @@ impl Feed {
 
     async fn pull(&mut self) -> Result<Chunk, Refusal> {
         // Clients take turns, because the first will often leave what the others came for.
-        let crowd = self.subscription.shared.catching_up.join();
+        let Subscription { node, shared } = &self.subscription;
+        let priority = node.state.read().priority(shared, self.position);
+        let crowd = if priority == Priority::Move { &shared.catching_up } else { &shared.resuming }.join();
         let mut pulled = crowd.lock().await;
         loop {
             if let Some(chunk) = self.in_tail()? {

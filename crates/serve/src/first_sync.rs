@@ -24,12 +24,8 @@ impl Subscription {
     /// from `after`, which it treats as untrusted. A page may be empty and still have `more`.
     pub async fn first_sync(&self, at: Position, after: Option<Cursor>) -> Result<SyncPage, Refusal> {
         let after = after.map(|cursor| Cursor { position: at, ..cursor });
-        Box::pin(
-            self.node.hearing.unless_let_go(persist(&self.node, Priority::FirstSync, || {
-                self.sync_page(at, after.clone())
-            })),
-        )
-        .await
+        let page = || self.sync_page(at, after.clone());
+        Box::pin(self.node.hearing.unless_let_go(persist(&self.node, false, page))).await
     }
 
     async fn sync_page(&self, at: Position, mut after: Option<Cursor>) -> Result<SyncPage, Stop> {

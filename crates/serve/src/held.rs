@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use sv_log::Position;
-use sv_ports::{Priority, StoreError};
+use sv_ports::StoreError;
 use sv_query::EvalError;
 use sv_views::{Cover, Hold, Reader, UNCOVERED};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -55,7 +55,7 @@ impl From<StoreError> for Stop {
 /// unless another node might reach it: the client would only take the same work there, and its views too.
 pub(crate) async fn persist<T, F: Future<Output = Result<T, Stop>>>(
     node: &Node,
-    priority: Priority,
+    was_live: bool,
     attempt: impl Fn() -> F,
 ) -> Result<T, Refusal> {
     let (began, mut leases) = (Instant::now(), 0);
@@ -65,7 +65,7 @@ pub(crate) async fn persist<T, F: Future<Output = Result<T, Stop>>>(
             Err(Stop::Refused(refusal)) => return Err(refusal),
             Err(Stop::CutLoose) => leases += 1,
             Err(Stop::StoreAway(reason)) => {
-                let is_patient = priority == Priority::Move && began.elapsed() / 2 < node.config.lease;
+                let is_patient = was_live && began.elapsed() / 2 < node.config.lease;
                 if !is_patient || node.out_of_reach.get(node.store.is_out_of_reach()).await {
                     return Err(Refusal::Unavailable(reason));
                 }
@@ -97,7 +97,7 @@ impl Subscription {
                         return Ok((held, cover));
                     }
                     Some(Err(missing)) => {
-                        Some(state.load(node, position, shared.priority(position), missing))
+                        Some(state.load(node, position, state.priority(shared, position), missing))
                     }
                     None => None,
                 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use slotmap::SlotMap;
 use sv_log::{Arrangement, Catalog, Checkpoint, Epoch, Position};
+use sv_ports::Priority;
 use sv_query::{Digest, Params, Plan};
 use sv_views::{Map, PlanId, Routing, SubscriptionId, ViewId, Views};
 use tokio::time::Instant;
@@ -24,6 +25,8 @@ pub(crate) struct State {
     pub catalog: Arc<Catalog>,
     /// Whether part of a large transaction has been applied.
     pub mid_transaction: bool,
+    /// The frontier of a lease ago. A client that has stayed connected is past it.
+    pub recent: Position,
     pub committed: Committed,
     pub delays: Delays,
     pub views: Views,
@@ -64,6 +67,11 @@ impl State {
         self.by_name.get(&name).map(|id| self.subscriptions[*id].shared.clone())
     }
 
+    /// Only a client that has been live on this node, and lately, reads in the lane of moves.
+    pub fn priority(&self, shared: &Shared, from: Position) -> Priority {
+        if from < shared.began.max(self.recent) { Priority::Resume } else { Priority::Move }
+    }
+
     pub fn subscribe(
         &mut self,
         config: &Config,
@@ -87,7 +95,7 @@ impl State {
             if self.routing.add(plan_id, &params, id) {
                 self.to_renew.extend(plan.plan.arrangements());
             }
-            let (tail, changed, catching_up, used) = Default::default();
+            let (tail, changed, catching_up, resuming, used) = Default::default();
             let lineage = self.catalog.lineage.clone();
             let shared = Arc::new(Shared {
                 id,
@@ -99,6 +107,7 @@ impl State {
                 tail,
                 changed,
                 catching_up,
+                resuming,
                 used,
             });
             Entry { name, plan: plan_id, shared, live: None, idle_since: None }
@@ -140,7 +149,7 @@ impl State {
         // Even after a change of epoch: asking again is what finds out whether this one is current.
         self.clear(checkpoint.position, &Refusal::unavailable("this node is starting again from the log"));
         (self.epoch, self.catalog, self.mid_transaction) = (checkpoint.epoch, checkpoint.catalog, false);
-        (self.committed, self.delays) = Default::default();
+        (self.recent, self.committed, self.delays) = Default::default();
     }
 
     /// Ends the subscriptions that the new catalog makes wrong, and disturbs no others.

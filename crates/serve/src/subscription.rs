@@ -5,7 +5,6 @@ use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use sv_log::{Epoch, Life, Lineage, Position};
-use sv_ports::Priority;
 use sv_query::{Params, Plan};
 use sv_views::{SharedPlan, SubscriptionId};
 use tokio::sync::Notify;
@@ -47,16 +46,11 @@ pub(crate) struct Shared {
     pub began: Position,
     pub tail: Mutex<Tail>,
     pub changed: Notify,
+    /// Apart, so that a client that has stayed never waits for one that has been away.
     pub catching_up: CatchingUp,
+    pub resuming: CatchingUp,
     /// Set by each request, so that upkeep notices clients who come and go between its visits.
     pub used: AtomicBool,
-}
-
-impl Shared {
-    /// A client from before the subscription began here has not been live on this node.
-    pub fn priority(&self, from: Position) -> Priority {
-        if from < self.began { Priority::Resume } else { Priority::Move }
-    }
 }
 
 /// A client's reference to a subscription, which all clients of one query share.

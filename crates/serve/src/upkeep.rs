@@ -122,6 +122,7 @@ impl Upkeep {
             self.frontiers.pop_front();
         }
         if let Some(through) = through {
+            state.recent = through;
             let revoked = state.views.revoke_holds_taken_before(through);
             metrics::counter!("sharedview_evictions_total", "reason" => "lease").increment(revoked);
         }

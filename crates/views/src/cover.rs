@@ -109,22 +109,15 @@ impl Cover {
         Reach::new(groups.collect())
     }
 
-    /// What happened to the subscription's views up to `through`, in log order.
-    pub fn touches(&self, reader: Reader<'_>, through: Position) -> Vec<Touch> {
-        let mut touches = Vec::new();
-        for select in 1..self.views.len() {
-            for view in self.reached(reader.views, select) {
-                let after = |position| view.touches.partition_point(|(at, ..)| *at <= position);
-                let range = view.touches.range(after(self.from)..after(through.max(self.from)));
-                touches.extend(range.cloned().map(|(position, xid, value)| Touch {
-                    position,
-                    xid,
-                    select,
-                    value,
-                }));
-            }
-        }
-        touches.sort_unstable();
-        touches
+    /// What happened to the subscription's views up to `through`, a view at a time.
+    pub fn touches<'a>(&'a self, reader: Reader<'a>, through: Position) -> impl Iterator<Item = Touch> + 'a {
+        let of_view = move |select, view: &'a View| {
+            let after = |position| view.touches.partition_point(|(at, ..)| *at <= position);
+            let range = view.touches.range(after(self.from)..after(through.max(self.from)));
+            range.cloned().map(move |(position, xid, value)| Touch { position, xid, select, value })
+        };
+        (1..self.views.len()).flat_map(move |select| {
+            self.reached(reader.views, select).flat_map(move |view| of_view(select, view))
+        })
     }
 }

@@ -1,6 +1,6 @@
 //! From the values that a transaction touched to the groups whose rows it may have moved.
 
-use sv_log::{Group, Key, Position};
+use sv_log::{ArrangementId, Group, Key, Position};
 use sv_query::{EvalError, Plan, SelectId, Subqueries};
 
 use crate::{Reach, Reader, SharedPlan, Touch, Views};
@@ -109,6 +109,19 @@ impl Reader<'_> {
     }
 }
 
+impl SharedPlan {
+    /// The one group whose rows the touch can move, if the plan alone says which.
+    pub fn group_behind(&self, touch: &Touch) -> Option<Group> {
+        Some(Group { arrangement: self.moved_by(touch.select)?, key: touch.value.clone() })
+    }
+
+    /// The arrangement whose groups enter and leave with this select's values, and no other rows do.
+    fn moved_by(&self, select: SelectId) -> Option<ArrangementId> {
+        let term = Some(self.term(select)).filter(|term| term.parent == Plan::OUTER && term.positive)?;
+        Some(term.index.as_ref()?.arrangement)
+    }
+}
+
 impl Views {
     /// The groups that a touch could move for *any* subscription of the plan, if they are at most `limit`.
     /// Routing their rows then finds the few subscriptions that the touch concerns.
@@ -126,8 +139,7 @@ impl Views {
             }
             (select, values) = (path.select, next);
         }
-        let term = Some(plan.term(select)).filter(|term| term.parent == Plan::OUTER && term.positive)?;
-        let arrangement = term.index.as_ref()?.arrangement;
+        let arrangement = plan.moved_by(select)?;
         Some(Reach::new(values.into_iter().map(|key| Group { arrangement, key }).collect()))
     }
 }

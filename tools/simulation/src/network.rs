@@ -13,7 +13,7 @@ use rand::prelude::*;
 use sv_chain::{Answerer, Freshness, Network, Records, Stored};
 use sv_cluster::wire::{Announcement, Request};
 use sv_cluster::{Replies, Transport, Unreachable};
-use sv_ports::{LogError, Register};
+use sv_ports::{LogError, Priority, Register};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -183,7 +183,8 @@ impl Transport for Port {
                 .into_stream()
                 .boxed();
         };
-        let patience = Duration::from_millis(if request.is_urgent() { 750 } else { 3000 });
+        let patience =
+            Duration::from_millis(if request.priority() == Priority::FirstSync { 3000 } else { 750 });
         let answer = stream::once(async move { node.upgrade().expect("it is running").answer(request) });
         call(&self.world, (self.place, process), patience, answer.flatten()).map_err(Unreachable).boxed()
     }

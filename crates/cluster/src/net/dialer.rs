@@ -1,4 +1,4 @@
-//! The calling side. Each peer gets two connections, so that an urgent read never queues behind a bulk one.
+//! The calling side. Each peer gets a connection for each priority, so that a move never queues behind bulk.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use http_body_util::Full;
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
-use sv_ports::NodeId;
+use sv_ports::{NodeId, Priority};
 use tokio::time::timeout;
 
 use super::{CALL_WINDOW_BYTES, CONNECTION_WINDOW_BYTES, Credentials, HTTP2_FRAME_BYTES, describe, messages};
@@ -30,7 +30,7 @@ type Connection = Shared<BoxFuture<'static, Result<SendRequest<Full<Bytes>>, Str
 struct Lane {
     id: NodeId,
     address: String,
-    urgent: bool,
+    priority: Priority,
 }
 
 pub struct Dialer {
@@ -48,7 +48,7 @@ impl Dialer {
         let (credentials, connections) = (self.credentials.clone(), self.connections.clone());
         let (opened, connection) = tokio::sync::oneshot::channel();
         tokio::spawn(async move {
-            let patience = if lane.urgent { URGENT_PATIENCE } else { BULK_PATIENCE };
+            let patience = if lane.priority == Priority::FirstSync { BULK_PATIENCE } else { URGENT_PATIENCE };
             let open = async {
                 let socket =
                     credentials.dial(&lane.address, lane.id).await.map_err(|error| error.to_string())?;
@@ -74,7 +74,7 @@ impl Dialer {
 
 impl Transport for Dialer {
     fn call(&self, to: &Announcement, request: Request) -> Replies {
-        let lane = Lane { id: to.id, address: to.address.clone(), urgent: request.is_urgent() };
+        let lane = Lane { id: to.id, address: to.address.clone(), priority: request.priority() };
         let connection =
             self.connections.lock().entry(lane).or_insert_with_key(|lane| self.connect(lane.clone())).clone();
         let address = to.address.clone();

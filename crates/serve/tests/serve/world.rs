@@ -25,7 +25,10 @@ pub struct Inner {
     pub rows: BTreeMap<(TableId, i64), Row>,
     /// How long each read of the store takes.
     pub delay: Option<Box<dyn FnMut() -> Duration + Send>>,
+    /// How much longer one takes in the lane of resumes.
+    pub resume_delay: Duration,
     pub reads: usize,
+    pub move_reads: usize,
     pub store_is_away: bool,
     /// The changes up to here are on a store node that is away.
     pub history_is_away_through: Position,
@@ -207,6 +210,10 @@ impl Store for World {
         if let Some(delay) = delay {
             tokio::time::sleep(delay).await;
         }
+        let resume_delay = self.0.lock().resume_delay;
+        if read.priority == Priority::Resume && !resume_delay.is_zero() {
+            tokio::time::sleep(resume_delay).await;
+        }
         if read.epoch != self.0.lock().epoch {
             // A store waits, since the epoch may be one that it has yet to hear of.
             tokio::time::sleep(Duration::from_secs(10)).await;
@@ -214,6 +221,7 @@ impl Store for World {
         }
         let mut inner = self.0.lock();
         inner.reads += 1;
+        inner.move_reads += usize::from(read.priority == Priority::Move);
         if inner.store_is_away {
             return Err(StoreError::Unavailable("away".into()));
         } else if read.want.span().0 < inner.history_is_away_through {
