@@ -126,10 +126,11 @@ impl Node {
             (Request::Read(_) | Request::ReadHeld(_) | Request::Copy { .. }, None, _) => {
                 Reply::StoreFailed(StoreError::Unavailable(format!("{} is not a store node", self.address)))
             }
-            (Request::Silence, store, _) => {
-                let status = store.as_ref().map(|store| store.status());
-                Reply::Silent(status.filter(|status| status.frontier.is_some()).map(|status| status.silent))
+            (Request::Silence, Some(store), _) => {
+                let status = store.status();
+                Reply::Silent(status.frontier.map(|_| status.silent))
             }
+            (Request::Silence, None, _) => Reply::Silent(Some(self.roster.is_quiet())),
             (Request::Join(table), _, Ok(ingest)) => position(ingest.join(table).await),
             (Request::Arrange(arrangements), _, Ok(ingest)) => position(ingest.arrange(arrangements).await),
             (Request::DeleteShape(table, query), _, Ok(ingest)) => {

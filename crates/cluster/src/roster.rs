@@ -222,6 +222,11 @@ impl Roster {
         self.state.lock().last_heard.is_none_or(|heard| heard.elapsed() > ABSENT)
     }
 
+    /// The same, for as long as it takes another node to count as silent.
+    pub(crate) fn is_quiet(&self) -> bool {
+        self.state.lock().last_heard.is_none_or(|heard| heard.elapsed() > QUIET)
+    }
+
     /// The node, and whether it has gone silent.
     pub fn member(&self, id: NodeId) -> Option<(Member, bool)> {
         self.state.lock().nodes.get(&id).map(|node| (node.member.clone(), node.standing >= Standing::Quiet))

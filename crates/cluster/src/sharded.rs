@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::future::{BoxFuture, join_all, try_join_all};
+use futures::future::{BoxFuture, join, join_all, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use sv_ports::{NodeId, Page, Read, Shard, Store, StoreError};
 use tokio::time::sleep;
@@ -63,9 +63,12 @@ impl Store for Cluster {
             Some(Ok(Reply::Silent(silent))) => silent,
             _ => None,
         };
-        let answers = join_all(self.roster.stores().into_iter().map(ask)).await;
-        // A few may be cut off together with this node.
-        !answers.contains(&Some(false)) && 2 * answers.iter().flatten().count() > answers.len()
+        let ask_all = |members: Vec<Member>| join_all(members.into_iter().map(ask));
+        let (stores, ingesters) = join(ask_all(self.roster.stores()), ask_all(self.roster.ingesters())).await;
+        // A few may be cut off together with this node. But if every ingester is, nobody is left to broadcast.
+        let most_stores = 2 * stores.iter().flatten().count() > stores.len();
+        let every_ingester = !ingesters.is_empty() && ingesters.iter().all(|silent| *silent == Some(true));
+        !stores.contains(&Some(false)) && (most_stores || every_ingester)
     }
 
     async fn is_out_of_reach(&self) -> bool {

@@ -32,7 +32,7 @@ pub enum Request {
     Head,
     /// The only request that has more than one reply.
     Fill(FillRequest),
-    /// Whether a store node has stopped hearing the log. It does not go through NATS, which may be why.
+    /// Whether a store node has stopped hearing the log, or an ingester NATS. It does not go through NATS, which may be why.
     Silence,
 }
 

@@ -110,7 +110,8 @@ pub trait Store: Send + Sync + 'static {
     /// A position that is too new is waited for. Nothing is ever rounded.
     async fn read(&self, read: Read) -> Result<Page, StoreError>;
 
-    /// Whether most store nodes answer, and none of them hears the log. Then probably no serve node does.
+    /// Whether most store nodes, or else all ingesters, say that they hear nothing, and no store node hears the
+    /// log. Then probably no serve node does.
     async fn is_log_silent(&self) -> bool {
         false
     }

@@ -421,6 +421,23 @@ async fn the_log_is_silent_only_if_most_stores_say_so_and_none_hears_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn with_the_stores_away_too_the_log_is_silent_if_every_ingester_has_lost_nats() {
+    let (world, _copies, cluster) = World::with_stores(2).await;
+    [8, 9].into_iter().for_each(|id| world.start(id, Some(Arc::<ModelIngest>::default().ingester()), None));
+    sleep(SECOND).await;
+    world.pause(&[0, 1]);
+    assert!(!cluster.is_log_silent().await);
+    world.network.lock().nats_is_down = true;
+    sleep(2 * SECOND).await;
+    assert!(cluster.is_log_silent().await);
+    // One that cannot be asked may be leading, and a store that hears the log settles it.
+    for paused in [&[0, 1, 9][..], &[0]] {
+        world.pause(paused);
+        assert!(!cluster.is_log_silent().await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn stores_are_out_of_reach_only_if_they_are_heard_and_do_not_answer() {
     let (world, _copies, cluster) = World::with_stores(2).await;
     world.start(
