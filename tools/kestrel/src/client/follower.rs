@@ -331,7 +331,12 @@ impl Follower {
         };
         let kept = self.ledger.keep(up_to_date, |position| {
             if is_delivery {
-                shared.receipts.borrow_mut().push(Receipt { position, at, lost_node });
+                shared.receipts.borrow_mut().push(Receipt {
+                    position,
+                    at,
+                    node: self.node as u16,
+                    lost_node,
+                });
                 shared.count(Count::Deliveries);
             }
         });

@@ -130,6 +130,7 @@ pub struct Outcome {
 pub struct Receipt {
     pub position: u64,
     pub at: i64,
+    pub node: u16,
     /// The node that the client had lost, if it was catching up after that.
     pub lost_node: Option<u16>,
 }
@@ -151,6 +152,9 @@ pub struct Timetable {
     pub killed_nodes: Vec<u16>,
 }
 
+/// The `latency` gate's limit on the p99.
+pub const LATE: i64 = SECOND / 4;
+
 /// From commit to receipt, once for each transaction and client.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Timings {
@@ -161,6 +165,8 @@ pub struct Timings {
     pub in_engine: Histogram,
     /// By position.
     pub storms: BTreeMap<u64, Histogram>,
+    /// Those of `seconds` that took over [`LATE`], by second and the serve node that sent them.
+    pub late: BTreeMap<(i64, u16), Histogram>,
 }
 
 impl Timings {
@@ -176,11 +182,11 @@ impl Timings {
                 timings.storms.entry(receipt.position).or_default().record(receipt.at - commit.at);
                 continue;
             }
-            timings
-                .seconds
-                .entry((commit.at - timetable.start) / SECOND)
-                .or_default()
-                .record(receipt.at - commit.at);
+            let (second, took) = ((commit.at - timetable.start) / SECOND, receipt.at - commit.at);
+            timings.seconds.entry(second).or_default().record(took);
+            if took > LATE {
+                timings.late.entry((second, receipt.node)).or_default().record(took);
+            }
             if let Some(sent_at) = commit.sent_at.map(|sent_at| sent_at.min(receipt.at)) {
                 timings.in_source.record(sent_at - commit.at);
                 timings.in_engine.record(receipt.at - sent_at);
@@ -189,6 +195,7 @@ impl Timings {
         timings
     }
 
+    /// `late` is left out, since it is of use only with the worker's host.
     pub fn merge(&mut self, other: &Timings) {
         other.seconds.iter().for_each(|(second, part)| self.seconds.entry(*second).or_default().merge(part));
         other

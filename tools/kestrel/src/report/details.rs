@@ -86,6 +86,7 @@ pub fn seconds(results: &Results) -> Vec<Value> {
             "p50_ms": deliveries.quantile(0.5),
             "p99_ms": deliveries.quantile(0.99),
             "slowest_ms": deliveries.quantile(1.0),
+            "late": results.late.during(second),
             "clients_cut_off": clients,
             "longest_cut_off_ms": longest / 1_000,
         })

@@ -2,6 +2,7 @@
 
 mod details;
 mod gates;
+mod late;
 mod plot;
 mod storms;
 
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use serde_json::json;
 
+pub use self::late::Late;
 use crate::client::real::RealOutcome;
 use crate::client::records::{FirstSync, Progress, Recovery, Timings};
 use crate::meter::{OUTSIDE_ENGINE, Reading, Usage};
@@ -41,6 +43,7 @@ pub struct Results {
     /// Once the last delivery had arrived.
     pub last: Progress,
     pub timings: Timings,
+    pub late: Late,
     pub verdict: Verdict,
     pub real: RealOutcome,
     pub first_syncs: Vec<FirstSync>,

@@ -2,15 +2,17 @@
 
 use anyhow::Result;
 use foldhash::HashSet;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Stage;
 use super::conduct::Conducted;
 use super::faults::Fault;
 use crate::client::records::{Committed, Outcome, Request, Timetable, Timings};
-use crate::control::ask_all;
+use crate::control::{Peer, ask_all};
 use crate::model::oracle::judge;
+use crate::model::state::Commit;
 use crate::model::traffic::Storm;
-use crate::report::Results;
+use crate::report::{Late, Results};
 use crate::source::{History, ProducerRequest};
 
 /// How many subscriptions Postgres is asked about at the end, which checks the oracle itself.
@@ -37,16 +39,7 @@ impl Stage {
         if let Some(producer) = &mut self.producer {
             history.reads = Some(producer.ask(&ProducerRequest::Reads).await?);
         }
-        let mut timings = Timings::default();
-        for (worker, outcome) in self.workers.iter_mut().zip(&outcomes) {
-            let commits = outcome.positions.iter().map(|position| committed(&history, *position)).collect();
-            worker
-                .send(&Request::Time(Timetable { start, commits, killed_nodes: killed_nodes.clone() }))
-                .await?;
-        }
-        for worker in &mut self.workers {
-            timings.merge(&worker.receive().await?);
-        }
+        let (timings, late) = self.time_deliveries(&outcomes, &history, start, &killed_nodes).await?;
 
         let mut claims: Vec<_> = outcomes.iter().flat_map(|outcome| outcome.claims.clone()).collect();
         let connected = claims.iter().filter(|claim| claim.complete).map(|claim| claim.subscription);
@@ -72,6 +65,7 @@ impl Stage {
             history,
             last,
             timings,
+            late,
             verdict,
             real,
             counters,
@@ -83,14 +77,43 @@ impl Stage {
             store_nodes,
         })
     }
+
+    async fn time_deliveries(
+        &mut self,
+        outcomes: &[Outcome],
+        history: &History,
+        start: i64,
+        killed_nodes: &[u16],
+    ) -> Result<(Timings, Late)> {
+        let log: Vec<_> =
+            history.commits.iter().map(|commit| (commit.position, committed(history, commit))).collect();
+        let ask = async |(worker, outcome): (&mut Peer, &Outcome)| {
+            // Both are in order, and a search for each of a hundred million positions took a minute.
+            let mut log = log.iter().peekable();
+            let find = |wanted: &u64| {
+                while log.next_if(|(position, _)| position < wanted).is_some() {}
+                log.next_if(|(position, _)| position == wanted).map(|(_, commit)| *commit)
+            };
+            let commits = outcome.positions.iter().map(find).collect();
+            let request = Request::Time(Timetable { start, commits, killed_nodes: killed_nodes.to_vec() });
+            anyhow::Ok((worker.host, worker.ask::<Timings>(&request).await?))
+        };
+        let mut answers = stream::iter(self.workers.iter_mut().zip(outcomes)).map(ask).buffer_unordered(16);
+        let (mut timings, mut late) = (Timings::default(), Late::default());
+        while let Some((host, part)) = answers.try_next().await? {
+            for ((second, node), deliveries) in &part.late {
+                late.add(*second, usize::from(*node), host, deliveries);
+            }
+            timings.merge(&part);
+        }
+        Ok((timings, late))
+    }
 }
 
-fn committed(history: &History, position: u64) -> Option<Committed> {
-    let commit =
-        &history.commits[history.commits.binary_search_by_key(&position, |commit| commit.position).ok()?];
+fn committed(history: &History, commit: &Commit) -> Committed {
     // It was sent between two samples. The earlier is used, so that the source is not blamed for the engine.
-    let first_after = history.sent.partition_point(|(_, sent)| *sent <= position);
+    let first_after = history.sent.partition_point(|(_, sent)| *sent <= commit.position);
     let sent_at =
         history.sent.get(first_after).map(|_| history.sent[first_after.saturating_sub(1)].0.max(commit.at));
-    Some(Committed { at: commit.at, sent_at, is_storm: Storm::of(commit).is_some() })
+    Committed { at: commit.at, sent_at, is_storm: Storm::of(commit).is_some() }
 }
