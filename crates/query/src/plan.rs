@@ -44,6 +44,22 @@ impl Plan {
             || self.query.plan(catalog).is_ok_and(|(plan, _)| plan.digest == self.digest)
     }
 
+    /// Whether a subquery's table has gained a name that the plan reads elsewhere. That changes the meaning of
+    /// those of the plan's queries that left the name unqualified, and [`Plan::holds_in`] tries only one.
+    pub fn may_lose_a_name(&self, before: &Catalog, after: &Catalog) -> bool {
+        let has = |catalog: &Catalog, table: TableId, name: &str| {
+            catalog.tables.get(&table).is_some_and(|table| table.columns.iter().any(|it| it.name == name))
+        };
+        let is_gained = |name: &str| {
+            self.selects[1..]
+                .iter()
+                .any(|inner| has(after, inner.table, name) && !has(before, inner.table, name))
+        };
+        self.selects.iter().zip(&self.tables).any(|(select, table)| {
+            select.reads.iter().filter_map(|slot| table.column(*slot)).any(|column| is_gained(&column.name))
+        })
+    }
+
     /// All that its paths name, and the terms of the outer query.
     pub fn arrangements(&self) -> Vec<Arrangement> {
         let paths = self

@@ -161,6 +161,10 @@ impl State {
             if restarted {
                 return Some(Refusal::unavailable("the database has restarted"));
             }
+            // Each of its clients comes back to a plan of its own, and its handle decides.
+            if plan.may_lose_a_name(&before, &self.catalog) {
+                return Some(Refusal::unavailable("a migration may have changed what a name means"));
+            }
             if !plan.holds_in(&self.catalog) {
                 return Some(Refusal::Refetch("schema"));
             }

@@ -41,6 +41,23 @@ async fn a_migration_that_changes_nothing_a_query_reads_or_returns_keeps_its_han
     Ok(())
 }
 
+/// The two queries share a plan until the new column takes over the name that one of them left unqualified.
+#[tokio::test]
+async fn a_new_column_that_captures_an_outer_name_refetches_only_the_queries_that_use_it() -> Result<()> {
+    let mut scene = Scene::start(TEAMS).await?;
+    for outer in ["team_members.user_id", "user_id"] {
+        let filter =
+            format!("role = 'admin' OR EXISTS (SELECT 1 FROM team_projects WHERE team_id = {outer})");
+        scene.follow(&Query::new("team_members", &filter)).await?;
+    }
+    let (source, from) = (scene.postgres.connect().await?, now());
+    migrate(&source, "ALTER TABLE team_projects ADD user_id int").await?;
+    scene.commit_for_all("INSERT INTO team_members VALUES (7, 7, 'admin')").await?;
+    scene.excuse(from, Refetches::Reading("team_projects".to_owned()));
+    assert_eq!(scene.judge().await?.refetches, 2);
+    Ok(())
+}
+
 /// Each of these must end in right rows, by changes or by a refetch, and leave other tables' clients alone.
 async fn disturb(changes: &[(&str, &str)]) -> Result<()> {
     let mut scene = Scene::start(TEAMS).await?;
