@@ -4,6 +4,7 @@ SELECT json_build_object(
   'role', quote_ident(current_user),
   'is_standby', pg_is_in_recovery(),
   'wal_level', current_setting('wal_level'),
+  'encoding', current_setting('server_encoding'),
   'may_replicate', me.rolsuper OR me.rolreplication OR EXISTS (
     SELECT FROM pg_roles WHERE rolname = 'rds_replication' AND pg_has_role(oid, 'USAGE')),
   'may_create', has_database_privilege(db.oid, 'CREATE'),

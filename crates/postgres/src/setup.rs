@@ -11,7 +11,7 @@ use crate::config::{Config, Target};
 use crate::error::{Error, Result, code};
 
 /// Raise it whenever a script changes, and they are run again.
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 const SCRIPTS: [&str; 6] = [
     include_str!("../sql/schema.sql"),
     include_str!("../sql/facts.sql"),
@@ -34,6 +34,7 @@ pub struct Server {
     pub role: String,
     pub is_standby: bool,
     pub wal_level: String,
+    pub encoding: String,
     pub may_replicate: bool,
     pub may_create: bool,
     pub is_superuser: bool,

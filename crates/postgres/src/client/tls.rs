@@ -27,6 +27,8 @@ pub struct Tls {
 impl Tls {
     pub fn new(mode: Option<&str>, roots: Option<&str>) -> Result<Option<Tls>> {
         let mode = mode.unwrap_or(if roots == Some("system") { "verify-full" } else { "prefer" });
+        // Anybody can get a certificate from the system's authorities, so it proves nothing but its name.
+        let check_name = mode == "verify-full" || roots.unwrap_or("system") == "system";
         let roots = match mode {
             "disable" => return Ok(None),
             "allow" | "prefer" | "require" => roots.map(load_roots).transpose()?,
@@ -40,7 +42,7 @@ impl Tls {
         #[allow(deprecated, reason = "the other provider needs a long C build")]
         let provider = rustls::crypto::ring::default_provider();
         let algorithms = provider.signature_verification_algorithms;
-        let verifier = Verifier { roots, check_name: mode == "verify-full", algorithms };
+        let verifier = Verifier { roots, check_name, algorithms };
         let config = ClientConfig::builder_with_provider(Arc::new(provider))
             .with_safe_default_protocol_versions()
             .expect("ring supports the default versions")

@@ -51,6 +51,28 @@ async fn a_misconfigured_database_gets_the_fix_in_health_the_log_and_the_doctor(
     assert!(!succeeded && said.contains("wal_level"), "{said}");
 }
 
+#[tokio::test]
+async fn the_doctor_warns_of_an_encoding_in_which_filters_may_differ() {
+    let initdb_arguments = vec!["--encoding=SQL_ASCII".into()];
+    let postgres =
+        Postgres::start_with(PostgresOptions { initdb_arguments, ..Default::default() }).await.unwrap();
+    let (succeeded, said) = run(&["doctor", "--database-url", &postgres.url()]);
+    assert!(succeeded && said.contains("the encoding is SQL_ASCII"), "{said}");
+}
+
+#[tokio::test]
+async fn a_certificate_from_the_systems_authorities_must_name_the_host_in_any_mode() {
+    let postgres = Postgres::start_with(PostgresOptions { tls: true, ..Default::default() }).await.unwrap();
+    // The resolver takes the second for 127.0.0.1, but it is not a name in the certificate.
+    for (host, is_named) in [("127.0.0.1", true), ("0x7f.0.0.0x1", false)] {
+        let url = format!("{}?sslmode=verify-ca&host={host}", postgres.url());
+        let mut doctor = Command::new(env!("CARGO_BIN_EXE_sharedview"));
+        doctor.args(["doctor", "--database-url", &url]).env("SSL_CERT_FILE", postgres.root_certificate());
+        let output = doctor.output().unwrap();
+        assert_eq!(output.status.success(), is_named, "{output:?}");
+    }
+}
+
 #[test]
 fn every_flag_has_a_variable_and_is_documented() {
     let document = include_str!("../../../../docs/configuration.md");
