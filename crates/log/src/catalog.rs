@@ -110,8 +110,10 @@ pub enum TypeKind {
     Builtin,
     /// The labels, in their sort order.
     Enum(Vec<String>),
-    /// A composite or an extension's type. It can be synced but not compared.
+    /// A range or an extension's type. It can be synced but not compared.
     Other,
+    /// The same, but even `IS NULL` would have to look at its fields.
+    Composite,
 }
 
 /// A column's collation, with the database's default resolved. For a type without one it is the

@@ -114,8 +114,8 @@ BEGIN
     'kind', CASE
       WHEN t.typtype = 'e' THEN json_build_object('Enum',
         ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder))
-      WHEN t.typnamespace = 'pg_catalog'::regnamespace AND t.typtype <> 'c' AND t.typcategory <> 'A'
-        THEN '"Builtin"'
+      WHEN t.typtype = 'c' THEN '"Composite"'
+      WHEN t.typnamespace = 'pg_catalog'::regnamespace AND t.typcategory <> 'A' THEN '"Builtin"'
       ELSE '"Other"' END);
 END $$;
 

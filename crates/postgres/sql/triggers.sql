@@ -53,7 +53,7 @@ BEGIN
     'repartitioned', repartitioned,
     -- A definition shows an enum's labels, but not what is inside a composite or a range.
     'rewritten', ARRAY(SELECT attnum - 1 FROM pg_attribute WHERE attrelid = root AND NOT attisdropped
-      AND CASE WHEN atttypid = ANY (types) THEN @name@.describe_type(atttypid, -1, 0) ->> 'kind' = 'Other' END),
+      AND CASE WHEN atttypid = ANY (types) THEN @name@.describe_type(atttypid, -1, 0) ->> 'kind' IN ('Other', 'Composite') END),
     'defaulted', ARRAY(SELECT attnum - 1 FROM pg_attribute WHERE attrelid = root AND attname IN (
       SELECT attname FROM pg_attribute WHERE attrelid = ANY (@name@.members(root)) AND atthasmissing)))));
 EXCEPTION WHEN OTHERS THEN

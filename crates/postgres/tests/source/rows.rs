@@ -67,7 +67,7 @@ async fn reads_and_the_stream_print_alike(mut options: PostgresOptions) -> Resul
     let table = follower.table("é\"t");
     let [.., moods, pair, short, _] = &table.columns[..] else { panic!() };
     assert_eq!((&moods.ty.kind, moods.ty.dimensions), (&TypeKind::Enum(vec!["sad".into(), "ok".into()]), 1));
-    assert_eq!(pair.ty.kind, TypeKind::Other);
+    assert_eq!(pair.ty.kind, TypeKind::Composite);
     assert_eq!((&*short.ty.name, short.ty.modifier, &*short.collation.order), ("varchar", 9, "POSIX"));
     assert_eq!((&*pair.collation.order, table.columns[0].indexed, pair.indexed), ("C", true, false));
     Ok(())

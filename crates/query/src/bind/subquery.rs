@@ -56,11 +56,13 @@ impl<'a> Binder<'a> {
         let scope = first..self.relations.len();
         self.scopes.push(scope.clone());
         let output = self.bind_all(&syntax.output)?;
-        let mut conditions = Conditions { tables: scope.clone().collect(), ..Conditions::default() };
-        for node in &syntax.conditions {
-            self.gather(node, &mut conditions)?;
-        }
         self.scopes.pop();
+        let mut conditions = Conditions { tables: scope.clone().collect(), ..Conditions::default() };
+        for (visible, node) in &syntax.conditions {
+            self.scopes.push(first + visible.start..first + visible.end);
+            self.gather(node, &mut conditions)?;
+            self.scopes.pop();
+        }
 
         let listed = left.len();
         let mut pairs: Vec<[Typed; 2]> = left.into_iter().zip(output).map(<[_; 2]>::from).collect();

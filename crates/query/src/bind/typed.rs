@@ -1,6 +1,6 @@
 //! An expression with its type, and conversions to other types.
 
-use sv_log::{Column, Row};
+use sv_log::{Column, Row, TypeKind};
 
 use super::collation::Derivation;
 use crate::eval::Context;
@@ -32,6 +32,12 @@ impl Typed {
     pub fn column(relation: usize, column: &Column) -> Checked<Typed> {
         if let Some(reason) = &column.unavailable {
             return Err(format!("column \"{}\" cannot be used in a filter: {reason}", column.name));
+        }
+        if column.ty.kind == TypeKind::Composite && column.ty.dimensions == 0 {
+            return Err(format!(
+                "column \"{}\" is a composite, which cannot be used in a filter",
+                column.name
+            ));
         }
         let ty = Ty::of(&column.ty);
         let collation =

@@ -6,6 +6,7 @@ mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
+use std::ops::Range;
 
 use sqlparser::ast::{self, Ident};
 use sqlparser::dialect::PostgreSqlDialect;
@@ -54,8 +55,8 @@ pub struct Subquery {
     pub output: Vec<Node>,
     /// Each table's place among the query's tables, and its alias.
     pub from: Vec<(usize, Option<String>)>,
-    /// Those of `ON` and of `WHERE`, which for an inner join are the same thing.
-    pub conditions: Vec<Node>,
+    /// Those of `ON` and of `WHERE`. For an inner join they differ only in which of `from` they can see.
+    pub conditions: Vec<(Range<usize>, Node)>,
 }
 
 pub fn table(text: &str) -> Checked<TableName> {

@@ -51,7 +51,9 @@ impl Reader<'_> {
         for tables in from {
             self.join(tables, &mut subquery)?;
         }
-        subquery.conditions.extend(self.nodes(filter)?);
+        if let Some(filter) = filter {
+            subquery.conditions.push((0..subquery.from.len(), self.node(filter)?));
+        }
         if subquery.from.is_empty() {
             return Err("a subquery must have a FROM".into());
         }
@@ -59,12 +61,13 @@ impl Reader<'_> {
     }
 
     fn join(&mut self, tables: TableWithJoins, subquery: &mut Subquery) -> Checked<()> {
+        let first = subquery.from.len();
         subquery.from.push(self.relation(&tables.relation)?);
         for join in tables.joins {
             subquery.from.push(self.relation(&join.relation)?);
             match join.join_operator {
                 JoinOperator::Join(JoinConstraint::On(on)) | JoinOperator::Inner(JoinConstraint::On(on)) => {
-                    subquery.conditions.push(self.node(on)?);
+                    subquery.conditions.push((first..subquery.from.len(), self.node(on)?));
                 }
                 _ => return Err("the only join that is supported is [INNER] JOIN … ON".into()),
             }

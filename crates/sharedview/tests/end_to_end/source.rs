@@ -103,3 +103,33 @@ async fn a_row_that_makes_a_filter_fail_ends_that_subscription_and_no_other() ->
     scene.commit_for_all(TOUCH).await?;
     scene.judge().await.map(drop)
 }
+
+/// To Postgres a composite `IS NULL` if all its fields are, and `IS NOT NULL` if none is.
+#[tokio::test]
+async fn a_composite_can_be_synced_but_not_filtered_on() -> Result<()> {
+    let schema = "CREATE TYPE pair AS (x int, y int); CREATE DOMAIN span AS pair;
+        CREATE TABLE t (id int PRIMARY KEY, pair pair, span span, pairs pair[]);
+        INSERT INTO t VALUES (1, '(1,)', '(,)', '{\"(,)\"}'), (2, NULL, NULL, NULL)";
+    let scene = Scene::start(schema).await?;
+    for filter in ["pair IS NOT NULL", "span IS NULL"] {
+        let response = scene.ask("GET", &Query::new("t", filter), &[("offset", "-1")]).await?;
+        let (status, body) = (response.status(), response.text().await?);
+        assert!(status == 400 && body.contains("composite"), "{status}: {body}");
+    }
+    let response = scene.ask("GET", &Query::new("t", "pairs IS NOT NULL"), &[("offset", "-1")]).await?;
+    let body = response.text().await?;
+    assert!(body.contains("(1,)") && body.matches("insert").count() == 1, "{body}");
+    Ok(())
+}
+
+/// `user_id` is the outer row's, since `m` comes later.
+#[tokio::test]
+async fn the_condition_of_a_join_sees_only_the_tables_so_far() -> Result<()> {
+    let mut scene = Scene::start(&format!("{TEAMS}, (1, 9)")).await?;
+    let filter = "EXISTS (SELECT 1 FROM team_projects p
+        JOIN tasks t ON t.project_id = p.project_id AND p.team_id = user_id
+        JOIN team_members m ON m.team_id = p.team_id)";
+    scene.follow(&Query::new("team_members", filter)).await?;
+    scene.commit_for_all("UPDATE team_members SET role = 'owner'").await?;
+    scene.judge().await.map(drop)
+}
