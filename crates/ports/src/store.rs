@@ -55,12 +55,6 @@ pub struct Read {
 }
 
 impl Read {
-    /// The first page, for a reader in the epoch's first life that has heard no further than what it wants.
-    pub fn new(epoch: Epoch, groups: Vec<Group>, want: Want, limit_bytes: usize, priority: Priority) -> Read {
-        let (_, heard) = want.span();
-        Read { epoch, life: Life::default(), groups, want, heard, after: None, limit_bytes, priority }
-    }
-
     /// Whether all that the reader has heard and wants is part of this history.
     pub fn is_within(&self, lineage: &Lineage) -> bool {
         lineage.includes(self.life, self.heard.max(self.want.span().1))

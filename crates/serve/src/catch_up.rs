@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use sv_log::{Group, Position, Xid};
-use sv_ports::{Cursor, Item, Page, Priority, Read, StoreError, Want};
+use sv_ports::{Cursor, Item, Page, Priority, StoreError, Want};
 use sv_views::{Cover, Reach, Reader, Set, Touch};
 
 use crate::held::{Held, Stop, persist};
@@ -221,7 +221,6 @@ impl CatchUp<'_> {
 
     async fn read(&self, groups: &Reach, want: Want, after: Option<Cursor>) -> Result<Page, StoreError> {
         let Subscription { node, shared } = self.subscription;
-        let (epoch, limit_bytes) = (shared.identity.epoch, node.config.page_bytes);
-        node.read(Read { after, ..Read::new(epoch, groups.to_vec(), want, limit_bytes, self.priority) }).await
+        node.read(shared.identity.epoch, groups, want, after, self.priority).await
     }
 }

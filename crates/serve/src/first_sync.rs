@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use sv_log::{Key, Position, Row};
-use sv_ports::{Cursor, Item, Priority, Read, Want};
+use sv_ports::{Cursor, Item, Priority, Want};
 use sv_views::Reader;
 
 use crate::held::{Stop, persist};
@@ -38,10 +38,8 @@ impl Subscription {
             let start =
                 after.as_ref().map_or(0, |cursor| reach.partition_point(|group| *group < cursor.group));
             let end = reach.len().min(start + WINDOW);
-            let (epoch, groups) = (self.shared.identity.epoch, reach[start..end].to_vec());
-            let read =
-                Read::new(epoch, groups, Want::Rows { at }, node.config.page_bytes, Priority::FirstSync);
-            let page = node.read(Read { after, ..read }).await?;
+            let (epoch, groups) = (self.shared.identity.epoch, &reach[start..end]);
+            let page = node.read(epoch, groups, Want::Rows { at }, after, Priority::FirstSync).await?;
             let take = |reader: Reader<'_>, item: &Item| {
                 let group = start + item.group as usize;
                 if let Some(row) = &item.new

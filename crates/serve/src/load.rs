@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use sv_log::{Epoch, Group, Position};
-use sv_ports::{Item, Priority, Read, Want};
+use sv_ports::{Item, Priority, Want};
 use sv_views::{Missing, ViewId};
 
 use crate::Refusal;
@@ -155,12 +155,12 @@ impl Load {
         mut take: impl FnMut(&mut dyn Iterator<Item = (&Item, ViewId)>) -> Result<(), Stop>,
     ) -> Result<(), Stop> {
         let views: Vec<_> = self.views.values().collect();
-        let groups = self.views.keys().cloned().collect();
+        let groups: Vec<_> = self.views.keys().cloned().collect();
         // Rows are urgent, since a view holds up every subscription that reaches it, and is small beside theirs.
         let priority = if let Want::Rows { .. } = want { Priority::Move } else { self.priority };
-        let mut read = Read::new(self.epoch, groups, want, self.node.config.page_bytes, priority);
+        let mut after = None;
         loop {
-            let page = self.node.read(read.clone()).await?;
+            let page = self.node.read(self.epoch, &groups, want, after, priority).await?;
             for items in page.items.chunks(SLICE) {
                 take(
                     &mut items
@@ -169,7 +169,7 @@ impl Load {
                 )?;
             }
             let Some(more) = page.more else { return Ok(()) };
-            read.after = Some(more);
+            after = Some(more);
         }
     }
 }

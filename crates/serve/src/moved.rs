@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 
 use sv_log::{Epoch, Key, Position, Xid};
-use sv_ports::{Priority, Read, StoreError, Want};
+use sv_ports::{Priority, StoreError, Want};
 use sv_query::{EvalError, Keys, Path, Plan};
 use sv_views::{Map, PathId, PlanId, Reach, Reader, SharedPlan, SubscriptionId, Touch, Views};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -195,10 +195,9 @@ impl Moved {
         let mut taken = memory.clone().try_acquire_many_owned(0).ok()?;
         let mut rows = BTreeMap::<Key, Vec<_>>::new();
         let want = Want::Untouched { at: of.position };
-        let mut read = Read::new(epoch, of.groups.to_vec(), want, node.config.page_bytes, Priority::Move);
-        let mut bytes_read = 0;
+        let (mut after, mut bytes_read) = (None, 0);
         loop {
-            let page = match node.read(read.clone()).await {
+            let page = match node.read(epoch, &of.groups, want, after.clone(), Priority::Move).await {
                 // Giving up would turn this one read into several for each subscription, just when the
                 // store is struggling.
                 Err(StoreError::Unavailable(_)) if node.epoch() == Some(epoch) => continue,
@@ -222,7 +221,7 @@ impl Moved {
             match page.more {
                 None => return Some(Moved { of, rows, _memory: taken }),
                 Some(_) if bytes_read > node.config.buffer_bytes / 16 => return None,
-                more => read.after = more,
+                more => after = more,
             }
         }
     }

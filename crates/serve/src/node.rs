@@ -7,8 +7,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use sv_log::{Catalog, Epoch, Life, Mark, Position};
-use sv_ports::{Ingest, Log, Page, Read, SharedReading, Store, StoreError, watch};
+use sv_log::{Catalog, Epoch, Group, Life, Mark, Position};
+use sv_ports::{Cursor, Ingest, Log, Page, Priority, Read, SharedReading, Store, StoreError, Want, watch};
 use sv_query::{Digest, Params, Plan, Query, Shape};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
@@ -311,29 +311,41 @@ impl Node {
         !Arc::ptr_eq(&self.state.read().catalog, catalog)
     }
 
-    /// It ends with its epoch. The store would keep it waiting, and with it a turn that the next epoch needs.
-    pub async fn read(&self, read: Read) -> Result<Page, StoreError> {
+    /// One page. It ends with its epoch: the store would keep it waiting, and with it a turn that the next epoch needs.
+    pub async fn read(
+        &self,
+        epoch: Epoch,
+        groups: &[Group],
+        want: Want,
+        after: Option<Cursor>,
+        priority: Priority,
+    ) -> Result<Page, StoreError> {
+        let as_of_now = || {
+            // Any subscription that a migration up to here has made wrong has been ended.
+            let heard = self.progress.borrow().map_or(want.span().1, |(_, mark)| mark.frontier());
+            let life = self.state.read().catalog.lineage.current();
+            let (groups, after, limit_bytes) = (groups.to_vec(), after.clone(), self.config.page_bytes);
+            Read { epoch, life, groups, want, heard, after, limit_bytes, priority }
+        };
         let left = self.left_epoch.notified();
-        if self.epoch() == Some(read.epoch) {
+        if self.epoch() == Some(epoch) {
             tokio::select! {
                 biased;
                 () = left => {}
-                outcome = self.read_with_retries(read) => return outcome,
+                outcome = self.read_with_retries(as_of_now) => return outcome,
             }
         }
         Err(StoreError::Unavailable("this node has left that epoch".into()))
     }
 
-    async fn read_with_retries(&self, mut read: Read) -> Result<Page, StoreError> {
-        if read.groups.is_empty() {
-            return Ok(Page::default());
-        }
+    async fn read_with_retries(&self, as_of_now: impl Fn() -> Read) -> Result<Page, StoreError> {
         let (give_up, mut pause) = (Instant::now() + STORE_RETRIES, Duration::from_millis(20));
         loop {
-            // Any subscription that a migration up to here has made wrong has been ended.
-            read.heard = self.progress.borrow().map_or(read.heard, |(_, mark)| mark.frontier());
-            read.life = self.state.read().catalog.lineage.current();
-            match self.store.read(read.clone()).await {
+            let read = as_of_now();
+            if read.groups.is_empty() {
+                return Ok(Page::default());
+            }
+            match self.store.read(read).await {
                 Err(StoreError::Unavailable(_)) if Instant::now() < give_up => sleep(pause).await,
                 outcome => return outcome,
             }

@@ -130,9 +130,16 @@ struct Start {
 }
 
 async fn load(store: Arc<dyn Store>, copies: Arc<Mutex<Copies>>, group: Group, start: Start) {
-    let want = Want::Rows { at: start.at };
-    let mut read = Read::new(start.epoch, vec![group.clone()], want, LOAD_PAGE_BYTES, Priority::FirstSync);
-    read.life = start.life;
+    let mut read = Read {
+        epoch: start.epoch,
+        life: start.life,
+        groups: vec![group.clone()],
+        want: Want::Rows { at: start.at },
+        heard: start.at,
+        after: None,
+        limit_bytes: LOAD_PAGE_BYTES,
+        priority: Priority::FirstSync,
+    };
     loop {
         let page = store.read(read.clone()).await.ok();
         read.after = page.as_ref().and_then(|page| page.more.clone());

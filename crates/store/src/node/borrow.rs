@@ -85,9 +85,16 @@ async fn copy(
     let at = session.replica.coverage().mark.position;
     session.reach(Mark::whole(at), session.context.config.position_timeout).await?;
     let mut intake = session.replica.begin_intake(flight.arrangement, groups.clone())?;
-    let (epoch, limit_bytes) = (session.replica.epoch, session.context.config.chunk_bytes);
-    let mut read = Read::new(epoch, groups, Want::Rows { at }, limit_bytes, Priority::FirstSync);
-    read.life = session.replica.life();
+    let mut read = Read {
+        epoch: session.replica.epoch,
+        life: session.replica.life(),
+        groups,
+        want: Want::Rows { at },
+        heard: at,
+        after: None,
+        limit_bytes: session.context.config.chunk_bytes,
+        priority: Priority::FirstSync,
+    };
     loop {
         let page: Page = ask(session, node, flight.lane, Request::Read(read.clone())).await?;
         intake =
