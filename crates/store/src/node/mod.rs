@@ -13,7 +13,6 @@ mod session;
 mod supervise;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -117,10 +116,7 @@ impl StoreCopy for StoreNode {
             kept: self.supervisor.context.shards.get().unwrap_or_default(),
             ..Default::default()
         };
-        let Some(session) = self.supervisor.current.get() else { return closed() };
-        let status = session.status();
-        let complete = if session.caught_up.load(Relaxed) { status.complete } else { ShardSet::default() };
-        CopyStatus { complete, ..status }
+        self.supervisor.current.get().map_or_else(closed, |session| session.status())
     }
 
     async fn read_held(&self, read: Read) -> Result<Page, StoreError> {

@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -166,7 +166,17 @@ impl Session {
     }
 
     pub fn status(&self) -> CopyStatus {
-        CopyStatus { silent: self.progress.silence() > SILENCE, ..self.replica.status() }
+        let (coverage, (held_groups, held_bytes)) = (self.replica.coverage(), self.replica.held());
+        let caught_up = self.caught_up.load(Relaxed);
+        CopyStatus {
+            frontier: Some((self.replica.epoch, coverage.mark.frontier())),
+            silent: self.progress.silence() > SILENCE,
+            kept: coverage.shards(|_| true),
+            complete: coverage.shards(|range| range.complete && caught_up),
+            held_groups,
+            held_bytes,
+            history_bytes: self.replica.history_bytes(),
+        }
     }
 
     pub async fn reach(&self, mark: Mark, patience: Duration) -> Result<(), StoreError> {

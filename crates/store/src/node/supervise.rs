@@ -141,7 +141,7 @@ impl Supervisor {
             never = sweep(&session) => match never {},
         };
         // Until the cluster says otherwise, a new epoch's history is kept for the same shards as the last's.
-        let kept = session.replica.status().kept;
+        let kept = session.status().kept;
         self.context.shards.send_modify(|shards| _ = shards.get_or_insert(kept));
         self.current.send_replace(None);
         if let Ending::Stopped = ending {
@@ -181,11 +181,11 @@ async fn save(session: &Arc<Session>) -> Infallible {
         let elapsed = last.elapsed();
         last += elapsed;
         let _ = session.work(move |replica| replica.save(elapsed)).await;
-        let status = session.replica.status();
+        let (status, copying) =
+            (session.status(), session.replica.coverage().shards(|range| !range.complete));
         metrics::gauge!("sharedview_store_position").set(status.frontier.map_or(0, |(_, at)| at.0) as f64);
         metrics::gauge!("sharedview_store_shards").set(status.kept.len() as f64);
-        metrics::gauge!("sharedview_store_shards_copying")
-            .set((status.kept.len() - status.complete.len()) as f64);
+        metrics::gauge!("sharedview_store_shards_copying").set(copying.len() as f64);
         metrics::gauge!("sharedview_store_held_groups").set(status.held_groups as f64);
         metrics::gauge!("sharedview_store_held_bytes").set(status.held_bytes as f64);
         metrics::gauge!("sharedview_store_history_bytes").set(status.history_bytes as f64);

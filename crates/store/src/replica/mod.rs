@@ -21,7 +21,7 @@ use parking_lot::{Mutex, RwLock};
 pub use read::Answer;
 use serde::{Deserialize, Serialize};
 use sv_log::{Catalog, Epoch, Group, Life, Mark, Position};
-use sv_ports::{CopyStatus, Place, Shard, ShardSet, StoreError};
+use sv_ports::{Place, Shard, ShardSet, StoreError};
 pub use transfer::{Inventory, Wanted};
 
 use crate::Config;
@@ -168,18 +168,13 @@ impl Replica {
         });
     }
 
-    pub fn status(&self) -> CopyStatus {
-        let (coverage, held) = (self.coverage(), self.held.read());
-        let complete = coverage.ranges.iter().flatten().filter(|range| range.complete);
-        CopyStatus {
-            silent: false,
-            frontier: Some((self.epoch, coverage.mark.frontier())),
-            kept: coverage.shards(|_| true),
-            complete: coverage.shards(|range| range.complete),
-            since: complete.map(|range| range.since).fold(self.history.floor(), Position::max),
-            held_groups: held.count() as u64,
-            held_bytes: held.bytes(),
-            history_bytes: self.history.bytes(),
-        }
+    /// How many groups are held, and their bytes.
+    pub fn held(&self) -> (u64, u64) {
+        let held = self.held.read();
+        (held.count() as u64, held.bytes())
+    }
+
+    pub fn history_bytes(&self) -> u64 {
+        self.history.bytes()
     }
 }
