@@ -109,7 +109,6 @@ pub struct CopyStatus {
     pub kept: ShardSet,
     /// Those of them that have nothing left to copy from a peer. None has, until the node has caught up with its peers.
     pub complete: ShardSet,
-
     pub held_groups: u64,
     pub held_bytes: u64,
     pub history_bytes: u64,

@@ -1,4 +1,4 @@
--- `setup::Server`: what can be learnt before anything of ours exists. $1 is the slot's name, or empty.
+-- `setup::Server`: what can be learnt before anything of ours exists.
 SELECT json_build_object(
   'version', current_setting('server_version_num')::int,
   'role', quote_ident(current_user),
@@ -29,5 +29,6 @@ SELECT json_build_object(
       'is_lost', coalesce(wal_status = 'lost' OR to_jsonb(s) ->> 'invalidation_reason' IS NOT NULL, false),
       'retained_bytes', CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_lsn() - restart_lsn END)
     FROM pg_replication_slots s WHERE slot_name = wanted))
-FROM pg_roles me, pg_database db, coalesce(nullif($1, ''), '@name@_' || db.oid) wanted
+-- All of a server's databases share slot names.
+FROM pg_roles me, pg_database db, concat('@name@_', db.oid) wanted
 WHERE me.rolname = current_user AND db.datname = current_database()

@@ -11,8 +11,6 @@ pub struct Config {
     /// Names the schema, publication and triggers, so that several engines can share one database.
     /// It is prefixed with `sharedview_` unless it already starts with `sharedview`.
     pub name: String,
-    /// By default the name and the database's oid, because all of a server's databases share slot names.
-    pub slot: Option<String>,
     /// The size of the pool.
     pub read_connections: usize,
     /// How many of those are kept for moves.
@@ -28,7 +26,6 @@ impl Config {
         Config {
             url: url.into(),
             name: "sharedview".into(),
-            slot: None,
             read_connections: 8,
             move_connections: 3,
             scan_connections: 2,
@@ -39,11 +36,9 @@ impl Config {
     pub(crate) fn validate(&self) -> Result<Target> {
         let prefix = if self.name.starts_with("sharedview") { "" } else { "sharedview_" };
         let name = format!("{prefix}{}", self.name);
-        for name in self.slot.iter().chain([&name]) {
-            let plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
-            if !plain || !(1..=48).contains(&name.len()) {
-                return Err(Error::Refused(format!("the name {name:?} must be 1 to 48 of a-z, 0-9 and _")));
-            }
+        let plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
+        if !plain || !(1..=48).contains(&name.len()) {
+            return Err(Error::Refused(format!("the name {name:?} must be 1 to 48 of a-z, 0-9 and _")));
         }
         if self.scan_connections == 0 || self.move_connections >= self.read_connections {
             return Err(Error::Refused(
@@ -51,12 +46,7 @@ impl Config {
                     .into(),
             ));
         }
-        Ok(Target {
-            address: Address::parse(&self.url)?,
-            name,
-            slot: self.slot.clone(),
-            batch_interval: self.batch_interval,
-        })
+        Ok(Target { address: Address::parse(&self.url)?, name, batch_interval: self.batch_interval })
     }
 }
 
@@ -64,7 +54,6 @@ impl Config {
 pub struct Target {
     pub address: Address,
     pub name: String,
-    pub slot: Option<String>,
     pub batch_interval: Duration,
 }
 

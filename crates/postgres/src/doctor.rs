@@ -108,7 +108,7 @@ fn examine_slot(server: &Server, findings: &mut Findings) {
         ),
         Some(slot) if !slot.is_ours => findings.error(
             format!("the slot {name} belongs to another database or program"),
-            "-- give the engine another name for its slot",
+            "-- give the engine another --name",
         ),
         Some(slot) if slot.is_lost => findings.warning(
             format!("the slot {name} was invalidated"),

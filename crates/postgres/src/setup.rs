@@ -87,8 +87,7 @@ impl Installation {
 
 impl Server {
     pub async fn inspect(connection: &mut Connection, target: &Target) -> Result<Server> {
-        let slot = target.slot.as_deref().unwrap_or_default();
-        connection.json(&target.sql(include_str!("../sql/server.sql")), &[slot]).await
+        connection.json(&target.sql(include_str!("../sql/server.sql")), &[]).await
     }
 
     pub async fn installation(

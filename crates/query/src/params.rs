@@ -2,8 +2,6 @@
 
 use sv_log::{Cell, Key};
 
-use crate::Digest;
-
 /// One subscription's constants. It is small, since there is one for each.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Params {
@@ -27,12 +25,6 @@ impl Params {
             [first, rest @ ..] if first.has_null() => rest,
             all => all,
         }
-    }
-
-    /// Equal for equal constants, however they were written, and the same in every build.
-    pub fn digest(&self) -> Digest {
-        let encoded = self.constants.iter().map(|keys| keys.iter().map(Key::encoded).collect());
-        crate::digest(&encoded.collect::<Vec<Vec<_>>>())
     }
 
     /// About how much memory it takes.

@@ -101,8 +101,8 @@ fn constants_are_not_part_of_a_plan() {
         ["label_id = $1", "7 = label_id", "label_id = ANY('{1,2}')", "label_id = 1 OR label_id = 3", &long];
     let plans = filters.map(|filter| plan(&kestrel(), filter));
     assert!(plans.iter().all(|(plan, _)| plan.digest == plans[0].0.digest));
-    assert_eq!(plans[0].1.digest(), plans[1].1.digest());
-    assert_ne!(plans[0].1.digest(), plans[2].1.digest());
+    assert_eq!(plans[0].1, plans[1].1);
+    assert_ne!(plans[0].1, plans[2].1);
     assert_ne!(plans[0].0.digest, plan(&kestrel(), "label_id <> 7").0.digest);
     assert!(plan(&kestrel(), &format!("assignee_id = $1 AND {VISIBLE}")).1.bytes() <= 100);
 }
@@ -137,12 +137,12 @@ fn only_a_migration_of_what_a_query_uses_disturbs_it() {
 #[test]
 fn digests_are_the_same_in_every_build() {
     let filter = format!("lower(title) LIKE 'a%' AND id + 1 > $2 AND title IS NOT NULL AND {VISIBLE}");
-    let (plan, params) = plan(&kestrel(), &filter);
+    let (plan, _) = plan(&kestrel(), &filter);
     let hash = Query::parse(&shape("tasks", &filter, &["7", "8"])).unwrap().hash();
-    let digests = [plan.digest, params.digest(), plan.selects[1].paths[0].view].map(u128::from_be_bytes);
+    let digests = [plan.digest, plan.selects[1].paths[0].view].map(u128::from_be_bytes);
     assert_eq!(
         format!("{hash:x} {digests:x?}"),
-        "6ca10f2e41cbdc3e [b695272f2a8f9e37888a53e112f5a527, 6c0b433714858c7a1509cbb1bcb6a455, 78f63ae4907fd079ad548938923775cd]"
+        "6ca10f2e41cbdc3e [b695272f2a8f9e37888a53e112f5a527, 78f63ae4907fd079ad548938923775cd]"
     );
 }
 
