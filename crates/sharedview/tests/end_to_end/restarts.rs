@@ -1,6 +1,6 @@
 //! The engine or the source dies, or comes back with less than it had.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -19,6 +19,38 @@ fn copy(from: &Path, to: &Path) -> Result<()> {
     let _ = std::fs::remove_dir_all(to);
     ensure!(Command::new("cp").arg("-pR").arg(from).arg(to).status()?.success());
     Ok(())
+}
+
+/// Folders as they were at one moment.
+struct Backup(Vec<(PathBuf, Scratch)>);
+
+impl Backup {
+    fn of(folders: &[&Path]) -> Result<Backup> {
+        let save = |folder: &&Path| {
+            let saved = Scratch::new("backup")?;
+            copy(folder, &saved.join("data")).map(|()| (folder.to_path_buf(), saved))
+        };
+        folders.iter().map(save).collect::<Result<_>>().map(Backup)
+    }
+
+    fn restore(&self) -> Result<()> {
+        self.0.iter().try_for_each(|(folder, saved)| copy(&saved.join("data"), folder))
+    }
+
+    /// Kills everything, and restores a database whose log then grows past the positions that clients saw.
+    async fn fork_history(&self, scene: &mut Scene) -> Result<()> {
+        scene.finish_history().await?;
+        scene.engine.kill();
+        scene.postgres.crash();
+        self.restore()?;
+        scene.postgres.restart().await?;
+        scene.commit("SELECT pg_drop_replication_slot('checker')").await?;
+        scene.begin_history().await?;
+        scene
+            .commit("INSERT INTO tasks SELECT n, 6, 'filler' FROM generate_series(100, 5000) n")
+            .await
+            .map(drop)
+    }
 }
 
 /// Two clients that follow all along, and one that synced at the start and comes back at the end.
@@ -93,15 +125,15 @@ async fn an_emptied_data_directory_refuses_old_offsets() -> Result<()> {
 
 #[tokio::test]
 async fn an_old_data_directory_does_not_pass_missing_history_off_as_no_changes() -> Result<()> {
-    let (mut scene, backup, from) = (scene(EngineOptions::default()).await?, Scratch::new("backup")?, now());
+    let (mut scene, from) = (scene(EngineOptions::default()).await?, now());
     scene.engine.kill();
-    copy(&scene.engine.data_dir(), &backup.join("data"))?;
+    let backup = Backup::of(&[&scene.engine.data_dir()])?;
     scene.engine.restart().await?;
     scene.commit_for_all(JOIN).await?;
     // Time for the slot to be acknowledged past it.
     sleep(Duration::from_secs(3)).await;
     scene.engine.kill();
-    copy(&backup.join("data"), &scene.engine.data_dir())?;
+    backup.restore()?;
     scene.engine.restart().await?;
     scene.commit_for_all(TOUCH).await?;
     scene.excuse(from, Refetches::All);
@@ -152,19 +184,12 @@ async fn a_dropped_slot_starts_a_new_epoch() -> Result<()> {
 /// The restored database has the same system id, timeline and slot, and writes past the old positions.
 #[tokio::test]
 async fn a_restored_database_is_not_mistaken_for_the_one_that_clients_saw() -> Result<()> {
-    let (mut scene, backup, from) = (scene(EngineOptions::default()).await?, Scratch::new("backup")?, now());
+    let (mut scene, from) = (scene(EngineOptions::default()).await?, now());
     scene.postgres.stop().await;
-    copy(scene.postgres.data_dir(), &backup.join("data"))?;
+    let backup = Backup::of(&[scene.postgres.data_dir()])?;
     scene.postgres.restart().await?;
     scene.commit_for_all(JOIN).await?;
-    scene.finish_history().await?;
-    scene.engine.kill();
-    scene.postgres.crash();
-    copy(&backup.join("data"), scene.postgres.data_dir())?;
-    scene.postgres.restart().await?;
-    scene.commit("SELECT pg_drop_replication_slot('checker')").await?;
-    scene.begin_history().await?;
-    scene.commit("INSERT INTO tasks SELECT n, 6, 'filler' FROM generate_series(100, 5000) n").await?;
+    backup.fork_history(&mut scene).await?;
     scene.engine.restart().await?;
     scene.commit_for_all(TOUCH).await?;
     scene.excuse(from, Refetches::All);
@@ -182,26 +207,18 @@ async fn refetch_reason(scene: &Scene, (handle, offset): &(String, String)) -> R
 /// away since before that moment has lost nothing.
 #[tokio::test]
 async fn clients_refetch_what_a_restore_of_both_the_database_and_the_engine_undid() -> Result<()> {
-    let (mut scene, backup, from) = (Scene::start(TEAMS).await?, Scratch::new("backup")?, now());
+    let (mut scene, from) = (Scene::start(TEAMS).await?, now());
     scene.follow(&visible_to(1)).await?;
     // Outside the record, since the checker judges a stream by one history.
     let (handle, offset) = scene.place(&visible_to(1)).await?;
-    let disks = [(scene.postgres.data_dir().to_owned(), "source"), (scene.engine.data_dir(), "engine")];
     scene.engine.kill();
     scene.postgres.stop().await;
-    disks.iter().try_for_each(|(disk, name)| copy(disk, &backup.join(name)))?;
+    let backup = Backup::of(&[scene.postgres.data_dir(), &scene.engine.data_dir()])?;
     scene.postgres.restart().await?;
     scene.engine.restart().await?;
     scene.commit_for_all(JOIN).await?;
     let undone = scene.place(&visible_to(1)).await?;
-    scene.finish_history().await?;
-    scene.engine.kill();
-    scene.postgres.crash();
-    disks.iter().try_for_each(|(disk, name)| copy(&backup.join(name), disk))?;
-    scene.postgres.restart().await?;
-    scene.commit("SELECT pg_drop_replication_slot('checker')").await?;
-    scene.begin_history().await?;
-    scene.commit("INSERT INTO tasks SELECT n, 6, 'filler' FROM generate_series(100, 5000) n").await?;
+    backup.fork_history(&mut scene).await?;
     // The engine never meets the life that reused the positions.
     scene.postgres.crash();
     scene.postgres.restart().await?;
@@ -220,18 +237,16 @@ async fn clients_refetch_what_a_restore_of_both_the_database_and_the_engine_undi
 /// had broadcast, and the slot was not acknowledged.
 #[tokio::test]
 async fn clients_that_are_ahead_of_the_saved_log_resume_if_the_database_lost_nothing() -> Result<()> {
-    let (mut scene, backup, from) = (scene(EngineOptions::default()).await?, Scratch::new("backup")?, now());
-    let disks =
-        [(scene.postgres.data_dir().join("pg_replslot"), "slots"), (scene.engine.data_dir(), "engine")];
+    let (mut scene, from) = (scene(EngineOptions::default()).await?, now());
     scene.engine.kill();
     scene.postgres.crash();
-    disks.iter().try_for_each(|(disk, name)| copy(disk, &backup.join(name)))?;
+    let backup = Backup::of(&[&scene.postgres.data_dir().join("pg_replslot"), &scene.engine.data_dir()])?;
     scene.postgres.restart().await?;
     scene.engine.restart().await?;
     scene.commit_for_all(JOIN).await?;
     scene.engine.kill();
     scene.postgres.crash();
-    disks.iter().try_for_each(|(disk, name)| copy(&backup.join(name), disk))?;
+    backup.restore()?;
     scene.postgres.restart().await?;
     scene.engine.restart().await?;
     scene.commit_for_all(TOUCH).await?;
