@@ -1,11 +1,10 @@
-//! The engine's processes: one, or a cluster, started through the flags that every build has.
+//! The engine's processes: one, or a cluster.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures::future::join_all;
 use sv_testbed::{Engine, Nats, engine_binary, eventually, free_port};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -39,21 +38,15 @@ impl Deployment {
         }
         let wanted = &options.engine;
         let binary = wanted.engine.clone().map_or_else(engine_binary, Ok)?;
-        let help = Command::new(&binary).args(["serve", "--help"]).output().context("running the engine")?;
-        let has_cluster = String::from_utf8_lossy(&help.stdout).contains("--nats");
         let needs_cluster =
             sockets > MOST_SOCKETS || database_urls.is_empty() || !options.faults().is_empty();
-        ensure!(
-            has_cluster || !needs_cluster,
-            "this build has no cluster, so it takes {MOST_SOCKETS} clients at most"
-        );
         let base = sv_testbed::EngineOptions {
             binary: Some(binary),
             arguments: wanted.engine_argument.clone(),
             ..Default::default()
         };
         let mut deployment = Deployment::default();
-        if has_cluster && (needs_cluster || wanted.serve_nodes.is_some()) {
+        if needs_cluster || wanted.serve_nodes.is_some() {
             let nats = Nats::start(wanted.nats_servers).await?;
             let node = |role: &str, options: sv_testbed::EngineOptions| {
                 let peer = format!("127.0.0.1:{}", free_port()?);
