@@ -31,7 +31,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Fan-out](fan-out.md): a live response is written on the bare socket, so that an idle client keeps none of hyper's buffers.
 - [CPU for a write and a node](cpu.md): a batch is routed an index at a time, and wakes one thread unless it has deliveries.
 - [Storms on the wire](storms.md): a large transaction is gzipped once for all its clients, with no compressor for each connection.
-- [The real clients](clients.md): what four libraries needed, and how a first sync confirms a write.
+- [The real clients](clients.md): what four libraries needed, how a first sync confirms a write, and Electric's own test suites.
 
 ## The cluster
 
@@ -52,5 +52,6 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 ## Speed
 
 - [The baseline](baseline.md): the first commit that did the whole job, against which later ones are measured.
+- [Beside Zero](peer.md): huge pages were 45% of our memory, and the first load flattered us.
 - [Late seconds](late-seconds.md): the latency gate was missed for a TCP window that never closed and for too many threads, and not for the disk.
 - [The fleet](fleet.md): on 52 machines the limit was packets, not cores or the log. Later, 15 were all that could be had.

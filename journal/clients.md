@@ -42,6 +42,35 @@ With `proxy_cache_lock`, 185 to 264 of about 3,400 requests from 30 clients reac
 the one `TRUNCATE`. The price is time: the first passing runs took 22 s behind nginx and 13 s behind HAProxy, though only the former had the 30 clients. nginx
 wakes a waiting request on a 500 ms timer, not when the answer comes.
 
+## Electric's own tests
+
+These are the suites in Electric's repository that talk to a server, at commit `dc07a1e6c` (client 1.5.26), unmodified. They ran against one
+process on Postgres 18, with `--insecure --allow-shape-deletion --page-bytes 8000 --cache-max-age 1s`, and nginx 1.22 as the cache. They are not
+part of this repository or of `make test`. The figures are from two full runs on a busy machine, and both are given where they differ.
+
+| suite | tests | passed |
+|---|--:|--:|
+| `client.test.ts` | 113 | 70, 66 |
+| `integration.test.ts` | 35 | 25, 24 |
+| `cache.test.ts` | 6 | 3, 4 |
+| `react-hooks` (`useShape`) | 14 | 14 |
+| `experimental` (`MultiShapeStream`) | 18 | 17 |
+
+Every failure in either run has one of these causes:
+
+| tests | cause |
+|--:|---|
+| 39 | They ask for a subset snapshot. |
+| 6 | Their shared code waits for a change by opening a new stream and counting the history that it replays. They pass when the commits happen to share a batch, and all did with `--batch-interval 400ms`. |
+| 6 | They expect a first sync to take two requests, or ask for the offset `0_0`. |
+| 3 | They expect Electric's cache lifetimes. |
+| 2 | They expect Postgres's wording for a syntax error. |
+| 2 | They expect an array of a domain to stay strings. |
+| 2 | They wait 500 ms for a retry that the client delays by up to 1 s. |
+| 1 | It expects a 35 KB transaction to be split. |
+| 1 | It expects rows in the order of their insertion. |
+| 1 | It starts listening after its insert, and can miss the delivery. It passes when it listens first. |
+
 ## Measuring delivery
 
 An event does not carry its commit time, and adding it would cost 8 bytes on every candidate and touch. A serve node instead keeps one commit time

@@ -90,3 +90,13 @@ to plan in a debug build on the busy machine. It is now refused, but only after 
 Of eight bugs planted by hand (in NULL rules, float promotion, paths, keys, precedence and the scale of a division), the
 short round caught seven. The scale survived, since random filters seldom look at a twentieth digit, so there is now a
 sweep that does, and it catches it. The sweep of letters was also run once with glibc 2.36's `en_US.UTF-8`.
+
+## What reading found
+
+Three wrong answers survived every round. Each now has an end-to-end test, which failed first:
+
+- `IS NULL` was allowed on any type, but Postgres looks at a composite's fields. It is now refused there.
+- The condition of a `JOIN` resolved names against tables that were joined after it.
+- A new column can capture a name that a subquery had left unqualified. Queries that share a plan may differ in that, and only the first of them was asked.
+
+Encodings were another blind spot: `length` and `_` differ under `SQL_ASCII`, and order under `WIN1252`. That is only warned of.
