@@ -16,6 +16,8 @@ use crate::state::State;
 
 /// Rows are loaded this many at a time, since the follower may be waiting for the lock.
 const SLICE: usize = 256;
+/// Smaller pages double up to this. A load keeps no progress for a client that moves on, so it must be quick.
+const GROWN_PAGE_BYTES: usize = 64 << 10;
 
 pub(crate) type Loading = Shared<BoxFuture<'static, Result<(), Stop>>>;
 
@@ -158,9 +160,9 @@ impl Load {
         let groups: Vec<_> = self.views.keys().cloned().collect();
         // Rows are urgent, since a view holds up every subscription that reaches it, and is small beside theirs.
         let priority = if let Want::Rows { .. } = want { Priority::Move } else { self.priority };
-        let mut after = None;
+        let (mut after, mut bytes) = (None, self.node.config.page_bytes);
         loop {
-            let page = self.node.read(self.epoch, &groups, want, after, priority).await?;
+            let page = self.node.read_up_to(bytes, self.epoch, &groups, want, after, priority).await?;
             for items in page.items.chunks(SLICE) {
                 take(
                     &mut items
@@ -169,7 +171,7 @@ impl Load {
                 )?;
             }
             let Some(more) = page.more else { return Ok(()) };
-            after = Some(more);
+            (after, bytes) = (Some(more), bytes.max(GROWN_PAGE_BYTES.min(2 * bytes)));
         }
     }
 }

@@ -311,9 +311,22 @@ impl Node {
         !Arc::ptr_eq(&self.state.read().catalog, catalog)
     }
 
-    /// One page. It ends with its epoch: the store would keep it waiting, and with it a turn that the next epoch needs.
-    pub async fn read(
+    /// A page of the usual size.
+    pub fn read(
         &self,
+        epoch: Epoch,
+        groups: &[Group],
+        want: Want,
+        after: Option<Cursor>,
+        priority: Priority,
+    ) -> impl Future<Output = Result<Page, StoreError>> {
+        self.read_up_to(self.config.page_bytes, epoch, groups, want, after, priority)
+    }
+
+    /// One page. It ends with its epoch: the store would keep it waiting, and with it a turn that the next epoch needs.
+    pub async fn read_up_to(
+        &self,
+        limit_bytes: usize,
         epoch: Epoch,
         groups: &[Group],
         want: Want,
@@ -324,7 +337,7 @@ impl Node {
             // Any subscription that a migration up to here has made wrong has been ended.
             let heard = self.progress.borrow().map_or(want.span().1, |(_, mark)| mark.frontier());
             let life = self.state.read().catalog.lineage.current();
-            let (groups, after, limit_bytes) = (groups.to_vec(), after.clone(), self.config.page_bytes);
+            let (groups, after) = (groups.to_vec(), after.clone());
             Read { epoch, life, groups, want, heard, after, limit_bytes, priority }
         };
         let left = self.left_epoch.notified();

@@ -167,6 +167,17 @@ async fn clients_share_a_catch_up_of_many_pages() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn small_pages_do_not_make_a_view_slow_to_load() {
+    let world = kestrel();
+    world.commit([put(MEMBERS, 0, 1, 0)]);
+    world.commit((0..1000).map(|project| put(TEAM_PROJECTS, project, 1, project)));
+    let serve = world.serve(Config { page_bytes: 32, ..Config::default() }).await;
+    live(&serve, &format!("assignee = 0 AND {}", visible_to(0))).await;
+    let reads = world.0.lock().reads;
+    assert!(reads < 20, "{reads}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_alone_is_cut_off_lets_go_at_once_of_those_who_wait_for_its_peers() {
     let world = kestrel();
     let left_at = world.commit([]);
