@@ -38,18 +38,19 @@ struct Plan {
 pub async fn run(session: &Arc<Session>) -> Infallible {
     // The saved log has nothing that leads up to here.
     let mut log_start = Position::default();
+    let mut has_failed = false;
     loop {
         let coverage = session.replica.coverage();
         if coverage.shards(|range| !range.complete).is_empty() {
             session.shards_changed.notified().await;
             continue;
         }
-        match advance(session, coverage, &mut log_start).await {
-            Ok(true) => continue,
-            Ok(false) => {}
-            Err(error) => {
-                tracing::warn!(%error, "copying shards failed, and will be tried again")
-            }
+        let outcome = advance(session, coverage, &mut log_start).await;
+        // One failure is usual, since the saved log is a moment behind the broadcasts.
+        match (std::mem::replace(&mut has_failed, outcome.is_err()), outcome) {
+            (_, Ok(true)) => continue,
+            (true, Err(error)) => tracing::warn!(%error, "copying shards failed, and will be tried again"),
+            _ => {}
         }
         let _ = timeout(RETRY_DELAY, session.shards_changed.notified()).await;
     }

@@ -19,7 +19,6 @@ pub async fn salvage(
     shards: ShardSet,
     through: Position,
 ) -> Result<bool, StoreError> {
-    tracing::info!(shards = shards.len(), before = %through, "reading history from the saved log");
     let mut reached = Mark::whole(through);
     // Part of a transaction is of no use.
     while reached.position == through {
@@ -32,6 +31,7 @@ pub async fn salvage(
         }
     };
     session.update_ranges(shards, extend).await;
+    tracing::info!(shards = shards.len(), since = %reached.position, "took history from the saved log");
     Ok(true)
 }
 
