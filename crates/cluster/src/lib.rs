@@ -79,11 +79,14 @@ impl Peers for Cluster {
     }
 
     async fn ask(&self, node: NodeId, urgent: bool, request: Bytes) -> Result<Bytes, String> {
-        let (member, silent) = self.roster.member(node).ok_or("that node has gone")?;
-        if silent && urgent {
-            return Err(format!("{} has gone silent", member.address));
-        }
-        match self.call(&member, Request::Copy { urgent, request }).next().await {
+        let (member, _) = self.roster.member(node).ok_or("that node has gone")?;
+        let reply = tokio::select! {
+            biased;
+            // Waits for a paused node follow one another, and this is what bounds their sum.
+            () = self.roster.silenced(node), if urgent => return Err(format!("{} has gone silent", member.address)),
+            reply = async { self.call(&member, Request::Copy { urgent, request }).next().await } => reply,
+        };
+        match reply {
             Some(Ok(Reply::Copy(reply))) => Ok(reply),
             Some(Err(Unreachable(reason))) => Err(reason),
             _ => Err(format!("{} did not answer as a store node", member.address)),

@@ -250,12 +250,22 @@ impl Roster {
 
     /// Resolves once this ingester has gone silent and another leads.
     pub(crate) async fn deposed(&self, id: NodeId) {
+        let replaced = |first: &Member| first.id != id && first.leading == Some(true);
+        self.until(|| self.is_silent(id) && self.ingesters().first().is_some_and(replaced)).await;
+    }
+
+    pub(crate) async fn silenced(&self, id: NodeId) {
+        self.until(|| self.is_silent(id)).await;
+    }
+
+    fn is_silent(&self, id: NodeId) -> bool {
+        self.member(id).is_none_or(|(_, silent)| silent)
+    }
+
+    async fn until(&self, holds: impl Fn() -> bool) {
         loop {
             let changed = self.changed.notified();
-            let replaced = |first: &Member| first.id != id && first.leading == Some(true);
-            if self.member(id).is_none_or(|(_, silent)| silent)
-                && self.ingesters().first().is_some_and(replaced)
-            {
+            if holds() {
                 return;
             }
             changed.await;

@@ -389,6 +389,17 @@ async fn a_new_copy_waits_for_a_silent_node_only_if_no_other_is_complete() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_store_that_holds_up_clients_stops_waiting_for_a_peer_once_that_is_silent() {
+    let (world, _, cluster) = World::with_stores(2).await;
+    world.pause(&[0]);
+    let paused = Instant::now();
+    for _ in 0..3 {
+        assert!(cluster.ask(NodeId(0), true, Bytes::new()).await.is_err());
+    }
+    assert!(paused.elapsed() <= SECOND * 3 / 2, "{:?}", paused.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn calls_follow_the_leader() {
     let world = World::default();
     let ingesters = [0, 1].map(|head| Arc::new(ModelIngest { head, ..Default::default() }));
