@@ -1,9 +1,11 @@
 //! Filling groups from a peer that holds them, which spares the source.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::fast::FixedState;
 use futures::future::join_all;
 use sv_log::{Group, Mark};
 use sv_ports::{NodeId, Page, Priority, Read, Shard, Want};
@@ -29,48 +31,76 @@ fn by_holder(session: &Session, groups: &[Group]) -> BTreeMap<NodeId, Vec<Group>
     by_node
 }
 
-/// Leaves in `groups` those that no peer could give. It waits for any that a peer is reading from the source.
+/// What the peers said of some groups.
+#[derive(Default)]
+struct Answers {
+    /// Each group is taken from one peer only.
+    loans: BTreeMap<NodeId, Vec<Group>>,
+    /// A peer has claimed these. Both lists are ascending.
+    soon: Vec<Group>,
+    unheld: Vec<Group>,
+    /// One of the peers that have claims.
+    rival: Option<NodeId>,
+}
+
+async fn inquire(session: &Session, lane: Lane, groups: &[Group]) -> Answers {
+    let of_node = async |(node, groups): (NodeId, Vec<Group>)| {
+        let asked = ask::<Vec<Holding>>(session, node, lane, Request::Holdings(groups.clone()));
+        let holdings = timeout(PROMPT, asked).await.ok().and_then(Result::ok).unwrap_or_default();
+        groups.into_iter().zip(holdings).map(move |(group, holding)| (group, (holding, node)))
+    };
+    let mut best = BTreeMap::new();
+    for (group, said) in
+        join_all(by_holder(session, groups).into_iter().map(of_node)).await.into_iter().flatten()
+    {
+        best.entry(group).and_modify(|best| *best = said.max(*best)).or_insert(said);
+    }
+    let mut answers = Answers::default();
+    for group in groups.iter().cloned() {
+        match best.get(&group) {
+            Some((Holding::Yes, node)) => answers.loans.entry(*node).or_default().push(group),
+            Some((Holding::Soon, node)) => {
+                answers.soon.push(group);
+                answers.rival = Some(*node);
+            }
+            _ => answers.unheld.push(group),
+        }
+    }
+    answers
+}
+
+/// Leaves in `groups` those that are to be read from the source. It waits for any that a peer is reading,
+/// unless that would hold up others: then it leaves them out, and their readers ask again.
 pub async fn borrow(session: &Arc<Session>, flight: &Flight, groups: &mut Vec<Group>) {
-    let (began, patience) = (Instant::now(), session.context.config.fill_timeout);
+    let patience = if flight.lane == Lane::Move { 2 * PROMPT } else { session.context.config.fill_timeout };
+    let began = Instant::now();
     // A node that has just started does not know its peers yet.
     let unknown = |group: &Group| session.context.peers.holders(Shard::of(group)).is_none();
     while groups.first().is_some_and(unknown) && began.elapsed() < 2 * PROMPT {
         sleep(POLL).await;
     }
-    let mut asking = groups.clone();
-    while !asking.is_empty() && began.elapsed() < patience {
-        let inquire = async |(node, groups): (NodeId, Vec<Group>)| {
-            let asked = ask::<Vec<Holding>>(session, node, flight.lane, Request::Holdings(groups.clone()));
-            let holdings = timeout(PROMPT, asked).await.ok().and_then(Result::ok).unwrap_or_default();
-            (node, groups.into_iter().zip(holdings).collect::<Vec<_>>())
-        };
-        // Each group is taken from one peer only.
-        let (mut lenders, mut soon) = (BTreeMap::new(), Vec::new());
-        for (node, holdings) in join_all(by_holder(session, &asking).into_iter().map(inquire)).await {
-            for (group, holding) in holdings {
-                match holding {
-                    Holding::Yes => _ = lenders.entry(group).or_insert(node),
-                    Holding::Soon => soon.push(group),
-                    Holding::No => {}
-                }
-            }
-        }
-        let mut loans = BTreeMap::<_, Vec<_>>::new();
-        lenders.into_iter().for_each(|(group, node)| loans.entry(node).or_default().push(group));
-        let loans =
-            join_all(loans.into_iter().map(|(node, groups)| copy(session, flight, node, groups))).await;
-        for error in loans.into_iter().filter_map(Result::err) {
-            tracing::debug!(%error, "a peer could not give the groups that it held");
-        }
-        soon.sort_unstable();
-        groups.retain(|group| !session.replica.holds(group));
-        asking = groups.iter().filter(|group| soon.binary_search(group).is_ok()).cloned().collect();
-        // If the source must be read anyway, it is quicker to read these too than to wait first.
-        if asking.len() < groups.len() && flight.lane != Lane::Copy {
+    let (began, mut asking) = (Instant::now(), groups.clone());
+    for round in 0u32.. {
+        if asking.is_empty() || began.elapsed() >= patience {
             return;
         }
-        if !asking.is_empty() {
-            sleep(POLL.max(began.elapsed() / 8)).await;
+        // It claims before it asks, so of two nodes that ask at once at least one gives way.
+        flight.claim(asking.clone());
+        let Answers { loans, soon, rival, unheld } = inquire(session, flight.lane, &asking).await;
+        flight.claim(unheld);
+        let loans = loans.into_iter().map(|(node, groups)| copy(session, flight, node, groups));
+        for error in join_all(loans).await.into_iter().filter_map(Result::err) {
+            tracing::debug!(%error, "a peer could not give the groups that it held");
+        }
+        groups.retain(|group| !session.replica.holds(group));
+        asking = groups.iter().filter(|group| soon.binary_search(group).is_ok()).cloned().collect();
+        if asking.len() < groups.len() && flight.lane != Lane::Copy {
+            return groups.retain(|group| soon.binary_search(group).is_err());
+        }
+        if let Some(rival) = rival {
+            // If both gave way, each waits as the other's name says, so that they do not meet again.
+            let share = FixedState::default().hash_one((rival, round)) % 64;
+            sleep(POLL.max(began.elapsed() / 8) * (32 + share as u32) / 64).await;
         }
     }
 }

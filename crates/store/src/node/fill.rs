@@ -40,14 +40,14 @@ async fn run_lane(session: &Arc<Session>, lane: Lane) -> Infallible {
     }
 }
 
-/// Leaves in `groups` those that no peer gave.
+/// Leaves in `groups` those that it reads from the source.
 async fn fly(session: &Arc<Session>, flight: &Flight, groups: &mut Vec<Group>) -> Result<(), StoreError> {
     groups.retain(|group| !session.replica.holds(group));
     borrow(session, flight, groups).await;
     if groups.is_empty() || flight.lane == Lane::Copy {
         return Ok(());
     }
-    flight.go_to_source();
+    flight.claim(groups.clone());
     let mut delays = REDO_DELAYS.into_iter();
     loop {
         let intake = session.replica.begin_intake(flight.arrangement, groups.clone())?;

@@ -45,12 +45,16 @@ struct FlightState {
     /// Whether the groups of other readers may be added.
     open: bool,
     departed: bool,
-    at_source: bool,
+    /// Those of them that it means to read from the source, ascending.
+    claimed: Vec<Group>,
 }
 
 impl Flight {
-    pub fn go_to_source(&self) {
-        self.state.lock().at_source = true;
+    /// Peers that want these groups will wait for this flight. A copy never goes to the source.
+    pub fn claim(&self, groups: Vec<Group>) {
+        if self.lane != Lane::Copy {
+            self.state.lock().claimed = groups;
+        }
     }
 
     /// `own` is how many of its groups the caller wants.
@@ -182,7 +186,11 @@ impl Flights {
         self.board.lock().refused.contains_key(group)
     }
 
-    pub fn is_at_source(&self, group: &Group) -> bool {
-        self.board.lock().flights.get(group).is_some_and(|flight| flight.state.lock().at_source)
+    pub fn is_claimed(&self, group: &Group) -> bool {
+        self.board
+            .lock()
+            .flights
+            .get(group)
+            .is_some_and(|flight| flight.state.lock().claimed.binary_search(group).is_ok())
     }
 }

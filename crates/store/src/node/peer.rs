@@ -38,10 +38,10 @@ pub enum Request {
     Compare(Inventory),
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Holding {
     No,
-    /// It is being read from the source.
+    /// It is being read from the source, or will be unless a peer objects.
     Soon,
     Yes,
 }
@@ -124,7 +124,7 @@ async fn reply(session: &Arc<Session>, lane: Lane, request: Request) -> Result<B
     Ok(match request {
         Request::Holdings(groups) => {
             // In this order, a fill that ends in between is not missed.
-            let holding = |group| match (session.flights.is_at_source(group), replica.holds(group)) {
+            let holding = |group| match (session.flights.is_claimed(group), replica.holds(group)) {
                 (_, true) => Holding::Yes,
                 (true, false) => Holding::Soon,
                 (false, false) => Holding::No,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_ports::{Shard, ShardSet, StoreCopy, StoreError, Want};
+use sv_ports::{Priority, Read, Shard, ShardSet, StoreCopy, StoreError, Want};
 use sv_store::{Config, Disk, MemoryDisk};
 use tokio::time::{sleep, timeout};
 
@@ -65,6 +65,37 @@ async fn a_copy_waits_for_its_peers_fill_but_not_for_a_dead_peer() {
     assert!(matches!(hedged, Err(StoreError::Unavailable(_))) && cluster.source_reads() == 1);
     cluster.kill(0).await;
     assert_eq!(timeout(SECOND * 3 / 2, cluster.check_rows(1, &by_a(4..5))).await, Ok(Ok(10)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_are_asked_for_overlapping_groups_read_each_once() {
+    for delay in [0, 1, 2, 50].map(Duration::from_millis) {
+        let (cluster, _) = pair().await;
+        cluster.database.state.lock().fill_delay = SECOND / 10;
+        cluster.settle(1).await;
+        let read = async |node, groups, delay| {
+            sleep(delay).await;
+            timeout(SECOND, cluster.check_rows(node, &by_a(groups))).await
+        };
+        let both = tokio::join!(read(0, 0..5, Duration::ZERO), read(1, 3..8, delay));
+        assert_eq!(both, (Ok(Ok(50)), Ok(Ok(50))));
+        assert_eq!(cluster.database.state.lock().fills.concat().len(), 8, "{delay:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_does_not_wait_long_for_a_peers_fill() {
+    let (cluster, _) = pair().await;
+    cluster.database.state.lock().fill_delay = 20 * SECOND;
+    let want = Want::Rows { at: cluster.database.head_now() };
+    let moved = async {
+        sleep(SECOND).await;
+        cluster.database.state.lock().fill_delay = Duration::ZERO;
+        let read = Read { priority: Priority::Move, ..cluster.request(&by_a(0..1), want, 4096) };
+        timeout(SECOND * 3 / 2, cluster.read(&[1], read)).await.map(|items| items.unwrap().len())
+    };
+    let groups = by_a(0..1);
+    assert_eq!(tokio::join!(cluster.check_rows(0, &groups), moved), (Ok(10), Ok(10)));
 }
 
 #[tokio::test(start_paused = true)]
