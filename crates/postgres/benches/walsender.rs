@@ -3,7 +3,7 @@
 //! `cargo bench -p sv-postgres`. Each argument after `--` is added to the URL for a run of its own, as in
 //! `-- sslmode=disable sslmode=require`. CPU times need Linux.
 //!
-//! `TABLES` is how many tables are followed, and `RATE` the live commits a second.
+//! `TABLES` is how many tables are followed, `RATE` the live commits a second, and `ROUNDS` the runs of each.
 //! `DATABASE_URL` names an empty database on this machine to use,
 //! such as one in another network namespace.
 
@@ -18,9 +18,7 @@ use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions, connect, eventually};
 
 const BACKLOG: u32 = 400_000;
-const LIVE_SECONDS: u32 = 8;
 const WRITERS: u32 = 8;
-const ROUNDS: usize = 3;
 
 /// Each writer keeps to a schedule of its own, inside the server.
 const SCHEMA: &str = "
@@ -55,19 +53,21 @@ async fn main() -> Result<()> {
     let catalog = join(&url, std::env::var("TABLES").map_or(Ok(1), |count| count.parse())?).await?;
 
     let rate: u32 = std::env::var("RATE").map_or(Ok(25_000), |rate| rate.parse())?;
+    let seconds: u32 = std::env::var("LIVE").map_or(Ok(8), |seconds| seconds.parse())?;
+    let rounds: usize = std::env::var("ROUNDS").map_or(Ok(3), |rounds| rounds.parse())?;
 
     write(&url, BACKLOG, u32::MAX).await?;
-    for variant in variants.iter().cycle().take(ROUNDS * variants.len()) {
+    for variant in variants.iter().cycle().take(rounds * variants.len()) {
         let mut opened = open(&url, variant, &catalog).await?;
         println!("drain {variant}: {}", consume(&url, &mut opened, BACKLOG).await?.0);
     }
-    for variant in variants.iter().cycle().take(ROUNDS * variants.len()) {
+    for variant in variants.iter().cycle().take(rounds * variants.len()) {
         eventually("the slot", Duration::from_secs(10), || {
             execute(&url, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
         })
         .await?;
         let mut opened = open(&url, variant, &catalog).await?;
-        let commits = rate * LIVE_SECONDS;
+        let commits = rate * seconds;
         let ((), (costs, mut lags)) =
             tokio::try_join!(write(&url, commits, rate), consume(&url, &mut opened, commits))?;
         lags.sort_unstable();

@@ -11,7 +11,7 @@ use sv_ports::{IngestError, SourceEvent};
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
-use crate::client::{Connection, Reader, Sent};
+use crate::client::{Connection, Reader};
 use crate::decoder::Decoder;
 use crate::error::{Error, Result, code};
 use crate::gate::{self, Decoded};
@@ -117,10 +117,7 @@ impl Stream<'_> {
             match body.u8()? {
                 b'w' => {
                     let _positions = body.bytes(16)?;
-                    let at = (body.u64()? as i64).saturating_add(POSTGRES_EPOCH_MICROS);
-                    let committed_at = decoder.transaction().map_or(at, |begun| begun.committed_at);
-                    last_sent =
-                        Some(Sent { at: at as f64 / 1e6, lag: at.saturating_sub(committed_at) as f64 / 1e6 });
+                    last_sent = Some(body.u64()? as i64);
                     let output = Output::parse(body)?;
                     if let (Output::Commit, Some(begun)) = (&output, decoder.transaction()) {
                         commits.push((begun.position, begun.xid));
@@ -135,7 +132,7 @@ impl Stream<'_> {
                 _ => {}
             }
         }
-        last_sent.into_iter().for_each(|sent| self.connection.note_sent(sent));
+        last_sent.into_iter().try_for_each(|sent| self.connection.note_sent(sent))?;
         Ok(events)
     }
 

@@ -20,7 +20,6 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 pub use self::address::Address;
 pub use self::reader::Reader;
-pub use self::window::Sent;
 use self::window::Window;
 use crate::error::{Error, Result};
 
@@ -152,8 +151,8 @@ impl Connection {
     }
 
     /// For the last of the messages that have been taken since the last read.
-    pub fn note_sent(&mut self, sent: Sent) {
-        self.window.iter_mut().for_each(|window| window.observe(self.taken, sent));
+    pub fn note_sent(&mut self, micros: i64) -> Result<()> {
+        Ok(self.window.iter_mut().try_for_each(|window| window.observe(self.taken, micros as f64 / 1e6))?)
     }
 
     fn peek(&self) -> Option<(u8, usize)> {

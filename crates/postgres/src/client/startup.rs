@@ -47,7 +47,12 @@ impl Connection {
     }
 
     pub async fn open_for_replication(address: &Address) -> Result<Connection> {
-        Connection::open_with(address, Some(("replication", "database")), STREAM_REST).await
+        Connection::open_with(
+            address,
+            Some(("replication", "database")),
+            STREAM_REST * std::env::var("REST").map_or(1, |it| it.parse().unwrap()),
+        )
+        .await
     }
 
     /// For a stretch of the WAL that is already written, so there is no use in resting between reads.
