@@ -11,7 +11,7 @@ use sv_ports::{IngestError, SourceEvent};
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
-use crate::client::{Connection, Reader};
+use crate::client::Connection;
 use crate::decoder::Decoder;
 use crate::error::{Error, Result, code};
 use crate::gate::{self, Decoded};
@@ -53,7 +53,8 @@ pub fn spawn(
     tokio::spawn(async move {
         let mut status = interval(STATUS_INTERVAL);
         status.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut stream = Stream { connection, session: &shared, status, position: shared.tenure.start };
+        let mut stream =
+            Stream { connection, session: &shared, status, position: shared.tenure.start, sent_micros: None };
         let error = tokio::select! {
             Err(error) = shared.during(stream.run(&sender)) => error,
             () = sender.closed() => Error::SlotTaken,
@@ -72,6 +73,8 @@ struct Stream<'a> {
     status: Interval,
     /// Everything up to here has been decoded.
     position: Position,
+    /// When the newest message was sent, by the source's clock.
+    sent_micros: Option<i64>,
 }
 
 impl Stream<'_> {
@@ -83,9 +86,10 @@ impl Stream<'_> {
         let channel = Channel { table: installation.facts, history: installation.secret.clone() };
         let mut decoder = Decoder::new(channel, session.first_catalog.get().expect("it has been followed"));
         let mut commits = Vec::new();
-        let mut bytes = 0;
+        let (mut bytes, mut last_read) = (0, 0);
         loop {
             let events = self.decode(&mut decoder, &mut commits)?;
+            self.sent_micros.into_iter().for_each(|sent| self.connection.note_read(last_read, sent));
             session.doubts.lock().advance(self.position, commits.drain(..));
             session.decoded.send_replace(self.position);
             if !events.is_empty() {
@@ -96,7 +100,8 @@ impl Stream<'_> {
             while session.doubts.lock().len() > MAX_DOUBTS {
                 self.keeping_alive(tokio::time::sleep(STATUS_INTERVAL)).await?;
             }
-            bytes += self.read().await?;
+            last_read = self.read().await?;
+            bytes += last_read;
         }
     }
 
@@ -106,7 +111,7 @@ impl Stream<'_> {
         decoder: &mut Decoder,
         commits: &mut Vec<(Position, Xid)>,
     ) -> Result<Vec<SourceEvent>> {
-        let (mut events, mut last_sent) = (Vec::new(), None);
+        let mut events = Vec::new();
         while let Some((tag, mut body)) = self.connection.buffered() {
             match tag {
                 b'd' => {}
@@ -117,7 +122,7 @@ impl Stream<'_> {
             match body.u8()? {
                 b'w' => {
                     let _positions = body.bytes(16)?;
-                    last_sent = Some(body.u64()? as i64);
+                    self.sent_micros = Some(body.u64()? as i64);
                     let output = Output::parse(body)?;
                     if let (Output::Commit, Some(begun)) = (&output, decoder.transaction()) {
                         commits.push((begun.position, begun.xid));
@@ -125,14 +130,18 @@ impl Stream<'_> {
                     }
                     decoder.decode(output, &mut events)?;
                 }
-                b'k' if decoder.transaction().is_none() => {
-                    self.position = self.position.max(complete_at_keepalive(body)?);
-                    events.push(SourceEvent::Progress(self.position));
+                b'k' => {
+                    // It names where the next record starts, and that record may be a commit.
+                    let complete = Position(body.u64()?).before();
+                    self.sent_micros = Some(body.u64()? as i64);
+                    if decoder.transaction().is_none() {
+                        self.position = self.position.max(complete);
+                        events.push(SourceEvent::Progress(self.position));
+                    }
                 }
                 _ => {}
             }
         }
-        last_sent.into_iter().try_for_each(|sent| self.connection.note_sent(sent))?;
         Ok(events)
     }
 
@@ -173,9 +182,4 @@ impl Stream<'_> {
             .send_copy_data(&[b"r", &written[..], &flushed, &flushed, &time, &reply].concat())
             .await
     }
-}
-
-/// A keepalive names where the next record starts, and that record may be a commit.
-fn complete_at_keepalive(mut body: Reader<'_>) -> Result<Position> {
-    Ok(Position(body.u64()?).before())
 }

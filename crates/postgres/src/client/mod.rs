@@ -2,6 +2,7 @@
 //! text together with bound parameters, and a statement with its commit in one round trip.
 
 mod address;
+mod buffer;
 mod paced;
 mod reader;
 mod startup;
@@ -19,8 +20,8 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 pub use self::address::Address;
+use self::paced::Steering;
 pub use self::reader::Reader;
-use self::window::Window;
 use crate::error::{Error, Result};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -38,12 +39,19 @@ pub struct Connection {
     output: BytesMut,
     /// Nothing is under way, and no transaction is open.
     idle: bool,
-    window: Option<Window>,
+    steering: Option<Steering>,
 }
 
 impl Connection {
-    fn new(socket: Box<dyn Socket>, window: Option<Window>) -> Connection {
-        Connection { socket, input: BytesMut::new(), taken: 0, output: BytesMut::new(), idle: false, window }
+    fn new(socket: Box<dyn Socket>, steering: Option<Steering>) -> Connection {
+        Connection {
+            socket,
+            input: BytesMut::new(),
+            taken: 0,
+            output: BytesMut::new(),
+            idle: false,
+            steering,
+        }
     }
 
     /// An idle server says nothing, unless it is to say goodbye.
@@ -150,9 +158,9 @@ impl Connection {
         }
     }
 
-    /// For the last of the messages that have been taken since the last read.
-    pub fn note_sent(&mut self, micros: i64) -> Result<()> {
-        Ok(self.window.iter_mut().try_for_each(|window| window.observe(self.taken, micros as f64 / 1e6))?)
+    /// For the stream: how much the last read gave, and when the newest message so far was sent.
+    pub fn note_read(&mut self, bytes: usize, sent_micros: i64) {
+        self.steering.iter_mut().for_each(|steering| steering.observe(bytes, sent_micros));
     }
 
     fn peek(&self) -> Option<(u8, usize)> {

@@ -3,17 +3,38 @@
 //! The walsender sends each of a commit's three messages by itself. A reader that waits on the socket is
 //! woken for nearly every one, at a cost to both sides. Merely sleeping does not help, since the runtime
 //! is still woken, so the socket is taken out of the runtime while it rests.
+//!
+//! Only a read opens the TCP window, so the rests are also what lets a narrow `window` close.
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{Instant, Sleep, sleep};
 
+use super::buffer;
 use super::window::Window;
+
+/// Sets the width of a `Paced` socket's window, from above TLS, where the messages can be read.
+pub struct Steering {
+    window: Window,
+    origin: Instant,
+    wanted: Arc<AtomicUsize>,
+}
+
+impl Steering {
+    /// Notes a read, and when the newest message so far was sent by the source's clock.
+    pub fn observe(&mut self, received: usize, sent_micros: i64) {
+        let now = self.origin.elapsed().as_secs_f64();
+        self.wanted.store(self.window.observe(now, received, sent_micros as f64 / 1e6), Ordering::Relaxed);
+    }
+}
 
 pub struct Paced {
     /// At most one of these two is there, and neither only after an error.
@@ -21,25 +42,27 @@ pub struct Paced {
     resting: Option<std::net::TcpStream>,
     rest: Duration,
     timer: Pin<Box<Sleep>>,
-    before: Option<(f64, std::sync::Arc<std::sync::atomic::AtomicUsize>)>,
+    /// The width to give the window before the next read, or 0.
+    wanted: Arc<AtomicUsize>,
 }
 
 impl Paced {
     /// With no rest, it is an ordinary socket.
-    pub async fn connect(host: &str, port: u16, rest: Duration) -> io::Result<(Paced, Option<Window>)> {
+    pub async fn connect(host: &str, port: u16, rest: Duration) -> io::Result<(Paced, Option<Steering>)> {
         let mut error = io::Error::from(io::ErrorKind::AddrNotAvailable);
         for address in lookup_host((host, port)).await? {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-            let window = if rest.is_zero() { None } else { Window::new(&socket).ok() };
+            let is_steered = !rest.is_zero() && buffer::prepare(&SockRef::from(&socket)).is_ok();
             socket.set_nodelay(true)?;
             match socket.connect(address).await {
                 Ok(socket) => {
                     let (awake, timer) = (Some(socket), Box::pin(sleep(Duration::ZERO)));
-                    let before = window
-                        .as_ref()
-                        .filter(|_| super::window::knob("BEFORE", 0.0) > 0.0)
-                        .map(|it| (it.knobs[0], it.size.clone()));
-                    return Ok((Paced { awake, resting: None, rest, timer, before }, window));
+                    let paced = Paced { awake, resting: None, rest, timer, wanted: Arc::default() };
+                    let (origin, wanted) = (Instant::now(), paced.wanted.clone());
+                    return Ok((
+                        paced,
+                        is_steered.then(|| Steering { window: Window::new(), origin, wanted }),
+                    ));
                 }
                 Err(failure) => error = failure,
             }
@@ -64,15 +87,16 @@ impl AsyncRead for Paced {
         if self.resting.is_some() {
             ready!(self.timer.as_mut().poll(context));
         }
-        if let Some((how, size)) = self.before.clone() {
-            match size.swap(0, std::sync::atomic::Ordering::Relaxed) {
-                0 => {}
-                size => super::window::apply(&socket2::SockRef::from(&*self.wake()?), how, size)?,
-            }
+        let bytes = self.wanted.load(Ordering::Relaxed);
+        if bytes > 0 && self.resting.is_some() {
+            buffer::resize(&SockRef::from(&*self.wake()?), bytes, false)?;
         }
         ready!(self.wake()?.poll_read(context, buffer))?;
         // A read that fills the buffer has more behind it.
         if buffer.remaining() > 0 && !self.rest.is_zero() {
+            if bytes > 0 {
+                buffer::resize(&SockRef::from(&*self.wake()?), bytes, true)?;
+            }
             self.resting = self.awake.take().map(TcpStream::into_std).transpose()?;
             let until = Instant::now() + self.rest;
             self.timer.as_mut().reset(until);

@@ -47,12 +47,7 @@ impl Connection {
     }
 
     pub async fn open_for_replication(address: &Address) -> Result<Connection> {
-        Connection::open_with(
-            address,
-            Some(("replication", "database")),
-            STREAM_REST * std::env::var("REST").map_or(1, |it| it.parse().unwrap()),
-        )
-        .await
+        Connection::open_with(address, Some(("replication", "database")), STREAM_REST).await
     }
 
     /// For a stretch of the WAL that is already written, so there is no use in resting between reads.
@@ -128,10 +123,10 @@ async fn open_socket(address: &Address, rest: Duration) -> Result<(Connection, O
         let socket = UnixStream::connect(format!("{}/.s.PGSQL.{}", address.host, address.port)).await?;
         return Ok((Connection::new(Box::new(socket), None), None));
     }
-    let (socket, window) = Paced::connect(&address.host, address.port, rest).await?;
+    let (socket, steering) = Paced::connect(&address.host, address.port, rest).await?;
     let (socket, binding) = match &address.tls {
         Some(tls) => tls.negotiate(socket, &address.host).await?,
         None => (Box::new(socket) as Box<dyn Socket>, None),
     };
-    Ok((Connection::new(socket, window), binding))
+    Ok((Connection::new(socket, steering), binding))
 }
