@@ -3,7 +3,8 @@
 //! `cargo bench -p sv-postgres`. Each argument after `--` is added to the URL for a run of its own, as in
 //! `-- sslmode=disable sslmode=require`. CPU times need Linux.
 //!
-//! `TABLES` is how many tables are followed, `RATE` the live commits a second, and `ROUNDS` the runs of each.
+//! `TABLES` is how many tables are followed, `RATE` the live commits a second, `LIVE` the seconds that they
+//! last, and `ROUNDS` the runs of each.
 //! `DATABASE_URL` names an empty database on this machine to use,
 //! such as one in another network namespace.
 

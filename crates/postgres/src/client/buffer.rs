@@ -1,4 +1,7 @@
-//! Gives a socket a receive window of a chosen width, on Linux 5.15 or later.
+//! Gives a socket a receive window of a chosen width, without dropping what was already promised room.
+//!
+//! A clamp limits what is in flight, which is enough across a millisecond or more. Nearer than that,
+//! acknowledgements come back too soon, and the window closes only when the buffer is full. So both are set.
 
 use std::io;
 
@@ -9,56 +12,71 @@ use socket2::Socket;
 
 use super::window::WIDEST_BYTES;
 
-pub fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
-}
-
 sockopt_impl!(BufferLocks, SetOnly, SOL_SOCKET, SO_BUF_LOCK, usize);
 sockopt_impl!(LowWater, SetOnly, SOL_SOCKET, SO_RCVLOWAT, usize);
 sockopt_impl!(WindowClamp, SetOnly, IPPROTO_TCP, TCP_WINDOW_CLAMP, usize);
 
 /// A window smaller than a segment reopens only on a timer, and some networks have very large segments.
 const SEGMENT_BYTES: u32 = 4 << 10;
-/// Half of the send buffer is added to the room for packets that arrive while a read is under way.
-/// Linux allows this much by default.
+/// During a read, Linux drops what arrives beyond twice the receive buffer plus this, which it allows by default.
 const SEND_BYTES: usize = 208 << 10;
 
-/// For a socket that has yet to connect. It fails, with nothing changed, on an older kernel.
+/// For a socket that has yet to connect. Before Linux 5.15 it fails, with nothing changed.
 pub fn prepare(socket: &Socket) -> io::Result<()> {
     setsockopt(socket, BufferLocks, &0)?;
     socket.set_tcp_mss(SEGMENT_BYTES)?;
     socket.set_send_buffer_size(SEND_BYTES)?;
-    // This fixes the window's unit at 64 bytes. Each acknowledgement rounds the window up to a whole unit,
-    // so with the usual 1 KB small messages would never close it.
+    // This makes the window's unit 64 bytes. Each acknowledgement rounds the window up to a whole one.
     Ok(setsockopt(socket, WindowClamp, &WIDEST_BYTES)?)
 }
 
-/// Takes effect with the next read.
-pub fn resize(socket: &Socket, bytes: usize, after: bool) -> io::Result<()> {
-    // The window closes once the buffer is full. This is the only way to shrink that, and Linux doubles it.
+/// For just before a read, which is what opens the window.
+pub fn resize(socket: &Socket, bytes: usize) -> io::Result<()> {
     let current = socket.recv_buffer_size()?;
-    let mode = knob("MODE", 0.0);
-    if after && mode == 0.0 {
-        return Ok(());
-    }
-    let least = (current / 2).saturating_sub(SEND_BYTES / 4);
-    let room = (bytes as f64 * knob("SLACK", 1.25)) as usize;
-    let size = if mode == 0.0 {
-        room.max(least)
-    } else if after {
-        room
-    } else if mode == 1.0 && current > 3 * bytes {
-        room.max(least).max(current / 4)
-    } else {
-        current
-    };
-    if size < current {
-        socket.set_recv_buffer_size(size / 2)?;
+    // The buffer may be full, so it shrinks by little more than half at a time: see `SEND_BYTES`.
+    let wanted = (bytes + bytes / 4).max((current / 2).saturating_sub(SEND_BYTES / 4));
+    if wanted < current {
+        // Linux doubles this, and locks it. But a small packet is charged several times its length,
+        // and a locked buffer drops what overflows, whereas an unlocked one stretches.
+        socket.set_recv_buffer_size(wanted / 2)?;
         setsockopt(socket, BufferLocks, &0)?;
     }
-    // A low-water mark makes the buffer large enough to hold it, even beyond `net.core.rmem_max`.
-    setsockopt(socket, LowWater, &((bytes as f64 * knob("ROOM", 1.0)) as usize))?;
+    // A low-water mark grows the buffer to hold it, even beyond `net.core.rmem_max`.
+    setsockopt(socket, LowWater, &bytes)?;
     setsockopt(socket, LowWater, &1)?;
-    // A buffer that has stretched must not widen the window.
     Ok(setsockopt(socket, WindowClamp, &bytes)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::TcpListener;
+
+    use socket2::{Domain, Type};
+
+    use super::*;
+
+    #[test]
+    fn small_messages_wait_at_the_sender_while_the_reader_rests() -> io::Result<()> {
+        const BYTES: usize = 60_000;
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let mut reader = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+        if prepare(&reader).is_err() {
+            return Ok(());
+        }
+        reader.connect(&listener.local_addr()?.into())?;
+        let mut sender = Socket::from(listener.accept()?.0);
+        sender.set_tcp_nodelay(true)?;
+        sender.set_send_buffer_size(SEND_BYTES)?;
+        let (mut input, mut arrived) = (vec![0; BYTES], Vec::new());
+        for _ in 0..10 {
+            (0..BYTES / 200).try_for_each(|_| sender.write_all(&[0; 200]))?;
+            resize(&reader, 16_000)?;
+            let count = reader.read(&mut input)?;
+            reader.read_exact(&mut input[count..])?;
+            arrived.push(count);
+        }
+        assert!(arrived[5..].iter().all(|count| *count < BYTES / 2), "{arrived:?}");
+        Ok(())
+    }
 }

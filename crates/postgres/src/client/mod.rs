@@ -2,6 +2,7 @@
 //! text together with bound parameters, and a statement with its commit in one round trip.
 
 mod address;
+#[cfg_attr(not(target_os = "linux"), path = "buffer_elsewhere.rs")]
 mod buffer;
 mod paced;
 mod reader;

@@ -4,7 +4,7 @@
 //! woken for nearly every one, at a cost to both sides. Merely sleeping does not help, since the runtime
 //! is still woken, so the socket is taken out of the runtime while it rests.
 //!
-//! Only a read opens the TCP window, so the rests are also what lets a narrow `window` close.
+//! The rests also give a narrow `window` time to close.
 
 use std::io;
 use std::pin::Pin;
@@ -42,7 +42,7 @@ pub struct Paced {
     resting: Option<std::net::TcpStream>,
     rest: Duration,
     timer: Pin<Box<Sleep>>,
-    /// The width to give the window before the next read, or 0.
+    /// The width to give the window after each rest, or 0 to leave it alone.
     wanted: Arc<AtomicUsize>,
 }
 
@@ -86,17 +86,14 @@ impl AsyncRead for Paced {
     ) -> Poll<io::Result<()>> {
         if self.resting.is_some() {
             ready!(self.timer.as_mut().poll(context));
-        }
-        let bytes = self.wanted.load(Ordering::Relaxed);
-        if bytes > 0 && self.resting.is_some() {
-            buffer::resize(&SockRef::from(&*self.wake()?), bytes, false)?;
+            match self.wanted.load(Ordering::Relaxed) {
+                0 => {}
+                bytes => buffer::resize(&SockRef::from(&*self.wake()?), bytes)?,
+            }
         }
         ready!(self.wake()?.poll_read(context, buffer))?;
         // A read that fills the buffer has more behind it.
         if buffer.remaining() > 0 && !self.rest.is_zero() {
-            if bytes > 0 {
-                buffer::resize(&SockRef::from(&*self.wake()?), bytes, true)?;
-            }
             self.resting = self.awake.take().map(TcpStream::into_std).transpose()?;
             let until = Instant::now() + self.rest;
             self.timer.as_mut().reset(until);

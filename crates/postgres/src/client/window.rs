@@ -1,11 +1,13 @@
 //! How wide the stream's TCP window should be.
 //!
 //! Each of the walsender's sends is a packet, unless the window is closed, when it only appends to a buffer.
-//! Each message says when it was sent, so we can tell how much is waiting there, and open the window by just
-//! that much. Messages then wait about one round trip or one rest, whatever the rate and the distance.
+//! Each message says when it was sent, so we can tell how much is waiting there, and open the window by a little
+//! less. Messages then wait a little over one round trip or one rest, whatever the rate and the distance.
 
 // Times are in seconds, and rates in bytes a second.
 
+/// How much of what is waiting to let through.
+const SHARE: f64 = 0.75;
 /// A stream that fits in this is never held up.
 const NARROWEST_BYTES: f64 = 16e3;
 pub const WIDEST_BYTES: usize = 4_000_000;
@@ -23,7 +25,7 @@ pub struct Window {
     bytes: f64,
     rate: f64,
     last_sent: f64,
-    /// The least that our clock has been ahead of a message's. If a clock jumps, the window can only open.
+    /// The least that our clock has been ahead of a message's. The rest of a message's age is its wait.
     transit: f64,
     last_probe: f64,
 }
@@ -53,17 +55,84 @@ impl Window {
         }
         // Room that was promised cannot be taken back until it is used.
         let promised = self.bytes - received as f64 / 2.0;
-        let wanted = self.rate.max(SLOWEST) * waiting * super::buffer::knob("GAIN", 1.0);
+        let wanted = self.rate.max(SLOWEST) * waiting * SHARE;
         self.bytes = wanted.max(promised).clamp(NARROWEST_BYTES, WIDEST_BYTES as f64);
-        if super::buffer::knob("TRACE", 0.0) > 0.0 {
-            eprintln!(
-                "{:.1} got {received} age {:.1} rate {:.1} size {:.0}",
-                now * 1e3,
-                waiting * 1e3,
-                self.rate / 1e6,
-                self.bytes
-            );
-        }
         self.bytes as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A source, and a link that passes a window each cycle: a round trip or a rest.
+    struct Link {
+        window: Window,
+        width: usize,
+        now: f64,
+        /// When the last message that has arrived was sent.
+        sent: f64,
+        clock: f64,
+    }
+
+    impl Link {
+        fn new(sent: f64) -> Link {
+            Link { window: Window::new(), width: 0, now: 0.0, sent, clock: 8e8 }
+        }
+
+        /// Over the second half: the share of the time for which the window was closed, and the longest wait.
+        fn run(&mut self, seconds: u32, rate: f64, cycle: f64) -> (f64, f64) {
+            const STEP: f64 = 0.002;
+            let mut waits = Vec::new();
+            for _ in 0..seconds * 500 {
+                self.now += STEP;
+                let bytes = (self.width as f64 * STEP / cycle).min((self.now - self.sent) * rate);
+                self.sent += bytes / rate;
+                self.clock -= STEP * DRIFT / PROBE_INTERVAL / 2.0;
+                self.width = self.window.observe(self.now, bytes as usize, self.sent + self.clock);
+                waits.push(self.now - self.sent);
+            }
+            let waits = &waits[waits.len() / 2..];
+            let closed = waits.iter().filter(|wait| **wait > 1e-6).count() as f64 / waits.len() as f64;
+            (closed, waits.iter().copied().fold(0.0, f64::max))
+        }
+    }
+
+    #[test]
+    fn messages_wait_a_little_whatever_the_rate_the_distance_and_the_clock() {
+        for cycle in [0.002, 0.01, 0.02] {
+            let mut link = Link::new(0.0);
+            // The last is for an hour, in which a wait that was taken for the transit would add up.
+            for (seconds, rate, farther) in
+                [(10, 13e6, 1.0), (10, 45e6, 1.0), (10, 13e6, 3.0), (3600, 13e6, 1.0)]
+            {
+                let (closed, longest) = link.run(seconds, rate, cycle * farther);
+                assert!(
+                    closed > 0.8 && longest < 0.005 + 2.0 * cycle * farther,
+                    "{cycle} {rate}: {closed} {longest}"
+                );
+            }
+            for jump in [3600.0, -7200.0] {
+                link.clock += jump;
+                assert!(link.run(4, 45e6, cycle).1 < 0.005 + 2.0 * cycle, "{cycle} {jump}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_light_stream_does_not_wait() {
+        for cycle in [0.002, 0.01] {
+            assert_eq!(Link::new(0.0).run(60, 1e6, cycle).0, 0.0);
+        }
+    }
+
+    #[test]
+    fn a_long_wait_is_not_taken_for_the_transit_for_long() {
+        for cycle in [0.002, 0.01, 0.02] {
+            let mut link = Link::new(-0.3);
+            link.window.bytes = NARROWEST_BYTES;
+            let (_, longest) = link.run(20, 13e6, cycle);
+            assert!(longest < 0.005 + 2.0 * cycle, "{cycle}: {longest}");
+        }
     }
 }

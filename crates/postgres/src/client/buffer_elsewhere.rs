@@ -1,0 +1,13 @@
+//! `buffer` on systems other than Linux, where the window is left to the kernel.
+
+use std::io;
+
+use socket2::Socket;
+
+pub fn prepare(_: &Socket) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+pub fn resize(_: &Socket, _: usize) -> io::Result<()> {
+    Ok(())
+}
