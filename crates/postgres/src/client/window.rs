@@ -20,6 +20,8 @@ const PROBE_INTERVAL: f64 = 2.0;
 const PROBE: f64 = 0.01;
 /// How far the two clocks may part between probes.
 const DRIFT: f64 = 0.001;
+/// If the transit is found to be this much shorter, it had hidden a wait, and may hide more.
+const SURPRISE: f64 = 0.005;
 
 pub struct Window {
     bytes: f64,
@@ -27,17 +29,19 @@ pub struct Window {
     last_sent: f64,
     /// The least that our clock has been ahead of a message's. The rest of a message's age is its wait.
     transit: f64,
+    transit_at_probe: f64,
     last_probe: f64,
 }
 
 impl Window {
-    /// It begins wide, so that some messages are seen that have not waited.
     pub fn new() -> Window {
+        let unknown = f64::INFINITY;
         Window {
-            bytes: WIDEST_BYTES as f64,
+            bytes: 0.0,
             rate: 0.0,
             last_sent: 0.0,
-            transit: f64::INFINITY,
+            transit: unknown,
+            transit_at_probe: unknown,
             last_probe: 0.0,
         }
     }
@@ -46,12 +50,13 @@ impl Window {
     pub fn observe(&mut self, now: f64, received: usize, sent: f64) -> usize {
         let passed = (sent - std::mem::replace(&mut self.last_sent, sent)).clamp(0.0, MEMORY);
         self.rate += (received as f64 - self.rate * passed) / MEMORY;
-        // Then what we took for the transit was partly a wait, and there may be more of it.
-        let is_quicker = now - sent < self.transit - 2.0 * DRIFT;
         self.transit = self.transit.min(now - sent);
         let mut waiting = now - sent - self.transit;
-        if is_quicker || now > self.last_probe + PROBE_INTERVAL {
-            (self.last_probe, self.transit, waiting) = (now, self.transit + DRIFT, 3.0 * waiting + PROBE);
+        if self.transit < self.transit_at_probe - SURPRISE {
+            (self.transit_at_probe, waiting) = (self.transit, f64::INFINITY);
+        } else if now > self.last_probe + PROBE_INTERVAL {
+            self.transit += DRIFT;
+            (self.transit_at_probe, self.last_probe, waiting) = (self.transit, now, 3.0 * waiting + PROBE);
         }
         // Room that was promised cannot be taken back until it is used.
         let promised = self.bytes - received as f64 / 2.0;
@@ -76,8 +81,8 @@ mod tests {
     }
 
     impl Link {
-        fn new(sent: f64) -> Link {
-            Link { window: Window::new(), width: 0, now: 0.0, sent, clock: 8e8 }
+        fn new() -> Link {
+            Link { window: Window::new(), width: 0, now: 0.0, sent: 0.0, clock: 8e8 }
         }
 
         /// Over the second half: the share of the time for which the window was closed, and the longest wait.
@@ -101,7 +106,7 @@ mod tests {
     #[test]
     fn messages_wait_a_little_whatever_the_rate_the_distance_and_the_clock() {
         for cycle in [0.002, 0.01, 0.02] {
-            let mut link = Link::new(0.0);
+            let mut link = Link::new();
             // The last is for an hour, in which a wait that was taken for the transit would add up.
             for (seconds, rate, farther) in
                 [(10, 13e6, 1.0), (10, 45e6, 1.0), (10, 13e6, 3.0), (3600, 13e6, 1.0)]
@@ -122,16 +127,19 @@ mod tests {
     #[test]
     fn a_light_stream_does_not_wait() {
         for cycle in [0.002, 0.01] {
-            assert_eq!(Link::new(0.0).run(60, 1e6, cycle).0, 0.0);
+            assert_eq!(Link::new().run(60, 1e6, cycle).0, 0.0);
         }
     }
 
     #[test]
     fn a_long_wait_is_not_taken_for_the_transit_for_long() {
         for cycle in [0.002, 0.01, 0.02] {
-            let mut link = Link::new(-0.3);
-            link.window.bytes = NARROWEST_BYTES;
-            let (_, longest) = link.run(20, 13e6, cycle);
+            let mut link = Link::new();
+            link.run(4, 13e6, cycle);
+            link.window.transit += 0.3;
+            link.window.transit_at_probe += 0.3;
+            link.sent -= 0.3;
+            let (_, longest) = link.run(6, 13e6, cycle);
             assert!(longest < 0.005 + 2.0 * cycle, "{cycle}: {longest}");
         }
     }
