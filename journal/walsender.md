@@ -110,3 +110,5 @@ drops still, though most were repaired quickly.
 in six runs. At 64,000 commits/s with TLS and 1 ms, in one run each, the old code carried 45,800 and fell 3.2 s behind, and the new kept up, with a p50 of 39 ms and a p99 of 504 ms.
 
 Only Linux 7.3 was tried, with `net.core.rmem_max` at 4 MB. At the older default of 208 KB, a round trip of over 1.7 ms is left to the kernel, as before.
+
+## One window for every distance

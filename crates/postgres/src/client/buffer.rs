@@ -68,15 +68,19 @@ mod tests {
         let mut sender = Socket::from(listener.accept()?.0);
         sender.set_tcp_nodelay(true)?;
         sender.set_send_buffer_size(SEND_BYTES)?;
-        let (mut input, mut arrived) = (vec![0; BYTES], Vec::new());
-        for _ in 0..10 {
+        let (mut input, mut largest) = (vec![0; BYTES], 0);
+        for round in 0..10 {
             (0..BYTES / 200).try_for_each(|_| sender.write_all(&[0; 200]))?;
-            resize(&reader, 16_000)?;
-            let count = reader.read(&mut input)?;
-            reader.read_exact(&mut input[count..])?;
-            arrived.push(count);
+            let mut unread = BYTES;
+            while unread > 0 {
+                resize(&reader, 16_000)?;
+                let count = reader.read(&mut input)?;
+                unread -= count;
+                // At first the window is as wide as the handshake promised.
+                largest = if round < 5 { 0 } else { largest.max(count) };
+            }
         }
-        assert!(arrived[5..].iter().all(|count| *count < BYTES / 2), "{arrived:?}");
+        assert!(largest < BYTES / 2, "{largest} bytes came at once");
         Ok(())
     }
 }
