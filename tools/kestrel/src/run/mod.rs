@@ -166,13 +166,12 @@ impl Stage {
         Ok(usage.map(|usage| usage.resident_bytes))
     }
 
-    /// Each worker's clients.
+    /// Each worker's clients. Where hosts have both nodes and workers, clients still cross the network.
     fn deal_clients(&self) -> Result<Vec<Vec<(Subscription, Habit)>>> {
         let candidates = |node: &SocketAddr| -> Vec<_> {
-            let may_hold = |worker: &usize| {
-                !self.options.hosts.clients_beside_nodes || self.workers[*worker].host == node.ip()
-            };
-            (0..self.workers.len()).filter(may_hold).collect()
+            let (beside, apart): (Vec<_>, _) =
+                (0..self.workers.len()).partition(|worker| self.workers[*worker].host == node.ip());
+            if self.options.hosts.clients_beside_nodes || apart.is_empty() { beside } else { apart }
         };
         let candidates: Vec<_> = self.deployment.nodes.iter().map(candidates).collect();
         let mut hands = vec![Vec::new(); self.workers.len()];
