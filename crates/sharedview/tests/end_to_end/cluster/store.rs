@@ -12,12 +12,28 @@ use crate::scene::{PATIENCE, catch_up, visible_to};
 
 const READ_FROM_SOURCE: &str = "sharedview_source_groups_read_total";
 
+/// Leaves the history so far to the stores alone, by way of a leader that keeps very little of the log.
+async fn trim_the_log(stage: &mut Stage) -> Result<()> {
+    let from = now();
+    let forgetful = stage.cluster().spawn_with("ingest", small().engine.flag("--replay-age", "1s"))?;
+    stage.cluster().ingest[0].kill();
+    stage.flows().await?;
+    sleep(Duration::from_secs(2)).await;
+    stage.flows().await?;
+    drop(forgetful);
+    stage.cluster().ingest[0].restart().await?;
+    stage.flows().await?;
+    stage.scene.excuse(from, Refetches::None);
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_other_copy_answers_for_a_node_that_is_killed_paused_or_wiped() -> Result<()> {
     let mut stage = Stage::start(small()).await?;
     stage.flows().await?;
+    assert!(total(&stage.cluster().ingest, READ_FROM_SOURCE).await? > 100.0);
+    trim_the_log(&mut stage).await?;
     let read = total(&stage.cluster().ingest, READ_FROM_SOURCE).await?;
-    assert!(read > 100.0);
 
     stage.cluster().store[0].kill();
     stage.flows().await?;
@@ -44,6 +60,7 @@ async fn the_other_copy_answers_for_a_node_that_is_killed_paused_or_wiped() -> R
 async fn nodes_that_are_all_stopped_at_once_hand_their_history_to_a_new_one() -> Result<()> {
     let mut stage = Stage::start(small()).await?;
     stage.flows().await?;
+    trim_the_log(&mut stage).await?;
     let newcomer = stage.cluster().spawn("store")?;
     stage.cluster().store.push(newcomer);
     stage.flows().await?;
@@ -62,6 +79,7 @@ async fn while_the_last_copy_of_a_history_is_down_its_clients_wait() -> Result<(
     let mut stage = Stage::start(ClusterOptions { store: 2, engine, ..small() }).await?;
     let mut early = stage.scene.synced(&visible_to(6), Transport::LongPoll).await?;
     stage.flows().await?;
+    trim_the_log(&mut stage).await?;
 
     let from = now();
     stage.cluster().store[0].kill();
@@ -85,16 +103,21 @@ async fn while_the_last_copy_of_a_history_is_down_its_clients_wait() -> Result<(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn when_both_copies_are_lost_clients_refetch() -> Result<()> {
-    let engine = small().engine.flag("--peer-patience", "5s");
-    let mut stage = Stage::start(ClusterOptions { store: 2, engine, ..small() }).await?;
-    stage.flows().await?;
-    let from = now();
-    stage.cluster().store.iter_mut().try_for_each(|node| node.wipe())?;
-    stage.cluster().store.iter_mut().try_for_each(|node| node.respawn())?;
-    stage.flows().await?;
-    stage.scene.excuse(from, Refetches::All);
-    assert!(stage.judge().await?.refetches >= 1);
+async fn when_both_copies_are_lost_clients_refetch_only_if_the_log_has_moved_on() -> Result<()> {
+    for is_trimmed in [false, true] {
+        let engine = small().engine.flag("--peer-patience", "5s");
+        let mut stage = Stage::start(ClusterOptions { store: 2, engine, ..small() }).await?;
+        stage.flows().await?;
+        if is_trimmed {
+            trim_the_log(&mut stage).await?;
+        }
+        let from = now();
+        stage.cluster().store.iter_mut().try_for_each(|node| node.wipe())?;
+        stage.cluster().store.iter_mut().try_for_each(|node| node.respawn())?;
+        stage.flows().await?;
+        stage.scene.excuse(from, if is_trimmed { Refetches::All } else { Refetches::None });
+        assert_eq!(stage.judge().await?.refetches >= 1, is_trimmed);
+    }
     Ok(())
 }
 
