@@ -168,11 +168,10 @@ impl LogWriter for Chain {
         let summary = summary.filter(|summary| self.0.heard.borrow().forked != Some(summary.tip.epoch));
         let Some(summary) = summary else { return Ok(Tail { revision, saved: None }) };
         let checkpoint = replay::checkpoint(&*self.0.records, &summary).await?;
-        let heard = self.0.heard.borrow().tip(summary.tip.epoch);
-        let Tip { anchor, to, .. } = heard.map_or(summary.tip, |heard| heard.merge(summary.tip));
-        let source = summary.source;
-        let saved =
-            checkpoint.map(|checkpoint| Saved { checkpoint, source, anchor, broadcast: to.frontier() });
+        let (Summary { tip, source, .. }, heard) = (summary, self.0.heard.borrow());
+        let Tip { epoch, anchor, to } = heard.tip(tip.epoch).map_or(tip, |heard| heard.merge(tip));
+        let (broadcast, was_heard) = (to.frontier(), heard.has_heard(epoch));
+        let saved = checkpoint.map(|checkpoint| Saved { checkpoint, source, anchor, broadcast, was_heard });
         Ok(Tail { revision, saved })
     }
 
@@ -186,7 +185,7 @@ impl LogWriter for Chain {
         let mut end = End { sequence: revision, summary: summary.clone() };
         end.append(&*self.0.records, Payload::Links, &Vec::<Link>::new(), summary).await?;
         let checkpoint = Checkpoint { epoch, position: anchor.position, catalog: Arc::default() };
-        Ok(Saved { checkpoint, source, anchor, broadcast: anchor.position })
+        Ok(Saved { checkpoint, source, anchor, broadcast: anchor.position, was_heard: true })
     }
 
     fn resume(&self, saved: &Saved) -> Box<dyn Publisher> {

@@ -108,6 +108,10 @@ impl Heard {
         self.tips.iter().find(|tip| tip.epoch == epoch).copied()
     }
 
+    pub fn has_heard(&self, epoch: Epoch) -> bool {
+        self.arrivals.iter().any(|arrival| arrival.link.tip.epoch == epoch)
+    }
+
     pub fn highest_epoch_number(&self) -> u32 {
         self.tips.iter().map(|tip| tip.epoch.number).max().unwrap_or(0)
     }

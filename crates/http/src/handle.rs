@@ -33,7 +33,7 @@ impl Handle {
         }
     }
 
-    /// The handle under which a client goes on. It is the same one unless the source has restarted.
+    /// The handle under which a client goes on. It is the same one unless a new life has begun.
     pub fn renewed(self, life: Life, expired: Option<Handle>) -> Handle {
         if life == self.life { self } else { Handle { life, ..self }.after([expired]) }
     }

@@ -52,9 +52,17 @@ impl Shapes {
         expiry: Option<Instant>,
     ) -> Result<Reply, Problem> {
         // Boxed, as are the other rare paths, since a long poll keeps this future while it is idle.
-        let answer = match Box::pin(self.admit(shape, place)).await {
-            Ok((subscription, handle)) => self.continue_from(&subscription, handle, place, expiry).await,
-            Err(problem) => Err(problem),
+        let answer = loop {
+            let (subscription, handle) = match Box::pin(self.admit(shape, place)).await {
+                Ok(admitted) => admitted,
+                Err(problem) => break Err(problem),
+            };
+            match self.continue_from(&subscription, handle, place, expiry).await {
+                // A subscription ends with its life, and the client needs only a new handle.
+                Err(Problem::Unavailable(_))
+                    if subscription.life() != self.serve.catalog().lineage.current() => {}
+                answer => break answer,
+            }
         };
         match answer {
             // It waited for the store or the source, so it may hold what came after the token's end.

@@ -9,13 +9,13 @@ use futures::StreamExt;
 use metrics::counter;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use sv_ports::{IngestError, LogError, LogWriter, Opened, Restart, Saved, Source, SourceEvent, watch};
+use sv_ports::{Birth, IngestError, LogError, LogWriter, Opened, Saved, Source, SourceEvent, watch};
 use tokio::time::{Instant, sleep};
 
-use crate::Config;
 use crate::continuity::{Break, Proof};
 use crate::ingester::Role;
 use crate::leader::Leader;
+use crate::{Config, lives};
 
 const POLL: Duration = Duration::from_millis(100);
 const PULSE: Duration = Duration::from_millis(250);
@@ -178,11 +178,9 @@ impl Contender {
     async fn resume(&self, opened: &mut Opened, saved: &Saved) -> Result<Infallible, Stop> {
         let head = opened.session.head().await?;
         let proof = Proof::begin(saved, &opened.identity, opened.start, head).map_err(Stop::Broken)?;
-        let mut restarts = opened.session.restarts(saved).await?;
-        // A restore may go back to between the anchor and the saved position. Neither history has a transaction there.
-        restarts.iter_mut().for_each(|restart| restart.last = restart.last.max(saved.checkpoint.position));
+        let births = lives::ahead(&*opened.session, saved).await?;
         opened.session.follow(saved.checkpoint.catalog.clone());
-        self.leader(opened, saved, Some(proof), restarts).run(opened, Vec::new()).await
+        self.leader(opened, saved, Some(proof), births).run(opened, Vec::new()).await
     }
 
     /// An epoch starts at a transaction committed just now, so it has an anchor from its first moment.
@@ -209,7 +207,7 @@ impl Contender {
         }
     }
 
-    fn leader(&self, opened: &Opened, saved: &Saved, proof: Option<Proof>, restarts: Vec<Restart>) -> Leader {
+    fn leader(&self, opened: &Opened, saved: &Saved, proof: Option<Proof>, births: Vec<Birth>) -> Leader {
         let (config, session) = (self.config.clone(), opened.session.clone());
         Leader::new(
             config,
@@ -218,7 +216,7 @@ impl Contender {
             self.role.clone(),
             &saved.checkpoint,
             proof,
-            restarts,
+            births,
         )
     }
 }

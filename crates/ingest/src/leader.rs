@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use metrics::{counter, gauge, histogram};
 use sv_log::{Batch, Checkpoint, Position};
-use sv_ports::{Anchor, Opened, Publisher, Restart, SourceEvent, SourceSession, watch};
+use sv_ports::{Anchor, Birth, Opened, Publisher, SourceEvent, SourceSession, watch};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep_until};
 
@@ -39,7 +39,7 @@ pub struct Leader {
     published: watch::Sender<Published>,
     unproven: Option<Unproven>,
     /// Those that no transaction has followed yet. The frontier waits at the first, where the present life ends.
-    restarts: Vec<Restart>,
+    births: Vec<Birth>,
     netting: Netting,
     cutter: Cutter,
     /// The transaction that is streaming in, unless the log has it already.
@@ -59,15 +59,15 @@ impl Leader {
         role: watch::Sender<Role>,
         checkpoint: &Checkpoint,
         proof: Option<Proof>,
-        restarts: Vec<Restart>,
+        births: Vec<Birth>,
     ) -> Leader {
         let Checkpoint { epoch, position, catalog } = checkpoint.clone();
         let netting =
             Netting::new(catalog.clone(), config.transaction_memory_bytes, config.spill_directory.clone());
         let published = watch::Sender::new(Published::new(position, catalog));
-        let last_restart = restarts.last().map(|restart| restart.last);
+        let last_birth = births.last().map(|birth| birth.after);
         Leader {
-            term: Term::new(config.clone(), epoch, last_restart, session, published.subscribe()),
+            term: Term::new(config.clone(), epoch, last_birth, session, published.subscribe()),
             unproven: proof.map(|proof| Unproven {
                 proof,
                 batches: Vec::new(),
@@ -84,7 +84,7 @@ impl Leader {
             publisher,
             role,
             published,
-            restarts,
+            births,
             netting,
         }
     }
@@ -151,7 +151,7 @@ impl Leader {
                 SourceEvent::Commit => self.commit().await?,
                 SourceEvent::Progress(position) if self.open.is_none() => {
                     self.cutter
-                        .progress(self.restarts.first().map_or(position, |next| position.min(next.last)));
+                        .progress(self.births.first().map_or(position, |next| position.min(next.after)));
                 }
                 SourceEvent::Change(_) | SourceEvent::Fact(_) | SourceEvent::Progress(_) => {}
             }
@@ -171,6 +171,7 @@ impl Leader {
     }
 
     async fn take_office(&mut self) -> Result<(), Stop> {
+        self.term.session.vouch().await?;
         if let Some(Unproven { batches, spill, .. }) = self.unproven.take() {
             for batch in spill.into_runs().flatten().chain(batches.into_iter().map(Ok)) {
                 self.publish(batch?).await?;
@@ -186,10 +187,11 @@ impl Leader {
     fn begin(&mut self, anchor: Anchor) {
         self.open = Some(anchor).filter(|anchor| anchor.position > self.cutter.frontier());
         self.netting.begin(anchor.position);
-        let passed = self.restarts.partition_point(|restart| restart.last < anchor.position);
-        if let Some(restart) = self.restarts.drain(..passed).next() {
-            counter!("sharedview_ingest_source_restarts_total").increment(1);
-            self.netting.restart(restart, anchor);
+        let passed = self.births.partition_point(|birth| birth.after < anchor.position);
+        // A life without a transaction was never named to anybody.
+        if passed > 0 {
+            self.netting.begin_life(self.births[0].after, self.births[passed - 1].life);
+            self.births.drain(..passed);
         }
     }
 

@@ -15,6 +15,7 @@ mod fills;
 mod flights;
 mod ingester;
 mod leader;
+mod lives;
 mod netting;
 mod spill;
 mod term;

@@ -11,8 +11,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use sv_log::{Catalog, Change, Key, Position, Row, Table, TableId};
-use sv_ports::{Anchor, Fact, Restart};
+use sv_log::{Catalog, Change, Key, Life, Position, Row, Table, TableId};
+use sv_ports::Fact;
 
 use crate::facts;
 use crate::spill::{Items, Spill};
@@ -79,11 +79,11 @@ impl Netting {
         self.position = position;
     }
 
-    /// The open transaction is the first since a restart, and gives the source's new life its name.
-    pub fn restart(&mut self, Restart { last, birthmark }: Restart, first: Anchor) {
+    /// The open transaction is the first of `life`, and the life before ended at `last`.
+    pub fn begin_life(&mut self, last: Position, life: Life) {
         self.before.get_or_insert_with(|| self.catalog.clone());
         let lineage = &mut Arc::make_mut(&mut self.catalog).lineage;
-        *lineage = Arc::new(lineage.restarted(last, &(birthmark, first)));
+        *lineage = Arc::new(lineage.followed_by(last, life));
     }
 
     pub fn fact(&mut self, fact: Fact) {

@@ -57,7 +57,7 @@ struct Usage {
 pub struct Term {
     pub epoch: Epoch,
     /// Where the life before the source's present one ended, if the log had yet to pass that.
-    last_restart: Option<Position>,
+    last_birth: Option<Position>,
     pub session: Arc<dyn SourceSession>,
     pub fills: Fills,
     config: Arc<Config>,
@@ -75,7 +75,7 @@ impl Term {
     pub fn new(
         config: Arc<Config>,
         epoch: Epoch,
-        last_restart: Option<Position>,
+        last_birth: Option<Position>,
         session: Arc<dyn SourceSession>,
         published: watch::Receiver<Published>,
     ) -> Arc<Term> {
@@ -89,7 +89,7 @@ impl Term {
             usage: Mutex::default(),
             head: SharedReading::new(HEAD_INTERVAL),
             epoch,
-            last_restart,
+            last_birth,
             session,
             config,
             published,
@@ -103,7 +103,7 @@ impl Term {
     /// The life of the source that answers queries, once the log has come to it.
     pub fn life(&self) -> Option<Life> {
         let published = self.published.borrow();
-        (Some(published.frontier) > self.last_restart).then(|| published.catalog.lineage.current())
+        (Some(published.frontier) > self.last_birth).then(|| published.catalog.lineage.current())
     }
 
     /// Asks for the position to be broadcast without waiting for more.

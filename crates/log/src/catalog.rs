@@ -14,7 +14,7 @@ pub struct Catalog {
     /// Each arrangement, and the position that its history starts from. It starts again whenever the
     /// generation of its table, or of a column in its key, does.
     pub arrangements: BTreeMap<ArrangementId, (Arrangement, Position)>,
-    /// It changes with the first transaction after a restart of the source.
+    /// It changes with the first transaction of each life.
     pub lineage: Arc<Lineage>,
 }
 

@@ -1,16 +1,17 @@
-//! Which run of the source wrote which stretch of its log.
+//! Which stretch of the log was broadcast in which life.
 //!
-//! A disk can be put back only while the source is down, so a history can fork only at a restart. A position
-//! alone may therefore name two states, but a position and a [`Life`] name one.
+//! A source that is put back in time uses positions again, and a new life begins wherever that may have gone
+//! unnoticed. A position alone may therefore name two states, but a position and a [`Life`] name one.
 
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
 
-/// Whoever slept through more restarts than this must start again.
-const MAX_ENDED: usize = 64;
+/// Whoever slept through more lives than this must start again.
+const MAX_ENDED: usize = 256;
 
-/// One run of the source, from a start to a stop or a crash. The default is the one in which the epoch began.
+/// A stretch in which the source never stopped, and each leader heard the one before.
+/// The default is the one in which the epoch began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Life(pub u64);
 
@@ -36,15 +37,10 @@ impl Lineage {
         life == self.current || self.ended.iter().any(|(ended, last)| *ended == life && position <= *last)
     }
 
-    /// Ends the current life at `last`. Two lives that follow the same one must differ in their `birthmark`.
-    pub fn restarted(&self, last: Position, birthmark: &impl Serialize) -> Lineage {
-        let hash =
-            blake3::hash(&postcard::to_stdvec(&(self.current, birthmark)).expect("plain data encodes"));
+    /// Ends the current life at `last`.
+    pub fn followed_by(&self, last: Position, next: Life) -> Lineage {
         let kept = &self.ended[self.ended.len().saturating_sub(MAX_ENDED - 1)..];
-        Lineage {
-            current: Life(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"))),
-            ended: [kept, &[(self.current, last)]].concat(),
-        }
+        Lineage { current: next, ended: [kept, &[(self.current, last)]].concat() }
     }
 }
 
@@ -55,7 +51,7 @@ mod tests {
     #[test]
     fn a_life_is_included_only_as_far_as_it_was_inherited() {
         let first = Lineage::default();
-        let [second, sibling] = [1, 2].map(|birthmark| first.restarted(Position(10), &birthmark));
+        let [second, sibling] = [1, 2].map(|name| first.followed_by(Position(10), Life(name)));
         assert!(second.includes(first.current(), Position(10)));
         assert!(!second.includes(first.current(), Position(11)));
         assert!(second.includes(second.current(), Position(5)));
@@ -64,7 +60,8 @@ mod tests {
 
     #[test]
     fn the_oldest_lives_are_forgotten() {
-        let after = |restarts| (0..restarts).fold(Lineage::default(), |it, n| it.restarted(Position(9), &n));
+        let after =
+            |lives| (1..=lives as u64).fold(Lineage::default(), |it, n| it.followed_by(Position(9), Life(n)));
         assert!(after(MAX_ENDED).knows(Life::default()));
         assert!(!after(MAX_ENDED + 1).knows(Life::default()));
     }

@@ -82,6 +82,9 @@ pub struct Saved {
     pub anchor: Anchor,
     /// Readers may have been told that nothing committed after the anchor, up to here.
     pub broadcast: Position,
+    /// Whether this process heard the epoch being broadcast. If not, all of the above is from a disk, which may
+    /// have been put back.
+    pub was_heard: bool,
 }
 
 impl Saved {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
-use sv_log::{Arrangement, ArrangementId, Catalog, Change, Key, Position, Slot, Table, TableId, TableName};
+use sv_log::{
+    Arrangement, ArrangementId, Catalog, Change, Epoch, Key, Life, Position, Slot, Table, TableId, TableName,
+};
 
 use crate::{Anchor, Fill, IngestError, Priority, Saved};
 
@@ -46,13 +48,23 @@ pub enum SourceEvent {
     Progress(Position),
 }
 
-/// A place where the source was down, and so where its disk may have been put back.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Restart {
-    /// Everything up to here was written before it.
-    pub last: Position,
-    /// Tells two such restarts apart, where the first transaction after `last` may be older than both.
-    pub birthmark: i64,
+/// Where a life begins. The log notes it with the next transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+pub struct Birth {
+    /// The last position of the life before.
+    pub after: Position,
+    pub life: Life,
+}
+
+/// What earlier leaders left in the source. A restore takes it back too, so it is true of the present history.
+#[derive(Default)]
+pub struct Past {
+    /// This epoch's, in order. Those that the slot has passed may be missing.
+    pub births: Vec<Birth>,
+    /// They broadcast nothing past this. After a crash it is where that happened, if the source can tell.
+    pub vouched: Option<Position>,
+    /// Whether the source has run without a stop since one of them vouched.
+    pub is_same_run: bool,
 }
 
 pub struct Opened {
@@ -97,9 +109,14 @@ pub trait SourceSession: Send + Sync + 'static {
 
     async fn head(&self) -> Result<Position, IngestError>;
 
-    /// Every restart since [`Saved::proven_through`], in order. A source that cannot tell where one was
-    /// puts it just after what was broadcast.
-    async fn restarts(&self, saved: &Saved) -> Result<Vec<Restart>, IngestError>;
+    async fn past(&self, saved: &Saved) -> Result<Past, IngestError>;
+
+    /// Commits a [`Birth`] with a name that no other history has, unless the slot has been lost.
+    async fn begin_life(&self, epoch: Epoch, after: Position) -> Result<Life, IngestError>;
+
+    /// Makes [`Past::vouched`] cover every event of this session, given or to come. It is called once the source
+    /// has proved itself, and before the first broadcast.
+    async fn vouch(&self) -> Result<(), IngestError>;
 
     /// Reads groups through the bounded pool.
     async fn read(

@@ -7,6 +7,7 @@
 use std::convert::Infallible;
 use std::mem::{replace, take};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use serde::Deserialize;
@@ -27,8 +28,10 @@ const RESTS_PER_COST: u32 = 3;
 const LONGEST_REST: Duration = Duration::from_millis(100);
 /// While a commit that may be a migration is not visible yet.
 const RETRY: Duration = Duration::from_millis(2);
-/// Another server's catalog would prove nothing, so it gives no row.
-const LOOK: &str = "SELECT json_build_array(@name@.look(), date_part('epoch', clock_timestamp() - now())) \
+/// Another server's catalog would prove nothing, so it gives no row. A look is the last that Postgres hears of
+/// a batch before it is broadcast, so it also vouches for it: see `sql/lives.sql`.
+const LOOK: &str = "SELECT json_build_array(@name@.look(), date_part('epoch', clock_timestamp() - now())), \
+    CASE WHEN $3 THEN setval('@name@.vouched', @name@.head()) END \
     FROM pg_get_replication_slots() WHERE slot_name = $1 AND active_pid = $2";
 
 /// Events, and how much of the stream they came from.
@@ -199,7 +202,9 @@ impl Looker<'_> {
 
     async fn look(&mut self) -> Result<Look> {
         let Shared { target, tenure: Tenure { slot, walsender, installation, .. }, .. } = self.session;
-        let look: Option<(Look, f64)> = self.connection.json(&target.sql(LOOK), &[slot, walsender]).await?;
+        let vouches = if self.session.vouches.load(Ordering::SeqCst) { "t" } else { "f" };
+        let look: Option<(Look, f64)> =
+            self.connection.json(&target.sql(LOOK), &[slot, walsender, vouches]).await?;
         let (mut look, seconds) = look.ok_or_else(|| Error::Unavailable("the walsender is gone".into()))?;
         self.cost = Duration::try_from_secs_f64(seconds).unwrap_or_default();
         if !look.is_judged {

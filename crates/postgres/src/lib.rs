@@ -6,7 +6,7 @@
 //! - `gate` holds events until the catalog shows no migration that those triggers missed.
 //! - `session` joins tables and commits facts, and `read` fills groups, both through `pool`.
 //! - `visibility` relates snapshots to positions, and `monitor` watches what the stream cannot show.
-//! - `restarts` finds where Postgres was down, since only there can its history fork.
+//! - `lives` notes in Postgres how far its history was broadcast. A crash loses that, and `restarts` finds the crash.
 //! - `client` speaks the wire protocol.
 
 mod client;
@@ -16,6 +16,7 @@ mod describe;
 mod doctor;
 mod error;
 mod gate;
+mod lives;
 mod message;
 mod monitor;
 mod pgoutput;

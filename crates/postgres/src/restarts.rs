@@ -1,8 +1,7 @@
-//! Finds where Postgres was restarted, which logical decoding does not show. Every stop and every recovery
+//! Finds where Postgres crashed, which logical decoding does not show. Every stop and every recovery
 //! leaves a record in the WAL, so this walks the records' headers, over physical replication.
 
 use sv_log::Position;
-use sv_ports::{Restart, Saved};
 
 use crate::client::{Address, Connection, Reader, answered};
 use crate::error::{Error, Result};
@@ -18,28 +17,8 @@ const TORN: u16 = 8;
 /// checkpoint, which also ends crash recovery; a change of `full_page_writes`; and the end of archive recovery.
 const RESTART_KINDS: [u8; 3] = [0x00, 0x80, 0x90];
 
-/// Hosts refuse in many ways, so any failure counts as one. A lost server ends the whole session anyway.
-pub async fn find(address: &Address, saved: &Saved) -> Result<Vec<Restart>> {
-    let error = match read_wal(address, saved.proven_through()).await {
-        Ok(found) => return Ok(found),
-        Err(error) => error,
-    };
-    let assumed = answered(assume(address, saved)).await?;
-    if assumed.is_some() {
-        tracing::warn!(%error, "cannot see where Postgres restarted: clients ahead of the log will refetch");
-    }
-    Ok(assumed.into_iter().collect())
-}
-
-/// Without the WAL, only what ingest can prove is taken to have survived a restart.
-async fn assume(address: &Address, saved: &Saved) -> Result<Option<Restart>> {
-    let sql = "SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::int8";
-    let started: i64 = Connection::open(address).await?.json(sql, &[]).await?;
-    let last = saved.broadcast.max(saved.anchor.position);
-    Ok((started > saved.anchor.committed_at).then_some(Restart { last, birthmark: started }))
-}
-
-async fn read_wal(address: &Address, after: Position) -> Result<Vec<Restart>> {
+/// The last position before the first restart that follows `after`.
+pub async fn first(address: &Address, after: Position) -> Result<Option<Position>> {
     let mut connection = Connection::open_for_wal(address).await?;
     let about = "SELECT current_setting('wal_block_size'), pg_current_wal_flush_lsn() - '0/0'";
     let numbers = answered(first_row(&mut connection, about)).await?.map(|cell: String| cell.parse::<u64>());
@@ -52,7 +31,7 @@ async fn read_wal(address: &Address, after: Position) -> Result<Vec<Restart>> {
     connection.send_command(&command).await?;
     answered(connection.finish()).await?;
     let mut unread = Vec::new();
-    while walk.at < end {
+    while walk.at < end && walk.first_from(first).is_none() {
         answered(receive(&mut connection, &mut unread)).await?;
         let mut rest = &unread[..];
         while walk.at < end
@@ -62,8 +41,7 @@ async fn read_wal(address: &Address, after: Position) -> Result<Vec<Restart>> {
         }
         unread.drain(..unread.len() - rest.len());
     }
-    let later = walk.restarts.into_iter().filter(|record| *record >= first);
-    Ok(later.map(|record| Restart { last: Position(record).before(), birthmark: 0 }).collect())
+    Ok(walk.first_from(first).map(|record| Position(record).before()))
 }
 
 async fn receive(connection: &mut Connection, wal: &mut Vec<u8>) -> Result<()> {
@@ -93,6 +71,10 @@ struct Walk {
 }
 
 impl Walk {
+    fn first_from(&self, start: u64) -> Option<u64> {
+        self.restarts.iter().copied().find(|record| *record >= start)
+    }
+
     /// Each page says where its first record begins, so the walk can start anywhere. The last may be partial.
     fn page(&mut self, page: &[u8]) -> Option<()> {
         let start = self.at;

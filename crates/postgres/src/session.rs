@@ -1,14 +1,14 @@
 //! One tenure of the slot. When any part of it fails, all of it ends.
 
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use sv_log::{Arrangement, Catalog, Key, Position, Table, TableName};
-use sv_ports::{Fact, Fill, IngestError, Priority, Restart, Saved, SourceSession};
+use sv_log::{Arrangement, Catalog, Epoch, Key, Life, Position, Table, TableName};
+use sv_ports::{Fact, Fill, IngestError, Past, Priority, Saved, SourceSession};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -19,7 +19,7 @@ use crate::error::{Error, Result, code};
 use crate::pool::{Lane, Pool};
 use crate::setup::Installation;
 use crate::visibility::Doubts;
-use crate::{read, restarts};
+use crate::{lives, read};
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the application may be queued behind one attempt to lock its table, in milliseconds. The longest
@@ -52,6 +52,8 @@ pub struct Shared {
     pub doubts: Mutex<Doubts>,
     /// How many statuses have gone out since the walsender was last known to be alive.
     pub unanswered: AtomicU32,
+    /// Whether the leader may broadcast what it is given.
+    pub vouches: AtomicBool,
     ended: CancellationToken,
     reason: OnceLock<IngestError>,
 }
@@ -67,6 +69,7 @@ impl Shared {
             decoded: watch::Sender::new(tenure.start),
             doubts: Mutex::new(Doubts::new(tenure.start)),
             unanswered: AtomicU32::new(0),
+            vouches: AtomicBool::new(false),
             ended: CancellationToken::new(),
             reason: OnceLock::new(),
             tenure,
@@ -90,7 +93,7 @@ impl Shared {
         })
     }
 
-    async fn call<T: DeserializeOwned>(&self, lane: Lane, sql: &str, parameters: &[&str]) -> Result<T> {
+    pub async fn call<T: DeserializeOwned>(&self, lane: Lane, sql: &str, parameters: &[&str]) -> Result<T> {
         let call = async { self.pool.lease(lane).await?.json(&self.target.sql(sql), parameters).await };
         self.during(answered(call)).await
     }
@@ -159,13 +162,19 @@ impl SourceSession for Session {
     }
 
     async fn head(&self) -> Result<Position, IngestError> {
-        // The next record starts there, and it may be a commit.
-        let end = self.0.call(Lane::Urgent, "SELECT pg_current_wal_flush_lsn() - '0/0'", &[]).await?;
-        Ok(Position(end).before())
+        Ok(self.0.call(Lane::Urgent, "SELECT @name@.head()", &[]).await?)
     }
 
-    async fn restarts(&self, saved: &Saved) -> Result<Vec<Restart>, IngestError> {
-        Ok(self.0.during(restarts::find(&self.0.target.address, saved)).await?)
+    async fn past(&self, saved: &Saved) -> Result<Past, IngestError> {
+        Ok(lives::past(&self.0, saved).await?)
+    }
+
+    async fn begin_life(&self, epoch: Epoch, after: Position) -> Result<Life, IngestError> {
+        Ok(lives::begin(&self.0, epoch, after).await?)
+    }
+
+    async fn vouch(&self) -> Result<(), IngestError> {
+        Ok(lives::vouch(&self.0).await?)
     }
 
     async fn read(

@@ -11,10 +11,11 @@ use crate::config::{Config, Target};
 use crate::error::{Error, Result, code};
 
 /// Raise it whenever a script changes, and they are run again.
-const VERSION: u32 = 4;
-const SCRIPTS: [&str; 6] = [
+const VERSION: u32 = 5;
+const SCRIPTS: [&str; 7] = [
     include_str!("../sql/schema.sql"),
     include_str!("../sql/facts.sql"),
+    include_str!("../sql/lives.sql"),
     include_str!("../sql/look.sql"),
     include_str!("../sql/tables.sql"),
     include_str!("../sql/unseen.sql"),
@@ -123,6 +124,7 @@ impl Server {
         let grants = format!(
             "GRANT USAGE ON SCHEMA {0} TO {role};\n\
              GRANT SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA {0} TO {role};\n\
+             GRANT SELECT, UPDATE ON ALL SEQUENCES IN SCHEMA {0} TO {role};\n\
              GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA {0} TO {role};",
             target.name
         );

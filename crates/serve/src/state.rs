@@ -155,11 +155,11 @@ impl State {
     /// Ends the subscriptions that the new catalog makes wrong, and disturbs no others.
     pub fn migrate(&mut self, catalog: Arc<Catalog>) {
         let before = std::mem::replace(&mut self.catalog, catalog);
-        let restarted = before.lineage.current() != self.catalog.lineage.current();
+        let is_new_life = before.lineage.current() != self.catalog.lineage.current();
         let judge = |plan: &Plan| {
             // Its clients come back for a handle that names the new life.
-            if restarted {
-                return Some(Refusal::unavailable("the database has restarted"));
+            if is_new_life {
+                return Some(Refusal::unavailable("the database or the engine has restarted"));
             }
             // Each of its clients comes back to a plan of its own, and its handle decides.
             if plan.may_lose_a_name(&before, &self.catalog) {

@@ -8,8 +8,10 @@ use async_trait::async_trait;
 use foldhash::HashSet;
 use futures::{StreamExt, stream};
 use kestrel::model::task::parse_number;
-use sv_log::{Arrangement, Catalog, Key, Position, Table, TableName};
-use sv_ports::{Fact, Fill, FillPart, IngestError, Opened, Priority, Source, SourceEvent, SourceSession};
+use sv_log::{Arrangement, Catalog, Epoch, Key, Life, Position, Table, TableName};
+use sv_ports::{
+    Fact, Fill, FillPart, IngestError, Opened, Past, Priority, Saved, Source, SourceEvent, SourceSession,
+};
 
 use crate::database::Database;
 use crate::tables::describe;
@@ -64,8 +66,17 @@ impl SourceSession for Generated {
         Ok(self.0.head())
     }
 
-    async fn restarts(&self, _: &sv_ports::Saved) -> Result<Vec<sv_ports::Restart>, IngestError> {
-        Ok(Vec::new())
+    /// It ends with its only ingester, so nobody ever comes back to it from a disk.
+    async fn past(&self, _: &Saved) -> Result<Past, IngestError> {
+        Ok(Past { is_same_run: true, ..Past::default() })
+    }
+
+    async fn begin_life(&self, _: Epoch, after: Position) -> Result<Life, IngestError> {
+        Ok(Life(after.0))
+    }
+
+    async fn vouch(&self) -> Result<(), IngestError> {
+        Ok(())
     }
 
     async fn read(

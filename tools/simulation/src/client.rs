@@ -227,6 +227,6 @@ impl Client {
         }
         // Each break pays for the end of one epoch, and no more.
         audience.ended_epochs.insert((handle.epoch.number, handle.epoch.nonce));
-        reason != "retention" && audience.ended_epochs.len() <= audience.breaks
+        reason != "retention" && audience.ended_epochs.len() <= audience.breaks + database.breaks
     }
 }

@@ -8,6 +8,7 @@ use rand::prelude::*;
 use sv_log::*;
 use sv_ports::{Anchor, Fact, Rewritten, SourceEvent};
 
+use crate::lives::{Noted, Vouched};
 use crate::predicate::{self, COLUMNS, DOMAIN, TABLES, Values};
 use crate::world::Place;
 
@@ -42,6 +43,7 @@ pub struct Timeline {
     pub head: Position,
     /// The last position before each restart.
     pub restarts: Vec<Position>,
+    pub births: Vec<Noted>,
 }
 
 impl Timeline {
@@ -54,23 +56,23 @@ impl Timeline {
     }
 }
 
-#[derive(Clone)]
-pub struct Backup {
-    timeline: Timeline,
-    identity: u32,
-    slot: Position,
-}
-
 pub struct Database {
     pub now: Duration,
     pub random: StdRng,
     /// The last is the current one.
     pub timelines: Vec<Timeline>,
-    /// The positions that each restore or failover took back. If it took back a restart they are all the earlier
+    /// The positions that each restore or failover took back. If it took back a life they are all the earlier
     /// ones too, since a client that is catching up is given the newest life with an old position.
     pub undone: Vec<RangeInclusive<Position>>,
     /// Commits that are in the log, and may have been streamed, but that no snapshot sees until a time.
-    invisible: Vec<(Arc<Commit>, Duration)>,
+    pub invisible: Vec<(Arc<Commit>, Duration)>,
+    pub vouched: Vouched,
+    /// Whether it refuses to say where it crashed.
+    pub hides_restarts: bool,
+    /// It has been put back with its memory, and up to here no leader has been to see.
+    pub exposed_through: Option<Position>,
+    /// How many of its crashes may end an epoch, for one of those two reasons.
+    pub breaks: usize,
     pub identity: u32,
     pub slot: Position,
     /// The number of the stream that has the slot.
@@ -102,14 +104,20 @@ impl Database {
         let commits = vec![Arc::new(Commit { anchor, events: Vec::new(), upheaval: None, state })];
         let (now, invisible, identity, slot, holder, orphan, acknowledged, stream_delay, read_delay, serial) =
             Default::default();
-        let (timelines, size) =
-            (vec![Timeline { commits, head: Position(9), restarts: Vec::new() }], random.random_range(2..24));
+        let (timelines, size) = (
+            vec![Timeline { commits, head: Position(9), restarts: Vec::new(), births: Vec::new() }],
+            random.random_range(2..24),
+        );
         let mut database = Database {
             now,
+            hides_restarts: random.random_ratio(1, 16),
             random,
             timelines,
             undone: Vec::new(),
             invisible,
+            vouched: Vouched::default(),
+            exposed_through: None,
+            breaks: 0,
             identity,
             slot,
             holder,
@@ -260,45 +268,6 @@ impl Database {
 
     pub fn changes_after(&self, position: Position) -> impl Iterator<Item = &Change> {
         self.timeline().commits[self.timeline().count_through(position)..].iter().flat_map(|it| written(it))
-    }
-
-    /// After a crash the slot is where it was last saved, so transactions are streamed again.
-    pub fn crash(&mut self) {
-        let timeline = self.timelines.last_mut().expect("there is always one");
-        timeline.restarts.push(timeline.head);
-        timeline.head.0 += 1;
-        self.invisible.clear();
-        (self.holder, self.slot) =
-            (None, Position(self.slot.0.saturating_sub(self.random.random_range(0..40))));
-    }
-
-    pub fn lose_slot(&mut self) {
-        (self.holder, self.slot) = (None, self.timeline().head);
-    }
-
-    /// Loses what follows `latest` and a few commits more. Their positions will be used again.
-    pub fn go_back(&mut self, latest: Position) {
-        let most = *[3, 12].choose(&mut self.random).expect("there are two");
-        let count = self.timeline().count_through(latest).saturating_sub(self.random.random_range(0..most));
-        let commits = self.timeline().commits[..count.max(2)].to_vec();
-        let head = commits.last().expect("two are kept").anchor.position;
-        let restarts = self.timeline().restarts.iter().copied().filter(|last| *last < head).collect();
-        let timeline = Timeline { commits, head, restarts };
-        self.restore(Backup { timeline, identity: self.identity, slot: self.slot.min(head) });
-    }
-
-    pub fn backup(&self) -> Backup {
-        Backup { timeline: self.timeline().clone(), identity: self.identity, slot: self.slot }
-    }
-
-    pub fn restore(&mut self, Backup { timeline, identity, slot }: Backup) {
-        (self.identity, self.slot, self.acknowledged) =
-            (identity, slot, self.acknowledged.min(timeline.head));
-        let keeps_every_life = timeline.restarts.starts_with(&self.timeline().restarts);
-        let first = if keeps_every_life { timeline.head.0 + 1 } else { 0 };
-        self.undone.push(Position(first)..=self.timeline().head);
-        self.timelines.push(timeline);
-        self.crash();
     }
 }
 

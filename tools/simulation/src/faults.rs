@@ -9,7 +9,8 @@ use sv_log::Position;
 use sv_ports::NodeId;
 use sv_store::MemoryDisk;
 
-use crate::database::Backup;
+use crate::database::Database;
+use crate::lives::Backup;
 use crate::run::Run;
 use crate::world::Place;
 
@@ -39,11 +40,12 @@ enum Fault {
     PowerCut,
     PowerCutAndRestore,
     RestoreWithLog,
+    RestoreMemory,
     Migration,
     UnheardMigration,
 }
 
-const WEIGHTS: [(Fault, u32); 26] = [
+const WEIGHTS: [(Fault, u32); 27] = [
     (Fault::Kill, 12),
     (Fault::KillEverything, 2),
     (Fault::Pause, 10),
@@ -68,6 +70,7 @@ const WEIGHTS: [(Fault, u32); 26] = [
     (Fault::PowerCut, 2),
     (Fault::PowerCutAndRestore, 2),
     (Fault::RestoreWithLog, 2),
+    (Fault::RestoreMemory, 3),
     (Fault::Migration, 5),
     (Fault::UnheardMigration, 5),
 ];
@@ -114,7 +117,10 @@ impl Run {
                 self.harm_source(Fault::Restore);
                 self.kill_everything()
             }
-            Fault::RestoreWithLog => self.restore_with_log(),
+            Fault::RestoreWithLog => self.restore_with_log(false),
+            // An ingester that sleeps through it is as good as put back with its own memory, which nothing can notice.
+            Fault::RestoreMemory if self.suffering.iter().any(|node| self.machines[*node].ingests) => None,
+            Fault::RestoreMemory => self.restore_with_log(true),
             Fault::Pause => {
                 self.suffering.insert(node);
                 self.running.get_mut(&node)?.pause();
@@ -187,17 +193,21 @@ impl Run {
     }
 
     /// The source and the log go back to one moment. The nodes stay up, or restart with their disks as they are,
-    /// or go back too, which leaves only the clients to remember.
-    fn restore_with_log(&mut self) -> Option<Heal> {
+    /// or go back too, which leaves only the clients to remember. If the source has its memory, no ingester stays up.
+    fn restore_with_log(&mut self, has_memory: bool) -> Option<Heal> {
         let Snapshot { database, records, disks } = self.snapshot.as_ref()?;
-        self.world.database.lock().restore(database.clone());
+        let restore = if has_memory { Database::restore_memory } else { Database::restore_disk };
+        restore(&mut self.world.database.lock(), database.clone());
         self.world.records.medium().records = records.clone();
         let mut audience = self.audience.lock();
         // The stores may have left the snapshot's epoch behind, or be put back to before they had all of it.
         (audience.breaks, audience.forgotten) = (audience.breaks + 1, Position(u64::MAX));
         drop(audience);
         match self.random.random_range(0..4) {
-            0 => return None,
+            0 => {
+                let ingesters = self.running.keys().filter(|it| has_memory && self.machines[**it].ingests);
+                return self.kill(ingesters.copied().collect::<Vec<_>>());
+            }
             1 => {}
             _ => {
                 for (machine, disk) in self.machines.iter_mut().zip(disks) {

@@ -19,6 +19,7 @@ mod counters;
 mod database;
 mod faults;
 mod front;
+mod lives;
 mod network;
 mod node;
 mod predicate;

@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rand::Rng;
-use sv_log::{Arrangement, Catalog, Key, Position, Row, Table, TableName, Xid};
+use sv_log::{Arrangement, Catalog, Epoch, Key, Life, Position, Row, Table, TableName, Xid};
 use sv_ports::*;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -52,8 +53,12 @@ impl Source for Port {
             }
             let (number, start) = (database.fresh(), database.slot);
             database.holder = Some(number);
-            let session =
-                Arc::new(Session { port: self.clone(), number, decoded: Arc::new(Mutex::new(Some(start))) });
+            let session = Arc::new(Session {
+                port: self.clone(),
+                number,
+                decoded: Arc::new(Mutex::new(Some(start))),
+                vouches: false.into(),
+            });
             let sender = Walsender { session: session.clone(), sent: start, unsent: VecDeque::new() };
             let events = stream::unfold(sender, |mut sender| async { Some((sender.next().await, sender)) });
             Ok(Opened { identity: database.identity.to_string(), start, events: events.boxed(), session })
@@ -89,7 +94,7 @@ impl Walsender {
 
     /// Takes all that is new in the log, and returns how long that takes.
     fn decode(&mut self, keepalive: bool) -> Result<Duration, IngestError> {
-        let database = self.session.port.world.database.lock();
+        let mut database = self.session.port.world.database.lock();
         if database.holder != Some(self.session.number) {
             return Err(lost(()));
         }
@@ -103,6 +108,9 @@ impl Walsender {
             self.sent = timeline.head;
             self.unsent.push_back(SourceEvent::Progress(timeline.head));
         }
+        if !self.unsent.is_empty() && self.session.vouches.load(Ordering::Relaxed) {
+            database.vouched.through = Some(self.sent).max(database.vouched.through);
+        }
         Ok(database.stream_delay)
     }
 }
@@ -110,7 +118,7 @@ impl Walsender {
 impl Drop for Walsender {
     /// If the database cannot hear that the connection has closed, the slot stays taken.
     fn drop(&mut self) {
-        let Session { port, number, decoded } = &*self.session;
+        let Session { port, number, decoded, .. } = &*self.session;
         *decoded.lock() = None;
         let mut database = port.world.database.lock();
         if port.world.passes(port.place, Place::Source) {
@@ -126,6 +134,14 @@ struct Session {
     number: Xid,
     /// How far its stream has come, until that ends.
     decoded: Arc<Mutex<Option<Position>>>,
+    vouches: AtomicBool,
+}
+
+impl Session {
+    async fn while_holding<T>(&self, work: impl FnOnce(&mut Database) -> T) -> Result<T, IngestError> {
+        let query = |database: &mut Database| (database.holder == Some(self.number)).then(|| work(database));
+        self.port.query(query).await?.ok_or(IngestError::NotLeader)
+    }
 }
 
 #[async_trait]
@@ -157,10 +173,17 @@ impl SourceSession for Session {
         self.port.query(|database| database.timeline().head).await
     }
 
-    async fn restarts(&self, saved: &Saved) -> Result<Vec<Restart>, IngestError> {
-        let restarts = self.port.query(|database| database.timeline().restarts.clone()).await?;
-        let ahead = restarts.into_iter().filter(|last| *last >= saved.proven_through());
-        Ok(ahead.map(|last| Restart { last, birthmark: 0 }).collect())
+    async fn past(&self, saved: &Saved) -> Result<Past, IngestError> {
+        self.port.query(|database| database.past(saved)).await
+    }
+
+    async fn begin_life(&self, epoch: Epoch, after: Position) -> Result<Life, IngestError> {
+        self.while_holding(|database| database.begin_life(epoch, after)).await
+    }
+
+    async fn vouch(&self) -> Result<(), IngestError> {
+        self.vouches.store(true, Ordering::Relaxed);
+        self.while_holding(Database::vouch).await
     }
 
     async fn read(

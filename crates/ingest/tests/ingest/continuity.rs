@@ -233,3 +233,21 @@ async fn a_reader_that_is_far_ahead_of_a_restored_log_ends_the_epoch_at_once() {
     let _second = world.ingester();
     assert_new_epoch(&world, &reader).await;
 }
+
+/// A new life sends every client for a new handle, which an ordinary failover must not.
+#[tokio::test(start_paused = true)]
+async fn a_life_ends_unless_the_new_leader_heard_the_last() {
+    let (world, first, reader) = World::running(config()).await;
+    let (second, life) = (world.ingester(), reader.seen().catalog.lineage.current());
+    sleep(seconds(1)).await;
+    drop(first);
+    let broadcast = world.database.commit([]);
+    reader.reach(broadcast).await;
+    assert_eq!(reader.seen().catalog.lineage.current(), life);
+    drop(second);
+    sleep(seconds(1)).await;
+    let (unheard, _third) = (world.database.commit([]), world.ingester());
+    let lineage = reader.transaction(unheard).await.catalog.unwrap().lineage.clone();
+    assert!(lineage.includes(life, broadcast) && !lineage.includes(life, unheard));
+    assert_eq!(reader.epochs(), 1);
+}

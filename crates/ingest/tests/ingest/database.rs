@@ -72,8 +72,10 @@ pub struct State {
     pub log: Vec<(Position, SourceEvent)>,
     pub head: Position,
     pub slot: Position,
-    /// The last position before each restart that its log shows.
-    pub restarts: Vec<Position>,
+    pub births: Vec<(Epoch, Birth)>,
+    /// How far the streams of leaders in office have come, and which of the openings the last one was.
+    pub vouched: Position,
+    pub voucher: Option<(u64, usize)>,
     pub refuses_commits: bool,
     /// The process that has the slot, and which of all the openings that was.
     pub holder: Option<(u64, usize)>,
@@ -125,7 +127,7 @@ impl Database {
     pub fn restart(&self) -> Position {
         let last = self.state().head;
         self.set(|state| {
-            state.restarts.push(last);
+            (state.vouched, state.voucher) = (last, None);
             (state.head, state.holder) = (Position(last.0 + 5), None);
         });
         last
@@ -191,6 +193,12 @@ impl Sender {
             sleep(self.delay).await;
         }
         self.connection.awake().await;
+        self.connection.database.0.send_if_modified(|state| {
+            if state.holder == self.holder && state.voucher == self.holder {
+                state.vouched = state.head;
+            }
+            false
+        });
         let state = database.borrow();
         if state.holder != self.holder {
             return Err(IngestError::Unavailable("the stream was ended".into()));
@@ -213,16 +221,19 @@ struct Session {
     holder: Option<(u64, usize)>,
 }
 
+impl Session {
+    fn while_holding(&self, change: impl FnOnce(&mut State)) -> Result<(), IngestError> {
+        let holds = self.connection.database.state().holder == self.holder;
+        holds.then(|| self.connection.database.set(change)).ok_or(IngestError::NotLeader)
+    }
+}
+
 #[async_trait]
 impl SourceSession for Session {
     fn follow(&self, _: Arc<Catalog>) {}
 
     fn acknowledge(&self, position: Position) {
-        self.connection.database.set(|state| {
-            if state.holder == self.holder {
-                state.slot = state.slot.max(position);
-            }
-        });
+        _ = self.while_holding(|state| state.slot = state.slot.max(position));
     }
 
     async fn join(&self, table: TableName) -> Result<(), IngestError> {
@@ -249,10 +260,21 @@ impl SourceSession for Session {
         Ok(head)
     }
 
-    async fn restarts(&self, saved: &Saved) -> Result<Vec<Restart>, IngestError> {
-        let restarts = self.connection.database.state().restarts.clone();
-        let ahead = restarts.into_iter().filter(|last| *last >= saved.proven_through());
-        Ok(ahead.map(|last| Restart { last, birthmark: 0 }).collect())
+    async fn past(&self, saved: &Saved) -> Result<Past, IngestError> {
+        let state = self.connection.database.state();
+        let births = state.births.iter().filter(|(epoch, _)| *epoch == saved.checkpoint.epoch);
+        let births = births.map(|(_, birth)| *birth).collect();
+        Ok(Past { births, vouched: Some(state.vouched), is_same_run: state.voucher.is_some() })
+    }
+
+    async fn begin_life(&self, epoch: Epoch, after: Position) -> Result<Life, IngestError> {
+        let life = Life(self.connection.database.state().calls.len() as u64);
+        self.while_holding(|state| state.births.push((epoch, Birth { after, life })))?;
+        Ok(life)
+    }
+
+    async fn vouch(&self) -> Result<(), IngestError> {
+        self.while_holding(|state| (state.vouched, state.voucher) = (state.head, self.holder))
     }
 
     async fn read(

@@ -1,16 +1,18 @@
-//! Finding where the server was down, which is the only place where its history can fork.
+//! What a new leader learns of how far the last one may have broadcast.
 
 use anyhow::Result;
 use sv_log::{Catalog, Checkpoint, Position};
-use sv_ports::{Anchor, Restart, Saved};
+use sv_ports::{Anchor, Birth, IngestError, Past, Saved};
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, start};
+use crate::follower::{Follower, start, until};
 
 on_each_version!(
-    every_stop_and_crash_is_found_and_nothing_else,
+    only_a_leader_in_office_vouches_and_that_outlives_a_clean_stop,
+    the_first_crash_is_found_and_nothing_else,
     a_record_that_a_crash_tore_was_not_inherited,
-    without_the_wal_a_restart_is_put_just_after_what_was_broadcast,
+    without_the_wal_a_crash_is_still_noticed,
+    a_life_is_kept_for_its_epoch_and_only_the_leader_begins_one,
 );
 
 /// Records of many sizes, with a switch of file and an ordinary checkpoint among them.
@@ -23,56 +25,74 @@ async fn number(postgres: &Postgres, expression: &str) -> Result<u64> {
     Ok(row.get::<_, i64>(0) as u64)
 }
 
-/// A log that ends with a transaction that committed just now.
-async fn saved(postgres: &Postgres, follower: &Follower) -> Result<Saved> {
-    let committed_at = number(postgres, "extract(epoch FROM now()) * 1000000").await? as i64;
+/// A log that ends with a transaction that committed just now, by a clock that is far ahead.
+async fn saved(follower: &Follower) -> Result<Saved> {
+    follower.opened.session.vouch().await?;
     follower.opened.session.emit(None).await?;
     let position = follower.opened.session.head().await?;
     let checkpoint = Checkpoint { epoch: Default::default(), position, catalog: Default::default() };
-    let anchor = Anchor { position, xid: 0, committed_at };
-    Ok(Saved { checkpoint, source: String::new(), anchor, broadcast: position })
+    let anchor = Anchor { position, xid: 0, committed_at: i64::MAX };
+    Ok(Saved { checkpoint, source: String::new(), anchor, broadcast: position, was_heard: false })
 }
 
-async fn restarts(postgres: &Postgres, saved: &Saved) -> Result<Vec<Position>> {
-    let follower = Follower::open(&postgres.url(), Catalog::default()).await?;
-    let found = follower.opened.session.restarts(saved).await?;
-    Ok(found.into_iter().map(|Restart { last, .. }| last).collect())
+async fn past(postgres: &Postgres, saved: &Saved) -> Result<Past> {
+    Ok(Follower::open(&postgres.url(), Catalog::default()).await?.opened.session.past(saved).await?)
 }
 
-async fn every_stop_and_crash_is_found_and_nothing_else(options: PostgresOptions) -> Result<()> {
-    let (mut postgres, follower) = start(options, "").await?;
-    let (mut saved, mut known) = (saved(&postgres, &follower).await?, Vec::new());
+async fn only_a_leader_in_office_vouches_and_that_outlives_a_clean_stop(
+    options: PostgresOptions,
+) -> Result<()> {
+    let (mut postgres, mut follower) = start(options, "").await?;
+    let saved = saved(&follower).await?;
+    postgres.execute(NOISE).await?;
+    follower.news().await?;
+    let given = Some(follower.position);
     drop(follower);
-    for clean in [false, true, false] {
+    let mut unproven = Follower::open(&postgres.url(), Catalog::default()).await?;
+    let Past { vouched, is_same_run, .. } = unproven.opened.session.past(&saved).await?;
+    postgres.execute(NOISE).await?;
+    unproven.news().await?;
+    assert!(is_same_run && given <= vouched && vouched < Some(unproven.position));
+    drop(unproven);
+    postgres.stop().await;
+    postgres.restart().await?;
+    let after = past(&postgres, &saved).await?;
+    assert_eq!((after.vouched, after.is_same_run), (vouched, false));
+    Ok(())
+}
+
+async fn the_first_crash_is_found_and_nothing_else(options: PostgresOptions) -> Result<()> {
+    let (mut postgres, follower) = start(options, "").await?;
+    let (mut saved, mut known) = (saved(&follower).await?, Vec::new());
+    drop(follower);
+    for _ in 0..2 {
         postgres.execute(NOISE).await?;
         let committed = number(&postgres, "pg_logical_emit_message(true, 'noise', '') - '0/0'").await?;
-        assert_eq!(restarts(&postgres, &saved).await?, known);
-        if clean {
-            postgres.stop().await
-        } else {
-            postgres.crash()
-        }
+        postgres.crash();
         postgres.restart().await?;
         let record = number(&postgres, "(pg_control_checkpoint()).checkpoint_lsn - '0/0'").await?;
-        let found = restarts(&postgres, &saved).await?;
         // A crash may also tear a record of Postgres's own, after the last commit.
-        assert!(found.starts_with(&known) && found[known.len()].0 > committed, "{found:?} after {committed}");
-        assert_eq!(found.last(), Some(&Position(record).before()));
-        known = found;
+        known.push(committed + 1..record);
+        let found = past(&postgres, &saved).await?;
+        assert!(!found.is_same_run && known[0].contains(&found.vouched.unwrap().0), "{known:?}");
     }
     // A restore can put a restart behind the saved position, but not behind a transaction that streams again.
-    let (at, past) = (known[0], Position(known[0].0 + 1));
-    for (anchor, position, passed) in [(at, at, 0), (at, past, 0), (past, past, 1)] {
+    let (at, beyond) = (Position(known[0].end - 1), Position(known[0].end));
+    for (anchor, position, passed) in [(at, at, 0), (beyond, beyond, 1), (at, beyond, 0)] {
         (saved.anchor.position, saved.checkpoint.position) = (anchor, position);
-        assert_eq!(restarts(&postgres, &saved).await?, known[passed..]);
+        assert!(known[passed].contains(&past(&postgres, &saved).await?.vouched.unwrap().0));
     }
+    // Nor does one count that a life has begun after, even if the saved log has yet to hear of that.
+    let follower = Follower::open(&postgres.url(), Catalog::default()).await?;
+    follower.opened.session.begin_life(saved.checkpoint.epoch, at).await?;
+    assert_eq!(follower.opened.session.past(&saved).await?.vouched, None);
     Ok(())
 }
 
 /// Where the disk was not put back, such a record may be a commit that clients have seen.
 async fn a_record_that_a_crash_tore_was_not_inherited(options: PostgresOptions) -> Result<()> {
     let (mut postgres, follower) = start(options, "").await?;
-    let saved = saved(&postgres, &follower).await?;
+    let saved = saved(&follower).await?;
     drop(follower);
     let size = 16 << 20;
     let end = number(&postgres, &format!("pg_logical_emit_message(true, 'x', repeat('x', {size})) - '0/0'"))
@@ -82,21 +102,37 @@ async fn a_record_that_a_crash_tore_was_not_inherited(options: PostgresOptions) 
     postgres.crash();
     std::fs::remove_file(postgres.data_dir().join("pg_wal").join(last_file.get::<_, &str>(0)))?;
     postgres.restart().await?;
-    let found = restarts(&postgres, &saved).await?;
-    assert!((saved.broadcast.0..end - size).contains(&found[0].0), "{found:?} after {saved:?}");
+    let found = past(&postgres, &saved).await?.vouched.unwrap();
+    assert!((saved.broadcast.0..end - size).contains(&found.0), "{found:?} after {saved:?}");
     Ok(())
 }
 
-async fn without_the_wal_a_restart_is_put_just_after_what_was_broadcast(
-    options: PostgresOptions,
-) -> Result<()> {
+async fn without_the_wal_a_crash_is_still_noticed(options: PostgresOptions) -> Result<()> {
     let (mut postgres, follower) = start(options.set("max_wal_senders", 1), "").await?;
-    let saved = saved(&postgres, &follower).await?;
-    assert_eq!(follower.opened.session.restarts(&saved).await?, []);
+    let saved = saved(&follower).await?;
+    assert!(follower.opened.session.past(&saved).await?.is_same_run);
     drop(follower);
     postgres.execute(NOISE).await?;
     postgres.crash();
     postgres.restart().await?;
-    assert_eq!(restarts(&postgres, &saved).await?, [saved.broadcast]);
+    let Past { vouched, is_same_run, .. } = past(&postgres, &saved).await?;
+    assert_eq!((vouched, is_same_run), (None, false));
+    Ok(())
+}
+
+async fn a_life_is_kept_for_its_epoch_and_only_the_leader_begins_one(options: PostgresOptions) -> Result<()> {
+    let (postgres, follower) = start(options, "").await?;
+    let (mut saved, session) = (saved(&follower).await?, follower.opened.session.clone());
+    let (epoch, after) = (saved.checkpoint.epoch, saved.broadcast);
+    let (replaced, life) = (session.begin_life(epoch, after).await?, session.begin_life(epoch, after).await?);
+    assert_ne!(replaced, life);
+    drop(follower);
+    until(&postgres, "SELECT NOT active FROM pg_replication_slots").await?;
+    assert!(matches!(session.begin_life(epoch, after).await, Err(IngestError::Unavailable(_))));
+    let stale = "SELECT sharedview.begin_life(slot_name::text, 1, '', 1) IS NULL FROM pg_replication_slots";
+    until(&postgres, stale).await?;
+    assert_eq!(past(&postgres, &saved).await?.births, [Birth { after, life }]);
+    saved.checkpoint.epoch.number += 1;
+    assert_eq!(past(&postgres, &saved).await?.births, []);
     Ok(())
 }

@@ -255,6 +255,28 @@ async fn clients_that_are_ahead_of_the_saved_log_resume_if_the_database_lost_not
     Ok(())
 }
 
+/// Postgres is put back with its memory, and the engine with its disk, to the moment of the kill. Nothing is left
+/// of what that undid but a client with the old handle and a later offset, so the test has no need to run it.
+#[tokio::test]
+async fn a_client_refetches_what_a_snapshot_of_memory_undid() -> Result<()> {
+    for restarts in [false, true] {
+        let mut scene = Scene::start(TEAMS).await?;
+        let (handle, offset) = scene.place(&visible_to(1)).await?;
+        scene.engine.kill();
+        let reused = scene.commit(TOUCH).await?;
+        if restarts {
+            scene.postgres.stop().await;
+            scene.postgres.restart().await?;
+        }
+        scene.engine.restart().await?;
+        assert_eq!(refetch_reason(&scene, &(handle.clone(), format!("{reused}_0"))).await?, "restored");
+        let place = [("handle", &*handle), ("offset", &offset)];
+        let resumed = scene.ask("GET", &visible_to(1), &place).await?;
+        assert_eq!(resumed.text().await?.matches(r#""operation":"update""#).count(), 10);
+    }
+    Ok(())
+}
+
 /// A 400 stops a client for good, so it is kept for offsets that no restore explains.
 #[tokio::test]
 async fn an_offset_a_little_beyond_the_log_is_a_refetch_and_one_far_beyond_is_a_mistake() -> Result<()> {
