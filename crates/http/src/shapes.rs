@@ -91,6 +91,8 @@ impl Shapes {
             _ if identity != handle.identity => "shape_changed",
             _ if position < identity.since => "too_old",
             Offset::Within(_, page) if page.query != identity.query => return Err(foreign_offset("query")),
+            // The next page is at the same position, so it is the same in any life, and stays good in a cache.
+            Offset::Within(..) => return Ok((subscription, handle)),
             _ => {
                 let handle = handle.renewed(subscription.life(), place.expired_handle);
                 return Ok((subscription, handle));

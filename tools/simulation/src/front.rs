@@ -38,13 +38,13 @@ pub fn answer(
     let start = async move {
         let subscription = admit(&serve, &shape, offset.as_ref()).await?;
         let life = subscription.life();
-        let (at, after) = match offset {
+        let (life, at, after) = match offset {
             Some(Offset { position, after: None, .. }) => {
                 let next = move |mut feed| async move { Ok(Some(((life, news(&mut feed).await?), feed))) };
                 return Ok(stream::try_unfold(subscription.follow(position), next).take(responses).boxed());
             }
-            Some(Offset { position, after, .. }) => (position, after),
-            None => (subscription.head(), None),
+            Some(Offset { life, position, after, .. }) => (life, position, after),
+            None => (life, subscription.head(), None),
         };
         let page = subscription.first_sync(at, after).await?;
         Ok::<_, Refusal>(
