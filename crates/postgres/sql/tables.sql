@@ -130,6 +130,9 @@ CREATE OR REPLACE FUNCTION @name@.recheck(root oid) RETURNS void LANGUAGE plpgsq
 BEGIN
   PERFORM @name@.hold_still(root);
   PERFORM @name@.keep_evidence();
+  -- A harmless change has given the table subjects that are not remembered.
+  UPDATE @name@.followed SET stamp = stamp WHERE member = recheck.root AND premises <> @name@.premises(member);
+  IF FOUND THEN PERFORM @name@.remember_premises(recheck.root, false); END IF;
   IF @name@.is_intact(root) AND @name@.unreadable(root) IS NULL THEN
     PERFORM @name@.remember_storage(root);
     PERFORM @name@.emit(json_build_object('Checked', @name@.describe(root)));

@@ -36,6 +36,7 @@ CREATE OR REPLACE FUNCTION @name@.migrated(root oid, types oid[]) RETURNS void L
 SET lock_timeout = '500ms' AS $$
 DECLARE
   repartitioned bool;
+  novelties text[];
 BEGIN
   -- Migrations of a table and of its types share no other lock, and each would describe it without the other.
   -- The write is also how an older snapshot learns that it is stale.
@@ -43,11 +44,12 @@ BEGIN
   PERFORM @name@.keep_evidence_of_rewrite(root);
   PERFORM @name@.remember_storage(root);
   IF @name@.unfit(root) IS NULL THEN repartitioned := @name@.repartition(root); END IF;
-  IF NOT @name@.is_intact(root) THEN
+  novelties := @name@.remember_premises(root, true);
+  -- A partition's trigger is put right only after it was off.
+  IF NOT @name@.is_intact(root) OR EXISTS (SELECT FROM unnest(novelties) subject WHERE subject LIKE 'trigger %') THEN
     PERFORM @name@.leave(root);
     RETURN;
   END IF;
-  UPDATE @name@.followed SET premises = @name@.premises(member) WHERE member = migrated.root AND premises IS NOT NULL;
   PERFORM @name@.emit(json_build_object('Migrated', json_build_object(
     'table', @name@.describe(root),
     'repartitioned', repartitioned,
@@ -122,6 +124,10 @@ BEGIN
         bool_or(object_type LIKE 'publication%')
       INTO relations, types, schemas, publication FROM pg_event_trigger_ddl_commands()
       WHERE schema_name IS DISTINCT FROM 'pg_temp' AND command_tag <> 'COMMENT';
+    -- These name no table, and can put a column's row back as it was, which would look like a migration undone.
+    IF TG_TAG IN ('REVOKE', 'DROP OWNED') AND @name@.is_misled() THEN
+      relations := ARRAY(SELECT root FROM @name@.followed, @name@.novelties(root, premises) WHERE premises IS NOT NULL);
+    END IF;
   END IF;
   IF coalesce(relations, types, schemas) IS NULL AND publication IS NOT TRUE THEN RETURN; END IF;
   IF @name@.is_quiet() THEN RETURN; END IF;

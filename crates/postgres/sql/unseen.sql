@@ -29,22 +29,57 @@ BEGIN
     AND CASE WHEN storage <> @name@.storage(member) THEN columns <> @name@.column_versions(member) END);
 END $$;
 
--- What must stay true for rows that were read earlier to be right. A harmless migration only adds to it.
--- It reads no name from a cache, which could be newer than the snapshot.
-CREATE OR REPLACE FUNCTION @name@.premises(root oid) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+-- What the catalog says of a table's values, and who wrote that, if one row says it. A harmless migration gives no
+-- subject a state that it did not have. It reads no name from a cache, which could be newer than the snapshot.
+CREATE OR REPLACE FUNCTION @name@.traces(root oid) RETURNS TABLE (subject text, state text, made xid)
+LANGUAGE plpgsql STABLE AS $$
 DECLARE
   members oid[] := @name@.members(root);
+  types oid[] := @name@.custom_types(root);
+  is_watched bool := @name@.watchers() IS NOT NULL;
 BEGIN
-  RETURN ARRAY[concat_ws(' ', @name@.type_versions(root), @name@.membership(root),
-      (SELECT (nspname, relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root),
+  -- What can go without leaving a row.
+  RETURN QUERY SELECT 'table', md5(concat_ws(' ', @name@.membership(root),
       (SELECT oid FROM pg_constraint WHERE conrelid = root AND contype = 'p'),
-      ARRAY(SELECT (c.oid, i.xmin, relpersistence, relreplident,
-          (SELECT xmin FROM pg_trigger WHERE tgrelid = c.oid AND tgname = '@name@_truncated'))
-        FROM pg_inherits i JOIN pg_class c ON c.oid = inhrelid WHERE inhparent = ANY (members) ORDER BY c.oid))]
-    || ARRAY(SELECT premise FROM pg_attribute, unnest(ARRAY[concat_ws(' ', attnum, attname, atttypid, attcollation),
-        CASE WHEN attnotnull THEN attnum || ' not null' END]) premise
-      WHERE attrelid = root AND attnum > 0 AND NOT attisdropped AND premise IS NOT NULL);
+      (SELECT count(*) FROM pg_enum WHERE enumtypid = ANY (types)),
+      (SELECT count(*) FROM pg_trigger WHERE tgrelid = ANY (members) AND tgname = '@name@_truncated'),
+      ARRAY(SELECT (oid, relpersistence, relreplident) FROM pg_class WHERE oid = ANY (members) AND oid <> root ORDER BY oid))), NULL::xid
+  UNION ALL SELECT 'in ' || unnest(members || types), NULL, NULL
+  UNION ALL SELECT 'in ' || inhparent, concat_ws(' ', inhrelid, xmin), xmin FROM pg_inherits WHERE inhparent = ANY (members)
+  UNION ALL SELECT 'in ' || enumtypid, concat_ws(' ', oid, xmin), xmin FROM pg_enum WHERE enumtypid = ANY (types)
+  UNION ALL SELECT 'in ' || t.oid, concat_ws(' ', attnum, a.xmin), a.xmin
+    FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid WHERE t.oid = ANY (types)
+  UNION ALL SELECT 'trigger ' || tgrelid, xmin::text, xmin FROM pg_trigger
+    WHERE tgrelid = ANY (members) AND tgname = '@name@_truncated'
+  -- A row that was written and is the same again has been changed and changed back. But a GRANT that is repeated
+  -- does that too, and pg_class is written by all and sundry, so a table's type speaks for its name.
+  UNION ALL SELECT trace.* FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_type t ON t.oid = reltype,
+    LATERAL (VALUES ('name', (relname, relnamespace)::text, c.xmin), ('schema ' || n.oid, nspname::text, n.xmin),
+      ((typname, typnamespace, typowner)::text, CASE WHEN typacl IS NULL THEN t.xmin::text END, t.xmin)) trace
+    WHERE c.oid = root
+  UNION ALL SELECT trace.*, a.xmin FROM pg_attribute a LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum,
+    LATERAL (VALUES ('column ' || attnum, (attname, atttypid, attcollation)::text),
+      ('column ' || attnum, CASE WHEN NOT attnotnull THEN 'nullable' END),
+      -- A partition or a vacuum can hide that a new column had a default.
+      ('column', CASE WHEN atthasmissing OR is_watched THEN attnum::text END),
+      ((attnum, attname, atttypid, attcollation, attnotnull, atthasmissing, d.oid)::text,
+        CASE WHEN attacl IS NULL THEN a.xmin::text END)) trace
+    WHERE attrelid = root AND attnum > 0;
 END $$;
+
+-- Traces as `followed` remembers them: each subject, and each with its state.
+CREATE OR REPLACE FUNCTION @name@.premises(root oid) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT DISTINCT unnest(ARRAY[subject, concat_ws(' ', subject, state)]) COLLATE "C"
+    FROM @name@.traces(root) ORDER BY 1);
+END $$;
+
+-- The subjects that are remembered, and have a state that is not.
+CREATE OR REPLACE FUNCTION @name@.novelties(root oid, premises text[]) RETURNS TABLE (subject text, made xid)
+LANGUAGE sql STABLE AS $$
+  SELECT subject, made FROM @name@.traces(root)
+    WHERE concat_ws(' ', subject, state) NOT IN (SELECT unnest(premises)) AND subject IN (SELECT unnest(premises))
+$$;
 
 CREATE OR REPLACE FUNCTION @name@.has_departed(root oid) RETURNS bool LANGUAGE sql STABLE AS $$
   SELECT EXISTS (SELECT FROM @name@.lapses WHERE root = leaving OR root <> ALL (kept))
@@ -57,10 +92,7 @@ BEGIN
   RETURN EXISTS (SELECT FROM @name@.settings WHERE channel IS DISTINCT FROM @name@.channel())
     OR EXISTS (SELECT FROM @name@.lapses JOIN @name@.settings ON misled = secret)
     OR EXISTS (SELECT FROM @name@.followed WHERE CASE WHEN premises IS NOT NULL AND NOT @name@.has_departed(root) THEN
-      NOT premises <@ @name@.premises(root) OR @name@.was_rewritten(root)
-      -- A partition or a vacuum can hide that a new column had a default.
-      OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND attnum > cardinality(columns)
-        AND (atthasmissing OR @name@.watchers() IS NOT NULL)) END);
+      EXISTS (SELECT FROM @name@.novelties(root, premises)) OR @name@.was_rewritten(root) END);
 END $$;
 
 -- Two ingesters would not agree on where such a table left, so the whole history ends: with another
@@ -76,6 +108,26 @@ CREATE OR REPLACE FUNCTION @name@.keep_evidence() RETURNS void LANGUAGE plpgsql 
 BEGIN
   INSERT INTO @name@.lapses (misled) SELECT secret FROM @name@.settings
     WHERE @name@.is_misled() AND NOT EXISTS (SELECT FROM @name@.lapses WHERE misled = secret);
+END $$;
+
+-- Replaces a table's premises, whose row the caller has locked, and returns the novelties. The caller looked earlier,
+-- so those that another transaction has committed since are evidence. So are all, unless it is to announce them.
+CREATE OR REPLACE FUNCTION @name@.remember_premises(joined oid, announces bool) RETURNS text[] LANGUAGE plpgsql AS $$
+DECLARE
+  own int8 := pg_current_xact_id()::text::int8;
+  subjects text[];
+BEGIN
+  -- One statement, so that what is remembered is what was judged.
+  WITH news AS (
+      SELECT subject, made FROM @name@.followed, @name@.novelties(member, premises) WHERE member = joined
+    ), evidence AS (
+      INSERT INTO @name@.lapses (misled) SELECT secret FROM @name@.settings WHERE NOT @name@.has_departed(joined)
+        AND EXISTS (SELECT FROM news WHERE NOT announces
+          OR pg_xact_status((own + (made::text::int8 - own)::bit(32)::int)::text::xid8) = 'committed')
+    )
+  UPDATE @name@.followed SET premises = @name@.premises(member) WHERE member = joined AND premises IS NOT NULL
+    RETURNING ARRAY(SELECT subject FROM news) INTO subjects;
+  RETURN subjects;
 END $$;
 
 -- The members whose storage has been replaced since it was remembered.

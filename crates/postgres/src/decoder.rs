@@ -21,6 +21,8 @@ pub struct Decoder {
     rewriting: BTreeMap<TableId, Vec<Slot>>,
     /// Tables that this transaction has already been told to leave for a change that could not be read.
     unreadable: Vec<TableId>,
+    /// The next change is to a table or partition that the engine has not prepared, and so does not know of.
+    is_unprepared: bool,
 }
 
 #[derive(Default)]
@@ -81,7 +83,14 @@ impl Decoder {
     pub fn new(channel: Channel, catalog: &Catalog) -> Decoder {
         let relation = |table: &Table| Relation { table: Some(table.clone()), ..Relation::default() };
         let relations = catalog.tables.iter().map(|(id, table)| (*id, relation(table))).collect();
-        Decoder { channel, relations, transaction: None, rewriting: BTreeMap::new(), unreadable: Vec::new() }
+        Decoder {
+            channel,
+            relations,
+            transaction: None,
+            rewriting: BTreeMap::new(),
+            unreadable: Vec::new(),
+            is_unprepared: false,
+        }
     }
 
     /// The transaction that has begun and not yet committed.
@@ -90,6 +99,10 @@ impl Decoder {
     }
 
     pub fn decode(&mut self, output: Output<'_>, events: &mut Vec<SourceEvent>) -> Result<()> {
+        if matches!(output, Output::Other) {
+            return Ok(());
+        }
+        let is_unprepared = std::mem::take(&mut self.is_unprepared);
         match output {
             Output::Begin(anchor) => {
                 self.transaction = Some(anchor);
@@ -103,7 +116,8 @@ impl Decoder {
                 self.unreadable.clear();
                 events.push(SourceEvent::Commit);
             }
-            Output::Relation(table, columns) => {
+            Output::Relation(table, columns, is_full) => {
+                self.is_unprepared = is_unprepared || !is_full;
                 let relation = self.relations.entry(table).or_default();
                 relation.streamed = columns;
                 relation.compare();
@@ -111,7 +125,7 @@ impl Decoder {
             Output::Change(table, change) if table == self.channel.table => {
                 self.channel.read(change)?.into_iter().for_each(|message| self.message(message, events));
             }
-            Output::Change(table, change) => self.change(table, change, events)?,
+            Output::Change(table, change) => self.change(table, change, is_unprepared, events)?,
             Output::Truncate(tables) => {
                 tables.into_iter().for_each(|table| self.state(Fact::Truncated(table), events));
             }
@@ -120,11 +134,17 @@ impl Decoder {
         Ok(())
     }
 
-    fn change(&mut self, table: TableId, change: RawChange<'_>, events: &mut Vec<SourceEvent>) -> Result<()> {
+    fn change(
+        &mut self,
+        table: TableId,
+        change: RawChange<'_>,
+        is_unprepared: bool,
+        events: &mut Vec<SourceEvent>,
+    ) -> Result<()> {
         let Some(relation) = self.relations.get(&table).filter(|relation| relation.table.is_some()) else {
             return Ok(());
         };
-        if let (Some(layout), Some(tuples)) = (&relation.layout, &change.tuples()?) {
+        if let (Some(layout), Some(tuples), false) = (&relation.layout, &change.tuples()?, is_unprepared) {
             let [old, new] = tuples.each_ref().map(|tuple| tuple.as_ref().map(|cells| layout.row(cells)));
             events.push(SourceEvent::Change(Change { table, old, new }));
         } else if !self.unreadable.contains(&table) {

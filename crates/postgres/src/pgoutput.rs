@@ -15,8 +15,9 @@ pub type Tuple<'a> = SmallVec<[Cell<'a>; 24]>;
 pub enum Output<'a> {
     Begin(Anchor),
     Commit,
-    /// The names and types of the columns in this table's changes, from here on.
-    Relation(TableId, Vec<(Vec<u8>, u32)>),
+    /// The names and types of the columns in this table's changes, from here on, and whether it logs whole old rows.
+    /// A partition's follows its root's, just before the change that it is sent for.
+    Relation(TableId, Vec<(Vec<u8>, u32)>, bool),
     Change(TableId, RawChange<'a>),
     Truncate(Vec<TableId>),
     /// Such as a message, which any role can write. Ours only make a transaction that would be empty appear.
@@ -34,13 +35,13 @@ impl Output<'_> {
             b'C' => Output::Commit,
             b'R' => {
                 let table = TableId(reader.u32()?);
-                let (_schema, _name, _identity) = (reader.string()?, reader.string()?, reader.u8()?);
+                let (_schema, _name, identity) = (reader.string()?, reader.string()?, reader.u8()?);
                 let columns = (0..reader.u16()?).map(|_| {
                     let (_flags, name) = (reader.u8()?, reader.string()?);
                     let (type_oid, _modifier) = (reader.u32()?, reader.u32()?);
                     Ok((name.to_vec(), type_oid))
                 });
-                Output::Relation(table, columns.collect::<Result<_>>()?)
+                Output::Relation(table, columns.collect::<Result<_>>()?, identity == b'f')
             }
             kind @ (b'I' | b'U' | b'D') => Output::Change(TableId(reader.u32()?), RawChange { kind, reader }),
             b'T' => {

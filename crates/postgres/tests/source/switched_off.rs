@@ -28,20 +28,20 @@ const TABLES: &str = "DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; SET sear
     CREATE TABLE leaf PARTITION OF parted FOR VALUES FROM (0) TO (10); INSERT INTO parted VALUES (1);
     CREATE TABLE loose (LIKE parted); INSERT INTO loose VALUES (10);
     CREATE TABLE witness (id serial PRIMARY KEY)";
-const WITNESS: &str = "INSERT INTO s.witness DEFAULT VALUES";
+pub const WITNESS: &str = "INSERT INTO s.witness DEFAULT VALUES";
 const REWRITE: &str = "ALTER TABLE t ALTER a TYPE int USING 5";
 
-struct World {
-    postgres: Postgres,
+pub struct World {
+    pub postgres: Postgres,
     version: u32,
 }
 
 impl World {
-    async fn start(options: PostgresOptions) -> Result<World> {
+    pub async fn start(options: PostgresOptions) -> Result<World> {
         Ok(World { version: options.version, postgres: Postgres::start_with(options).await? })
     }
 
-    async fn follow(&self) -> Result<Follower> {
+    pub async fn follow(&self) -> Result<Follower> {
         let mut follower = Follower::open(&self.postgres.url(), Catalog::default()).await?;
         self.postgres.execute(TABLES).await?;
         for table in ["s.t", "s.narrow", "s.parted", "s.witness"] {
@@ -51,7 +51,7 @@ impl World {
         Ok(follower)
     }
 
-    fn switched_off(&self, sql: &str) -> String {
+    pub fn switched_off(&self, sql: &str) -> String {
         let set = |state| {
             let each = "SELECT string_agg(format('ALTER EVENT TRIGGER %I %s', evtname, '@'), ';') FROM pg_event_trigger";
             format!("DO $$ BEGIN EXECUTE ({}); END $$", each.replace('@', state))
@@ -64,7 +64,7 @@ impl World {
     }
 
     /// No change may come before the session ends, and the next must be another history.
-    async fn assert_starts_over(&self, mut follower: Follower, what: &str) -> Result<()> {
+    pub async fn assert_starts_over(&self, mut follower: Follower, what: &str) -> Result<()> {
         let identity = follower.opened.identity.clone();
         while follower.opened.identity == identity {
             while timeout(LIMIT, follower.step()).await?.is_ok() {
