@@ -20,8 +20,8 @@ DO $$ BEGIN
     CREATE PUBLICATION @name@_facts FOR TABLE @name@.facts WITH (publish = 'insert');
   END IF;
 END $$;
--- Versions 1 to 3 kept other evidence, so their history must end.
-UPDATE @name@.settings SET channel = CASE WHEN version NOT IN (1, 2, 3) THEN coalesce(channel, @name@.channel()) END;
+-- Versions 1 to 4 kept other evidence, so their history must end.
+UPDATE @name@.settings SET channel = CASE WHEN version NOT BETWEEN 1 AND 4 THEN coalesce(channel, @name@.channel()) END;
 UPDATE @name@.judged SET versions = NULL;
 UPDATE @name@.settings SET version = @version@;
 
