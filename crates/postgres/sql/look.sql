@@ -29,6 +29,16 @@ BEGIN
       FROM @name@.watched_rows(relations, types, schemas)) found);
 END $$;
 
+-- What the gate calls: the look and its cost, or NULL on a server that is not the one being followed. It is the last
+-- that Postgres hears of a batch before the broadcast, so it also vouches for it.
+CREATE OR REPLACE FUNCTION @name@.pass(slot text, walsender int, vouches bool) RETURNS json LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM FROM pg_get_replication_slots() WHERE slot_name = slot AND active_pid = walsender;
+  IF NOT FOUND THEN RETURN NULL; END IF;
+  IF vouches THEN PERFORM setval('@name@.vouched', @name@.head()); END IF;
+  RETURN json_build_array(@name@.look(), date_part('epoch', clock_timestamp() - now()));
+END $$;
+
 -- Stops watching the tables that the triggers have given up on, unless an open migration has them.
 CREATE OR REPLACE FUNCTION @name@.forget_departed() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE

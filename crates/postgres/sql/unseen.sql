@@ -39,21 +39,21 @@ DECLARE
   is_watched bool := @name@.watchers() IS NOT NULL;
 BEGIN
   -- What can go without leaving a row.
-  RETURN QUERY SELECT 'table', md5(concat_ws(' ', @name@.membership(root),
-      (SELECT oid FROM pg_constraint WHERE conrelid = root AND contype = 'p'),
-      (SELECT count(*) FROM pg_enum WHERE enumtypid = ANY (types)),
-      (SELECT count(*) FROM pg_trigger WHERE tgrelid = ANY (members) AND tgname = '@name@_truncated'),
-      ARRAY(SELECT (oid, relpersistence, relreplident) FROM pg_class WHERE oid = ANY (members) AND oid <> root ORDER BY oid))), NULL::xid
-  UNION ALL SELECT 'in ' || unnest(members || types), NULL, NULL
-  UNION ALL SELECT 'in ' || inhparent, concat_ws(' ', inhrelid, xmin), xmin FROM pg_inherits WHERE inhparent = ANY (members)
-  UNION ALL SELECT 'in ' || enumtypid, concat_ws(' ', oid, xmin), xmin FROM pg_enum WHERE enumtypid = ANY (types)
-  UNION ALL SELECT 'in ' || t.oid, concat_ws(' ', attnum, a.xmin), a.xmin
-    FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid WHERE t.oid = ANY (types)
-  UNION ALL SELECT 'trigger ' || tgrelid, xmin::text, xmin FROM pg_trigger
-    WHERE tgrelid = ANY (members) AND tgname = '@name@_truncated'
+  RETURN QUERY SELECT 'table', concat_ws(' ', @name@.membership(root), cardinality(members),
+    (SELECT oid FROM pg_constraint WHERE conrelid = root AND contype = 'p')), NULL::xid
+  UNION ALL SELECT 'in ' || unnest(members || types), NULL, NULL;
+  IF cardinality(members || types) > 1 THEN
+    RETURN QUERY SELECT 'in ' || inhparent, concat_ws(' ', inhrelid, xmin), xmin FROM pg_inherits WHERE inhparent = ANY (members)
+    UNION ALL SELECT 'partition ' || oid, (relpersistence, relreplident)::text, xmin FROM pg_class WHERE oid = ANY (members) AND oid <> root
+    UNION ALL SELECT 'trigger ' || member, coalesce(t.xmin::text, 'none'), t.xmin
+      FROM unnest(members) member LEFT JOIN pg_trigger t ON tgrelid = member AND tgname = '@name@_truncated'
+    UNION ALL SELECT 'in ' || enumtypid, concat_ws(' ', oid, xmin), xmin FROM pg_enum WHERE enumtypid = ANY (types)
+    UNION ALL SELECT 'in ' || t.oid, concat_ws(' ', attnum, a.xmin), a.xmin
+      FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid WHERE t.oid = ANY (types);
+  END IF;
   -- A row that was written and is the same again has been changed and changed back. But a GRANT that is repeated
   -- does that too, and pg_class is written by all and sundry, so a table's type speaks for its name.
-  UNION ALL SELECT trace.* FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_type t ON t.oid = reltype,
+  RETURN QUERY SELECT trace.* FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_type t ON t.oid = reltype,
     LATERAL (VALUES ('name', (relname, relnamespace)::text, c.xmin), ('schema ' || n.oid, nspname::text, n.xmin),
       ((typname, typnamespace, typowner)::text, CASE WHEN typacl IS NULL THEN t.xmin::text END, t.xmin)) trace
     WHERE c.oid = root

@@ -28,11 +28,7 @@ const RESTS_PER_COST: u32 = 3;
 const LONGEST_REST: Duration = Duration::from_millis(100);
 /// While a commit that may be a migration is not visible yet.
 const RETRY: Duration = Duration::from_millis(2);
-/// Another server's catalog would prove nothing, so it gives no row. A look is the last that Postgres hears of
-/// a batch before it is broadcast, so it also vouches for it: see `sql/lives.sql`.
-const LOOK: &str = "SELECT json_build_array(@name@.look(), date_part('epoch', clock_timestamp() - now())), \
-    CASE WHEN $3 THEN setval('@name@.vouched', @name@.head()) END \
-    FROM pg_get_replication_slots() WHERE slot_name = $1 AND active_pid = $2";
+const LOOK: &str = "SELECT @name@.pass($1, $2, $3)";
 
 /// Events, and how much of the stream they came from.
 #[derive(Default)]
