@@ -13,7 +13,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 ## Ingest and the log
 
 - [Netting](netting.md): a transaction becomes one change a key, matched by content and sorted on disk when it is large.
-- [Continuity](continuity.md): a source proves that it is the same history by streaming the last broadcast transaction again, and a handle names the run of Postgres that its offset belongs to.
+- [Continuity](continuity.md): a source proves that it is the same history by streaming the last broadcast transaction again, and a handle names the life that its offset belongs to, which ends where Postgres says that it was broadcast to.
 - [Failover](ingest-failover.md): one slot that is handed over, and not a slot for each ingester.
 - [The log](log.md): broadcast first and save alongside, so that no reader waits for JetStream.
 
