@@ -55,6 +55,8 @@ So the evidence can only be in the handle, and must hold for positions that do n
 Only the last was built. The appends are `cargo bench -p sv-jetstream --bench append`, in the dev profile: 1,500 of 20 KB, to three servers on one disk that sync each write, at a load
 average of 40. The rest is on paper. During an election there is nowhere else that is both durable and shared, short of a quorum of our own among the ingesters.
 
+[A later design](#a-snapshot-of-memory) closed most of that, and replaced how lives are found and named.
+
 **Why it is enough.** A disk can be put back only while Postgres is down, and every stop or recovery leaves a record in the WAL. Between two such records there is one writer.
 The walk took 8 ms with nothing to read, 37–47 ms for 34 MB and 0.5 s for 543 MB (dev profile, loopback, load average 42). So it adds about 1% to the time for which the engine was down, at 15 MB/s.
 
@@ -82,3 +84,41 @@ loaded before it were trimmed, and it began again, for 54 s. A hold is now renew
 
 **Counts.** Seeds 0 to 9,999 on `db52a21` gave no violation. They had 1,927 restores alone, 1,272 with a power cut, 1,218 with the log, and 1,199 power cuts that lost nothing.
 In 478 seeds a client was refused by its handle alone. Seeds 60,000 to 69,999 on `9ea7730` gave no violation either.
+
+## A snapshot of memory
+
+**The problem.** The above left two ways to a wrong answer. Postgres is put back with its memory, so its WAL shows no restart. Or it refuses the walk, and a clock says that it did not restart.
+Both were shown on real Postgres first. The first needs no virtual machine, since all that is left of the undone future is a client with the old handle and a later offset: it got a 200.
+In the simulation a new fault gave wrong answers in 70 of 1,000 seeds with the rule below taken out, which is now a planted bug.
+
+An engine that starts from its disk cannot tell `kill -9` from such a restore, so it must begin a life either way. The question is where the old one ends.
+Too early is a needless refetch after every kill. Only the source can say, since only what is kept there goes back with it. Only the last option was built.
+
+| the old life ends at | why not |
+|---|---|
+| the last witness that the leader committed, every so often | Whoever was served after it refetches, after every kill and every power cut. |
+| the same, plus a lease | A fork inside the lease gets through. |
+| the slot's confirmed position | It must stay behind what is saved, which is the wrong side. |
+| a witness committed before each broadcast | An fsync in every change's path. |
+| **an unlogged sequence, set by the look that each batch already waits for** | It writes no WAL, outlives the leader and a clean stop, and is unset by recovery. |
+
+**So the walk could not go**, as I had hoped. After a crash nothing durable says how far a leader had come, and only the WAL knows the *first* of several crashes. But it is now made only after a crash, and only
+saves refetches: that there was one is shown by the sequence. The clock's fallback went, and so did a life's being a hash of the log, which needed every leader to get the same answer from the walk. A life is a row.
+
+**A life for every leader** would be simpler still, and would leave less. But a life costs every client a reconnect, which for 1.5 million is [a cold start](recovery.md). So a leader that heard the last one goes on.
+I thought of requiring that it heard *lately*. That would make every long outage of Postgres's network a mass reconnect, and let a clock decide an answer.
+
+**What I had to add.** A leader that remembers what was undone also reads the restored source, while it proves it. Its looks would vouch for the new history, and it might die before it ends the epoch. So only a
+leader in office vouches. And a test of caching failed, since a page of a first sync changed its handle at a restart. It need not, as its position stays the same.
+
+**The cost.** In `pgbench` on Postgres 18, with both statements mixed in one run at a load average of about 20, setting the sequence took the look from 368 to 415 µs with ten tables, and from 884 to 928 with a hundred.
+Moving the whole statement into a function, which keeps its plan, more than paid for that: 1,082 µs before and 1,041 after, with a hundred.
+
+### What is left
+
+An engine that keeps its handles when it goes on from some state cannot tell that state from a copy of it. It gives the same handle in both futures, and an SSE client brings back nothing else but a position.
+
+1. *An ingester goes on too.* If it was put back with its memory, no engine could know: nothing that it can read has changed. If it was paused or cut off, the only defence is a life at every failover.
+2. *Postgres crashes before a leader comes.* Then every disk is exactly as after a power cut in which the last leader had read to the end. To tell them apart, an engine must make something durable before each broadcast, or refetch after every power cut.
+
+The simulation keeps out of both: no ingester lives through such a restore, and the slot is dropped at such a crash.

@@ -58,3 +58,26 @@ One test races seven kinds of migration with joins, and requires the history to 
 |---|--:|--:|--:|--:|
 | create and drop a temporary table | 1.0 | 2.5 | 1.2 | 3.8 |
 | `SET DEFAULT` on a followed table, back to back | 4.2 | 7.5 | 7.5 | 22 |
+
+## Undone, or overlapped
+
+That left two ways. A migration is undone before the next look. Or it commits after an announced command has looked, and that command then remembers the table with the change in it: a composite type or
+a truncated partition stayed wrong. Neither is a race while no leader runs, so the tests in `covered_up.rs` stop it. Four of them failed first, on Postgres 18.
+
+**My first thought was to trust no new `xmin`** that a trigger had not announced. But `VACUUM FULL`, `GRANT` and `REASSIGN OWNED` write the same rows, and without event triggers so does every `SET DEFAULT`.
+Each would have cost every client a refetch. What is remembered is now pairs of a *subject* and a *state*, and one rule covers both cases: a known subject in an unknown state.
+
+- *Undone.* One subject is what a column's row says, and its state is the row's `xmin`. A harmless change makes another subject. A row that says the same under a new `xmin` was changed and changed back.
+- *Overlapped.* Each pair names the transaction that wrote it. A command replaces the pairs in one statement, and takes any new one that is not its own as evidence.
+
+`attoptions` was part of that subject at first, and the test failed on 16 to 18: the builds that the tests use change it at every `ALTER … TYPE`. Each field in it is a way to hide, so few are left.
+
+**A third way turned up on paper.** A partition that is made, written to and dropped leaves nothing in the catalog, and its rows stayed with the clients. But the stream does describe it, replica identity and all,
+and the engine has set that to `FULL` on every partition that it knows. So a change from any other makes the table leave.
+
+**What is left** is where no row tells. A catalog row keeps only its last writer, so a command that writes it again hides the one before, and a row that is deleted names nobody. A table that is attached and then dropped
+leaves neither a row nor a message. No engine that reads the catalog and the stream can see those. Two more it could, and I left them. A schema that is renamed and back looks like a repeated `GRANT`, which deployment scripts
+are full of. And a passing partition that is already `FULL` could be told by its oid if the log's catalog listed partitions, though not if it is only read.
+
+**The cost** is in the full judgement, after a migration, and not in the look before each batch, which reads the same rows as before. `SET DEFAULT` on a followed table, back to back in `pgbench` with no engine running, went from
+5.7–7.8 to 7.6–10.1 ms with ten tables, and from 24–28 to 38–39 with a hundred (two runs of 100 each, alternated, at a load average of 40). The gate pays a like amount once after each migration.

@@ -57,7 +57,11 @@ async fn a_log_that_is_behind_lost_or_of_another_history_does_not_say_that_nothi
     writer.save(9).await;
     assert!(before(&*log, &writer, 10, Lineage::default()).await.is_ok());
     assert!(before(&*log, &writer, 11, Lineage::default()).await.is_err());
-    assert!(before(&*log, &writer, 8, Lineage::default().restarted(Position(5), &0)).await.is_err());
+    assert!(
+        before(&*log, &writer, 8, Lineage::default().followed_by(Position(5), sv_log::Life(1)))
+            .await
+            .is_err()
+    );
     log.begin_epoch(log.tail().await.unwrap().revision, "source".into(), anchor(20)).await.unwrap();
     assert!(before(&*log, &writer, 10, Lineage::default()).await.is_err());
     memory.medium().records.clear();
