@@ -77,8 +77,8 @@ pub enum Routed {
 impl Api {
     pub fn new(config: Config, access: Access, node: Arc<dyn Node>) -> Api {
         let draining = watch::Sender::new(false);
-        let serving =
-            node.serving().map(|(serve, ingest)| (Shapes::new(serve, &config, draining.clone()), ingest));
+        let shapes = |serve| Shapes::new(serve, &config, access.seal.clone(), draining.clone());
+        let serving = node.serving().map(|(serve, ingest)| (shapes(serve), ingest));
         Api { config, draining, leaving: AtomicBool::new(false), access, node, serving }
     }
 

@@ -4,8 +4,7 @@
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use rand::prelude::*;
-use sv_log::{ArrangementId, Epoch, Group, Key, Position, TableId};
-use sv_ports::Cursor;
+use sv_log::{Epoch, Position, TableId};
 use sv_serve::Identity;
 
 use crate::handle::Handle;
@@ -41,13 +40,11 @@ fn handle(random: &mut StdRng) -> Handle {
 
 fn offset(random: &mut StdRng) -> Offset {
     let position = Position(number(random));
-    let group = Group { arrangement: ArrangementId(random.random()), key: Key::from_encoded(&noise(random)) };
-    let after = Cursor { position, group, primary_key: Key::from_encoded(&noise(random)) };
     match random.random_range(0..6) {
         0 => Offset::Start,
         1 => Offset::Now,
         2 | 3 => Offset::Through(position),
-        _ => Offset::Within(position, Box::new(Page { query: random.random(), after })),
+        _ => Offset::Within(position, Box::new(Page { query: random.random(), after: noise(random) })),
     }
 }
 

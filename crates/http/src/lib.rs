@@ -24,6 +24,7 @@ mod problem;
 mod reply;
 mod request;
 mod schema;
+mod seal;
 mod server;
 mod shapes;
 mod socket;

@@ -5,7 +5,6 @@ use std::fmt;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use sv_log::Position;
-use sv_ports::Cursor;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Offset {
@@ -25,12 +24,13 @@ pub enum Offset {
 pub struct Page {
     /// The hash of the query, since a cursor from another would silently skip rows.
     pub query: u64,
-    pub after: Cursor,
+    /// A cursor, [sealed](crate::seal).
+    pub after: Vec<u8>,
 }
 
 const CHECKSUM_BYTES: usize = 4;
 
-/// It catches accidents, such as an offset cut short. A forger could only confuse its own client.
+/// It catches accidents, such as an offset cut short, and tells them from a change of secret.
 pub fn checksum(at: Position, page: &[u8]) -> [u8; CHECKSUM_BYTES] {
     let hash = blake3::Hasher::new().update(&at.0.to_le_bytes()).update(page).finalize();
     *hash.as_bytes().first_chunk().expect("32 bytes")

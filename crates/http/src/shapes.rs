@@ -22,6 +22,7 @@ use crate::offset::{Offset, Page};
 use crate::problem::Problem;
 use crate::reply::Reply;
 use crate::request::{Mode, Place};
+use crate::seal::Seal;
 
 /// How long a first sync waits for memory before it is told to try again.
 const QUEUE_TIME: Duration = Duration::from_secs(5);
@@ -32,16 +33,17 @@ pub struct Shapes {
     pub serve: Serve,
     heartbeat: Duration,
     page_bytes: u32,
+    seal: Seal,
     /// A permit is a byte.
     first_sync_memory: Arc<Semaphore>,
     draining: watch::Sender<bool>,
 }
 
 impl Shapes {
-    pub fn new(serve: Serve, config: &Config, draining: watch::Sender<bool>) -> Shapes {
+    pub fn new(serve: Serve, config: &Config, seal: Seal, draining: watch::Sender<bool>) -> Shapes {
         let page_bytes = config.page_bytes.min(config.first_sync_bytes).try_into().unwrap_or(u32::MAX);
         let first_sync_memory = Arc::new(Semaphore::new(config.first_sync_bytes));
-        Shapes { serve, heartbeat: config.heartbeat, page_bytes, first_sync_memory, draining }
+        Shapes { serve, heartbeat: config.heartbeat, page_bytes, seal, first_sync_memory, draining }
     }
 
     /// A live response ends by `expiry`.
@@ -143,7 +145,8 @@ impl Shapes {
                 Box::pin(self.page(subscription, head, None, snapshot)).await?
             }
             Offset::Within(at, page) => {
-                Box::pin(self.page(subscription, *at, Some(page.after.clone()), None)).await?
+                let after = self.seal.open(&page.after).ok_or(Refusal::Refetch("unknown_handle"))?;
+                Box::pin(self.page(subscription, *at, Some(after), None)).await?
             }
             Offset::Foreign => return Err(foreign_offset("engine")),
             Offset::Now => {
@@ -175,7 +178,7 @@ impl Shapes {
         metrics::counter!("sharedview_first_sync_rows_total").increment(page.rows.len() as u64);
 
         let up_to_date = first && page.more.is_none();
-        let offset = match page.more {
+        let offset = match page.more.map(|cursor| self.seal.close(&cursor)) {
             Some(after) => Offset::Within(at, Box::new(Page { query: subscription.identity().query, after })),
             None => Offset::Through(at),
         };

@@ -18,6 +18,7 @@ pub use tokens::{Keys, Tokens};
 
 use crate::problem::Problem;
 use crate::request::Parameters;
+use crate::seal::Seal;
 use named::{File, NamedShape};
 use quota::Quotas;
 use tables::AllowedTables;
@@ -30,6 +31,7 @@ pub struct AccessError(String);
 pub struct Access {
     /// Hashes compare in constant time, and say nothing of the secret's length.
     secret: Option<blake3::Hash>,
+    pub(crate) seal: Seal,
     tables: Option<AllowedTables>,
     named: Option<Named>,
 }
@@ -50,7 +52,13 @@ pub struct Grant {
 impl Access {
     /// With no secret, anyone may sync anything.
     pub fn new(secret: Option<&str>) -> Access {
-        Access { secret: secret.map(|secret| blake3::hash(secret.as_bytes())), tables: None, named: None }
+        let seal = Seal::new(secret.unwrap_or_default());
+        Access {
+            secret: secret.map(|secret| blake3::hash(secret.as_bytes())),
+            seal,
+            tables: None,
+            named: None,
+        }
     }
 
     /// Refuses every other table, in subqueries too.

@@ -34,6 +34,11 @@ const SHAPES: &str = r#"
     where = "title = ANY($1)"
     params = [{ claim = "/app/titles" }]
 
+    [shapes.sessions]
+    table = "sessions"
+    where = "lower(owner) = $1"
+    params = [{ claim = "sub" }]
+
     [shapes.all]
     table = "tasks"
     require = { roles = "admin" }
@@ -178,6 +183,36 @@ async fn a_token_reaches_its_own_rows_and_nothing_else() {
     assert_eq!(ids(&world.shape(&format!("table=tasks&offset=-1&secret={SECRET}")).await.messages()), [1, 2]);
     let said = world.engine.log() + world.client.get("/metrics").await.text();
     assert!([SECRET, KEY, &token].iter().all(|secret| !said.contains(secret)));
+}
+
+/// A page that runs out of time ends at the last row that was read, whoever's that is.
+#[tokio::test]
+async fn an_offset_does_not_show_the_key_of_a_row_that_was_passed_over() {
+    let world = world(&["--jwt-secret", KEY, "--page-bytes", "100", "--lease", "8s"]).await;
+    let sessions = "CREATE TABLE sessions (id text PRIMARY KEY, owner text);
+        INSERT INTO sessions SELECT 'theirs ' || n, '2' FROM generate_series(1, 50) n UNION SELECT '~~~~~~~~~', '1'";
+    world.sql(sessions).await;
+    let (me, path) = (user(&world, json!({})), "/v1/shapes/sessions");
+    assert_eq!(me.get(&format!("{path}?offset=now")).await.status, 200);
+    let locker = world.postgres.connect().await.unwrap();
+    locker.batch_execute("BEGIN; LOCK sessions").await.unwrap();
+    let start = format!("{path}?offset=-1");
+    let (first, unlocked) =
+        tokio::join!(me.get(&start), locker.batch_execute("SELECT pg_sleep(1.5); COMMIT"));
+    unlocked.unwrap();
+    let (position, page) =
+        first.header("electric-offset").split_once("_p").expect("the page ran out of time");
+    let page = BASE64_URL_SAFE_NO_PAD.decode(page).unwrap();
+    assert!(!String::from_utf8_lossy(&page).contains("theirs"), "{}", page.escape_ascii());
+    assert_eq!(me.get(&format!("{path}?{}", first.place())).await.messages()[0]["value"]["owner"], "1");
+
+    // As if it came from before the secret was changed.
+    let mut other = page[..page.len() - 4].to_vec();
+    *other.last_mut().unwrap() ^= 1;
+    let summed = [&position.parse::<u64>().unwrap().to_le_bytes()[..], &other].concat();
+    other.extend(&blake3::hash(&summed).as_bytes()[..4]);
+    let (handle, other) = (first.header("electric-handle"), BASE64_URL_SAFE_NO_PAD.encode(other));
+    assert_eq!(me.get(&format!("{path}?handle={handle}&offset={position}_p{other}")).await.status, 409);
 }
 
 #[tokio::test]

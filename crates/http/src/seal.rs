@@ -1,0 +1,62 @@
+//! Encrypts the cursor in a page's offset. A page can end at a row that the filter rejected, or at a value of
+//! a subquery, and the client may have no right to see either.
+
+use std::num::NonZeroU32;
+
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ring::pbkdf2::{self, PBKDF2_HMAC_SHA256};
+use sv_ports::Cursor;
+
+/// Whoever has an offset can test guesses at the secret, so each must cost more than a request would.
+const ROUNDS: NonZeroU32 = NonZeroU32::new(100_000).unwrap();
+
+#[derive(Clone)]
+pub struct Seal {
+    cipher: LessSafeKey,
+    nonce_key: [u8; 32],
+}
+
+impl Seal {
+    pub fn new(secret: &str) -> Seal {
+        let mut keys = [[0; 32]; 2];
+        let (purpose, output) = (b"sharedview page offsets", keys.as_flattened_mut());
+        pbkdf2::derive(PBKDF2_HMAC_SHA256, ROUNDS, purpose, secret.as_bytes(), output);
+        let cipher = UnboundKey::new(&CHACHA20_POLY1305, &keys[0]).expect("32 bytes");
+        Seal { cipher: LessSafeKey::new(cipher), nonce_key: keys[1] }
+    }
+
+    /// The nonce comes from the cursor, so every node gives one page the same offset, and caches can share it.
+    pub fn close(&self, cursor: &Cursor) -> Vec<u8> {
+        let mut bytes = postcard::to_stdvec(cursor).expect("plain data encodes");
+        let hash = blake3::keyed_hash(&self.nonce_key, &bytes);
+        let nonce: [u8; NONCE_LEN] = *hash.as_bytes().first_chunk().expect("32 bytes");
+        self.cipher
+            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes)
+            .expect("a cursor is short");
+        [&nonce[..], &bytes].concat()
+    }
+
+    /// `None` unless it was closed under the same secret.
+    pub fn open(&self, sealed: &[u8]) -> Option<Cursor> {
+        let (nonce, rest) = sealed.split_first_chunk()?;
+        let (nonce, mut rest) = (Nonce::assume_unique_for_key(*nonce), rest.to_vec());
+        postcard::from_bytes(self.cipher.open_in_place(nonce, Aad::empty(), &mut rest).ok()?).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sv_log::{ArrangementId, Group, Key, Position};
+
+    use super::*;
+
+    #[test]
+    fn nodes_with_one_secret_agree_and_no_other_can_open_it() {
+        let group = Group { arrangement: ArrangementId(1), key: Key::default() };
+        let cursor = Cursor { position: Position(7), group, primary_key: Key::new([Some(&b"42"[..])]) };
+        let [one, same, other] = ["a", "a", "b"].map(Seal::new);
+        let sealed = one.close(&cursor);
+        assert_eq!(same.close(&cursor), sealed);
+        assert_eq!((same.open(&sealed), other.open(&sealed), one.open(&[])), (Some(cursor), None, None));
+    }
+}
