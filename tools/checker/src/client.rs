@@ -89,6 +89,8 @@ pub(crate) struct Progress {
     /// Of its last up-to-date, or 0 while it has none.
     pub position: AtomicU64,
     pub stalled_until: AtomicU64,
+    /// The SSE streams that ended or broke, other than by its own choice.
+    pub streams_ended: AtomicU64,
 }
 
 /// Dropping any of its futures is a disconnection, from which the next call resumes.
@@ -256,7 +258,9 @@ impl Client {
         if sse {
             self.record(Event::Response(exchange));
             self.place = place;
-            return self.read_events(response, body).await;
+            let ending = self.read_events(response, body).await;
+            self.progress.streams_ended.fetch_add(1, Relaxed);
+            return ending;
         }
         let body = self.decoded(body.whole(&response.bytes().await?))?;
         self.record(Event::Response(exchange));

@@ -49,6 +49,11 @@ impl Crowd {
         there.count() as f64 / chosen.count() as f64
     }
 
+    /// How many SSE streams of the clients with no delay have been ended so far.
+    pub fn streams_ended(&self) -> u64 {
+        self.progress.iter().map(|(_, progress)| progress.streams_ended.load(Relaxed)).sum()
+    }
+
     /// One client in `one_in` stops reading for a while, leaving its connection open.
     pub fn stall(&self, one_in: usize, duration: Duration) {
         let until = now() + duration.as_micros() as u64;

@@ -60,6 +60,7 @@ pub enum Restored {
 pub enum Down {
     Nats,
     Stores,
+    StoresAndNats,
     /// Postgres, NATS and every node.
     Site,
 }
@@ -98,8 +99,8 @@ pub enum Fault {
 
 impl Fault {
     /// One of each kind, and more of the kinds that have many targets.
-    /// Kinds that were added later draw from `later`, so that the others stay as each seed had them.
-    fn deck(random: &mut StdRng, later: &mut StdRng) -> Vec<Self> {
+    /// Kinds that were added later draw from `later` and `last`, so that the others stay as each seed had them.
+    fn deck([random, later, last]: &mut [StdRng; 3]) -> Vec<Self> {
         use {Fault::*, Trouble::*};
         let mut deck =
             vec![KillEverything, CrashPostgres, PausePostgres, RestartPostgres, PassingStore, DropSlot];
@@ -126,6 +127,7 @@ impl Fault {
         for fault in restores.into_iter().chain([migration]).chain(outages) {
             deck.insert(later.random_range(0..=deck.len()), fault);
         }
+        deck.insert(last.random_range(0..=deck.len()), Outage(Down::StoresAndNats));
         deck
     }
 
@@ -186,13 +188,24 @@ pub struct Episode {
 }
 
 impl Episode {
-    /// Only the loss of history excuses a refetch: the source's, a table's, or both copies in the store.
+    /// While only store nodes and NATS servers are down, no serve node would do better than another.
+    pub fn keeps_streams(&self) -> bool {
+        use {Down::*, Fault::*};
+        self.faults
+            .iter()
+            .all(|fault| matches!(fault, Kill(Node::Store(_)) | Outage(Nats | Stores | StoresAndNats)))
+    }
+
+    /// Only the loss of history excuses a refetch: the source's, a table's, or both copies in the store
+    /// once the saved log has moved on. It keeps more than a round, unless the nodes inherit a tighter bound.
     pub fn refetches(&self) -> Refetches {
         use {Fault::*, Restored::*};
         let breaks_history = self.faults.iter().any(|fault| {
             matches!(fault, DropSlot | Failover | Restore(Alone | Unsaved) | UnannouncedMigration(_))
         });
-        if breaks_history || self.faults.iter().filter(|fault| fault.loses_a_copy()).count() > 1 {
+        let is_trimmed = std::env::vars().any(|(name, _)| name.starts_with("SHAREDVIEW_REPLAY_"));
+        let copies_lost = self.faults.iter().filter(|fault| fault.loses_a_copy()).count();
+        if breaks_history || (is_trimmed && copies_lost > 1) {
             return Refetches::All;
         }
         let some = self.faults.iter().find_map(|fault| match fault {
@@ -206,11 +219,10 @@ impl Episode {
 
 /// `count` faults whose kind is `wanted`, `overlap` at a time at most.
 pub fn draw(seed: u64, count: usize, overlap: usize, wanted: impl Fn(&str) -> bool) -> Vec<Episode> {
-    let random = &mut StdRng::seed_from_u64(seed);
-    let later = &mut StdRng::seed_from_u64(!seed);
-    let decks = (0..count).flat_map(|_| Fault::deck(random, later));
+    let mut randoms = [seed, !seed, !seed.rotate_left(32)].map(StdRng::seed_from_u64);
+    let decks = (0..count).flat_map(|_| Fault::deck(&mut randoms));
     let mut faults: Vec<_> = decks.filter(|fault| wanted(&fault.kind())).take(count).collect();
-    let mut episodes = Vec::new();
+    let ([random, ..], mut episodes) = (&mut randoms, Vec::new());
     while !faults.is_empty() {
         let (size, mut chosen) = (random.random_range(1..=overlap), Vec::<Fault>::new());
         faults.retain(|&fault| {

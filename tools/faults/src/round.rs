@@ -94,12 +94,17 @@ impl Round {
 
     async fn disturb(&mut self, episode: &Episode) -> Result<bool> {
         self.restart_the_dead(&[])?;
-        let from = now();
+        let (from, ended_before) = (now(), self.world.crowd.streams_ended());
         for &fault in &episode.faults {
             self.world.inject(fault, episode.duration).await.with_context(|| format!("doing {fault:?}"))?;
             sleep(episode.duration / 10).await;
         }
         sleep(episode.duration).await;
+        let ended = self.world.crowd.streams_ended() - ended_before;
+        if episode.keeps_streams() && ended > 0 {
+            let detail = format!("{ended} streams ended during {episode:?}");
+            self.violations.push(Violation { kind: Kind::Disconnected, at: now(), detail });
+        }
         // A store node that is told to stop waits while it has the only copy, so that comes last. The other
         // roles must stop whatever else is wrong, so they come first.
         let mut order: Vec<_> = episode.faults.iter().rev().copied().collect();

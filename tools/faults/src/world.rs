@@ -99,7 +99,19 @@ impl World {
 
     pub fn kill_everything(&mut self) {
         self.cluster.nodes().for_each(|node| node.kill());
+        self.kill_nats();
+    }
+
+    fn kill_nats(&mut self) {
         (0..3).for_each(|server| self.cluster.nats.kill(server));
+    }
+
+    fn kill_stores(&mut self) {
+        self.cluster.store.iter_mut().for_each(|store| store.kill());
+    }
+
+    fn start_stores(&mut self) -> Result<()> {
+        self.cluster.store.iter_mut().try_for_each(|store| store.respawn())
     }
 
     pub async fn start_everything(&mut self) -> Result<()> {
@@ -154,8 +166,12 @@ impl World {
             }
             Fault::WipeNats(server) => self.cluster.nats.wipe(server)?,
             Fault::KillEverything => self.kill_everything(),
-            Fault::Outage(Down::Nats) => (0..3).for_each(|server| self.cluster.nats.kill(server)),
-            Fault::Outage(Down::Stores) => self.cluster.store.iter_mut().for_each(|store| store.kill()),
+            Fault::Outage(Down::Nats) => self.kill_nats(),
+            Fault::Outage(Down::Stores) => self.kill_stores(),
+            Fault::Outage(Down::StoresAndNats) => {
+                self.kill_stores();
+                self.kill_nats();
+            }
             Fault::Outage(Down::Site) => {
                 self.postgres.crash();
                 self.kill_everything();
@@ -196,8 +212,10 @@ impl World {
             }
             Fault::KillEverything => self.start_everything().await?,
             Fault::Outage(Down::Nats) => self.start_nats().await?,
-            Fault::Outage(Down::Stores) => {
-                self.cluster.store.iter_mut().try_for_each(|store| store.respawn())?
+            Fault::Outage(Down::Stores) => self.start_stores()?,
+            Fault::Outage(Down::StoresAndNats) => {
+                self.start_stores()?;
+                self.start_nats().await?;
             }
             Fault::Outage(Down::Site) => {
                 self.start_everything().await?;

@@ -25,6 +25,8 @@ pub enum Kind {
     Late,
     /// A client did not end with the source's last state, or the cluster did not come back.
     NoRecovery,
+    /// A stream was ended, though its client could do no better on another node.
+    Disconnected,
     /// A node ended by itself.
     Crash,
 }
