@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::mirror::{Place, copy_held};
 use super::peer::{Export, PeerError, Request, ask};
-use super::salvage::salvage;
+use super::salvage::{Orphans, salvage};
 use super::session::{Lane, Session};
 use crate::history::Bookmark;
 use crate::replica::{Coverage, Inventory, Range, Wanted, unavailable};
@@ -27,8 +27,8 @@ type Sources = BTreeMap<(NodeId, Position), ShardSet>;
 #[derive(Default)]
 struct Plan {
     history: Sources,
-    /// Shards that are left to the saved log, by where this node's history starts.
-    orphans: BTreeMap<Position, ShardSet>,
+    /// Shards that are left to the saved log.
+    orphans: Orphans,
     /// There is no older history of these.
     current: ShardSet,
     /// The peers that may hold groups of those.
@@ -76,13 +76,14 @@ async fn advance(
     // A shard that was lost and gained again meanwhile has a new range, of which nothing has been learnt.
     let complete = move |shard, range: &mut Range| range.complete |= coverage.range(shard) == Some(*range);
     session.update_ranges(current, complete).await;
-    // One stretch at a time, since a peer that comes back is quicker. Newest first, so that shards join up.
-    if let Some((through, shards)) = orphans.last_key_value()
-        && !salvage(session, *shards, *through).await?
-    {
-        *log_start = *through;
+    let Some(through) = orphans.values().copied().max() else {
+        return Ok(!history.is_empty() || !current.is_empty());
+    };
+    // One stretch at a time, since a peer that comes back is quicker.
+    if !salvage(session, orphans, through).await? {
+        *log_start = through;
     }
-    Ok(!history.is_empty() || !current.is_empty() || !orphans.is_empty())
+    Ok(true)
 }
 
 async fn plan(session: &Session, coverage: &Coverage, log_start: Position) -> Plan {
@@ -104,7 +105,7 @@ async fn plan(session: &Session, coverage: &Coverage, log_start: Position) -> Pl
                 plan.history.entry((node, own)).or_default().insert(shard)
             }
             _ if lacks && log_start < own && !nodes.iter().any(is_complete) => {
-                plan.orphans.entry(own).or_default().insert(shard)
+                _ = plan.orphans.insert(shard, own)
             }
             _ if lacks && silent => {}
             _ => {

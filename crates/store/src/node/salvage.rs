@@ -3,42 +3,47 @@
 //! The node goes on following the head, and works backwards from where its own history starts. Most
 //! clients are only a little behind, so they are served long before all of the log has been read.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
 use sv_log::{Batch, Mark, Position, Transaction};
-use sv_ports::{ShardSet, StoreError};
+use sv_ports::{Shard, ShardSet, StoreError};
 
 use super::session::Session;
 use crate::history::Record;
 use crate::replica::{Range, unavailable};
 
-/// Extends the shards' history some way back from `through`. Returns false if the log cannot.
+/// Shards, each with where its history starts. One pass over the log serves them all.
+pub type Orphans = BTreeMap<Shard, Position>;
+
+/// Extends their history some way back from `through`, the latest start. Returns false if the log cannot.
 pub async fn salvage(
     session: &Arc<Session>,
-    shards: ShardSet,
+    orphans: Orphans,
     through: Position,
 ) -> Result<bool, StoreError> {
     let mut reached = Mark::whole(through);
     // Part of a transaction is of no use.
     while reached.position == through {
-        let Some(from) = import_stretch(session, shards, reached).await? else { return Ok(false) };
+        let Some(from) = import_stretch(session, &orphans, reached).await? else { return Ok(false) };
         reached = from;
     }
-    let extend = move |_, range: &mut Range| {
-        if range.since <= through {
+    tracing::info!(shards = orphans.len(), since = %reached.position, "took history from the saved log");
+    let shards = orphans.keys().copied().collect();
+    let extend = move |shard, range: &mut Range| {
+        if range.since <= orphans[&shard] {
             range.since = range.since.min(reached.position);
         }
     };
     session.update_ranges(shards, extend).await;
-    tracing::info!(shards = shards.len(), since = %reached.position, "took history from the saved log");
     Ok(true)
 }
 
 /// Returns the mark from which what it imported is unbroken up to `to`.
 async fn import_stretch(
     session: &Arc<Session>,
-    shards: ShardSet,
+    orphans: &Orphans,
     to: Mark,
 ) -> Result<Option<Mark>, StoreError> {
     let (epoch, _, lineage) = session.replica.place();
@@ -48,12 +53,14 @@ async fn import_stretch(
         let earlier = unbroken.filter(|(from, end)| (from..=end).contains(&&batch.from));
         unbroken = Some((earlier.map_or(batch.from, |(from, _)| from), batch.to));
         let coverage = session.replica.coverage();
-        if shards.iter().all(|shard| coverage.range(shard).is_none()) {
+        if orphans.keys().all(|shard| coverage.range(*shard).is_none()) {
             return Err(unavailable("the shards have been given up"));
         }
+        let lacking = orphans.iter().filter(|(_, since)| batch.from < Mark::whole(**since));
+        let shards = lacking.map(|(shard, _)| *shard).collect();
         session.work(move |replica| replica.import(shards, records(batch, to.position), false)).await?;
     }
-    session.work(move |replica| replica.import(shards, Vec::new(), true)).await?;
+    session.work(|replica| replica.import(ShardSet::default(), Vec::new(), true)).await?;
     Ok(unbroken.filter(|(_, end)| *end >= to).map(|(from, _)| from))
 }
 
