@@ -5,9 +5,9 @@
 
 use std::io;
 
-use nix::libc::{self, IPPROTO_TCP, SO_BUF_LOCK, SO_RCVLOWAT, SOL_SOCKET, TCP_WINDOW_CLAMP};
-use nix::sys::socket::setsockopt;
-use nix::{setsockopt_impl, sockopt_impl};
+use nix::libc::{self, IPPROTO_TCP, SO_BUF_LOCK, SO_RCVLOWAT, SOL_SOCKET, TCP_INFO, TCP_WINDOW_CLAMP};
+use nix::sys::socket::{getsockopt, setsockopt};
+use nix::{getsockopt_impl, setsockopt_impl, sockopt_impl};
 use socket2::Socket;
 
 use super::window::WIDEST_BYTES;
@@ -15,6 +15,8 @@ use super::window::WIDEST_BYTES;
 sockopt_impl!(BufferLocks, SetOnly, SOL_SOCKET, SO_BUF_LOCK, usize);
 sockopt_impl!(LowWater, SetOnly, SOL_SOCKET, SO_RCVLOWAT, usize);
 sockopt_impl!(WindowClamp, SetOnly, IPPROTO_TCP, TCP_WINDOW_CLAMP, usize);
+// As far as `tcpi_min_rtt`. Later kernels have more, and cut it to fit.
+sockopt_impl!(Info, GetOnly, IPPROTO_TCP, TCP_INFO, [u32; 38]);
 
 /// A window smaller than a segment reopens only on a timer, and some networks have very large segments.
 const SEGMENT_BYTES: u32 = 4 << 10;
@@ -26,8 +28,14 @@ pub fn prepare(socket: &Socket) -> io::Result<()> {
     setsockopt(socket, BufferLocks, &0)?;
     socket.set_tcp_mss(SEGMENT_BYTES)?;
     socket.set_send_buffer_size(SEND_BYTES)?;
-    // This makes the window's unit 64 bytes. Each acknowledgement rounds the window up to a whole one.
+    // This makes the window's unit 32 bytes. Each acknowledgement rounds the window up to a whole one.
     Ok(setsockopt(socket, WindowClamp, &WIDEST_BYTES)?)
+}
+
+/// The shortest of the last few minutes, in seconds.
+pub fn round_trip(socket: &Socket) -> io::Result<f64> {
+    let [.., micros] = getsockopt(socket, Info)?;
+    Ok(f64::from(micros) / 1e6)
 }
 
 /// For just before a read, which is what opens the window.
@@ -81,6 +89,7 @@ mod tests {
             }
         }
         assert!(largest < BYTES / 2, "{largest} bytes came at once");
+        assert!((1e-6..0.1).contains(&round_trip(&reader)?));
         Ok(())
     }
 }

@@ -8,6 +8,10 @@ pub fn prepare(_: &Socket) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
+pub fn round_trip(_: &Socket) -> io::Result<f64> {
+    Ok(0.0)
+}
+
 pub fn resize(_: &Socket, _: usize) -> io::Result<()> {
     Ok(())
 }

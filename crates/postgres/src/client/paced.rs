@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use socket2::SockRef;
+use socket2::{SockRef, Socket};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{Instant, Sleep, sleep};
@@ -23,6 +23,7 @@ use super::window::Window;
 
 /// Sets the width of a `Paced` socket's window, from above TLS, where the messages can be read.
 pub struct Steering {
+    socket: Socket,
     window: Window,
     origin: Instant,
     wanted: Arc<AtomicUsize>,
@@ -32,7 +33,9 @@ impl Steering {
     /// Notes a read, and when the newest message so far was sent by the source's clock.
     pub fn observe(&mut self, received: usize, sent_micros: i64) {
         let now = self.origin.elapsed().as_secs_f64();
-        self.wanted.store(self.window.observe(now, received, sent_micros as f64 / 1e6), Ordering::Relaxed);
+        let round_trip = buffer::round_trip(&self.socket).unwrap_or(0.0);
+        let bytes = self.window.observe(now, received, sent_micros as f64 / 1e6, round_trip);
+        self.wanted.store(bytes, Ordering::Relaxed);
     }
 }
 
@@ -56,13 +59,16 @@ impl Paced {
             socket.set_nodelay(true)?;
             match socket.connect(address).await {
                 Ok(socket) => {
+                    let (origin, wanted) = (Instant::now(), Arc::<AtomicUsize>::default());
+                    let copy = is_steered.then(|| SockRef::from(&socket).try_clone()).transpose()?;
+                    let steering = copy.map(|socket| Steering {
+                        socket,
+                        window: Window::new(),
+                        origin,
+                        wanted: wanted.clone(),
+                    });
                     let (awake, timer) = (Some(socket), Box::pin(sleep(Duration::ZERO)));
-                    let paced = Paced { awake, resting: None, rest, timer, wanted: Arc::default() };
-                    let (origin, wanted) = (Instant::now(), paced.wanted.clone());
-                    return Ok((
-                        paced,
-                        is_steered.then(|| Steering { window: Window::new(), origin, wanted }),
-                    ));
+                    return Ok((Paced { awake, resting: None, rest, timer, wanted }, steering));
                 }
                 Err(failure) => error = failure,
             }

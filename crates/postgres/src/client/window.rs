@@ -2,15 +2,16 @@
 //!
 //! Each of the walsender's sends is a packet, unless the window is closed, when it only appends to a buffer.
 //! Each message says when it was sent, so we can tell how much is waiting there, and open the window by a little
-//! less. Messages then wait a little over one round trip or one rest, whatever the rate and the distance.
+//! less. Messages then wait about one rest and a third of a round trip, whatever the rate and the distance.
 
 // Times are in seconds, and rates in bytes a second.
 
-/// How much of what is waiting to let through.
+/// How much to let through of what will be waiting when the sender hears of the room.
 const SHARE: f64 = 0.75;
 /// A stream that fits in this is never held up.
 const NARROWEST_BYTES: f64 = 16e3;
-pub const WIDEST_BYTES: usize = 4_000_000;
+/// Half of Linux's largest send buffer. If all of that could be in flight, nothing would wait.
+pub const WIDEST_BYTES: usize = 2_000_000;
 /// A slower stream is taken to be this fast, so that a burst in it waits less.
 const SLOWEST: f64 = 8e6;
 /// The rate is an average over about this much of the sender's time.
@@ -47,7 +48,7 @@ impl Window {
     }
 
     /// Notes a read, and when the newest message so far was sent by the source's clock. Returns the new width.
-    pub fn observe(&mut self, now: f64, received: usize, sent: f64) -> usize {
+    pub fn observe(&mut self, now: f64, received: usize, sent: f64, round_trip: f64) -> usize {
         let passed = (sent - std::mem::replace(&mut self.last_sent, sent)).clamp(0.0, MEMORY);
         self.rate += (received as f64 - self.rate * passed) / MEMORY;
         self.transit = self.transit.min(now - sent);
@@ -60,7 +61,7 @@ impl Window {
         }
         // Room that was promised cannot be taken back until it is used.
         let promised = self.bytes - received as f64 / 2.0;
-        let wanted = self.rate.max(SLOWEST) * waiting * SHARE;
+        let wanted = self.rate.max(SLOWEST) * (waiting + round_trip) * SHARE;
         self.bytes = wanted.max(promised).clamp(NARROWEST_BYTES, WIDEST_BYTES as f64);
         self.bytes as usize
     }
@@ -94,7 +95,8 @@ mod tests {
                 let bytes = (self.width as f64 * STEP / cycle).min((self.now - self.sent) * rate);
                 self.sent += bytes / rate;
                 self.clock -= STEP * DRIFT / PROBE_INTERVAL / 2.0;
-                self.width = self.window.observe(self.now, bytes as usize, self.sent + self.clock);
+                self.width =
+                    self.window.observe(self.now, bytes as usize, self.sent + self.clock, cycle - STEP);
                 waits.push(self.now - self.sent);
             }
             let waits = &waits[waits.len() / 2..];
