@@ -12,7 +12,7 @@ use socket2::Socket;
 
 use super::window::WIDEST_BYTES;
 
-sockopt_impl!(BufferLocks, SetOnly, SOL_SOCKET, SO_BUF_LOCK, usize);
+sockopt_impl!(BufferLocks, Both, SOL_SOCKET, SO_BUF_LOCK, usize);
 sockopt_impl!(LowWater, SetOnly, SOL_SOCKET, SO_RCVLOWAT, usize);
 sockopt_impl!(WindowClamp, SetOnly, IPPROTO_TCP, TCP_WINDOW_CLAMP, usize);
 // As far as `tcpi_min_rtt`. Later kernels have more, and cut it to fit.
@@ -25,7 +25,7 @@ const SEND_BYTES: usize = 208 << 10;
 
 /// For a socket that has yet to connect. Before Linux 5.15 it fails, with nothing changed.
 pub fn prepare(socket: &Socket) -> io::Result<()> {
-    setsockopt(socket, BufferLocks, &0)?;
+    getsockopt(socket, BufferLocks)?;
     socket.set_tcp_mss(SEGMENT_BYTES)?;
     socket.set_send_buffer_size(SEND_BYTES)?;
     // This makes the window's unit 32 bytes. Each acknowledgement rounds the window up to a whole one.
