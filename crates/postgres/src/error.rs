@@ -8,12 +8,16 @@ pub mod code {
     pub const REFUSED: &str = "SV001";
     /// The whole class, such as a key that is not valid for its type.
     pub const DATA_EXCEPTION: &str = "22";
+    pub const INVALID_BYTES: &str = "22021";
+    pub const UNTRANSLATABLE: &str = "22P05";
     pub const INVALID_AUTHORIZATION: &str = "28";
     pub const NO_SUCH_DATABASE: &str = "3D000";
     pub const DEADLOCK: &str = "40P01";
     pub const INSUFFICIENT_PRIVILEGE: &str = "42501";
     pub const UNDEFINED_OBJECT: &str = "42704";
     pub const DUPLICATE_OBJECT: &str = "42710";
+    /// The whole class, such as a message of over 1 GB.
+    pub const LIMIT_EXCEEDED: &str = "54";
     pub const OBJECT_IN_USE: &str = "55006";
     pub const LOCK_NOT_AVAILABLE: &str = "55P03";
 }
@@ -39,6 +43,14 @@ impl Error {
     /// Whether the server raised this SQLSTATE, or one of this class.
     pub fn is(&self, wanted: &str) -> bool {
         matches!(self, Error::Server { code, .. } if code.starts_with(wanted))
+    }
+
+    /// Whether Postgres cannot turn a row into UTF-8 text, however often it is asked.
+    pub fn is_unprintable(&self) -> bool {
+        // This one has no code of its own, and is never translated.
+        let too_long = "invalid memory alloc request size";
+        [code::INVALID_BYTES, code::UNTRANSLATABLE, code::LIMIT_EXCEEDED].iter().any(|code| self.is(code))
+            || matches!(self, Error::Server { message, .. } if message.starts_with(too_long))
     }
 
     /// Whether we gave way to the application, and may try again.

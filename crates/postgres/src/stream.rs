@@ -28,14 +28,15 @@ const QUEUED_READS: usize = 16;
 /// 16 MB. It is reached only if the monitor is not answered, and reading then stops until it is.
 const MAX_DOUBTS: usize = 1 << 20;
 
-/// Remembers, from one session to the next, that the slot has reached a change from a time when the
-/// publication did not exist. Before Postgres 18 it can never get past that.
+/// Remembers, from one session to the next, that the slot has reached a change that it can never get past: one
+/// that Postgres cannot print, or, before Postgres 18, one from a time when the publication did not exist.
 #[derive(Clone, Default)]
 pub struct Stuck(Arc<AtomicBool>);
 
 impl Stuck {
     pub fn note(&self, streaming_error: &Error) {
-        self.0.fetch_or(streaming_error.is(code::UNDEFINED_OBJECT), Ordering::Relaxed);
+        let is_stuck = streaming_error.is(code::UNDEFINED_OBJECT) || streaming_error.is_unprintable();
+        self.0.fetch_or(is_stuck, Ordering::Relaxed);
     }
 
     pub fn take(&self) -> bool {

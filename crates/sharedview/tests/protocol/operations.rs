@@ -1,7 +1,7 @@
 //! What an operator uses: metrics, the status page, and the commands that work on a database.
 
 use anyhow::ensure;
-use sv_testbed::{Engine, Postgres, eventually};
+use sv_testbed::{Engine, Postgres, PostgresOptions, eventually};
 
 use crate::client::{Client, PATIENCE};
 use crate::program::run;
@@ -122,4 +122,27 @@ async fn a_role_that_owns_nothing_syncs_after_the_printed_sql_and_uninstall_remo
         .execute("UPDATE tasks SET title = 'still writable'; ALTER TABLE tasks ADD more int")
         .await
         .unwrap();
+}
+
+/// The walsender fails on it at every attempt, even after the row has been deleted.
+#[tokio::test]
+async fn a_value_that_postgres_cannot_stream_costs_a_refetch_and_not_the_engine() {
+    for encoding in ["SQL_ASCII", "WIN1252"] {
+        let initdb_arguments = vec![format!("--encoding={encoding}"), "--locale=C".into()];
+        let postgres =
+            Postgres::start_with(PostgresOptions { initdb_arguments, ..Default::default() }).await.unwrap();
+        postgres.execute(TASKS).await.unwrap();
+        let engine = Engine::start_with(options(&["--database-url", &postgres.url()])).await.unwrap();
+        let world = World { client: Client::new(engine.port()), engine, postgres };
+        let first = world.shape("table=tasks&offset=-1").await;
+        world.sql(r"INSERT INTO tasks VALUES (3, 1, E'\x81')").await;
+        world.sql("DELETE FROM tasks WHERE id > 1").await;
+        let refetched = async || {
+            ensure!(world.poll("table=tasks", &first).await.status == 409, "{encoding}");
+            let again = world.shape("table=tasks&offset=-1").await;
+            ensure!(again.status == 200 && ids(&again.messages()) == [1], "{again:?}");
+            Ok(())
+        };
+        eventually("a refetch", PATIENCE, refetched).await.unwrap();
+    }
 }
