@@ -59,7 +59,10 @@ impl Database {
     /// One time in four it stops cleanly.
     pub fn crash(&mut self) {
         let is_clean = self.random.random_ratio(1, 4);
+        // Once a leader has been to see, only a further restore can take away what it noted.
+        let seen = self.exposed_through.take_if(|through| through.0 != u64::MAX);
         self.restart(is_clean);
+        self.exposed_through = self.exposed_through.or(seen);
     }
 
     /// Afterwards the slot is where it was last saved, so transactions are streamed again.
