@@ -90,7 +90,7 @@ struct Campaign {
     /// Only kinds of fault that contain one of these, such as `Disk,Kill Store`.
     #[arg(long, value_delimiter = ',')]
     only: Vec<String>,
-    /// Leaves out these kinds. With `StoresAndNats`, or `Restore,Unannounced,Outage`, a seed draws what it did before there were such faults.
+    /// Leaves out these kinds. With `StoresAndNats,Ingesters`, or `Restore,Unannounced,Outage`, a seed draws what it did before there were such faults.
     #[arg(long, value_delimiter = ',')]
     without: Vec<String>,
     /// Counts a round even if the machine could not keep up its commits.

@@ -61,6 +61,7 @@ pub enum Down {
     Nats,
     Stores,
     StoresAndNats,
+    Ingesters,
     /// Postgres, NATS and every node.
     Site,
 }
@@ -127,7 +128,9 @@ impl Fault {
         for fault in restores.into_iter().chain([migration]).chain(outages) {
             deck.insert(later.random_range(0..=deck.len()), fault);
         }
-        deck.insert(last.random_range(0..=deck.len()), Outage(Down::StoresAndNats));
+        for down in [Down::StoresAndNats, Down::Ingesters] {
+            deck.insert(last.random_range(0..=deck.len()), Outage(down));
+        }
         deck
     }
 

@@ -168,6 +168,7 @@ impl World {
             Fault::KillEverything => self.kill_everything(),
             Fault::Outage(Down::Nats) => self.kill_nats(),
             Fault::Outage(Down::Stores) => self.kill_stores(),
+            Fault::Outage(Down::Ingesters) => self.cluster.ingest.iter_mut().for_each(|node| node.kill()),
             Fault::Outage(Down::StoresAndNats) => {
                 self.kill_stores();
                 self.kill_nats();
@@ -213,6 +214,9 @@ impl World {
             Fault::KillEverything => self.start_everything().await?,
             Fault::Outage(Down::Nats) => self.start_nats().await?,
             Fault::Outage(Down::Stores) => self.start_stores()?,
+            Fault::Outage(Down::Ingesters) => {
+                self.cluster.ingest.iter_mut().try_for_each(|node| node.respawn())?
+            }
             Fault::Outage(Down::StoresAndNats) => {
                 self.start_stores()?;
                 self.start_nats().await?;
