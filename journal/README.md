@@ -5,7 +5,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 
 ## The source
 
-- [Reading the slot](walsender.md): the socket rests between reads, so that a commit's three messages do not cost three wake-ups.
+- [Reading the slot](walsender.md): the socket rests between reads, so that a commit's three messages do not cost three wake-ups, and its window is kept just too narrow, so that they do not cost three packets.
 - [Migrations](migrations.md): event triggers write each new definition into the log, and the decoder never asks the live catalog.
 - [Trust](trust.md): facts are rows that only the engine can write, and every batch waits for a look at the catalog.
 - [Which commits a read has seen](snapshots.md): a streamed commit is in doubt until a snapshot sees it, and the slot stays behind every doubt.

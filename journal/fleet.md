@@ -68,7 +68,7 @@ It now reserves the room first, and its latest write went from 0.5 s to 20 ms.
 With Postgres on its own 8 cores and 25,000 commits/s asked for, it made about 19,000, and sent the ingester 57,000 packets a second: one for each
 message of each transaction. It fell 20 s behind. A fill waits for its watermark to come through the same stream, so moves on unread groups took
 20 s too, their subscriptions dropped to pulling, and deliveries were 70 s late. We stopped that run without a verdict. On loopback the same sends
-cost a fraction of this, which is why one machine had not shown it. The window is [now steered](walsender.md#across-a-network) across a network too.
+cost a fraction of this, which is why one machine had not shown it. The window is [now steered](walsender.md#one-window-for-every-distance) across a network too.
 
 ## Mistakes in the measuring
 

@@ -2,6 +2,7 @@
 
 **The problem.** One walsender carries every commit, and an early trial had it at 47,000 commits/s over TCP and 34,000 with TLS,
 against a target of 25,000 live and 75,000 for making up an outage. It sends each of a commit's three messages with a `send` of its own.
+What the engine does now is in [the last section](#one-window-for-every-distance).
 
 **How it was measured.** `cargo bench -p sv-postgres`: Postgres 18 on loopback, single-row updates of 8 columns with whole old rows. *Drain*
 is a backlog of 200,000 commits. *Live* is 25,000/s for 4 s. Variants alternate, three runs each, and the ranges are below. **The 32-core machine had a load
@@ -74,7 +75,7 @@ On loopback a backlog now drains faster than the aim of 75,000 commits/s, with T
 ## Across a network
 
 There the window was left to the kernel, since a fixed one caps the rate at a window a round trip, and a walsender [fell 20 s behind](fleet.md#the-walsender-across-a-link).
-A window sized once from the round trip would fail as soon as that grew under load. But each message says when it was sent. So `client/window.rs` steers the receive buffer to
+A window sized once from the round trip would fail as soon as that grew under load. But each message says when it was sent. So we steered the receive buffer to
 keep about 6 ms of messages waiting at the sender: the window is always closed, and is never the limit for long.
 
 Postgres and the benchmark ran in two network namespaces, joined by a relay between two `tun` devices that added the delay, with an MTU of 1,500, offloads on, and BBR.
@@ -106,9 +107,60 @@ That first form always steered. Live at 25,000 commits/s for 8 s, twice each wit
 just before a read, and not after, made drops rarer but did not end them. Nor did shrinking more slowly, or sending a packet to wake the sender. Over a bare `veth` pair there were more
 drops still, though most were repaired quickly.
 
-**So the window stays wide until the walsender is 150 ms behind, and is then steered for five minutes.** A source that keeps up sends as before: 2.6–3.3 packets a commit, and no stall
+**So the window stayed wide until the walsender was 150 ms behind, and was then steered for five minutes.** A source that kept up sent as before: 2.6–3.3 packets a commit, and no stall
 in six runs. At 64,000 commits/s with TLS and 1 ms, in one run each, the old code carried 45,800 and fell 3.2 s behind, and the new kept up, with a p50 of 39 ms and a p99 of 504 ms.
 
 Only Linux 7.3 was tried, with `net.core.rmem_max` at 4 MB. At the older default of 208 KB, a round trip of over 1.7 ms is left to the kernel, as before.
 
 ## One window for every distance
+
+**The problem.** With Postgres on another machine, Kestrel [missed its latency gate](../docs/results/eighth-postgres.json): 51 of 188 seconds had a p99 over 250 ms, most of them by less than 70, which looks like
+TCP's 200 ms timeout. That run kept no kernel counters, and its writers were slow too, so this is a guess. But on a link like it, the steering above had 3 to 8 timeouts in every half minute. There were also two mechanisms.
+
+**Why packets were dropped.** The kernel promises room by what large packets cost, and charges a small one about six times its length. `SO_RCVBUF` also locks the buffer, and a locked buffer drops what
+overflows. An unlocked one stretches, and `SO_BUF_LOCK` unlocks it.
+
+**What was tried**, in single runs with TLS at 25,000 commits/s and a load average of 15 to 55. The variants are in `e59402d` and `7dd26f4`.
+
+| how the window is narrowed | packets a commit, on loopback | |
+|---|--:|---|
+| a locked buffer | 0.13–0.15 | 19 to 21 timeouts a run. |
+| `TCP_WINDOW_CLAMP` alone, with a huge buffer | 3.5 | It never drops, and gives 0.18 at 1 ms and 1.1 at 0.1 ms. But the window slides with each acknowledgement, and on loopback those are instant. |
+| a clamp that is lowered after each read, which makes Linux hold back its acknowledgements | 0.8–1.6 | No drops either. But the window can grow only by sliding, which lets the whole queue out. |
+| an unlocked buffer alone | 0.9–3.5 | A buffer that has stretched promises more, and so stretches more. |
+| both, resized after a read | 0.5–1.4 | 3 timeouts in a minute, on loopback and `veth`, without TLS. |
+| **both, resized before a read** | **0.15–0.3** | None in the same test. |
+
+Postgres cannot be asked to do the batching. No setting corks its socket, and decoding through SQL took [a whole core with a p99 of 140 to 264 ms](#reading-the-slot), so we did not try that again.
+
+**How wide.** Three quarters of the sender's rate times the newest message's wait and the round trip: a little less than will be waiting when the sender hears of the room. That one product replaced a
+controller with two gains, its five minutes of help, a trial connection, and loopback's fixed window and long rest. It is always on.
+
+**Old and new**, alternated three times, with the relay as above and BBR. Across a link the old code was made to steer from the start, as it does once it has been behind. A run is a drain and 12 s live, each with and without TLS.
+**The load average was 57 to 101.**
+
+| round trip | | drain, 1,000/s | with TLS | live: packets a commit | lag p50, ms | slowest | drops in each run | timeouts |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| loopback | before | 141–160 | 82–111 | 0.6–1.0 | 15–20 | 36–262 | 8, 8, 4 | 0 |
+| | **after** | 117–148 | 75–103 | 0.2–0.35 | 12–14 | 29–50 | 45, 1, 0 | 1, 0, 0 |
+| a bare `veth` pair | before | 99–131 | 70–93 | 0.5–1.3 | 15–17 | 49–245 | 51, 199, 216 | 9, 10, 4 |
+| | **after** | 91–143 | 74–109 | 0.2–0.4 | 11–13 | 39–122 | 11, 1, 14 | 0 |
+| 1 ms, MTU 60,000 | before | 80–122 | 71–84 | 0.2–1.3 | 18–45 | 36–393 | 12, 32, 18 | 6, 5, 3 |
+| | **after** | 102–146 | 74–107 | 0.14–0.17 | 14–16 | 85–173 | 0, 10, 1 | 0 |
+| 10 ms, MTU 1,500 | before | 75–113 | 52–74 | 0.4–1.0 | 38–41 | 93–261 | 0 | 0 |
+| | **after** | 121–148 | 100–105 | 0.10–0.12 | 35–40 | 66–264 | 0 | 0 |
+
+An earlier round of the same, of `b077ae5` at a load average of 18 to 39, had 41 timeouts before and 1 after. Left to the kernel, the p50 is 12 ms at 1 ms and 30 at 10, with 3.4 packets a commit.
+At 500 commits/s it is unchanged: 8 ms on loopback, and 29 at 10 ms. The walsender's CPU live was no different, beyond the noise. The engine's rose on loopback, by about 0.03 core.
+
+**What is missed.**
+
+- **Drops are rarer, and not gone.** We think that they come in the moment between shrinking the buffer and unlocking it, which are two calls. There were two timeouts in 24 runs.
+- Three of those twelve TLS drains were just under 75,000 commits/s. On loopback a drain is about a tenth slower than with the fixed window.
+- Only Linux 7.3 was tried, with BBR and Reno. The stretching depends on the kernel's rule for a full buffer, which has changed in recent versions.
+
+**A stall that is not ours.** At 10 ms, runs of over 10 s still stalled for 200 ms with nothing dropped, old and new, steered or not. `ss` showed the sender's congestion window at 4 packets: BBR does that every 10 s, to measure the round trip.
+In 22 s with Reno the slowest change took 73 ms and not 269, and at 1 ms it took 43 and not about 95. Runs of 8 s had hidden this.
+
+**Wrong guesses.** That a clamp alone would do. That the window's rounding up to 1 KB was what kept it open on loopback: a finer unit changed nothing by itself. And that a wider limit could do no harm: with 4 MB, all of the
+sender's buffer could be in flight, as small packets, and at 50 ms a backlog drained at 27,000 commits/s. With 2 MB it is 50,000, as before, and at 100 ms it is 30,000, against 12,000, in one run each.
