@@ -99,4 +99,5 @@ Three wrong answers survived every round. Each now has an end-to-end test, which
 - The condition of a `JOIN` resolved names against tables that were joined after it.
 - A new column can capture a name that a subquery had left unqualified. Queries that share a plan may differ in that, and only the first of them was asked.
 
-Encodings were another blind spot: `length` and `_` differ under `SQL_ASCII`, and order under `WIN1252`. That is only warned of.
+Encodings were another blind spot: `length` and `_` differ under `SQL_ASCII`, and order under `WIN1252`. Another was `regclass` and its kin, whose text changes when another
+object is renamed. Both are now refused where they could differ. The encoding travels in a collation's `case`, so that no stored format had to change.

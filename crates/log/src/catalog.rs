@@ -81,13 +81,21 @@ pub struct Column {
     /// Where this column's values last changed without the log saying how, as in `ALTER TYPE … USING`.
     /// Queries that do not use the column are not disturbed.
     pub generation: Position,
-    /// Why the column can be neither synced nor filtered on, such as that it is not streamed.
+    /// Why the source does not give the column, such as that it is not streamed.
     pub unavailable: Option<String>,
     /// Whether an index of the source starts with this column. Like `distinct`, it is a hint for the
     /// planner that is frozen when the column joins, so that every node makes the same plan at any time.
     pub indexed: bool,
     /// An estimate of the number of different values.
     pub distinct: Option<u64>,
+}
+
+impl Column {
+    /// Why it can be neither synced nor filtered on.
+    pub fn refusal(&self) -> Option<&str> {
+        let names = "it prints the names of other objects, which can change unseen";
+        self.unavailable.as_deref().or((self.ty.kind == TypeKind::Reference).then_some(names))
+    }
 }
 
 /// A column's type, with domains resolved to their base type.
@@ -114,6 +122,8 @@ pub enum TypeKind {
     Other,
     /// The same, but even `IS NULL` would have to look at its fields.
     Composite,
+    /// `regclass` and the like, or a type made of one. Its text changes when another object is renamed.
+    Reference,
 }
 
 /// A column's collation, with the database's default resolved. For a type without one it is the
@@ -124,9 +134,17 @@ pub struct Collation {
     pub provider: char,
     /// The locale that orders text, such as `C` or `en_US.UTF-8`.
     pub order: String,
-    /// The locale that says what upper and lower case are.
+    /// The locale that says what upper and lower case are, and then the database's encoding unless that
+    /// is UTF-8: `C in LATIN1`.
     pub case: String,
     pub deterministic: bool,
+}
+
+impl Collation {
+    /// The two parts of `case`.
+    pub fn case_and_encoding(&self) -> (&str, &str) {
+        self.case.rsplit_once(" in ").unwrap_or((&self.case, "UTF8"))
+    }
 }
 
 /// A table indexed by some of its columns, with its history.

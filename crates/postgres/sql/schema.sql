@@ -88,6 +88,19 @@ BEGIN
       ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = root AND attnum > 0 ORDER BY attnum)))));
 END $$;
 
+-- Whether values of the type hold the oid of a table, a role or the like, and print its name.
+CREATE OR REPLACE FUNCTION @name@.is_reference(type_oid oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  t pg_type;
+BEGIN
+  SELECT * INTO STRICT t FROM pg_type WHERE oid = type_oid;
+  IF t.typtype IN ('b', 'e') AND t.typelem = 0 THEN RETURN t.oid < 16384 AND t.typname ~ '^(reg|aclitem$)'; END IF;
+  RETURN EXISTS (SELECT FROM unnest(array_remove(ARRAY[t.typelem, t.typbasetype]
+      || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0)
+      || ARRAY(SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)), 0::oid)) part
+    WHERE @name@.is_reference(part));
+END $$;
+
 -- A type as `sv_log::Type`, with domains and arrays resolved.
 CREATE OR REPLACE FUNCTION @name@.describe_type(type_oid oid, modifier int, dimensions int) RETURNS json
 LANGUAGE plpgsql STABLE AS $$
@@ -114,6 +127,7 @@ BEGIN
     'kind', CASE
       WHEN t.typtype = 'e' THEN json_build_object('Enum',
         ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder))
+      WHEN @name@.is_reference(t.oid) THEN '"Reference"'
       WHEN t.typtype = 'c' THEN '"Composite"'
       WHEN t.typnamespace = 'pg_catalog'::regnamespace AND t.typcategory <> 'A' THEN '"Builtin"'
       ELSE '"Other"' END);
@@ -131,7 +145,7 @@ BEGIN
   RETURN json_build_object(
     'provider', coalesce(c ->> 'collprovider', c ->> 'datlocprovider'),
     'order', coalesce(locale, c ->> (prefix || 'collate')),
-    'case', coalesce(locale, c ->> (prefix || 'ctype')),
+    'case', concat_ws(' in ', coalesce(locale, c ->> (prefix || 'ctype')), nullif(getdatabaseencoding(), 'UTF8')),
     'deterministic', coalesce((c ->> 'collisdeterministic')::bool, true));
 END $$;
 
@@ -182,6 +196,9 @@ BEGIN
       WHEN current_setting('server_version_num')::int < 180000 AND EXISTS (SELECT FROM pg_constraint, pg_attribute
           WHERE conrelid = c.oid AND contype = 'p' AND attrelid = c.oid AND attnum = ANY (conkey) AND attgenerated <> '')
         THEN 'the primary key of %s has a generated column, and those are not streamed before Postgres 18'
+      WHEN c.oid = root AND (SELECT bool_or(@name@.is_reference(atttypid)) FROM pg_constraint, pg_attribute
+          WHERE conrelid = root AND contype = 'p' AND attrelid = root AND attnum = ANY (conkey))
+        THEN 'the primary key of %s prints the names of other objects, which can change unseen: make it text or oid'
       WHEN relkind = 'p' AND @name@.watchers() IS NULL
         THEN '%s is partitioned, which needs event triggers: `sharedview doctor` prints the SQL for a superuser'
       END, c.oid::regclass, pg_partition_root(c.oid), root::regclass) AS problem

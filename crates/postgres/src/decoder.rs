@@ -67,7 +67,8 @@ impl Layout {
         let mut layout = Vec::new();
         for (index, column) in available(table).enumerate() {
             layout.resize(column.slot.into(), None);
-            layout.push(Some(index));
+            // A reference is left null, or one row could print in two ways.
+            layout.push((column.ty.kind != TypeKind::Reference).then_some(index));
         }
         Layout(layout)
     }

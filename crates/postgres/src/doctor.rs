@@ -73,15 +73,12 @@ fn examine_settings(server: &Server, findings: &mut Findings) {
         let problem = format!("wal_level is {}, not logical", server.wal_level);
         findings.error(problem, "ALTER SYSTEM SET wal_level = logical; -- then restart Postgres");
     }
-    // Only in these are characters, and their order, those of the UTF-8 that the engine is sent.
-    if !matches!(&*server.encoding, "UTF8" | "LATIN1") {
-        findings.warning(
-            format!(
-                "the encoding is {}, so filters may order, count or match non-ASCII text unlike Postgres",
-                server.encoding
-            ),
-            "-- equality is not affected. For the rest, move to a database with ENCODING 'UTF8'",
+    if server.encoding.starts_with("EUC_") || server.encoding == "MULE_INTERNAL" {
+        let problem = format!(
+            "the encoding is {}, in which different texts may convert to the same UTF-8",
+            server.encoding
         );
+        findings.error(problem, "-- move to a database with ENCODING 'UTF8'");
     }
     if !server.may_replicate {
         let role = &server.role;

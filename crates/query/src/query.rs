@@ -109,7 +109,7 @@ impl Query {
         for column in &table.columns {
             let name = &column.name;
             if self.0.columns.as_ref().is_none_or(|wanted| wanted.contains(name)) {
-                if let Some(reason) = &column.unavailable {
+                if let Some(reason) = column.refusal() {
                     return Err(format!(
                         "column \"{name}\" cannot be synced ({reason}): list `columns` without it"
                     ));

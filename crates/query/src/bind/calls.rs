@@ -62,7 +62,10 @@ impl Binder<'_> {
             "upper()" if is_textual(&ty) => {
                 (Function::Upper(self.casing(&operand.collation)?), text(operand)?, Ty::Text)
             }
-            "length()" | "char_length()" if is_textual(&ty) => (Function::Length, text(operand)?, Ty::Int4),
+            "length()" | "char_length()" if is_textual(&ty) => {
+                self.check_counting("the length of text")?;
+                (Function::Length, text(operand)?, Ty::Int4)
+            }
             "justify_hours()" | "justify_days()" | "justify_interval()" if ty == Ty::Interval => (
                 Function::Justify { hours: name != "justify_days()", days: name != "justify_hours()" },
                 operand,
@@ -170,6 +173,9 @@ impl Binder<'_> {
         let trailing = |pattern: &str| pattern.chars().rev().take_while(|last| Some(*last) == escape).count();
         if operands[1].literal().flatten().is_some_and(|pattern| trailing(pattern) % 2 == 1) {
             return Err("a LIKE pattern must not end with its escape character".into());
+        }
+        if operands[1].literal().is_none_or(|pattern| pattern.is_some_and(|text| text.contains('_'))) {
+            self.check_counting("a LIKE pattern that may hold _")?;
         }
         if name.ends_with('*') || name == "ilike()" {
             let lower = Function::Lower(self.casing(&collation)?);

@@ -69,7 +69,24 @@ impl Binder<'_> {
         })
     }
 
+    /// We see text as UTF-8, whatever Postgres holds. `agrees` says in which other encodings `what`
+    /// gives the same answer.
+    pub fn check_encoding(&self, what: &str, agrees: impl Fn(&str) -> bool) -> Checked<()> {
+        match self.columns().next().map(|column| column.collation.case_and_encoding().1) {
+            Some(encoding) if encoding != "UTF8" && !agrees(encoding) => {
+                Err(format!("{what} is not supported in the encoding {encoding}: use a UTF8 database"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Postgres counts bytes in `SQL_ASCII`.
+    pub fn check_counting(&self, what: &str) -> Checked<()> {
+        self.check_encoding(what, |encoding| encoding != "SQL_ASCII")
+    }
+
     pub fn check_order(&self, derivation: &Derivation) -> Checked<()> {
+        self.check_encoding("ordering text", |encoding| matches!(encoding, "LATIN1" | "SQL_ASCII"))?;
         match self.candidates(derivation)?.iter().find(|collation| !text::orders_by_bytes(collation)) {
             Some(collation) => Err(format!(
                 "ordering text in the collation {} is not supported: add COLLATE \"C\"",

@@ -91,6 +91,11 @@ impl<'a> Binder<'a> {
             Node::Row(_) => return Err("a row such as (a, b) is supported only with =, <> and IN".into()),
             Node::Subquery(subquery) => Typed::boolean(self.subquery(subquery)?),
         };
+        // Making an object sorts its keys by their length in bytes, which shows when it is printed.
+        let takes_part = matches!(node, Node::Call(name, _) if matches!(&**name, "->" | "#>" | "[]"));
+        if *typed.ty.element() == Ty::Jsonb && !takes_part && !matches!(node, Node::Column(_)) {
+            self.check_encoding("making jsonb, as by a cast,", |encoding| encoding == "SQL_ASCII")?;
+        }
         self.weight += NODE_WEIGHT + typed.literal().flatten().map_or(0, str::len);
         if self.weight > MAX_WEIGHT {
             return Err("the filter is too large: pass a long list as an array, as in id = ANY($1)".into());

@@ -30,7 +30,7 @@ impl Typed {
     }
 
     pub fn column(relation: usize, column: &Column) -> Checked<Typed> {
-        if let Some(reason) = &column.unavailable {
+        if let Some(reason) = column.refusal() {
             return Err(format!("column \"{}\" cannot be used in a filter: {reason}", column.name));
         }
         if column.ty.kind == TypeKind::Composite && column.ty.dimensions == 0 {

@@ -45,10 +45,12 @@ pub enum Casing {
 impl Casing {
     /// `None` for the languages that have rules of their own.
     pub fn of(collation: &Collation) -> Option<Casing> {
-        let locale = collation.case.as_str();
+        let (locale, encoding) = collation.case_and_encoding();
         let language = locale.split(['_', '-', '.', '@']).next().unwrap_or_default();
         match collation.provider {
             'b' | 'c' if is_c(locale) => Some(Casing::Ascii),
+            // The other case of a letter may not exist in the encoding.
+            _ if encoding != "UTF8" => None,
             _ if ["tr", "az", "crh", "ku", "tt"].contains(&language) => None,
             'b' if locale == "PG_UNICODE_FAST" => Some(Casing::Full),
             'b' | 'c' if is_utf8(locale) => Some(Casing::Simple),

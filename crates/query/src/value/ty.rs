@@ -76,7 +76,7 @@ impl Ty {
             TypeKind::Enum(labels) => {
                 Some(Ty::Enum(Arc::new(Enum { oid: ty.oid, name: ty.name.clone(), labels: labels.clone() })))
             }
-            TypeKind::Other | TypeKind::Composite => None,
+            TypeKind::Other | TypeKind::Composite | TypeKind::Reference => None,
         };
         match (element, ty.dimensions) {
             (Some(element), 0) => element,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use sv_checker::{Query, Refetches, Transport, now};
-use sv_testbed::eventually;
+use sv_testbed::{Engine, Postgres, PostgresOptions, eventually};
 use tokio::time::sleep;
 
 use crate::scene::{PATIENCE, Scene, TEAMS, visible_to};
@@ -112,12 +112,10 @@ async fn a_composite_can_be_synced_but_not_filtered_on() -> Result<()> {
         INSERT INTO t VALUES (1, '(1,)', '(,)', '{\"(,)\"}'), (2, NULL, NULL, NULL)";
     let scene = Scene::start(schema).await?;
     for filter in ["pair IS NOT NULL", "span IS NULL"] {
-        let response = scene.ask("GET", &Query::new("t", filter), &[("offset", "-1")]).await?;
-        let (status, body) = (response.status(), response.text().await?);
+        let (status, body) = first_page(&scene, &Query::new("t", filter)).await?;
         assert!(status == 400 && body.contains("composite"), "{status}: {body}");
     }
-    let response = scene.ask("GET", &Query::new("t", "pairs IS NOT NULL"), &[("offset", "-1")]).await?;
-    let body = response.text().await?;
+    let (_, body) = first_page(&scene, &Query::new("t", "pairs IS NOT NULL")).await?;
     assert!(body.contains("(1,)") && body.matches("insert").count() == 1, "{body}");
     Ok(())
 }
@@ -132,4 +130,73 @@ async fn the_condition_of_a_join_sees_only_the_tables_so_far() -> Result<()> {
     scene.follow(&Query::new("team_members", filter)).await?;
     scene.commit_for_all("UPDATE team_members SET role = 'owner'").await?;
     scene.judge().await.map(drop)
+}
+
+/// The body of a first sync, or of its refusal.
+async fn first_page(scene: &Scene, query: &Query) -> Result<(u16, String)> {
+    let response = scene.ask("GET", query, &[("offset", "-1")]).await?;
+    Ok((response.status().as_u16(), response.text().await?))
+}
+
+/// Renaming the table that they name would change their text, and nothing would be streamed.
+#[tokio::test]
+async fn columns_that_print_the_names_of_other_objects_are_refused_and_the_rest_syncs() -> Result<()> {
+    let scene = Scene::start(TEAMS).await?;
+    let schema = "CREATE DOMAIN named AS regclass; CREATE TYPE pair AS (x int, y named[]);
+        CREATE TABLE t (id int PRIMARY KEY, plain regclass, nested pair, grants aclitem[], n int);
+        CREATE TABLE keyed (id regclass PRIMARY KEY); CREATE TABLE other ()";
+    scene.commit(schema).await?;
+    let listed = ["plain", "nested", "grants"].map(|column| Query::all("t").columns(&["id", column]));
+    for query in listed.into_iter().chain([Query::all("t"), Query::all("keyed")]) {
+        let (status, body) = first_page(&scene, &query).await?;
+        assert!(status == 400 && body.contains("names of other objects"), "{query:?}: {status} {body}");
+    }
+    let rest = Query::all("t").columns(&["id", "n"]);
+    let (handle, offset) = scene.place(&rest).await?;
+    let write = "INSERT INTO t (id, plain, n) VALUES (1, 'other', 5); ALTER TABLE other RENAME TO renamed;
+        UPDATE t SET n = 6";
+    scene.commit(write).await?;
+    let poll = scene.ask("GET", &rest, &[("handle", &handle), ("offset", &offset), ("live", "true")]).await?;
+    let body = poll.text().await?;
+    assert!(body.contains(r#"{"id":"1","n":"6"}"#) && body.matches("operation").count() == 1, "{body}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn in_other_encodings_a_filter_gives_postgress_answer_or_is_refused() -> Result<()> {
+    // Each with whether it is refused in SQL_ASCII, LATIN1 and WIN1252.
+    let filters = [
+        ("word = 'é' OR word LIKE '%ÿ' OR upper(word) = 'é'", [false, false, false]),
+        ("length(word) = 1", [true, false, false]),
+        ("word LIKE '_'", [true, false, false]),
+        ("'é' LIKE word", [true, false, false]),
+        ("word COLLATE \"C\" > 'é'", [false, false, true]),
+        ("document::jsonb ->> 'in' LIKE '{\"é%'", [false, true, true]),
+    ];
+    for (index, (encoding, letter)) in
+        [("SQL_ASCII", '€'), ("LATIN1", 'ß'), ("WIN1252", '€')].iter().enumerate()
+    {
+        let initdb_arguments = vec![format!("--encoding={encoding}")];
+        let postgres =
+            Postgres::start_with(PostgresOptions { initdb_arguments, ..Default::default() }).await?;
+        let schema = format!(
+            r#"CREATE TABLE t (id serial PRIMARY KEY, word text, document json DEFAULT '{{"in": {{"ab": 1, "é": 2}}}}');
+            INSERT INTO t (word) VALUES ('a'), ('é'), ('ÿ'), ('_'), ('{letter}')"#
+        );
+        postgres.execute(&schema).await?;
+        let engine = Engine::start(&postgres.url()).await?;
+        let http = reqwest::Client::builder().no_proxy().build()?;
+        for (filter, refused) in filters {
+            let request = http.get(format!("{}/v1/shape?table=t&offset=-1", engine.url()));
+            let body = request.query(&[("where", filter)]).send().await?.text().await?;
+            let rows = postgres.connect().await?.query(&format!("SELECT FROM t WHERE {filter}"), &[]).await?;
+            let is_right = if refused[index] {
+                body.contains(&format!("encoding {encoding}"))
+            } else {
+                body.contains("up-to-date") && body.matches("insert").count() == rows.len()
+            };
+            assert!(is_right, "{filter} has {} rows in {encoding}: {body}", rows.len());
+        }
+    }
+    Ok(())
 }

@@ -52,12 +52,12 @@ async fn a_misconfigured_database_gets_the_fix_in_health_the_log_and_the_doctor(
 }
 
 #[tokio::test]
-async fn the_doctor_warns_of_an_encoding_in_which_filters_may_differ() {
-    let initdb_arguments = vec!["--encoding=SQL_ASCII".into()];
+async fn the_doctor_refuses_an_encoding_in_which_even_equality_may_differ() {
+    let initdb_arguments = vec!["--encoding=EUC_JP".into()];
     let postgres =
         Postgres::start_with(PostgresOptions { initdb_arguments, ..Default::default() }).await.unwrap();
     let (succeeded, said) = run(&["doctor", "--database-url", &postgres.url()]);
-    assert!(succeeded && said.contains("the encoding is SQL_ASCII"), "{said}");
+    assert!(!succeeded && said.contains("the encoding is EUC_JP"), "{said}");
 }
 
 #[tokio::test]
