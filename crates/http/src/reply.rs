@@ -102,7 +102,7 @@ impl Reply {
         }
         if place.mode == Mode::CatchUp {
             let tag = self.tag(place);
-            headers.insert(SCHEMA, value(schema(&self.plan)));
+            headers.insert(SCHEMA, value(schema(&self.plan, place.offset == Offset::Start)));
             headers.insert(header::ETAG, value(format_args!("W/{tag}")));
             if wishes.if_none_match.as_ref().is_some_and(|tags| tags.contains(&tag)) {
                 (status, self.body) = (StatusCode::NOT_MODIFIED, Body::default());

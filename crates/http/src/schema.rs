@@ -6,17 +6,20 @@ use sv_query::Plan;
 
 use crate::message::sent_columns;
 
-pub fn schema(plan: &Plan) -> String {
+/// Clients throw on a null in a column that is `not_null`, or in its array. One that is not `at_head` may yet
+/// be sent rows from before the constraint, unless that is the primary key's.
+pub fn schema(plan: &Plan, at_head: bool) -> String {
     let mut columns = Map::new();
     for column in sent_columns(plan) {
         let mut facts = json!({ "type": column.ty.name });
         if column.ty.dimensions > 0 {
             facts["dims"] = column.ty.dimensions.into();
         }
-        if column.not_null {
+        let key_index = plan.table.primary_key.iter().position(|slot| *slot == column.slot);
+        if column.not_null && column.ty.dimensions == 0 && (at_head || key_index.is_some()) {
             facts["not_null"] = true.into();
         }
-        if let Some(index) = plan.table.primary_key.iter().position(|slot| *slot == column.slot) {
+        if let Some(index) = key_index {
             facts["pk_index"] = index.into();
         }
         if column.ty.kind == TypeKind::Builtin && column.ty.modifier >= 0 {

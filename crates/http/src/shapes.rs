@@ -141,6 +141,8 @@ impl Shapes {
         let (offset, up_to_date, body) = match &place.offset {
             Offset::Through(after) => self.changes(subscription, *after, place.mode, expiry).await?,
             Offset::Start => {
+                // So that the schema, which may be of a migration that is still arriving, is true of the rows.
+                Box::pin(self.serve.between_transactions()).await?;
                 let (head, snapshot) = subscription.head_with_snapshot();
                 Box::pin(self.page(subscription, head, None, snapshot)).await?
             }

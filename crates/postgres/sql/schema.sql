@@ -161,7 +161,10 @@ BEGIN
     'primary_key', ARRAY(SELECT attnum - 1 FROM pg_constraint, unnest(conkey) WITH ORDINALITY k(attnum, place)
       WHERE conrelid = root AND contype = 'p' ORDER BY place),
     'columns', ARRAY(SELECT json_build_object(
-        'slot', attnum - 1, 'name', attname, 'not_null', attnotnull, 'generation', 0,
+        'slot', attnum - 1, 'name', attname, 'generation', 0,
+        -- From Postgres 18 the constraint can be NOT VALID, and the column still hold nulls.
+        'not_null', attnotnull AND NOT EXISTS (SELECT FROM pg_constraint
+          WHERE conrelid = root AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated),
         'ty', @name@.describe_type(atttypid, atttypmod, attndims),
         'collation', collations -> attcollation::text,
         'unavailable', CASE WHEN attgenerated <> '' AND current_setting('server_version_num')::int < 180000

@@ -150,6 +150,11 @@ impl Serve {
         }
     }
 
+    /// A transaction's catalog comes with its first part, and only after its last does the frontier follow.
+    pub async fn between_transactions(&self) -> Result<(), Refusal> {
+        self.node.between_transactions().await
+    }
+
     /// Finds or makes the subscription, joining tables and beginning arrangements as needed.
     pub async fn subscribe(&self, shape: &Shape) -> Result<Subscription, Refusal> {
         self.health()?;

@@ -1,7 +1,8 @@
 //! What is said, byte for byte where clients depend on it.
 
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
+use crate::client::Page;
 use crate::{TASKS, World, ids, many_tasks, up_to_date};
 
 #[tokio::test]
@@ -31,6 +32,47 @@ async fn rows_keys_and_schema() {
     assert!(
         page.headers.contains_key("electric-up-to-date") && !page.headers.contains_key("electric-cursor")
     );
+}
+
+/// Electric's client throws on a null in such a column, or in its array, and that ends its stream.
+fn said_to_have_no_nulls(page: &Page) -> Vec<String> {
+    let schema: Map<_, _> = serde_json::from_str(page.header("electric-schema")).unwrap();
+    schema.into_iter().filter(|(_, facts)| facts["not_null"] == true).map(|(name, _)| name).collect()
+}
+
+#[tokio::test]
+async fn not_null_is_not_said_of_an_array_or_before_the_constraint_is_validated() {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, tags int[] NOT NULL, unchecked int);
+        INSERT INTO t VALUES (1, '{NULL}', NULL); ALTER TABLE t ADD NOT NULL unchecked NOT VALID";
+    let page = World::new(schema, &[]).await.shape("table=t&offset=-1").await;
+    assert_eq!(said_to_have_no_nulls(&page), ["id"]);
+}
+
+#[tokio::test]
+async fn not_null_is_not_said_of_rows_from_before_the_constraint() {
+    let mut world = World::new(&format!("{TASKS}; CREATE TABLE bulk (id int PRIMARY KEY)"), &[]).await;
+    let first = world.shape("table=tasks&offset=-1").await;
+    world.shape("table=bulk&offset=now").await;
+    world.sql("INSERT INTO tasks VALUES (3, NULL)").await;
+    world.poll("table=tasks", &first).await;
+    // It takes many batches, and the first has the new definition.
+    let migration = "INSERT INTO bulk SELECT generate_series(1, 200000);
+        UPDATE tasks SET owner = 0 WHERE id = 3; ALTER TABLE tasks ALTER owner SET NOT NULL";
+    world.sql(migration).await;
+    for round in 0.. {
+        // Each has a plan of its own, made from the newest definition.
+        let terms = format!("{round:b}").replace('0', "+AND+id%3E0").replace('1', "+AND+id%3E=0");
+        let page = world.shape(&format!("table=tasks&where=true{terms}&offset=-1")).await;
+        if said_to_have_no_nulls(&page) == ["id", "owner"] {
+            assert_eq!(page.messages()[2]["value"]["owner"], "0");
+            break;
+        }
+    }
+
+    world.engine.restart().await.unwrap();
+    let resumed = world.shape(&format!("table=tasks&{}", first.place())).await;
+    assert_eq!(resumed.messages()[0]["value"], json!({"id": "3", "owner": null, "title": null}));
+    assert_eq!(said_to_have_no_nulls(&resumed), ["id"]);
 }
 
 #[tokio::test]
