@@ -12,6 +12,7 @@ use sv_store::MemoryDisk;
 use crate::database::Database;
 use crate::lives::Backup;
 use crate::run::Run;
+use crate::short_log::Salvage;
 use crate::world::Place;
 
 #[derive(Clone, Copy, Debug)]
@@ -231,6 +232,8 @@ impl Run {
         let disk = self.machines[node].disk.clone()?;
         match fault {
             Fault::FullDisk => {
+                // It may be unable to save a copy, so that the loss of the other leaves only the log.
+                *self.world.salvage.lock() = Salvage::Allowed;
                 disk.set_full(true);
                 return heal(move |_| disk.set_full(false));
             }

@@ -8,6 +8,7 @@
 //! world      the clock, the dice, the links between places, and the trace
 //! process    runtimes, and calls from one to another
 //! node       the real roles, wired as the binary wires them
+//! short_log  the log, as store nodes see it
 //! network    NATS and the peers' connections
 //! database   the source's history, and its failures       source   the same, as ingest sees it
 //! front      requests, answered as the HTTP layer does    client   the checks
@@ -27,6 +28,7 @@ mod process;
 mod query;
 mod round;
 mod run;
+mod short_log;
 mod source;
 mod world;
 

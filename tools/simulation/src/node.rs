@@ -14,6 +14,7 @@ use sv_store::{MemoryDisk, StoreNode};
 
 use crate::network::Port;
 use crate::process::{Process, Running};
+use crate::short_log::ShortLog;
 use crate::world::{Place, World};
 
 pub const PEER_PATIENCE: Duration = Duration::from_secs(30);
@@ -59,8 +60,8 @@ impl Machine {
         let mut store = None;
         if let Some(disk) = self.disk {
             let config = store_config(random, retention);
-            let started =
-                StoreNode::start(config, Arc::new(disk), log.clone(), cluster.clone(), cluster.clone());
+            let log = Arc::new(ShortLog(log.clone(), port.world.clone()));
+            let started = StoreNode::start(config, Arc::new(disk), log, cluster.clone(), cluster.clone());
             store = Some(Arc::new(started.await.expect("only an operator's mistake stops a store")));
         }
         let serve = self.serves.then(|| {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use crate::run;
 
 /// Each with the counter that shows it.
-const RARE_PATHS: [(&str, &str); 18] = [
+const RARE_PATHS: [(&str, &str); 19] = [
     ("a lease cut", "sharedview_evictions_total lease"),
     ("a group evicted from the store", "sharedview_store_evictions_total"),
     ("a fill racing a write", "simulation_fills_raced"),
@@ -22,6 +22,7 @@ const RARE_PATHS: [(&str, &str); 18] = [
     ("a refetch for a migration", "simulation_refetches shape_changed"),
     ("a split transaction", "sharedview_pulls_forced_total large_transaction"),
     ("a shard copied", "sharedview_store_copied_changes_total"),
+    ("history taken from the saved log", "sharedview_store_salvaged_changes_total"),
     ("a deferred move", "sharedview_moves_deferred_total"),
     ("a leader evicted", "sharedview_ingest_evictions_total"),
     ("a disk failure", "sharedview_store_disk_failures_total"),

@@ -17,6 +17,7 @@ use crate::faults::{Heal, Snapshot};
 use crate::node::Machine;
 use crate::process::Running;
 use crate::query::{Query, queries};
+use crate::short_log::Salvage;
 use crate::world::{Place, World};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -105,6 +106,9 @@ impl Run {
         if self.retention.is_some() {
             self.audience.lock().forgotten = Position(u64::MAX);
         }
+        if self.random.random() {
+            *self.world.salvage.lock() = Salvage::UntilCopied;
+        }
         self.start_clients();
         self.storm()?;
         self.recover()?;
@@ -174,6 +178,10 @@ impl Run {
         let mut heals = Vec::<(Duration, Heal)>::new();
         while self.world.now() < end || !heals.is_empty() {
             let now = self.world.now();
+            if *self.world.salvage.lock() == Salvage::UntilCopied && self.shard_without_two_copies().is_none()
+            {
+                *self.world.salvage.lock() = Salvage::Withheld;
+            }
             if (FIRST_FAULT..end).contains(&now) && self.random.random_bool(faults) {
                 let until = now + (8 * SECOND).mul_f64(self.random.random::<f64>().powi(2));
                 heals.extend(self.harm().map(|heal| (until, heal)));
@@ -252,6 +260,12 @@ impl Run {
         Some(())
     }
 
+    fn shard_without_two_copies(&self) -> Option<Shard> {
+        let status = |running: &Running| Some(running.process.roles()?.store.as_ref()?.status());
+        let copies: Vec<_> = self.running.values().filter_map(status).collect();
+        Shard::all().find(|shard| copies.iter().filter(|it| it.complete.contains(*shard)).count() < 2)
+    }
+
     /// What keeps the cluster from having recovered, if anything.
     fn unwell(&self, healed: Position) -> Option<String> {
         let Some(roles) = self.running.values().map(|it| it.process.roles()).collect::<Option<Vec<_>>>()
@@ -271,9 +285,7 @@ impl Run {
             Some(format!("a serve node is behind: {:?}", serve.status()))
         } else if let Some(copy) = copies.iter().find(|copy| !is_current(copy.frontier)) {
             Some(format!("a store node is behind, at {:?}", copy.frontier))
-        } else if let Some(shard) =
-            Shard::all().find(|shard| copies.iter().filter(|it| it.complete.contains(*shard)).count() < 2)
-        {
+        } else if let Some(shard) = self.shard_without_two_copies() {
             Some(format!("{shard:?} lacks a second copy"))
         } else {
             // A position that a restore has undone is not current, however far on it is.

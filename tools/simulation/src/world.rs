@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::database::Database;
 use crate::network::Bus;
 use crate::process::{Cancellations, Process};
+use crate::short_log::Salvage;
 
 /// How long each process runs before the next has its turn, and so about the least delay between two.
 pub const TICK: Duration = Duration::from_millis(10);
@@ -50,6 +51,7 @@ pub struct World {
     pub bus: Mutex<Bus>,
     pub records: Memory,
     pub census: Memory,
+    pub salvage: Mutex<Salvage>,
 }
 
 impl World {
@@ -67,6 +69,7 @@ impl World {
             processes: Mutex::default(),
             cancellations: Cancellations::default(),
             bus: Mutex::default(),
+            salvage: Mutex::default(),
         })
     }
 
