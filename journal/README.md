@@ -37,6 +37,8 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 
 - [Membership](membership.md): nodes announce themselves and agree on nothing, and "too old" is believed only from every copy.
 - [The census](census.md): the store nodes are listed beside the log, so a new node knows whom to wait for.
+- [Salvage](salvage.md): history that no copy has is read back from the saved log, which ended the simulation's needless refetches.
+- [Claims](claims.md): two copies read a group from the source once between them. Most second reads had needed no fault.
 - [Calls between nodes](calls-between-nodes.md): HTTP/2 on two connections, so that a move never queues behind a copy.
 - [Recovering from an outage](recovery.md): clients stay while nobody hears the log, and a stall leaves only shared work.
 - [Hot groups](hot-groups.md): each serve node keeps a copy of what it reads most, current from the log.

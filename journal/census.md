@@ -31,7 +31,7 @@ wait 5 s for it, its history waits `--peer-patience`, and a new node at its addr
 election stops nothing. A node that cannot read it, or finds it empty, falls back on the old timer.
 
 **A node adds nobody but itself.** If each wrote down its whole roster, two nodes that gave up on a third a moment apart would
-keep listing it again for each other. Entries are signed like announcements, or a node with the wrong secret would be expected for ever.
+keep listing it again for each other. ([One exception](salvage.md#the-census) came later.) Entries are signed like announcements, or a node with the wrong secret would be expected for ever.
 
 ## Three smaller changes
 

@@ -44,14 +44,14 @@ The slowest recovery took 15 s. Seeds 908, 1301 and 2500 now need `--without Res
    the new epoch. Each read then waited 10 s at the store while holding one of 64 turns, and the new epoch's clients queued behind them. In seed 3002 a failover alone took 41 s this way. Fixed in `64dcbf3`.
 3. **Clients whose history was on a lost store node delayed others by 3 s** (seed 3001, twice). They are meant to get 503s for `--peer-patience`. But each try held a shared view for 3 s, and
    others waited for that view. `be8f229` fixed it only for subscriptions that were new to the node, and the seed failed again. Since `3d99ea6` such a client is refused at once, and the seed passes.
-4. **A lost census is rewritten without the nodes that are down. Open** (simulation seed 121,422, on `445e731`). One store node was wiped while the other two were down, and then JetStream's data was lost.
+4. **A lost census is rewritten without the nodes that are down** (simulation seed 121,422, on `445e731`). One store node was wiped while the other two were down, and then JetStream's data was lost.
    It listed only itself, read that back, struck the others off, and ordered a refetch 3 s into its 30 s of patience. The guarantees let the loss of JetStream's data cost a refetch, but the simulation
    asks for more, and was left so. Seed 317,857 lost its census too, and 350,548, 351,301 and 352,822 probably did, but were not traced.
-5. **A new cluster can order a refetch with no fault at all. Open** (seeds 346,684, 353,725, 358,144 and 358,568, two of them traced). In its first 1.6 s a serve node can be behind the position from which
+5. **A new cluster can order a refetch with no fault at all** (seeds 346,684, 353,725, 358,144 and 358,568, two of them traced). In its first 1.6 s a serve node can be behind the position from which
    the stores keep their shards. It gives an empty first sync there, and the next request gets a 409.
-6. **An empty store starts at the log's head, though the log still has what both copies lost. Open** (seed 333,982). One disk was emptied, and the other was full and then killed before it had saved anything.
+6. **An empty store starts at the log's head, though the log still has what both copies lost** (seed 333,982). One disk was emptied, and the other was full and then killed before it had saved anything.
 
-So about one seed in 7,000 fails, and **`make simulate SEED=120000` is red**.
+So about one seed in 7,000 failed. All three [have since been fixed](salvage.md).
 
 ### What the campaign gained
 
@@ -255,6 +255,7 @@ Kestrel's `machine` profile at 3,000 commits/s and 15,000 clients, with three st
 | the same, with eight times the arrivals | 3 | 24 | 1 | 1 |
 
 So the target of none **is still missed, now and then**. Neither of the last two was traced: the 16 faults that had every fill logged gave none.
+Most second reads turned out to need [no fault at all](claims.md).
 
 ## The last check's own changes
 
