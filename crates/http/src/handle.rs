@@ -34,8 +34,13 @@ impl Handle {
     }
 
     /// The handle under which a client goes on. It is the same one unless a new life has begun.
+    /// It also changes if it has `expired`, which a refetch of another stream in the same program can cause.
     pub fn renewed(self, life: Life, expired: Option<Handle>) -> Handle {
-        if life == self.life { self } else { Handle { life, ..self }.after([expired]) }
+        if life == self.life && expired != Some(self) {
+            self
+        } else {
+            Handle { life, ..self }.after([expired])
+        }
     }
 
     /// This handle, salted to follow any of the same identity that the client has given up. Salts count

@@ -146,6 +146,9 @@ async fn a_refetch_gives_another_handle_and_disturbs_nobody() {
     for page in [&first, &again] {
         assert_eq!(ids(&world.poll(SHAPE, page).await.messages()), [1]);
     }
+    // Electric's streams share what has expired. One that is given that handle starts again and keeps its old rows.
+    let neighbour = world.poll(&format!("{SHAPE}&expired_handle={old}"), &first).await;
+    assert_eq!((neighbour.header("electric-handle"), ids(&neighbour.messages())), (new, vec![1]));
     refetch(&world.shape(&format!("{SHAPE}&handle=3833821-1721812114261&offset=0_inf")).await, "");
     refetch(&world.poll("table=tasks&where=owner=2", &first).await, old);
     assert_eq!(world.engine.metric("sharedview_refetches_total").await.unwrap(), 3.0);
