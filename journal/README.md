@@ -27,6 +27,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Filters](filters.md): evaluated exactly as in Postgres, on rows that stay text, or else refused.
 - [Views](views.md): one for each key with its versions, and no stored result for any subscriber.
 - [Catch-up and moves](catch-up.md): any stretch of a stream can be pulled from the store, and live delivery is a short cut.
+- [Sleepers](sleepers.md): a resume from long ago has its own lane, turn and connection, so that a wave of them delays nobody who stayed.
 - [The protocol](protocol.md): a handle and an offset say all that any node needs.
 - [Fan-out](fan-out.md): a live response is written on the bare socket, so that an idle client keeps none of hyper's buffers.
 - [CPU for a write and a node](cpu.md): a batch is routed an index at a time, and wakes one thread unless it has deliveries.
@@ -39,7 +40,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [The census](census.md): the store nodes are listed beside the log, so a new node knows whom to wait for.
 - [Salvage](salvage.md): history that no copy has is read back from the saved log, which ended the simulation's needless refetches.
 - [Claims](claims.md): two copies read a group from the source once between them. Most second reads had needed no fault.
-- [Calls between nodes](calls-between-nodes.md): HTTP/2 on two connections, so that a move never queues behind a copy.
+- [Calls between nodes](calls-between-nodes.md): HTTP/2 on a connection for each priority, so that a move never queues behind a copy.
 - [Recovering from an outage](recovery.md): clients stay while nobody hears the log, and a stall leaves only shared work.
 - [Hot groups](hot-groups.md): each serve node keeps a copy of what it reads most, current from the log.
 

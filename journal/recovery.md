@@ -75,6 +75,12 @@ subscription had stayed live, while it had a shared view's load, a place in the 
 read had failed (`be8f229`). The same seed failed again, since that freed only one of the three, and only for resumes. Now the store says which kind of failure it is. If the copies that answer
 lack the history, the client gets its 503 at once and holds nothing. That also took the first fix's code away.
 
+## When the stores and NATS go together
+
+With 1.5 million clients, a power cut of both cost 52 s and 1.3 million reconnections: no store was left to say that the silence was everyone's. We meant to have serve nodes ask one another, but
+they have no port for peers and no roster, and a partition takes whole machines of them. Ingesters have both. **If every ingester answers that it has lost NATS, nobody is broadcasting,** so clients
+now stay on that word too. The leader's alone would not do, since a standby on the other side of a partition takes over. If the ingesters are down as well, clients are still let go.
+
 ## What is still slow
 
 - **The stores' CPU sets the pace.** Every serve node reads every move for itself, and two stores of 4 cores answered about 10,000 such reads a second, of
@@ -82,7 +88,6 @@ lack the history, the client gets its 503 at once and holds nothing. That also t
 - **Losing every serve node at once costs as much as a cold start.** 138,149 clients were behind 70 s after the restart, and the last was current after
   about 130 s, of which 56 had no writes. It did not collapse, and that run's answers were not checked. Clients that had waited 45 s for their turn gave up and asked
   elsewhere, which made 311,000 subscriptions of 100,000. A request that is not live has no way to say that it is still waiting.
-- **A stream that stalls on a comment keeps its turn** to catch up, until its lease ends. Its catch-up must already have lasted a heartbeat. This was found by reading.
 - **A machine that dies silently** can tell its clients nothing. That is for the load balancer's TCP keep-alives.
 
 ## Wrong guesses

@@ -43,7 +43,8 @@ pub struct Database {
     server: Postgres,
     options: Options,
     /// Connected ahead of time, so that the first writes are not late.
-    writers: Vec<Writer>,
+    /// They stay open to the end. Hundreds of backends that exit together would hold up the last deliveries.
+    writers: Vec<Arc<Writer>>,
 }
 
 impl Database {
@@ -87,7 +88,11 @@ impl Database {
         log::start_recording(&server.connect().await?).await?;
         let url = server.url();
         let writers = try_join_all((0..connections).map(|_| Writer::connect(&url))).await?;
-        Ok(Database { server, options: options.clone(), writers })
+        Ok(Database {
+            server,
+            options: options.clone(),
+            writers: writers.into_iter().map(Arc::new).collect(),
+        })
     }
 
     pub fn engine_url(&self, ingester: usize) -> String {
@@ -98,12 +103,12 @@ impl Database {
 
     /// Commits the load's writes. The history lacks its commits, which [`Database::complete`] adds.
     pub fn write(
-        &mut self,
+        &self,
         load: Arc<Load>,
         from: i64,
         until: i64,
     ) -> impl Future<Output = Result<History>> + use<> {
-        let (url, writers) = (self.server.url(), std::mem::take(&mut self.writers));
+        let (url, writers) = (self.server.url(), self.writers.clone());
         async move {
             let writing = writer::write(writers, load, from, until);
             let (lateness, sent) = tokio::try_join!(writing, watch_walsender(&url, until))?;

@@ -36,7 +36,7 @@ const STATEMENTS: [&str; 11] = [
 ];
 
 /// Returns how long after it was due each write was confirmed.
-pub async fn write(writers: Vec<Writer>, load: Arc<Load>, from: i64, until: i64) -> Result<Histogram> {
+pub async fn write(writers: Vec<Arc<Writer>>, load: Arc<Load>, from: i64, until: i64) -> Result<Histogram> {
     let (lanes, tasks): (Vec<_>, Vec<_>) = (writers.into_iter())
         .map(|writer| {
             let (lane, writes) = mpsc::unbounded();
@@ -73,7 +73,7 @@ impl Writer {
         Ok(Writer { client, statements })
     }
 
-    async fn run(self, writes: mpsc::UnboundedReceiver<(i64, Write)>) -> Result<Histogram> {
+    async fn run(self: Arc<Self>, writes: mpsc::UnboundedReceiver<(i64, Write)>) -> Result<Histogram> {
         let mut lateness = Histogram::default();
         let mut confirmed = writes.map(|(due, write)| self.commit(due, write)).buffer_unordered(PIPELINE);
         while let Some(due) = confirmed.try_next().await? {

@@ -63,7 +63,7 @@ impl Stage {
     }
 
     fn start_writing(&mut self, from: i64, until: i64) -> Result<Writing> {
-        if let Some(database) = &mut self.database {
+        if let Some(database) = &self.database {
             let writing = database.write(self.load.clone(), from, until);
             return Ok(tokio::spawn(async { Ok((writing.await?, None)) }));
         }
