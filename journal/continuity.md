@@ -122,3 +122,5 @@ An engine that keeps its handles when it goes on from some state cannot tell tha
 2. *Postgres crashes before a leader comes.* Then every disk is exactly as after a power cut in which the last leader had read to the end. To tell them apart, an engine must make something durable before each broadcast, or refetch after every power cut.
 
 The simulation keeps out of both: no ingester lives through such a restore, and the slot is dropped at such a crash.
+
+**Counts.** 73,000 seeds gave no violation, 30,000 of them on `abf096f` (from 300,000), with 5,494 draws of the new fault. One real round of 16 restores, outages and crashes, at 300 commits/s, gave none either.

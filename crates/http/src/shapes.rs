@@ -94,7 +94,9 @@ impl Shapes {
             _ if position < identity.since => "too_old",
             Offset::Within(_, page) if page.query != identity.query => return Err(foreign_offset("query")),
             // The next page is at the same position, so it is the same in any life, and stays good in a cache.
-            Offset::Within(..) => return Ok((subscription, handle)),
+            Offset::Within(..) => {
+                return Ok((subscription, handle.renewed(handle.life, place.expired_handle)));
+            }
             _ => {
                 let handle = handle.renewed(subscription.life(), place.expired_handle);
                 return Ok((subscription, handle));

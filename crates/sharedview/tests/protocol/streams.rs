@@ -27,6 +27,16 @@ async fn a_paged_first_sync_stays_at_one_position_through_writes_and_a_restart()
     assert!(ids(&world.poll(SHAPE, &page).await.messages()).into_iter().eq(101..=200));
 }
 
+/// Electric's client would take it for a stale cache, and start again without dropping its rows.
+#[tokio::test]
+async fn a_later_page_does_not_have_the_handle_that_its_client_has_given_up() {
+    let world = World::new(&format!("{TASKS}; {}", many_tasks(3..=200)), &["--page-bytes", "4KiB"]).await;
+    let first = world.shape(&format!("{SHAPE}&offset=-1")).await;
+    let expired = first.header("electric-handle");
+    let second = world.shape(&format!("{SHAPE}&{}&expired_handle={expired}", first.place())).await;
+    assert!(!second.messages().is_empty() && second.header("electric-handle") != expired);
+}
+
 #[tokio::test]
 async fn no_response_ends_inside_a_transaction() {
     let world = World::new(TASKS, &["--page-bytes", "64KiB"]).await;
