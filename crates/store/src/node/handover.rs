@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use sv_ports::{NodeId, Shard, ShardSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::peer::{Request, ask};
 use super::session::{Lane, Session};
@@ -20,6 +20,8 @@ use crate::replica::Inventory;
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 /// A node that reaches its peers' marks within this long is as good as current.
 const CLOSE_BEHIND: Duration = Duration::from_millis(500);
+/// When a partition heals, the log may be heard again before the peers are.
+const DOUBT_AFTER_SILENCE: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub async fn run(session: &Arc<Session>) -> Infallible {
@@ -40,14 +42,21 @@ pub async fn run(session: &Arc<Session>) -> Infallible {
     }
 }
 
-/// A node that was away has to replay the log. Until it has, reads and shards should stay with the others.
+/// A node that was away or cut off has to replay the log. Until it has, reads and shards should stay with the others.
 pub async fn catch_up(session: &Session) -> Infallible {
-    while !is_current(session).await {
+    let mut in_doubt_until = Instant::now();
+    loop {
+        if session.is_silent() {
+            in_doubt_until = Instant::now() + DOUBT_AFTER_SILENCE;
+        }
+        if !session.caught_up.load(Relaxed) || Instant::now() < in_doubt_until {
+            let caught_up = is_current(session).await;
+            if session.caught_up.swap(caught_up, Relaxed) != caught_up {
+                tracing::info!(caught_up, "the store has compared its place in the log with its peers'");
+            }
+        }
         sleep(RETRY_DELAY).await;
     }
-    tracing::info!("the store is as far along the log as its peers");
-    session.caught_up.store(true, Relaxed);
-    std::future::pending().await
 }
 
 async fn is_current(session: &Session) -> bool {

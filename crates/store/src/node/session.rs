@@ -65,7 +65,7 @@ pub struct Session {
     pub id: [u8; 8],
     pub flights: Flights,
     pub shards_changed: Notify,
-    /// Whether it has replayed what it missed while it was closed.
+    /// Whether it has replayed what it missed while it was closed or cut off.
     pub caught_up: AtomicBool,
     progress: Progress,
     /// Set when the session must end.
@@ -165,12 +165,16 @@ impl Session {
         self.progress.advance(self.replica.coverage().mark);
     }
 
+    pub fn is_silent(&self) -> bool {
+        self.progress.silence() > SILENCE
+    }
+
     pub fn status(&self) -> CopyStatus {
         let (coverage, (held_groups, held_bytes)) = (self.replica.coverage(), self.replica.held());
         let caught_up = self.caught_up.load(Relaxed);
         CopyStatus {
             frontier: Some((self.replica.epoch, coverage.mark.frontier())),
-            silent: self.progress.silence() > SILENCE,
+            silent: self.is_silent(),
             kept: coverage.shards(|_| true),
             complete: coverage.shards(|range| range.complete && caught_up),
             held_groups,

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use sv_log::{Group, Position};
+use sv_log::{Batch, Epoch, Group, Position};
 use sv_ports::*;
 use sv_store::{Config, Disk, StoreNode};
 use tokio::sync::Notify;
@@ -30,6 +32,26 @@ struct Member {
     node: Option<Arc<StoreNode>>,
     /// Wakes those who are calling the node when it is killed.
     killed: Arc<Notify>,
+    /// The node hears nothing of the log while this is held.
+    ears: Arc<tokio::sync::Mutex<()>>,
+}
+
+struct Heard(Database, Arc<tokio::sync::Mutex<()>>);
+
+#[async_trait]
+impl Log for Heard {
+    fn follow(&self, from: Option<Place>) -> BoxStream<'static, LogEvent> {
+        let ears = self.1.clone();
+        self.0.follow(from).then(move |event| ears.clone().lock_owned().map(|_| event)).boxed()
+    }
+
+    fn before(&self, place: Place) -> BoxStream<'static, Result<Batch, LogError>> {
+        self.0.before(place)
+    }
+
+    async fn current_epoch(&self) -> Result<Option<Epoch>, LogError> {
+        self.0.current_epoch().await
+    }
 }
 
 struct Link(Weak<Cluster>, usize);
@@ -76,7 +98,13 @@ impl Cluster {
     }
 
     pub async fn add(self: &Arc<Self>, disk: Arc<dyn Disk>, shards: ShardSet) -> usize {
-        self.members.lock().push(Member { disk, shards, node: None, killed: Arc::default() });
+        self.members.lock().push(Member {
+            disk,
+            shards,
+            node: None,
+            killed: Arc::default(),
+            ears: Arc::default(),
+        });
         let index = self.members.lock().len() - 1;
         self.start(index).await;
         index
@@ -86,8 +114,15 @@ impl Cluster {
         let config = Config { shards: Some(self.shards(index)), ..self.config.clone() };
         let (disk, database) = (self.members.lock()[index].disk.clone(), Arc::new(self.database.clone()));
         let peers = Arc::new(Link(Arc::downgrade(self), index));
-        let node = StoreNode::start(config, disk, database.clone(), database, peers).await.unwrap();
+        let log = Arc::new(Heard(self.database.clone(), self.members.lock()[index].ears.clone()));
+        let node = StoreNode::start(config, disk, log, database, peers).await.unwrap();
         self.members.lock()[index].node = Some(Arc::new(node));
+    }
+
+    /// Until the result is dropped.
+    pub async fn cut_off_from_log(&self, index: usize) -> impl Sized {
+        let ears = self.members.lock()[index].ears.clone();
+        ears.lock_owned().await
     }
 
     pub async fn kill(&self, index: usize) {

@@ -217,3 +217,19 @@ async fn a_copy_that_was_completed_without_a_peer_goes_back_for_its_history_befo
     assert!(cluster.status(0).kept.is_empty());
     assert_eq!(cluster.check_changes(1, &by_a(8..9), START).await, Ok(5));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_misses_the_log_is_not_complete_until_it_has_caught_up() {
+    let (cluster, _) = pair().await;
+    let complete = || [0, 1].map(|index| cluster.status(index).complete == ShardSet::ALL);
+    cluster.settle(1).await;
+    let cut = cluster.cut_off_from_log(1).await;
+    sleep(3 * SECOND).await;
+    assert_eq!(complete(), [true, true], "nobody is ahead");
+    cluster.database.put(0..1, 8);
+    sleep(SECOND).await;
+    assert_eq!(complete(), [true, false]);
+    drop(cut);
+    sleep(SECOND).await;
+    assert_eq!(complete(), [true, true]);
+}
