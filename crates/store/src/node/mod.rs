@@ -30,6 +30,8 @@ use crate::{Config, Disk, DiskError};
 pub struct StoreNode {
     supervisor: Arc<Supervisor>,
     task: AbortHandle,
+    /// The shards that its disk had at the start, or may have had.
+    found: ShardSet,
 }
 
 struct Context {
@@ -71,9 +73,14 @@ impl StoreNode {
             Err(error @ (DiskError::Version { .. } | DiskError::Io(_))) => return Err(error),
             other => other,
         };
+        let found = match &recovered {
+            Ok(Some(replica)) => replica.coverage().shards(|_| true),
+            Err(DiskError::Full) => ShardSet::ALL,
+            _ => ShardSet::default(),
+        };
         let supervisor = Arc::new(Supervisor::new(context));
         let task = tokio::spawn(supervisor.clone().run(recovered)).abort_handle();
-        Ok(StoreNode { supervisor, task })
+        Ok(StoreNode { supervisor, task, found })
     }
 
     /// Saves, and closes the disk.
@@ -113,7 +120,7 @@ impl StoreCopy for StoreNode {
     fn status(&self) -> CopyStatus {
         // While its disk is closed it still has its history, and peers must know to wait for that.
         let closed = || CopyStatus {
-            kept: self.supervisor.context.shards.get().unwrap_or_default(),
+            kept: self.supervisor.context.shards.get().unwrap_or(self.found),
             ..Default::default()
         };
         self.supervisor.current.get().map_or_else(closed, |session| session.status())

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_ports::{Priority, Read, Shard, ShardSet, StoreCopy, StoreError, Want};
-use sv_store::{Config, Disk, MemoryDisk};
+use sv_ports::{NoPeers, Priority, Read, Shard, ShardSet, StoreCopy, StoreError, Want};
+use sv_store::{Config, Disk, MemoryDisk, StoreNode};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::Cluster;
@@ -133,6 +133,19 @@ async fn a_regained_shard_is_unavailable_until_a_peer_fills_its_gap_or_cannot() 
     cluster.assign(0, ShardSet::default());
     cluster.settle(1).await;
     assert_eq!(cluster.check_changes(1, &by_a(8..9), START).await, Err(StoreError::TooOld));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_restarts_owns_up_to_its_shards_before_its_disk_is_open() {
+    for is_full in [false, true] {
+        let (cluster, disk) = pair().await;
+        cluster.stop(1).await;
+        disk.set_full(is_full);
+        let (config, log) =
+            (Config { shards: None, ..Config::default() }, Arc::new(cluster.database.clone()));
+        let node = StoreNode::start(config, Arc::new(disk), log.clone(), log, Arc::new(NoPeers)).await;
+        assert_eq!(node.unwrap().status().kept, ShardSet::ALL, "{is_full}");
+    }
 }
 
 async fn give(cluster: &Cluster, node: usize, shards: ShardSet) {
