@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::Deserialize;
-use sv_log::TableId;
+use sv_log::{Position, TableId};
 use sv_ports::IngestError;
 
 use crate::client::Connection;
@@ -65,6 +65,13 @@ pub struct Slot {
     pub confirmed: Option<u64>,
     pub is_lost: bool,
     pub retained_bytes: Option<i64>,
+}
+
+impl Slot {
+    /// It sends the commits after this, which are those at or after its confirmed position.
+    pub fn start(&self) -> Position {
+        Position(self.confirmed.unwrap_or_default()).before()
+    }
 }
 
 /// A session lasts only as long as this stays the same.

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use sv_log::Position;
 use sv_ports::{IngestError, Opened, Source};
 
 use crate::client::{Connection, answered};
@@ -14,7 +13,7 @@ use crate::error::{Error, Result, code};
 use crate::monitor;
 use crate::pool::Pool;
 use crate::session::{Session, Shared, Tenure};
-use crate::setup::{self, Installation, Server};
+use crate::setup::{self, Installation, Server, Slot};
 use crate::stream::{self, Stuck};
 
 pub struct PostgresSource {
@@ -74,7 +73,8 @@ impl PostgresSource {
             return Err(Error::Refused(errors.into_iter().map(summary).collect::<Vec<_>>().join("\n")));
         }
         warnings.into_iter().for_each(|warning| tracing::warn!("{}", summary(warning)));
-        if self.stuck.take() || server.slot.as_ref().is_some_and(|slot| slot.is_lost) {
+        let start = server.slot.as_ref().map(Slot::start).unwrap_or_default();
+        if self.stuck.take(start) || server.slot.as_ref().is_some_and(|slot| slot.is_lost) {
             tracing::warn!(slot = server.slot_name, "replacing a slot that cannot go on");
             setup::drop_slot(control, &server.slot_name).await?;
         }
@@ -100,15 +100,15 @@ impl PostgresSource {
             .await?;
         replication.finish().await?;
 
-        // Only now can nobody else move the slot. It sends the commits at or after its confirmed position.
+        // Only now can nobody else move the slot.
         let taken = Server::inspect(control, &self.target).await?.slot;
+        let start = taken.as_ref().map(Slot::start).unwrap_or_default();
         let taken = taken.filter(|slot| slot.holder.is_some_and(|holder| holder.to_string() == walsender));
-        let Some(confirmed) = taken.and_then(|slot| slot.confirmed) else {
+        if taken.is_none_or(|slot| slot.confirmed.is_none()) {
             let error = replication.finish().await.err().unwrap_or(Error::SlotTaken);
-            self.stuck.note(&error);
+            self.stuck.note(&error, start);
             return Err(error);
-        };
-        let start = Position(confirmed).before();
+        }
         let identity =
             format!("system {system} database {database}, timeline {timeline} schema {secret_hash}");
         Ok((replication, Tenure { slot, walsender, identity, start, installation }))

@@ -1,11 +1,12 @@
 //! The replication connection: reads the log, and tells Postgres how far it may forget.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use parking_lot::Mutex;
 use sv_log::{Position, Xid};
 use sv_ports::{IngestError, SourceEvent};
 use tokio::sync::mpsc;
@@ -31,16 +32,18 @@ const MAX_DOUBTS: usize = 1 << 20;
 /// Remembers, from one session to the next, that the slot has reached a change that it can never get past: one
 /// that Postgres cannot print, or, before Postgres 18, one from a time when the publication did not exist.
 #[derive(Clone, Default)]
-pub struct Stuck(Arc<AtomicBool>);
+pub struct Stuck(Arc<Mutex<Option<Position>>>);
 
 impl Stuck {
-    pub fn note(&self, streaming_error: &Error) {
-        let is_stuck = streaming_error.is(code::UNDEFINED_OBJECT) || streaming_error.is_unprintable();
-        self.0.fetch_or(is_stuck, Ordering::Relaxed);
+    pub fn note(&self, streaming_error: &Error, reached: Position) {
+        if streaming_error.is(code::UNDEFINED_OBJECT) || streaming_error.is_unprintable() {
+            *self.0.lock() = Some(reached);
+        }
     }
 
-    pub fn take(&self) -> bool {
-        self.0.swap(false, Ordering::Relaxed)
+    /// A slot that starts further on has been replaced already, by another ingester.
+    pub fn take(&self, start: Position) -> bool {
+        self.0.lock().take().is_some_and(|reached| start <= reached)
     }
 }
 
@@ -60,7 +63,7 @@ pub fn spawn(
             Err(error) = shared.during(stream.run(&sender)) => error,
             () = sender.closed() => Error::SlotTaken,
         };
-        stuck.note(&error);
+        stuck.note(&error, stream.position);
         shared.end(error);
     });
     let mut receiver = gate::spawn(unchecked, session.clone());

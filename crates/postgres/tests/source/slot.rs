@@ -13,6 +13,7 @@ on_each_version!(
     a_holder_that_has_stopped_reading_can_be_evicted,
     the_stream_resumes_exactly_after_what_was_acknowledged,
     a_slot_that_cannot_go_on_is_replaced,
+    a_slot_is_replaced_once_however_many_have_failed_on_it,
     a_restart_keeps_the_history_and_a_failover_does_not,
     a_silent_connection_is_noticed,
     a_stalled_reader_keeps_the_stream_until_evicted,
@@ -113,6 +114,28 @@ async fn a_slot_that_cannot_go_on_is_replaced(options: PostgresOptions) -> Resul
     }
     postgres.execute("DROP SCHEMA sharedview CASCADE").await?;
     follower.end().await.map(drop)
+}
+
+async fn a_slot_is_replaced_once_however_many_have_failed_on_it(options: PostgresOptions) -> Result<()> {
+    let initdb_arguments = vec!["--encoding=SQL_ASCII".into(), "--locale=C".into()];
+    let (postgres, mut follower) = start(PostgresOptions { initdb_arguments, ..options }, SCHEMA).await?;
+    follower.join("t").await?;
+    postgres.execute(r"INSERT INTO t VALUES (1, E'\x81')").await?;
+    follower.end().await?;
+    let source = || PostgresSource::new(Config::new(postgres.url()));
+    let (first, second) = (source()?, source()?);
+    for source in [&first, &second] {
+        until(&postgres, "SELECT NOT active FROM pg_replication_slots").await?;
+        let reason = match source.open(false).await {
+            Ok(opened) => Follower::of(opened, Catalog::default()).end().await?,
+            Err(error) => error.to_string(),
+        };
+        assert!(reason.contains("22021"), "{reason}");
+    }
+    let replaced = Follower::take(&first, Catalog::default()).await?.opened.start;
+    let mut follower = Follower::take(&second, Catalog::default()).await?;
+    assert_eq!(follower.opened.start, replaced);
+    follower.news().await.map(drop)
 }
 
 async fn a_restart_keeps_the_history_and_a_failover_does_not(options: PostgresOptions) -> Result<()> {
