@@ -101,3 +101,21 @@ Three wrong answers survived every round. Each now has an end-to-end test, which
 
 Encodings were another blind spot: `length` and `_` differ under `SQL_ASCII`, and order under `WIN1252`. Another was `regclass` and its kin, whose text changes when another
 object is renamed. Both are now refused where they could differ. The encoding travels in a collation's `case`, so that no stored format had to change.
+
+## What a second reading found
+
+It covered what the simulation does not run: HTTP, the evaluator, the decoder and fills. Each bug has a test that failed first. None was in the evaluator.
+
+- **A page's offset showed a forbidden key.** A page that runs out of time ends at the last row read, which the filter may have rejected, and its
+  primary key went out in base64. Ending only at accepted rows would have left a sparse scan with no bound on its time, so the cursor is encrypted.
+  The key is stretched from `--secret`, since an offset lets anyone test guesses at it.
+- **One row stopped every table for good.** The walsender fails on a byte with no UTF-8 form, or on a `bytea` of 550 MB, at every attempt and
+  even after the row is deleted. The slot is now replaced. The first fix had each ingester that had met the row replace it in turn.
+- **A refetch for one stream left another with a deleted row.** Electric's client (1.5.28, run) shares its expired handles among the streams of a program, because
+  in Electric a handle expires for everyone. Here it need not. Given that handle a few times, a stream starts again without `must-refetch`.
+- **`not_null` was said where a null could follow**, and by its source that client then throws: in an array, under Postgres 18's `NOT VALID`, on a resume from before
+  `SET NOT NULL`, and in a first sync while that migration was arriving. We had reasoned that gaining the constraint is harmless, which is true only going forwards.
+
+These were right against Postgres 18, through writes and in a fresh sync: TOASTed values with key updates, savepoints and reordered partitions; keys with quotes,
+slashes and empty strings swapped under a deferred constraint; numeric keys that change scale; 1,599 columns; 17 odd types; and 45 subqueries across types.
+In a cluster, a change of 430 MB reached its client, and one of 560 MB did not: it is over the limit on a message between nodes.
