@@ -237,9 +237,9 @@ impl Leader {
                 self.last_transactions = self.last_batch;
             }
             measure(&batch);
-            let batch = Arc::new(batch);
-            self.publisher.publish(batch.clone());
+            // First, or a node that has heard of a table's end could be told that it has joined already.
             self.published.send_modify(|published| published.advance(&batch));
+            self.publisher.publish(Arc::new(batch));
         }
         // Cutting a large transaction never waits for anything, and would starve the pulse.
         if bytes >= self.config.batch_bytes / 2 {
