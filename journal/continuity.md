@@ -108,6 +108,10 @@ saves refetches: that there was one is shown by the sequence. The clock's fallba
 **A life for every leader** would be simpler still, and would leave less. But a life costs every client a reconnect, which for 1.5 million is [a cold start](recovery.md). So a leader that heard the last one goes on.
 I thought of requiring that it heard *lately*. That would make every long outage of Postgres's network a mass reconnect, and let a clock decide an answer.
 
+**At first every restart of the process began a life**, which was too dear: a client that keeps its first handle would refetch after each deployment, and restarting a cluster's only ingester would be a mass reconnect.
+So every ingester now keeps the unsynced file that a single process had, with the boot id and the file's own inode and time of birth in it. If those match, and nothing has set its times, it is as good as memory.
+The simulation has no such file, so there every restart is a reboot.
+
 **What I had to add.** A leader that remembers what was undone also reads the restored source, while it proves it. Its looks would vouch for the new history, and it might die before it ends the epoch. So only a
 leader in office vouches. And a test of caching failed, since a page of a first sync changed its handle at a restart. It need not, as its position stays the same.
 
@@ -118,7 +122,7 @@ Moving the whole statement into a function, which keeps its plan, more than paid
 
 An engine that keeps its handles when it goes on from some state cannot tell that state from a copy of it. It gives the same handle in both futures, and an SSE client brings back nothing else but a position.
 
-1. *An ingester goes on too.* If it was put back with its memory, no engine could know: nothing that it can read has changed. If it was paused or cut off, the only defence is a life at every failover.
+1. *An ingester goes on too.* If it was put back with its memory, no engine could know: nothing that it can read has changed. If it was paused, stopped or cut off, or its directory was rolled back in place, the only defence is a life at every failover and restart.
 2. *Postgres crashes before a leader comes.* Then every disk is exactly as after a power cut in which the last leader had read to the end. To tell them apart, an engine must make something durable before each broadcast, or refetch after every power cut.
 
 The simulation keeps out of both: no ingester lives through such a restore, and the slot is dropped at such a crash.

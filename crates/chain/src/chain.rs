@@ -2,8 +2,8 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -56,7 +56,8 @@ pub struct Shared {
     pub records: Arc<dyn Records>,
     pub network: Option<Arc<dyn Network>>,
     pub heard: watch::Sender<Heard>,
-    pub bookmark: Option<Bookmark>,
+    /// Only an ingester has one.
+    pub bookmark: Arc<OnceLock<Bookmark>>,
     pulses: Arc<AtomicU64>,
     current_epoch: SharedReading<Result<Option<Epoch>, LogError>>,
     _listener: JoinSet<()>,
@@ -65,12 +66,18 @@ pub struct Shared {
 impl Shared {
     fn new(records: Arc<dyn Records>, network: Option<Arc<dyn Network>>, config: Config) -> Shared {
         let (heard, pulses) = (watch::Sender::new(Heard::default()), Arc::<AtomicU64>::default());
-        let mut listener = JoinSet::new();
+        let (bookmark, mut listener) = (Arc::<OnceLock<Bookmark>>::default(), JoinSet::new());
         if let Some(network) = &network {
-            listener.spawn(listen(network.listen(), config.seed, heard.clone(), pulses.clone()));
+            listener.spawn(listen(
+                network.listen(),
+                config.seed,
+                heard.clone(),
+                pulses.clone(),
+                bookmark.clone(),
+            ));
         }
         let current_epoch = SharedReading::new(EPOCH_READING_INTERVAL);
-        Shared { config, records, network, heard, bookmark: None, pulses, current_epoch, _listener: listener }
+        Shared { config, records, network, heard, bookmark, pulses, current_epoch, _listener: listener }
     }
 
     pub fn id(&self) -> u64 {
@@ -97,11 +104,23 @@ impl Chain {
     /// The log of a process that is alone, kept in a directory of its own.
     pub fn on_disk(directory: impl AsRef<Path>, config: Config) -> io::Result<Arc<Chain>> {
         let records = DiskRecords::open(directory.as_ref(), config.max_bytes)?;
-        let (bookmark, broadcast) = Bookmark::open(directory.as_ref())?;
         // After a power cut nobody remembers what was broadcast and not saved, so keep that as short as can be.
-        let shared = Shared::new(Arc::new(records), None, Config { save_interval: Duration::ZERO, ..config });
-        shared.heard.send_modify(|heard| broadcast.into_iter().for_each(|tip| heard.note(tip)));
-        Ok(Arc::new(Chain(Arc::new(Shared { bookmark: Some(bookmark), ..shared }))))
+        let chain = Chain::new(Arc::new(records), None, Config { save_interval: Duration::ZERO, ..config });
+        chain.keep_bookmark(directory.as_ref())?;
+        Ok(chain)
+    }
+
+    /// Lets an ingester remember, when it is restarted, what it had heard.
+    pub fn keep_bookmark(&self, directory: &Path) -> io::Result<()> {
+        let (bookmark, found) = Bookmark::open(directory)?;
+        if let Some((tip, is_memory)) = found {
+            self.0.heard.send_modify(|heard| {
+                heard.note(tip);
+                heard.remembered = is_memory.then_some(tip.epoch);
+            });
+        }
+        self.0.bookmark.get_or_init(|| bookmark);
+        Ok(())
     }
 }
 
@@ -110,6 +129,7 @@ async fn listen(
     own_id: u64,
     heard: watch::Sender<Heard>,
     pulses: Arc<AtomicU64>,
+    bookmark: Arc<OnceLock<Bookmark>>,
 ) {
     let mut assembler = Assembler::default();
     let mut unreadable = 0u64;
@@ -124,6 +144,10 @@ async fn listen(
                     heard.note(tip);
                     links.into_iter().for_each(|link| heard.push(Arrival::new(link, None)));
                 });
+                if let Some(bookmark) = bookmark.get() {
+                    let furthest = heard.borrow().tip(tip.epoch);
+                    bookmark.write(furthest.unwrap_or(tip));
+                }
             }
             Ok(Broadcast::Repair(part)) => {
                 let links: Vec<Link> = Assembler::default().push(&part).unwrap_or_default();

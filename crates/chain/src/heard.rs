@@ -66,6 +66,8 @@ pub struct Heard {
     tips: VecDeque<Tip>,
     /// The last epoch that some reader found to have two histories.
     pub forked: Option<Epoch>,
+    /// The epoch that this ingester had heard before it was restarted.
+    pub remembered: Option<Epoch>,
     pub repairs: Repairs,
 }
 
@@ -109,7 +111,7 @@ impl Heard {
     }
 
     pub fn has_heard(&self, epoch: Epoch) -> bool {
-        self.arrivals.iter().any(|arrival| arrival.link.tip.epoch == epoch)
+        self.remembered == Some(epoch) || self.arrivals.iter().any(|arrival| arrival.link.tip.epoch == epoch)
     }
 
     pub fn highest_epoch_number(&self) -> u32 {

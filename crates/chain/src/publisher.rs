@@ -89,7 +89,7 @@ impl Publisher for ChainPublisher {
         let link = Link::new(&batch, previous, self.anchor, self.catalog.lineage.current());
         counter!("sharedview_log_published_bytes_total").increment(link.encoded.len() as u64);
         if batch.from < batch.to {
-            if let Some(bookmark) = &self.shared.bookmark {
+            if let Some(bookmark) = self.shared.bookmark.get() {
                 let earlier = self.shared.heard.borrow().tip(batch.epoch);
                 bookmark.write(earlier.map_or(link.tip, |earlier| earlier.merge(link.tip)));
             }

@@ -82,8 +82,8 @@ pub struct Saved {
     pub anchor: Anchor,
     /// Readers may have been told that nothing committed after the anchor, up to here.
     pub broadcast: Position,
-    /// Whether this process heard the epoch being broadcast. If not, all of the above is from a disk, which may
-    /// have been put back.
+    /// Whether this ingester has heard the epoch being broadcast since its machine started. If not, all of the
+    /// above is from a disk, which may have been put back.
     pub was_heard: bool,
 }
 

@@ -94,6 +94,25 @@ async fn a_restart_remembers_what_was_broadcast_and_not_saved() {
     }
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn what_was_heard_counts_after_a_restart_unless_it_has_been_copied_back() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, copy) = (directory.path().join("broadcast"), directory.path().join("copy"));
+    let was_heard = async || open(directory.path()).await.tail().await.unwrap().saved.unwrap().was_heard;
+    for in_place in [true, false] {
+        Writer::take_over(&*open(directory.path()).await).await.unwrap().save(1).await;
+        assert!(was_heard().await && was_heard().await);
+        if in_place {
+            let file = fs::File::options().write(true).open(&path).unwrap();
+            file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        } else {
+            fs::copy(&path, &copy).and_then(|_| fs::rename(&copy, &path)).unwrap();
+        }
+        assert!(!was_heard().await && !was_heard().await);
+    }
+}
+
 #[tokio::test]
 async fn a_crash_just_after_a_segment_is_made_is_harmless() {
     let directory = tempfile::tempdir().unwrap();

@@ -62,6 +62,7 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Membership)> {
 
     let mut roles = Roles { ingester: None, store: None, serve: None };
     if flags.has(Role::Ingest) {
+        log.keep_bookmark(&arguments.data_dir).context("cannot write to --data-dir")?;
         let ingester = roles.ingester.insert(start_ingest(arguments, log.clone())?);
         tokio::select! {
             biased;

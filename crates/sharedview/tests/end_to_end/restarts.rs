@@ -260,9 +260,11 @@ async fn clients_that_are_ahead_of_the_saved_log_resume_if_the_database_lost_not
 #[tokio::test]
 async fn a_client_refetches_what_a_snapshot_of_memory_undid() -> Result<()> {
     for restarts in [false, true] {
-        let mut scene = Scene::start(TEAMS).await?;
+        let (mut scene, backup) = (Scene::start(TEAMS).await?, Scratch::new("backup")?);
         let (handle, offset) = scene.place(&visible_to(1)).await?;
         scene.engine.kill();
+        copy(&scene.engine.data_dir(), &backup.join("data"))?;
+        copy(&backup.join("data"), &scene.engine.data_dir())?;
         let reused = scene.commit(TOUCH).await?;
         if restarts {
             scene.postgres.stop().await;
@@ -273,6 +275,17 @@ async fn a_client_refetches_what_a_snapshot_of_memory_undid() -> Result<()> {
         let place = [("handle", &*handle), ("offset", &offset)];
         let resumed = scene.ask("GET", &visible_to(1), &place).await?;
         assert_eq!(resumed.text().await?.matches(r#""operation":"update""#).count(), 10);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_client_may_keep_its_first_handle_through_kills() -> Result<()> {
+    let mut scene = Scene::start(TEAMS).await?;
+    let (handle, _) = scene.place(&visible_to(1)).await?;
+    for _ in 0..2 {
+        scene.engine.restart().await?;
+        scene.assert_handle_stands(&handle).await?;
     }
     Ok(())
 }

@@ -108,6 +108,20 @@ impl<E: Processes> Scene<E> {
         sv_testbed::eventually(&format!("clients to hear of {sql}"), PATIENCE, heard).await
     }
 
+    /// A handle of `visible_to(1)` is good for an offset after a new commit, and is given back unchanged.
+    pub async fn assert_handle_stands(&self, handle: &str) -> Result<()> {
+        let offset = format!("{}_0", self.commit("UPDATE tasks SET title = title || '.'").await?);
+        let answered = || async {
+            let response =
+                self.ask("GET", &visible_to(1), &[("handle", handle), ("offset", &offset)]).await?;
+            ensure!(response.status() != 503, "not yet");
+            Ok(response)
+        };
+        let response = sv_testbed::eventually("an answer", PATIENCE, answered).await?;
+        assert_eq!((response.status().as_u16(), &*header(&response, "electric-handle")?), (200, handle));
+        Ok(())
+    }
+
     /// A client that has finished its first sync, and makes no request until it is told to.
     pub async fn synced(&self, query: &Query, transport: Transport) -> Result<Client> {
         let mut client = self.nodes.client(query, transport);

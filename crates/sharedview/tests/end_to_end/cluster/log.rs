@@ -159,3 +159,16 @@ async fn electrics_client_keeps_its_stream_while_every_nats_server_is_down() -> 
     assert_eq!(std::fs::read_to_string(&noted)?, requests, "the client had to ask again");
     nats_returns_and_nobody_refetches(stage, from).await
 }
+
+/// Only the standby comes back, so it must have noted what it merely heard.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn handles_stand_when_every_ingester_is_killed() -> Result<()> {
+    let mut stage = Stage::start(ClusterOptions { ingest: 2, ..small() }).await?;
+    stage.flows().await?;
+    let (handle, _) = stage.scene.place(&visible_to(1)).await?;
+    let standby = 1 - stage.cluster().leader().await?;
+    stage.cluster().ingest[standby].kill();
+    stage.cluster().ingest[1 - standby].kill();
+    stage.cluster().ingest[standby].restart().await?;
+    stage.scene.assert_handle_stands(&handle).await
+}
