@@ -119,3 +119,5 @@ It covered what the simulation does not run: HTTP, the evaluator, the decoder an
 These were right against Postgres 18, through writes and in a fresh sync: TOASTed values with key updates, savepoints and reordered partitions; keys with quotes,
 slashes and empty strings swapped under a deferred constraint; numeric keys that change scale; 1,599 columns; 17 odd types; and 45 subqueries across types.
 In a cluster, a change of 430 MB reached its client, and one of 560 MB did not: it is over the limit on a message between nodes.
+
+Settings were a third. With `gin_fuzzy_search_limit = 10` on the database, a fill through a GIN index gave 12 of a group's 100 rows, so the engine's connections now set it to 0.

@@ -102,7 +102,8 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.on_command() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
-SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on
+SET lock_timeout = '1s' SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   relations oid[];
   types oid[];
@@ -149,7 +150,7 @@ $$;
 -- Postgres does not say which columns a rewrite changes, so they are found by elimination. Changing a column
 -- writes its catalog row, removes its statistics, and takes a statement that names it.
 CREATE OR REPLACE FUNCTION @name@.on_rewrite() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
-SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET jit = off AS $$
 DECLARE
   rewritten oid := pg_event_trigger_table_rewrite_oid();
   top oid := coalesce(pg_partition_root(rewritten)::oid, rewritten);
@@ -174,7 +175,8 @@ END $$;
 
 -- Runs before a command, and is not told what it will touch.
 CREATE OR REPLACE FUNCTION @name@.on_start() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
-SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on
+SET lock_timeout = '1s' SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   -- A dot for each command that this one is inside. Their work has yet to be announced, and would look unseen.
   depth text := coalesce(current_setting('@name@.depth', true), '');
@@ -198,7 +200,7 @@ EXCEPTION WHEN OTHERS THEN
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.truncated() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
-SET search_path = pg_catalog, pg_temp AS $$
+SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
 BEGIN
   PERFORM @name@.emit_fact('Truncated', to_json(pg_partition_root(TG_RELID)::oid::int8))
     WHERE pg_partition_root(TG_RELID) IS NOT NULL;

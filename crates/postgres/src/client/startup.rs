@@ -27,6 +27,8 @@ const SETTINGS: &[(&str, &str)] = &[
     ("standard_conforming_strings", "on"),
     // A read that a policy would filter fails instead.
     ("row_security", "off"),
+    // Otherwise a GIN index gives a random part of the rows.
+    ("gin_fuzzy_search_limit", "0"),
     // Our commits are flushed at once, so that they are streamed at once, and wait for no standby.
     ("synchronous_commit", "local"),
     ("default_transaction_isolation", "read committed"),

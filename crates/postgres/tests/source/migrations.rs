@@ -14,6 +14,7 @@ on_each_version!(
     changes_are_decoded_with_the_definition_of_their_time,
     what_the_triggers_miss_is_still_noticed,
     the_triggers_never_fail_a_command,
+    the_triggers_read_their_own_strings_as_written,
 );
 
 /// The application's role has no rights on anything of ours.
@@ -259,4 +260,14 @@ async fn the_triggers_never_fail_a_command(options: PostgresOptions) -> Result<(
     assert_eq!(migrate(&postgres, &mut follower, broken).await?, ["left"]);
     postgres.execute("DROP TABLE sharedview.settings, sharedview.followed").await?;
     postgres.execute("SET ROLE app; ALTER TABLE s.t ALTER a TYPE int8; DROP TABLE s.t").await
+}
+
+/// With the application's setting, their pattern for system schemas would take in this one.
+async fn the_triggers_read_their_own_strings_as_written(options: PostgresOptions) -> Result<()> {
+    let schema = "CREATE SCHEMA pgjobs; CREATE TABLE pgjobs.t (id int PRIMARY KEY)";
+    let (postgres, mut follower) = start(options.set("standard_conforming_strings", "off"), schema).await?;
+    follower.join("pgjobs.t").await?;
+    postgres.execute("ALTER TABLE pgjobs.t ADD a int").await?;
+    assert_eq!(follower.news().await?, ["Columns([])"]);
+    Ok(())
 }

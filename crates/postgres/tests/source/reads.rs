@@ -14,6 +14,7 @@ use crate::follower::{Follower, show, start, until};
 on_each_version!(
     keys_of_every_kind,
     a_fill_is_one_statement_on_an_index,
+    a_fill_is_whole_though_the_database_lets_an_index_drop_rows,
     scans_come_in_parts_and_leave_room_for_moves,
     a_read_by_stale_names_fails,
     a_streamed_commit_may_be_invisible,
@@ -77,6 +78,15 @@ async fn a_fill_is_one_statement_on_an_index(options: PostgresOptions) -> Result
     let log = postgres.log().split_off(before);
     let plans: Vec<&str> = log.lines().filter(|line| line.contains(" on big t")).collect();
     assert!(plans.len() == 4 && !plans.concat().contains("Seq Scan"), "{plans:?}");
+    Ok(())
+}
+
+async fn a_fill_is_whole_though_the_database_lets_an_index_drop_rows(options: PostgresOptions) -> Result<()> {
+    let schema = "CREATE EXTENSION btree_gin; CREATE TABLE t (id int PRIMARY KEY, a int);
+        INSERT INTO t SELECT g, g % 1000 FROM generate_series(1, 100000) g; CREATE INDEX ON t USING gin (a); ANALYZE t";
+    let (_postgres, mut follower) = start(options.set("gin_fuzzy_search_limit", 10), schema).await?;
+    follower.join("t").await?;
+    assert_eq!(follower.read("t", &[1], &["5"]).await?.rows.len(), 100);
     Ok(())
 }
 
