@@ -49,7 +49,8 @@ pub enum Trouble {
 pub enum Restored {
     /// Nothing: the engine runs on, and remembers what was undone.
     Alone,
-    /// JetStream has no quorum from that moment, so what is undone was broadcast and never saved. Every node restarts.
+    /// JetStream has no quorum from that moment, so what is undone was broadcast and never saved. Every node restarts,
+    /// the ingesters with empty disks.
     Unsaved,
     /// The disks of the NATS servers and the nodes go back too, and all restart, so only clients remember.
     Everything,
@@ -61,6 +62,7 @@ pub enum Down {
     Nats,
     Stores,
     StoresAndNats,
+    /// With their disks, so that none has heard the last leader.
     Ingesters,
     /// Postgres, NATS and every node.
     Site,

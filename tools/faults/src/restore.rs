@@ -60,7 +60,11 @@ impl World {
         self.postgres.crash();
         match restored {
             Restored::Alone => self.postgres_proxies.iter().for_each(|proxy| proxy.set(Link::CUT)),
-            Restored::Unsaved | Restored::Everything => self.kill_everything(),
+            Restored::Unsaved => {
+                self.kill_everything();
+                self.wipe_ingesters()?;
+            }
+            Restored::Everything => self.kill_everything(),
         }
         block_in_place(|| disks.iter().try_for_each(|(folder, kept)| copy(kept, folder)))?;
         self.postgres.restart().await?;

@@ -102,6 +102,11 @@ impl World {
         self.kill_nats();
     }
 
+    /// Kills them, and takes away what they had noted, as a reboot would.
+    pub fn wipe_ingesters(&mut self) -> Result<()> {
+        self.cluster.ingest.iter_mut().try_for_each(|node| node.wipe())
+    }
+
     fn kill_nats(&mut self) {
         (0..3).for_each(|server| self.cluster.nats.kill(server));
     }
@@ -168,7 +173,7 @@ impl World {
             Fault::KillEverything => self.kill_everything(),
             Fault::Outage(Down::Nats) => self.kill_nats(),
             Fault::Outage(Down::Stores) => self.kill_stores(),
-            Fault::Outage(Down::Ingesters) => self.cluster.ingest.iter_mut().for_each(|node| node.kill()),
+            Fault::Outage(Down::Ingesters) => self.wipe_ingesters()?,
             Fault::Outage(Down::StoresAndNats) => {
                 self.kill_stores();
                 self.kill_nats();
