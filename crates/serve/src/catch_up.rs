@@ -135,8 +135,10 @@ impl CatchUp<'_> {
             }
             let (changed, later) = items.split_at(items.partition_point(|item| item.position <= position));
             self.decide(groups, changed, None).await?;
-            let within = match self.roll(&mut rolled, changed, &moved, position).await? {
-                Some(rows) => self.decide(&moved, &rows, Some(xid)).await.map(|()| None)?,
+            // A few rows of its own can be rolled forwards, where the store would roll each moved group back.
+            let among = if relevant.is_some() { groups } else { &moved };
+            let within = match self.roll(&mut rolled, changed, among, position).await? {
+                Some(rows) => self.decide(among, &rows, Some(xid)).await.map(|()| None)?,
                 None => self.moved(position, xid, moved, None).await?,
             };
             items = later;

@@ -78,3 +78,20 @@ async fn a_catch_up_that_is_interrupted_is_neither_begun_again_nor_sent_twice() 
     assert_eq!(events_until_current(&mut feed).await, 2);
     assert!(feed.now().await.unwrap().events.is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_resume_with_rows_of_its_own_reads_no_more_for_having_missed_many_moves() {
+    let world = kestrel();
+    world.commit([put(MEMBERS, 1, 1, 1)]);
+    let left_at = world.commit((0..100).map(|task| put(TASKS, task, task / 2, task % 2)));
+    for project in 0..50 {
+        world.commit([put(TEAM_PROJECTS, project, 1, project)]);
+        world.commit([put(TASKS, 100 + project, project + 1, 1)]);
+    }
+    let serve = world.serve(Config::default()).await;
+    let filter = format!("assignee = 1 AND {}", visible_to(1));
+    let mut feed = serve.subscribe(&shape("tasks", &filter)).await.unwrap().follow(left_at);
+    assert_eq!(events_until_current(&mut feed).await, 50 + 49);
+    // Two views are each loaded and extended. Then come its changes, and its rows at the end and at the first move.
+    assert_eq!(world.0.lock().reads, 7);
+}
