@@ -104,7 +104,7 @@ object is renamed. Both are now refused where they could differ. The encoding tr
 
 ## What a second reading found
 
-It covered what the simulation does not run: HTTP, the evaluator, the decoder and fills. Each bug has a test that failed first. None was in the evaluator.
+It covered what the simulation does not run: HTTP, the evaluator, the decoder and fills. Each bug but the last has a test that failed first. None was in the evaluator.
 
 - **A page's offset showed a forbidden key.** A page that runs out of time ends at the last row read, which the filter may have rejected, and its
   primary key went out in base64. Ending only at accepted rows would have left a sparse scan with no bound on its time, so the cursor is encrypted.
@@ -115,6 +115,9 @@ It covered what the simulation does not run: HTTP, the evaluator, the decoder an
   in Electric a handle expires for everyone. Here it need not. Given that handle a few times, a stream starts again without `must-refetch`.
 - **`not_null` was said where a null could follow**, and by its source that client then throws: in an array, under Postgres 18's `NOT VALID`, on a resume from before
   `SET NOT NULL`, and in a first sync while that migration was arriving. We had reasoned that gaining the constraint is harmless, which is true only going forwards.
+- **Older minor releases lost changes, silently.** The tests run only the newest. If a table already has `REPLICA IDENTITY FULL`, its join takes no lock that waits for writers, and
+  one that was open across it left the walsender with a stale catalog: a later insert was never streamed. That is Postgres's own bug, seen by hand on 15.12, 16.8 and 17.4 and
+  gone in the release after each. A lock would mend the join, but not a table that is published by hand, so those releases are refused.
 
 These were right against Postgres 18, through writes and in a fresh sync: TOASTed values with key updates, savepoints and reordered partitions; keys with quotes,
 slashes and empty strings swapped under a deferred constraint; numeric keys that change scale; 1,599 columns; 17 odd types; and 45 subqueries across types.

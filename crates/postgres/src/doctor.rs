@@ -62,9 +62,24 @@ pub fn examine(server: &Server, installation: Option<&Installation>, target: &Ta
     findings.0
 }
 
+/// Before these releases, a transaction that is open while a table is published can leave the walsender
+/// believing that it is not, and its changes are then never streamed.
+fn needed_release(version: u32) -> Option<&'static str> {
+    match version {
+        150_000..150_013 => Some("15.13"),
+        160_000..160_009 => Some("16.9"),
+        170_000..170_005 => Some("17.5"),
+        _ => None,
+    }
+}
+
 fn examine_settings(server: &Server, findings: &mut Findings) {
     if server.version < 150_000 {
         findings.error("Postgres is older than 15", "-- upgrade it");
+    }
+    if let Some(release) = needed_release(server.version) {
+        let problem = format!("Postgres before {release} can silently leave changes out of its stream");
+        findings.error(problem, format!("-- upgrade to {release} or a later minor release"));
     }
     if server.is_standby {
         findings.error("this server is a standby", "-- point the database URL at the primary");
@@ -160,4 +175,15 @@ async fn examine_tables(connection: &mut Connection, target: &Target) -> Result<
         .into_iter()
         .map(|(problem, fix)| Finding { severity: Severity::Warning, problem, fix })
         .collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn releases_that_lose_changes_are_refused() {
+        assert!([150_000, 150_012, 160_008, 170_004].map(needed_release).iter().all(Option::is_some));
+        assert_eq!([150_013, 160_009, 170_005, 180_000].map(needed_release), [None; 4]);
+    }
 }
