@@ -190,6 +190,8 @@ BEGIN
         THEN '%s is a system table, which cannot be synced'
       WHEN relkind NOT IN ('r', 'p') THEN '%s is not an ordinary table: sync the tables that it reads instead'
       WHEN relpersistence <> 'p' THEN '%1$s is unlogged, so its changes are never streamed. Fix: ALTER TABLE %1$s SET LOGGED'
+      WHEN relkind = 'r' AND relam <> (SELECT oid FROM pg_am WHERE amname = 'heap')
+        THEN '%1$s is not a heap, so its changes may never be streamed. Fix: ALTER TABLE %1$s SET ACCESS METHOD heap'
       WHEN c.oid = root AND relispartition THEN '%s is a partition: sync %s with a where clause instead'
       WHEN c.oid <> root AND NOT relispartition THEN '%s inherits from %3$s, so that table has no one primary key: sync each child instead'
       WHEN NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = root AND contype = 'p')

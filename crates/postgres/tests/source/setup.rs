@@ -75,6 +75,8 @@ async fn a_misconfigured_server_is_refused_with_the_fix(options: PostgresOptions
 
 async fn unfit_tables_are_refused_with_the_fix(options: PostgresOptions) -> Result<()> {
     let schema = "CREATE TABLE keyless (id int); CREATE UNLOGGED TABLE unlogged (id int PRIMARY KEY);
+        CREATE ACCESS METHOD other TYPE TABLE HANDLER heap_tableam_handler;
+        CREATE TABLE exotic (id int PRIMARY KEY) USING other;
         CREATE VIEW view AS SELECT 1; CREATE MATERIALIZED VIEW stored AS SELECT 1;
         CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (PRIMARY KEY (id)) INHERITS (parent)";
     let (postgres, mut follower) = start(options, schema).await?;
@@ -84,6 +86,7 @@ async fn unfit_tables_are_refused_with_the_fix(options: PostgresOptions) -> Resu
         ("zero\0", "does not exist"),
         ("keyless", "ADD PRIMARY KEY"),
         ("unlogged", "SET LOGGED"),
+        ("exotic", "SET ACCESS METHOD heap"),
         ("view", "not an ordinary table"),
         ("stored", "not an ordinary table"),
         ("parent", "each child"),
