@@ -43,6 +43,15 @@ The new build's runs waited longer for their host, 23 to 81 s against 5 to 39. H
 On separate machines, which are busier, 750,000 clients' slowest delivery at that moment took **0.4 s** on `3de53b8`. That is one run, against the two above at other sizes and on other machines.
 [The fleet's later runs](../docs/fleet.md) have the rest.
 
+## A resume that grew with the square of its absence
+
+At five times the fault campaign's rate (seed 5004), sleepers were up to 3.3 s late, some with only a few hundred changes to get. A subscription such as `assignee_id = $1 AND project_id IN (…)`
+read the *project's* group for each move that it had missed, and the store rolled that back through all the history since. It had its own rows in hand already, and now rolls those forwards.
+In a test with 50 missed moves that is 7 reads for 56.
+
+**It did not make that seed pass on a starved machine.** Run side by side at a load average of 60 to 77, the old code had 2 deliveries late and the new 4, by up to 0.7 s, and even live clients' p99 was near 1 s.
+A resume still costs a block of history for each change to its groups. [The campaign](faults.md) has that seed's other runs.
+
 ## A spike that was the generator's
 
 With Postgres, the last second of every run had a p99 of 540 to 680 ms, before and after this change, and we blamed the sleepers for that too. Runs with the producer had none.
