@@ -39,6 +39,9 @@ One delivery took 1,982 ms while a store was paused, against a limit of 2,000. T
 whether it holds the group, for 0.5 s, and after its fill offers it the group, for 0.5 s more of a lane. A move can need two such reads in a row. Logs showed inquiries that went on after
 the roster had found the node silent. They now end at that moment, which is at most about 1.2 s after the pause, however many follow one another.
 
+In four pauses before and four after, at 3,000 commits/s with three stores, the slowest deliveries were 70, 95, 471 and 1,130 ms, and then 116, 134, 545 and 569 ms (`4c470f9`, at a load average of 60 to 80).
+That is too few to show a gain. At 25,000 commits/s two pauses cost 0.5 and 1.2 s at a load average of 20 to 40, and 3.6 and 7.1 s at 60 to 75, when the machine had no CPU to spare.
+
 ## What is left
 
 A group is read again if it was being read when its node failed, if its holder takes over 0.5 s to answer, or if both holders are away. The storm on held groups that cost 2 queries, 5 s into a partition, was not reproduced: Kestrel has no such fault on one machine.

@@ -48,8 +48,20 @@ could excuse a refetch. Seeds 1,000,000 to 1,001,999, as needless refetches:
 | the same, but only the census is lost | 102 | 0 |
 | full disks, kills and an emptied disk, from 0.5 s on | 71 | 0 |
 
+The last column is with the whole log. With the log [withheld](#what-else-it-found) in half of the seeds, the third row has 14 and the others none. In the two that were traced, the census was lost and every
+node that remembered it was restarted.
+
+Fresh seeds of the ordinary simulation, each run once. None gave a wrong answer or was late.
+
+| builds | seeds | failures |
+|---|--:|---|
+| four, from `0c95f7f` to `e7a8567` | 80,000 | none |
+| two with the log withheld in half, up to `4c470f9` | 60,000 | One needless refetch, 6,019,759: the restarted store below. |
+| `ff03409`, which mends that | 25,000 | none |
+| `2b0293b` | 50,000 | One `restored` refetch, 8,043,776: the snapshot below. |
+
 **At full load.** All three stores were wiped at once after 97 s of 25,000 commits/s, and came back 3, 4 and 5 s later. It was [the census's command](census.md#numbers) with three stores and a Kestrel that was changed
-to wipe them, on `bd08fd4`, at a load average of 20 to 40. The run was exact and **none of 46,000 clients refetched**, not even the 460 that had been away since its start. The slowest delivery took 7.1 s, where a mere kill costs 5.5 to 6.4.
+to wipe them, on `bd08fd4`, at a load average of 20 to 40. The run was exact and **none of 46,000 clients refetched**, not even the 460 that had been away since its start. The slowest delivery took 7.1 s, where merely killing four costs 5.5 to 6.4.
 The first node had the last second of history 0.2 s after it had its shards. Every copy was complete after 57 s, with one node paused for 12 s of that. That pause delayed a delivery by 2.5 s.
 
 Shards that had been gained at different moments each read the log for themselves, so `e7a8567` reads it once for all. Its one run was exact too, with no refetch, but at a load average of 70 its times mean nothing.
@@ -58,6 +70,10 @@ Shards that had been gained at different moments each read the log for themselve
 
 - **The log hid bugs.** With salvage, the planted bug that never syncs its history ran for minutes without being caught, since the store made good its loss. In half of the seeds the log
   now keeps nothing for the stores, once every shard has two copies and unless a disk fills. The bug is caught again, at seed 59. Four end-to-end tests of the copies now trim the log first, for the same reason.
+- **A restarted store announced that it kept nothing**, until its disk was open or for as long as that was full. So for a moment nobody waited for the last copy. It now announces what it found on its disk.
+  A variant with many more restarts and handovers met it neither in 2,000 seeds before the fix nor in 10,000 after, so the evidence is that seed and a test.
+- **A snapshot of the source's memory, taken between a life's birth and its leader's first vouch.** After its restore, a client that was served later in that life refetches, though the snapshot had its position.
+  Nothing left in the source says so, and [the guarantees](../docs/guarantees.md) allow it, but the simulation's rule did not.
 - **A resume that never ended**, in one of the 8,000 seeds above. Both serve nodes had pages of 32 bytes, so extending a view took one round trip for each change, up to 9 s, and it began again whenever the client
   changed nodes. A load's pages now double up to 64 KiB, and that seed passes. A fifth variant, with only such pages, did not meet it again in 2,000 seeds, so a test counts the reads instead: 246 before, under 20 now.
 
