@@ -62,6 +62,7 @@ async fn run(Options { app, port, check }: Options) -> Result<()> {
     }
 
     println!("\nDatabase  {}\nStatus    {status_url}", postgres.url());
+    println!("Rows      curl '{}/v1/shape?table=cards&offset=-1&secret={secret}'", engine.url());
     println!("\nOpen http://127.0.0.1:{port}  (Ctrl-C stops everything)");
     while server.exit_status().is_none() {
         tokio::time::sleep(Duration::from_millis(500)).await;
