@@ -119,6 +119,11 @@ impl Database {
 
     /// It goes on as if nothing had happened, but its connections are dead.
     pub fn restore_memory(&mut self, backup: Backup) {
+        // A life that had yet to be vouched for had served nobody, so whoever is in it was served after the backup.
+        let Timeline { births, restarts, head, .. } = &backup.timeline;
+        let is_unvouched = |it: &&Noted| backup.vouched.through.is_none() && restarts.last() < Some(&it.at);
+        self.undone
+            .extend(births.last().filter(is_unvouched).map(|it| Position(it.birth.after.0 + 1)..=*head));
         self.put_back(backup);
         self.invisible.clear();
         (self.holder, self.exposed_through) = (None, Some(Position(u64::MAX)));
