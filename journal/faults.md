@@ -1,7 +1,83 @@
 # The fault campaign: counts, and what it found
 
-[Guarantees](../docs/guarantees.md) says what is done and what is checked. There were three campaigns, all on one shared
+[Guarantees](../docs/guarantees.md) says what is done and what is checked. There were four campaigns, all on one shared
 32-core machine. That is good for shaking out races and poor for judging speed.
+
+## The fourth campaign
+
+Run by someone who wrote none of the engine, after [salvage](salvage.md), [the work on sleepers](sleepers.md) and [snapshots of memory](continuity.md#what-is-left). `7728eab` is the last engine.
+Full load, with all data on tmpfs, where a sync costs nothing, and up to eight rounds at once. Every round that was started is here. The seeds from 7000 were fixed beforehand, and each was run once.
+
+| build | seeds | faults | load average | outcome |
+|---|---|--:|--:|---|
+| `bd08fd4` | 908, 1301, 3001; 2500 with `--only Disk`, which is not the draw that had failed; 5000: outages | 120 | 40–85 | clean |
+| `f3ffd95` | 2500 | 20 | 38–99 | clean |
+| `f3ffd95` | 5002: restores, Postgres and ingesters | 20 | 38–85 | No violation, but **only 1,948 commits/s** |
+| `773e929` | 5003: stores, with a log of 40 s | 20 | 44–91 | clean |
+| `773e929` | 5004: 10,000 commits/s for 300 subscriptions | 12 | 44–91 | **5 `Late`**: [below](#late-sleepers) |
+| `e4a4adb` | 6000; 6001: six at a time; 6002: a log of 40 s; 6003: stores and NATS | 165 | 35–68 | clean |
+| **`7728eab`** | 7000 to 7009, and with a log of 40 s 7100 to 7102, each with `--faults 45` | **585** | 28–55 | **clean** |
+| **`7728eab`** | 908, 1301, 2500, 3001 and 5004, which had failed; 5000 | 132 | 1–45 | **clean** |
+
+The 585 had each of the 43 kinds at least nine times, and 37 restores. They checked 7.7 million transactions and 44 million states, at 2,008 to 2,271 commits/s. Undisturbed, the p99 was 30 to 74 ms and the slowest
+delivery 224 ms. The slowest recovery took 15.5 s.
+
+**One recovery in seed 3001 took 54 s of the 60 allowed**, and its slowest delivery 14.6 s. Every NATS server had been killed, one of them wiped, and a store's disk emptied. It took 25 s on `bd08fd4`.
+A round that passes keeps no logs, and in a small round that was made to fail for them, by `--latency-ms 1`, it took 12 s. So we do not know whether NATS or the engine was slow.
+
+| beside them | build | outcome |
+|---|---|---|
+| simulation seeds 700,000 to 703,999; 10,000,000 to 10,009,999 | `9c36036`; `e4a4adb` | clean |
+| simulation seeds 11,000,000 to 11,009,999: 26.8 million states | **`7728eab`** | clean |
+| simulation seed 8,043,776, one of [the authors' 215,000](salvage.md) | `2b0293b` | **A `NeedlessRefetch` that was the test's fault**: see the last change below |
+| `make planted` | `e4a4adb`, **`7728eab`** | all 16 caught |
+| `make fuzz`; then `FUZZ_SEED=42 SV_QUERY_SEED=42 make fuzz INPUTS=2000420`, 12.26 million inputs | `e4a4adb`; **`7728eab`** | nothing |
+| [Kestrel with every fault](../docs/performance.md#faults), once | **`7728eab`** | exact, with no refetch |
+
+The seeds that had failed are now drawn by:
+
+```sh
+faults run --seed 908 --faults 26 --without Restore,Unannounced,Outage      # and 1301, with --faults 40
+faults run --seed 2500 --faults 20 --only EmptyDisk,CorruptDisk,FullDisk
+faults run --seed 3001 --faults 24 --only Outage,Disk,Nats,Passing --without StoresAndNats,Ingesters
+faults run --seed 5004 --faults 12 --commits 10000 --subscriptions 300 --only Ingest,Network,Postgres
+```
+
+**What a round costs.** 45 faults take about 4 minutes and 2 to 3 cores, and judging them another 5 to 9 minutes. The judges' Postgres backends were kept off ten cores, so that they could not starve the rounds that were live.
+That way the 585 and the four old seeds took 33 minutes.
+
+### Late sleepers
+
+Seed 5004 is five times the campaign's rate. Clients that came back after 40 to 80 s, and so 400,000 to 850,000 commits, waited up to 3.3 s. That showed [a resume whose cost grew with the square of its absence](sleepers.md),
+which `cabd909` fixed. But the seed is no proof of the fix, since its outcome has followed the machine's load and not the build. Every run:
+
+| build | load average | undisturbed p99 | outcome |
+|---|--:|--:|---|
+| `773e929` | 44–91 | 640 ms | **5 `Late`** |
+| `4114f66` and `773e929`, side by side | 34–48 | 41 and 34 ms | both clean |
+| `773e929` and the fix, side by side, by its author | 60–77 | 844 and 988 ms | **2 and 4 `Late`** |
+| `7728eab`, kept to ten cores | 34–43 | 54 ms | clean |
+
+### What the campaign gained
+
+It kills the stores and NATS together, and both ingesters with their disks. An event stream may not end while only stores or NATS are down. The loss of both copies of a shard no longer excuses a refetch, unless
+the log is kept short, as it is in some rounds so that salvage cannot hide a failure to copy. To see that the two rules can fail, small rounds were run on `4114f66`, which was before the fixes:
+seed 5000 gave `Disconnected` for 73 streams, and seeds 2500 and 908 gave 103 and 11 `NeedlessRefetch`. A fourth small round, meant for that build, ran `f3ffd95` by mistake, and was clean.
+Only a fault of 12 s is long enough to try the first rule. None of the 585 was one that it applies to, so seed 5000 was run for it.
+
+### Changes to tests, judged
+
+| change | verdict |
+|---|---|
+| Four tests in `cluster/store` first trim the log | As strict. They assert what they did, and two of them fail unless the trim works. That of both copies now also requires no refetch while the log is whole. |
+| One way to back up and restore, in `restarts` | The same steps and assertions. |
+| Postgres's tests of restarts, rewritten for vouching | As strict for what is now promised: the first crash, where it was every restart. Clean stops have a test of their own. |
+| The simulation withholds the log from the stores in half of the seeds | Stricter. Salvage had hidden a planted bug, so for a time it had been **weaker**. |
+| It drops the slot at a crash after a snapshot of memory | **Looser than the documents**, which exclude only a crash before any leader has come. It is now that. |
+| In one seed in 16 Postgres will not locate its crashes, and each may then end an epoch | Looser than [the log](../docs/log.md#restores), which speaks only of clients that were ahead. Left, since it is a new case, and the other seeds are as before. |
+| Kestrel times deliveries by a merge, and keeps its writers connected and its clients off their nodes' hosts | No gate or limit changed. The merge is over sorted positions, so it finds the same commits. The writers' exit no longer delays the last deliveries, which makes a run's end a little easier. |
+| The campaign's ingesters lose their disks when unsaved commits are restored away | As strict. They now keep what they heard in a file, and would otherwise have ended the epoch before any client was put to the test. |
+| The simulation excuses a refetch in a life that had not been vouched for when memory was snapshotted (seed 8,043,776) | Wider than before, and right. No broadcast precedes a vouch, so every such client was served after the snapshot, which is the promise. The 10,000 seeds above passed without it. |
 
 ## The third campaign
 
@@ -22,7 +98,7 @@ Full load, on tmpfs, two to five rounds at once beside other work. Every round t
 | `3d99ea6` | 4201, 4301 | 72 | 17–55 | No violation, but **only 1,965 and 1,967 commits/s** |
 | **`445e731`** | 4004, 4005, 4203, 4204, 4302, 4303, 4401, 4500, 4501; 4400: restores and Postgres | **314** | 11–55 | **clean** |
 
-**No wrong state, gap, duplicate or needless refetch on real servers**, in 945 faults, 14 million transactions and 81 million states. `445e731` is the last engine. Its 314 faults had every kind
+**No wrong state, gap, duplicate or needless refetch on real servers**, in 945 faults, 14 million transactions and 81 million states. `445e731` was then the last engine. Its 314 faults had every kind
 at least five times, and 23 restores. They checked 25 million states, 218,593 gzipped responses and 91,007 changes of handle. Undisturbed, the p99 was 32 to 100 ms and the slowest delivery 245 ms.
 The slowest recovery took 15 s. Seeds 908, 1301 and 2500 now need `--without Restore,Unannounced,Outage`. They and 3001 were not run again on the last build.
 
