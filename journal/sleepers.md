@@ -55,4 +55,5 @@ A resume still costs a block of history for each change to its groups. [The camp
 ## A spike that was the generator's
 
 With Postgres, the last second of every run had a p99 of 540 to 680 ms, before and after this change, and we blamed the sleepers for that too. Runs with the producer had none.
-Kestrel's 250 writers each hung up after their last write, and the slowest write of every such run took about 400 ms. They now stay connected until the run is over.
+Kestrel's 250 writers each hung up after their last write, and the slowest write of every such run took about 400 ms. They now stay connected until the run is over. In the next three runs
+of the new engine that second's p99 was 221 ms or less, and the slowest write took 60 to 184 ms. That is a change in the measuring, and no gain of the engine's.
