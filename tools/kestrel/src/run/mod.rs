@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use sv_testbed::{Process, Scratch};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket, lookup_host};
 
 use self::deployment::{Deployment, processes_for};
 use self::options::Options;
@@ -69,11 +69,20 @@ pub async fn run(options: Options) -> Result<Results> {
     Ok(Results { idle_connection_bytes, gathered_seconds, ..stage.gather_results(conducted).await? })
 }
 
+/// Every process of the run may be waiting to join while Postgres loads, and one that finds the queue full is reset.
+async fn listen(address: &str) -> Result<TcpListener> {
+    let address = lookup_host(address).await?.next().context("--listen names no address")?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket.listen(4096)?)
+}
+
 impl Stage {
     async fn set(options: Options) -> Result<Stage> {
         let began = crate::now();
         let seed = options.seed.unwrap_or(began as u64 % 1_000_000_000);
-        let listener = TcpListener::bind(&options.hosts.listen).await?;
+        let listener = listen(&options.hosts.listen).await?;
         let mut stage = Stage {
             load: Arc::new(Load::new(options.profile(), seed)),
             options,
