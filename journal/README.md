@@ -57,4 +57,4 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [The baseline](baseline.md): the first commit that did the whole job, against which later ones are measured.
 - [Beside Zero](peer.md): huge pages were 45% of our memory, and the first load flattered us.
 - [Late seconds](late-seconds.md): the latency gate was missed for a TCP window that never closed and for too many threads, and not for the disk.
-- [The fleet](fleet.md): on 52 machines the limit was packets, not cores or the log. Later, 15 were all that could be had.
+- [The fleet](fleet.md): on 52 machines the limit was packets, not cores or the log. Bundling them let 1.5 million clients pass.

@@ -91,7 +91,7 @@ The logs do show two store nodes starting empty within a second, so that some sh
 
 We came back with [compressed storms](storms.md) and [the fixes to recovery](recovery.md), and asked for 90 machines. We were given 11, and 4 more after
 three quarters of an hour. Since the limit had been each machine's tunnel, we kept the full run's 70,000 clients to a serve machine and scaled the rest down.
-[The results](../docs/fleet.md#the-present-engine-on-a-share-of-the-fleet) are therefore no proof about 1.5 million.
+[The results](#the-earlier-runs-in-brief) are therefore no proof about 1.5 million.
 
 - **The share reproduces the miss.** With `--no-gzip`, the same build on the same machines missed the same two gates, with a storm of 2.0 s. With gzip, giving 100 tasks took
   0.3 to 0.7 s in eight storms. Serve nodes used 6.5 cores without it and 6.5 to 7.0 with it, and sent 185 MB/s against 107 to 111.
@@ -104,6 +104,57 @@ three quarters of an hour. Since the limit had been each machine's tunnel, we ke
 - **We guessed that an ingester on Postgres's machine would pass every gate,** since across the link the walsender's own p99 was 264 ms. It passed `latency`, but at 21,000 commits/s on a starved guest,
   which shows nothing about 25,000.
 
-Twenty machines were to be had later. That is too few tunnels for 1.5 million clients, but enough cores, so [two runs](../docs/fleet.md#the-present-engine-in-full-with-clients-beside-their-nodes) put the clients beside their nodes.
+Twenty machines were to be had later. That is too few tunnels for 1.5 million clients, but enough cores, so two runs put the clients beside their nodes.
 The stores and NATS shared machines there, which showed a case that [the recovery work](recovery.md) had not tried: when both go at once, nobody can tell a serve node that the silence is everyone's.
 Asking the other serve nodes would. As in the run at half size, the slowest delivery came in the last second, when 15,000 clients that had been away since the start resume together. That is the first place to look.
+
+## The earlier runs, in brief
+
+Their reports are in `docs/results` at `7728eab`. None bundled packets. All were exact, but for the missing deliveries of the fault run that did not recover. Times are in ms.
+
+| engine | clients | how | p50 / p99 | worst 10 s p99 | slowest | storm | cores | gates |
+|---|--:|---|--:|--:|--:|--:|--:|--:|
+| `56f640a` | 1,500,000 | 21 + 22 machines, no gzip; the stores went from 8.4 to 12.8 cores | 30 / 220 | 635 | 3,600 | 2,400 | 53.7 | 10 |
+| `d3d3449`, `44bf3f5` | 1,500,000 | beside their nodes, no gzip | 8 / 61, 13 / 56 | 128, 93 | 2,400, 1,700 | 270 | 65.5, 59.5 | 11, 12 |
+| `c4b86b6` | 1,500,000 | Postgres at 10,000 commits/s; a cold start of 133 s | 37 / 283 | 786 | 4,400 | 4,200 | 36.6 | 9 |
+| `ca38895` | 281,000 | 4 + 4, no gzip | 15 / 99 | 322 | 2,010 | 2,000 | 9.0 | 10 |
+| `ca38895`, `6104056` twice | 281,000 | 4 + 4; in the first a load machine lost half its cores | 18–28 / 119–148 | 1,499, 188, 234 | 6,600, 580, 570 | 500–530 | 8.9–9.7 | 10, 12, 12 |
+| `445e731` | 422,000 | 6 + 6 | 17 / 151 | 211 | 640 | 660 | 13.8 | 12 |
+| `445e731` | 1,500,000 | beside their nodes on 15 | 16 / 127 | 247 | 2,160 | 1,300 | 59.5 | 11 |
+| `b0a7345` | 187,000 | Postgres at 25,000 commits/s across a link | 44 / 360 | 709 | 1,600 | | | 10 |
+
+## The third visit: bundled packets
+
+Machines came a few at a time: 14, then 17, 37 and, after 80 minutes, 49. For most of that time the 52 that the tunnels needed seemed out of reach, so we tried to need fewer.
+A tunnel's cost is by the packet, and it takes packets of 60,000 bytes. [`tools/bundle.c`](../tools/bundle.c) carries the clients' IP packets through it many at a time.
+
+| bundler | clients, and machines | p99 between storms | worst 10 s p99 | storm | what we saw |
+|---|---|--:|--:|--:|---|
+| none | 52,000 on 1 + 1 | 60–120 | 104 | 582 | 42,000 packets a second, and 0.47 core of tunnel |
+| UDP, each 1 ms | the same | 70–280 | 358 | 3,899 | 1,200 packets a second and 0.13 core, but 3% of the clients' packets were lost |
+| TCP, 1 ms, 2 threads to unpack | 750,000 on 7, each with nodes and clients | 210 and up | 9,568 | 46,137 | Collapse. We guess that an unpacking thread was full. |
+| TCP, 1.5 ms, 3 threads | 1,500,000 on 15 + 15 | 170–350 | 651 | 2,441 | Load machines of 4 cores were 70% busy. Three serve guests each lost 2 to 3 cores. |
+| TCP, 4 ms | the same, with fewer nodes on those three | 130–220 | 473 | 1,556 | The storm filled the load machines. |
+| TCP, 4 ms | 30, each with nodes and clients | 160–300 | 467 | 1,860 | Fewer were late in the storm, but there were twice the bundles, and one guest lost 4 cores. |
+| **TCP, 4 ms** | **21 + 21** | **90–140** | **213** | **582** | [The main run](../docs/fleet.md#the-main-run), and the first on `7728eab` |
+| none | 20 + 20 | 280–1,700 | | | Tunnels 70 to 90% busy, and 21,000 retransmissions a second. Stopped after 75 s. |
+
+The three before the main run lasted 60 to 70 s, on the engine of about `088ec2a`, and all were exact. The main run and the one with faults used the bundler before it was tidied for the repository.
+
+**Kestrel now says where the late deliveries were,** by serve node and by the clients' host. In nearly every late second that named a few guests, and `/proc` showed them short of CPU, while 99.7% of deliveries left the engine
+within 250 ms. Guests of 8 cores were held to about 4 whenever their host was busy, so what helped most was asking less of each.
+
+**A store that came back from a partition was asked before it had caught up.** At half size, deliveries were normal again 6 s into a partition, and then 1 to 2% were 5 s late for 8 s *after* it healed.
+The store announced itself as complete while 15 s behind. A hedge rescues most reads, but not one that must fill. A restarted store already called nothing complete until it had caught up with its peers, and now one
+that has had a silence does the same (`088ec2a`). After two such heals the p99 was 63 ms, and the slowest deliveries took 2.8 and 2.3 s. We did not trace those.
+
+**Postgres needed huge pages.** Without them, at 350,000 clients, its guest made 17,700 commits/s. On 14 guests side by side, for 25 s each:
+
+| | cores for 25,000 commits/s | latest write, ms |
+|---|--:|--:|
+| 250 connections | 4.4–5.2 | 301–766 |
+| and huge pages | 3.3–4.2 | 65–145 |
+| and 64 connections | 3.1–3.7 | 17–32 |
+| and 24 | two of three fell behind | 115–8,290 |
+
+**Ten minutes of the whole fleet were lost** to a listener's queue of 128: while Postgres loaded, 160 processes waited to join the run, and 16 were reset.

@@ -75,7 +75,7 @@ A fill that outruns a slow disk fills the queue, and the log's writes then wait 
 
 ## Why the store's CPU rose during a run
 
-[In the fleet](../docs/fleet.md#the-main-run) it went from 8.4 to 12.8 cores in three minutes. At a 32nd of that load it stayed at
+[In the first fleet](fleet.md#the-earlier-runs-in-brief) it went from 8.4 to 12.8 cores in three minutes. At a 32nd of that load it stayed at
 0.35 to 0.42 cores, but for one sample. So the two suspects were each scaled up alone, and both grow. Neither is a leak. Their shares of the fleet's rise were not measured.
 
 **Compaction, until the tree settles.** A run begins with every group freshly filled and in one piece, and updates take about two minutes to

@@ -40,7 +40,7 @@ caused late seconds of its own, so the middle columns are for the storm alone. E
 Without gzip this is the first fleet's 2.4 s. With it, what is left is still the link: 35 MB take 280 ms. The extra CPU is mostly first syncs and moves that few clients share.
 We kept compressing those: all of a run's rows took 73 bytes each on the wire instead of 315, and the crowd gathered in 24 to 98 s instead of 140.
 
-On real machines the storm went [from 2.0 s to 0.5 s](../docs/fleet.md#the-gates).
+On real machines the storm went [from 2.0 s to 0.5 s](fleet.md#the-earlier-runs-in-brief).
 
 ## Pacing lost
 

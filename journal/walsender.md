@@ -114,7 +114,7 @@ Only Linux 7.3 was tried, with `net.core.rmem_max` at 4 MB. At the older default
 
 ## One window for every distance
 
-**The problem.** With Postgres on another machine, Kestrel [missed its latency gate](../docs/results/eighth-postgres.json): 51 of 188 seconds had a p99 over 250 ms, most of them by less than 70, which looks like
+**The problem.** With Postgres on another machine, Kestrel [missed its latency gate](fleet.md#the-earlier-runs-in-brief): 51 of 188 seconds had a p99 over 250 ms, most of them by less than 70, which looks like
 TCP's 200 ms timeout. That run kept no kernel counters, and its writers were slow too, so this is a guess. But on a link like it, the steering above had 3 to 8 timeouts in every half minute. There were also two mechanisms.
 
 **Why packets were dropped.** The kernel promises room by what large packets cost, and charges a small one about six times its length. `SO_RCVBUF` also locks the buffer, and a locked buffer drops what
