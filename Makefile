@@ -1,5 +1,5 @@
 # It needs Rust, a C compiler, Node, and Go or pip. Postgres, NATS, the clients, and HAProxy and nginx (with apt, unless
-# they are installed) are fetched by the first test that needs them, into a cache: see tools/testbed/src/install.rs.
+# they are installed) are fetched by the first test that needs them, into a cache: see tools/testing/testbed/src/install.rs.
 .PHONY: test lint doc
 test: lint
 	cargo test --workspace --locked --no-fail-fast
@@ -53,22 +53,22 @@ bench:
 plots:
 	cargo bench --locked -q -p sv-serve --bench subscriptions -- scaling > docs/images/scaling.tsv
 	cargo bench --locked -q -p sharedview --bench storm >> docs/images/scaling.tsv
-	node tools/plots.mjs
+	node tools/benchmarks/plots.mjs
 
 # A whole cluster in a simulated world (docs/simulation.md): make simulate SEED=10000 SEEDS=500
 .PHONY: simulate planted fuzz
 simulate:
 	cargo run --locked -p sv-simulation -- --seed $(or $(SEED),0) --seeds $(or $(SEEDS),10000)
 
-# Each deliberate bug in tools/simulation/planted must be caught: make planted BUGS=gap-accepted END_TO_END=1
+# Each deliberate bug in tools/testing/simulation/planted must be caught: make planted BUGS=gap-accepted END_TO_END=1
 planted:
-	END_TO_END=$(END_TO_END) tools/simulation/planted/run.sh $(BUGS)
+	END_TO_END=$(END_TO_END) tools/testing/simulation/planted/run.sh $(BUGS)
 
 # So many inputs for each decoder and parser. Where clauses get a tenth, since Postgres checks the answers.
 INPUTS ?= 2000000
 fuzz:
 	FUZZ_INPUTS=$(INPUTS) SV_QUERY_FUZZ=$$(($(INPUTS) / 10)) cargo test --locked --no-fail-fast \
-		-p sv-chain -p sv-cluster -p sv-http -p sv-query -p sv-store -- --nocapture fuzz
+		-p sv-log -p sv-cluster -p sv-http -p sv-query -p sv-store -- --nocapture fuzz
 
 # This engine beside Zero (docs/peer.md): make bench-peer ARGS='--subscriptions 200 --rounds 1'
 .PHONY: bench-peer

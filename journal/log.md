@@ -3,7 +3,7 @@
 **The problem.** Every node reads 25,000 changes/s and should pay under 0.05 core for them. A JetStream election must not
 reach clients. And one process, with no NATS, should run the same code.
 
-**The shape.** `sv-chain` has all the logic, over two small traits: a durable sequence with compare-and-swap, and a lossy
+**The shape.** `sv-log` has all the logic, over two small traits: a durable sequence with compare-and-swap, and a lossy
 network. Each record describes the whole log up to itself (epoch, mark, anchor, and where the catalog is), so a successor reads
 the last record and the catalog, and a reader finds its mark by galloping back from the end. There is no index, and there are no consumers.
 

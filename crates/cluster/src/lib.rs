@@ -5,8 +5,8 @@
 //! the sharded `Store`, the leading `Ingest`, and a store node's `Peers`. Only [`net`] does I/O, so a
 //! simulation can supply its own transport and carry the announcements.
 
-mod census;
 mod hot;
+mod member_list;
 mod merge;
 pub mod net;
 mod node;

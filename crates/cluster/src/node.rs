@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use sv_log::Position;
+use sv_model::Position;
 use sv_ports::{Ingest, IngestError, NodeId, Page, Register, StoreCopy, StoreError};
 use tokio::time::{Instant, sleep};
 
-use crate::census::{Census, entry};
+use crate::member_list::{MemberList, entry};
 use crate::wire::{ANNOUNCE_EVERY, Announcement, Holdings, Reply, Request, Secret};
 use crate::{Places, Roster};
 
@@ -80,13 +80,13 @@ impl Node {
         }
     }
 
-    /// Learns from the census whom to expect. A store node also keeps it right, until this is dropped.
-    pub async fn take_census(self: Arc<Node>, register: Arc<dyn Register>, secret: Secret) {
-        let census = Census { register: &*register, secret: &secret, roster: &self.roster };
+    /// Learns from the member list whom to expect. A store node also keeps it right, until this is dropped.
+    pub async fn take_member_list(self: Arc<Node>, register: Arc<dyn Register>, secret: Secret) {
+        let member_list = MemberList { register: &*register, secret: &secret, roster: &self.roster };
         if self.store.is_none() {
-            return census.learn().await;
+            return member_list.learn().await;
         }
-        census.keep(entry(&self.announcement())).await;
+        member_list.keep(entry(&self.announcement())).await;
     }
 
     /// Tells everyone that this node is leaving, and waits until its shards have complete copies that stay, or
@@ -121,9 +121,9 @@ impl Node {
             |position: Result<Position, _>| position.map_or_else(Reply::IngestFailed, Reply::Position);
         match (request, &self.store, self.ingest()) {
             (Request::Read(read), Some(store), _) => page(store.read(read).await),
-            (Request::ReadHeld(read), Some(store), _) => page(store.read_held(read).await),
+            (Request::ReadResident(read), Some(store), _) => page(store.read_resident(read).await),
             (Request::Copy { request, .. }, Some(store), _) => Reply::Copy(store.answer(request).await),
-            (Request::Read(_) | Request::ReadHeld(_) | Request::Copy { .. }, None, _) => {
+            (Request::Read(_) | Request::ReadResident(_) | Request::Copy { .. }, None, _) => {
                 Reply::StoreFailed(StoreError::Unavailable(format!("{} is not a store node", self.address)))
             }
             (Request::Silence, Some(store), _) => {

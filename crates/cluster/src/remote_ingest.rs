@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
-use sv_log::{Arrangement, Position, TableId, TableName};
+use sv_model::{Arrangement, Position, TableId, TableName};
 use sv_ports::{Fill, FillRequest, Ingest, IngestError};
 use tokio::time::{Instant, sleep};
 

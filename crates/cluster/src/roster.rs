@@ -40,7 +40,7 @@ struct State {
     clock: Duration,
     last_heard: Option<Instant>,
     nodes: BTreeMap<NodeId, Node>,
-    /// The census as it was last read.
+    /// The member list as it was last read.
     listed: Option<BTreeSet<NodeId>>,
     /// Every shard that some node has ever said that it keeps.
     covered: ShardSet,
@@ -49,14 +49,14 @@ struct State {
 }
 
 impl State {
-    fn has_census(&self) -> bool {
+    fn has_member_list(&self) -> bool {
         self.listed.as_ref().is_some_and(|listed| !listed.is_empty())
     }
 }
 
 struct Node {
     member: Member,
-    /// Or when it was found in the census, if it has not been `met`.
+    /// Or when it was found in the member list, if it has not been `met`.
     heard: Duration,
     met: bool,
     suspected: Option<Instant>,
@@ -169,16 +169,16 @@ impl Roster {
         }
     }
 
-    /// Takes the census. A node that is new to it counts as silent until it is heard, or patience runs out.
+    /// Takes the member list. A node that is new to it counts as silent until it is heard, or patience runs out.
     /// One that is missing from it is still waited for, since the list may have been lost and begun again.
-    pub(crate) fn expect(&self, census: &[Announcement]) {
+    pub(crate) fn expect(&self, member_list: &[Announcement]) {
         let State { clock, nodes, listed, placement, .. } = &mut *self.state.lock();
-        let ids: BTreeSet<_> = census.iter().map(|node| node.id).collect();
+        let ids: BTreeSet<_> = member_list.iter().map(|node| node.id).collect();
         if *listed.get_or_insert_default() == ids || ids.is_empty() {
             return;
         }
         let before = listed.replace(ids).unwrap_or_default();
-        for node in census.iter().filter(|node| !before.contains(&node.id)) {
+        for node in member_list.iter().filter(|node| !before.contains(&node.id)) {
             nodes.entry(node.id).or_insert_with(|| Node::unmet(Arc::new(node.clone()), *clock));
         }
         *placement = None;
@@ -186,13 +186,13 @@ impl Roster {
 
     pub(crate) fn has_met_everyone(&self) -> bool {
         let state = self.state.lock();
-        state.has_census() && state.nodes.values().all(|node| node.met)
+        state.has_member_list() && state.nodes.values().all(|node| node.met)
     }
 
-    /// Without the census, only time can show that there is no store node which has not been heard.
+    /// Without the member list, only time can show that there is no store node which has not been heard.
     pub(crate) fn knows_everyone(&self) -> bool {
         let state = self.state.lock();
-        state.has_census() || state.clock >= self.patience
+        state.has_member_list() || state.clock >= self.patience
     }
 
     /// Notes that a call failed, or lost to its hedge.

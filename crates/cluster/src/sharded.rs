@@ -129,7 +129,7 @@ impl<'a> Search<'a> {
         let mut groups: Vec<u32> = shards.values().flatten().copied().collect();
         groups.sort_unstable();
         let read = narrow(self.read, &groups);
-        let request = if self.may_fill { Request::Read(read) } else { Request::ReadHeld(read) };
+        let request = if self.may_fill { Request::Read(read) } else { Request::ReadResident(read) };
         let mut replies = self.cluster.call(member, request);
         let mut others = self.clone();
         others.asked.push(member.id);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sv_log::{Arrangement, Position, TableId, TableName};
+use sv_model::{Arrangement, Position, TableId, TableName};
 use sv_ports::{FillPart, FillRequest, IngestError, NodeId, Page, Priority, Read, ShardSet, StoreError};
 
 /// The range of versions that this build speaks. A release that changes a message raises `VERSION` and
@@ -20,7 +20,7 @@ pub const MAX_FRAME_BYTES: usize = 512 << 20;
 pub enum Request {
     Read(Read),
     /// A hedge. It never goes to the source, so that it cannot double a fill.
-    ReadHeld(Read),
+    ReadResident(Read),
     /// From one store node to another.
     Copy {
         urgent: bool,
@@ -40,7 +40,7 @@ impl Request {
     /// Who is waiting for it.
     pub fn priority(&self) -> Priority {
         match self {
-            Request::Read(read) | Request::ReadHeld(read) => read.priority,
+            Request::Read(read) | Request::ReadResident(read) => read.priority,
             Request::Fill(fill) if fill.arrangement.by.is_whole_table() => Priority::FirstSync,
             Request::Fill(fill) => fill.priority,
             Request::Copy { urgent: false, .. } => Priority::FirstSync,

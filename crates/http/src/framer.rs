@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sv_log::{Position, Row};
+use sv_model::{Position, Row};
 use sv_query::Plan;
 use sv_serve::{Event, Snapshot};
 

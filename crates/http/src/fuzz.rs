@@ -4,7 +4,7 @@
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use rand::prelude::*;
-use sv_log::{Epoch, Position, TableId};
+use sv_model::{Epoch, Position, TableId};
 use sv_serve::Identity;
 
 use crate::handle::Handle;
@@ -32,7 +32,7 @@ fn handle(random: &mut StdRng) -> Handle {
         Identity { epoch, query: random.random(), version: random.random(), since: Position(number(random)) };
     Handle {
         identity,
-        life: sv_log::Life(random.random()),
+        incarnation: sv_model::Incarnation(random.random()),
         table: TableId(random.random()),
         salt: *[0, 1, u32::MAX].choose(random).unwrap(),
     }

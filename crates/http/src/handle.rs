@@ -5,7 +5,7 @@ use std::fmt;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use bytes::{Buf, BufMut};
-use sv_log::{Epoch, Life, Position, TableId};
+use sv_model::{Epoch, Incarnation, Position, TableId};
 use sv_serve::{Identity, Subscription};
 
 const FORMAT: u8 = 2;
@@ -15,7 +15,7 @@ const BYTES: usize = 53;
 pub struct Handle {
     pub identity: Identity,
     /// Says which history the offset is a position in. It is here because SSE clients write their own offsets.
-    pub life: Life,
+    pub incarnation: Incarnation,
     /// So that a shape can be deleted by its handle alone.
     pub table: TableId,
     /// Means nothing to a node. A client that is told to refetch will not take the same handle again,
@@ -27,19 +27,19 @@ impl Handle {
     pub fn of(subscription: &Subscription) -> Handle {
         Handle {
             identity: subscription.identity(),
-            life: subscription.life(),
+            incarnation: subscription.incarnation(),
             table: subscription.plan().table.id,
             salt: 0,
         }
     }
 
-    /// The handle under which a client goes on. It is the same one unless a new life has begun.
+    /// The handle under which a client goes on. It is the same one unless a new incarnation has begun.
     /// It also changes if it has `expired`, which a refetch of another stream in the same program can cause.
-    pub fn renewed(self, life: Life, expired: Option<Handle>) -> Handle {
-        if life == self.life && expired != Some(self) {
+    pub fn renewed(self, incarnation: Incarnation, expired: Option<Handle>) -> Handle {
+        if incarnation == self.incarnation && expired != Some(self) {
             self
         } else {
-            Handle { life, ..self }.after([expired])
+            Handle { incarnation, ..self }.after([expired])
         }
     }
 
@@ -69,7 +69,7 @@ impl Handle {
         };
         Some(Handle {
             identity,
-            life: Life(bytes.get_u64()),
+            incarnation: Incarnation(bytes.get_u64()),
             table: TableId(bytes.get_u32()),
             salt: bytes.get_u32(),
         })
@@ -82,7 +82,7 @@ impl fmt::Display for Handle {
         let mut bytes = Vec::with_capacity(BYTES);
         bytes.put_u8(FORMAT);
         bytes.put_u32(epoch.number);
-        [epoch.nonce, query, version, since.0, self.life.0]
+        [epoch.nonce, query, version, since.0, self.incarnation.0]
             .into_iter()
             .for_each(|number| bytes.put_u64(number));
         bytes.put_u32(self.table.0);

@@ -2,7 +2,7 @@
 //! place in one client's stream, and all that comes before can be shared.
 
 use smallvec::SmallVec;
-use sv_log::{Cell, Row, Slot};
+use sv_model::{Cell, Row, Slot};
 use sv_query::{Plan, Replica};
 use sv_serve::{Event, Operation};
 
@@ -106,7 +106,7 @@ fn write_object(out: &mut Vec<u8>, plan: &Plan, row: &Cells, wanted: impl Fn(Slo
     out.push(b'}');
 }
 
-pub fn sent_columns(plan: &Plan) -> impl Iterator<Item = &sv_log::Column> {
+pub fn sent_columns(plan: &Plan) -> impl Iterator<Item = &sv_model::Column> {
     let mut slots = plan.columns.iter().peekable();
     plan.table.columns.iter().filter(move |column| slots.next_if_eq(&&column.slot).is_some())
 }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use sv_log::Position;
+use sv_model::Position;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Offset {

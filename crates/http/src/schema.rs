@@ -1,7 +1,7 @@
 //! The `electric-schema` header, which tells a client how to parse each column.
 
 use serde_json::{Map, Value, json};
-use sv_log::{Type, TypeKind};
+use sv_model::{Type, TypeKind};
 use sv_query::Plan;
 
 use crate::message::sent_columns;

@@ -46,7 +46,7 @@ impl Seal {
 
 #[cfg(test)]
 mod tests {
-    use sv_log::{ArrangementId, Group, Key, Position};
+    use sv_model::{ArrangementId, Group, Key, Position};
 
     use super::*;
 

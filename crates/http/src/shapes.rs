@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_stream::{stream, try_stream};
 use futures::StreamExt;
 use hyper::StatusCode;
-use sv_log::Position;
+use sv_model::Position;
 use sv_ports::Cursor;
 use sv_query::Shape;
 use sv_serve::{Chunk, Feed, Refusal, Serve, Snapshot, Subscription};
@@ -60,9 +60,9 @@ impl Shapes {
                 Err(problem) => break Err(problem),
             };
             match self.continue_from(&subscription, handle, place, expiry).await {
-                // A subscription ends with its life, and the client needs only a new handle.
+                // A subscription ends with its incarnation, and the client needs only a new handle.
                 Err(Problem::Unavailable(_))
-                    if subscription.life() != self.serve.catalog().lineage.current() => {}
+                    if subscription.incarnation() != self.serve.catalog().lineage.current() => {}
                 answer => break answer,
             }
         };
@@ -84,21 +84,23 @@ impl Shapes {
         }
         let handle = place.handle.ok_or(Refusal::Refetch("unknown_handle"))?;
         let position = place.offset.position().ok_or_else(|| foreign_offset("engine"))?;
-        self.serve.retrace(handle.identity.epoch, handle.life, position.max(handle.identity.since)).await?;
+        self.serve
+            .retrace(handle.identity.epoch, handle.incarnation, position.max(handle.identity.since))
+            .await?;
         let subscription = self.serve.subscribe(shape).await?;
         let identity = subscription.identity();
         let reason = match &place.offset {
             _ if identity.query != handle.identity.query => "other_query",
-            _ if !subscription.continues(handle.life, position) => "restored",
+            _ if !subscription.continues(handle.incarnation, position) => "restored",
             _ if identity != handle.identity => "shape_changed",
             _ if position < identity.since => "too_old",
             Offset::Within(_, page) if page.query != identity.query => return Err(foreign_offset("query")),
-            // The next page is at the same position, so it is the same in any life, and stays good in a cache.
+            // The next page is at the same position, so it is the same in any incarnation, and stays good in a cache.
             Offset::Within(..) => {
-                return Ok((subscription, handle.renewed(handle.life, place.expired_handle)));
+                return Ok((subscription, handle.renewed(handle.incarnation, place.expired_handle)));
             }
             _ => {
-                let handle = handle.renewed(subscription.life(), place.expired_handle);
+                let handle = handle.renewed(subscription.incarnation(), place.expired_handle);
                 return Ok((subscription, handle));
             }
         };
@@ -117,7 +119,7 @@ impl Shapes {
         let current = Handle::of(&subscription);
         let given = place.handle.filter(|given| given.identity == current.identity);
         let given = given.filter(|given| Some(*given) != place.expired_handle);
-        let given = given.map(|given| given.renewed(current.life, place.expired_handle));
+        let given = given.map(|given| given.renewed(current.incarnation, place.expired_handle));
         Ok((subscription, given.unwrap_or(current.after([place.expired_handle]))))
     }
 

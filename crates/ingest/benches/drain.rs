@@ -11,10 +11,10 @@ use std::time::Instant;
 use futures::StreamExt;
 use peak_alloc::PeakAlloc;
 use rand::prelude::*;
-use sv_chain::Chain;
 use sv_ingest::{Config, Ingester};
-use sv_log::Table;
-use sv_ports::{Fact, Log, LogEvent, SourceEvent};
+use sv_log::Chain;
+use sv_model::Table;
+use sv_ports::{CatalogEvent, Log, LogEvent, SourceEvent};
 
 #[global_allocator]
 static ALLOCATOR: PeakAlloc = PeakAlloc;
@@ -25,13 +25,13 @@ const ROWS: u64 = 1_000_000;
 async fn main() {
     for rows_at_once in [1, 30, ROWS] {
         let (directory, database) = (tempfile::tempdir().unwrap(), database::Database::default());
-        let log = Chain::on_disk(directory.path(), sv_chain::Config::default()).unwrap();
+        let log = Chain::on_disk(directory.path(), sv_log::Config::default()).unwrap();
         let _ingester = Ingester::start(Config::default(), database.connection(0), log.clone());
         let mut events = log.follow(None);
         events.next().await;
 
         let table = Table { columns: (0..8).map(database::column).collect(), ..database::tasks() };
-        let mut last = database.commit([SourceEvent::Fact(Fact::Joined(table))]);
+        let mut last = database.commit([SourceEvent::CatalogEvent(CatalogEvent::Joined(table))]);
         let mut random = SmallRng::seed_from_u64(0);
         let mut ids: Vec<_> = (0..ROWS).collect();
         ids.shuffle(&mut random);

@@ -1,7 +1,7 @@
 //! Updates of a table like Kestrel's tasks, with rows of about 200 bytes.
 
 use rand::prelude::*;
-use sv_log::{Change, Row, TableId};
+use sv_model::{Change, Row, TableId};
 
 pub const TASKS: TableId = TableId(1);
 

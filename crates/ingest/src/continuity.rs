@@ -4,7 +4,7 @@
 //! So the slot is always kept behind the newest transaction, the anchor. A source that streams it again,
 //! with the same id and commit time, has everything before it too.
 
-use sv_log::Position;
+use sv_model::Position;
 use sv_ports::{Anchor, Saved};
 
 /// Why the source does not continue the log.

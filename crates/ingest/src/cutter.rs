@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sv_log::{Batch, Catalog, Change, Epoch, Mark, Position, Transaction};
+use sv_model::{Batch, Catalog, Change, Epoch, Mark, Position, Transaction};
 use sv_ports::Anchor;
 
 pub struct Cutter {

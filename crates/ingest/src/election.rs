@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::continuity::{Break, Proof};
 use crate::ingester::Role;
 use crate::leader::Leader;
-use crate::{Config, lives};
+use crate::{Config, incarnations};
 
 const POLL: Duration = Duration::from_millis(100);
 const PULSE: Duration = Duration::from_millis(250);
@@ -52,7 +52,7 @@ pub async fn next_events(opened: &mut Opened) -> Result<Vec<SourceEvent>, Stop> 
     Ok(opened.events.next().await.ok_or(Stop::Failed("the source ended its stream".into()))??)
 }
 
-/// An ingester's whole life: it stands by, leads, and after any failure stands by again.
+/// An ingester's whole incarnation: it stands by, leads, and after any failure stands by again.
 pub struct Contender {
     config: Arc<Config>,
     source: Arc<dyn Source>,
@@ -178,7 +178,7 @@ impl Contender {
     async fn resume(&self, opened: &mut Opened, saved: &Saved) -> Result<Infallible, Stop> {
         let head = opened.session.head().await?;
         let proof = Proof::begin(saved, &opened.identity, opened.start, head).map_err(Stop::Broken)?;
-        let births = lives::ahead(&*opened.session, saved).await?;
+        let births = incarnations::ahead(&*opened.session, saved).await?;
         opened.session.follow(saved.checkpoint.catalog.clone());
         self.leader(opened, saved, Some(proof), births).run(opened, Vec::new()).await
     }

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use metrics::counter;
 use parking_lot::Mutex;
-use sv_log::{Arrangement, Key, KeySpec, Position, Row, Table};
+use sv_model::{Arrangement, Key, KeySpec, Position, Row, Table};
 use sv_ports::{Fill, FillPart, FillRequest, IngestError, Priority};
 use tokio::sync::mpsc;
 
@@ -86,8 +86,10 @@ impl Fills {
 }
 
 pub fn fill(term: Arc<Term>, request: FillRequest) -> Result<Fill, IngestError> {
-    if request.epoch != term.epoch || Some(request.life) != term.life() {
-        return Err(IngestError::Unavailable("the fill is for another epoch, or life of the source".into()));
+    if request.epoch != term.epoch || Some(request.incarnation) != term.incarnation() {
+        return Err(IngestError::Unavailable(
+            "the fill is for another epoch, or incarnation of the source".into(),
+        ));
     }
     let kind = match request.priority {
         _ if request.arrangement.by.is_whole_table() => Kind::Scan,
@@ -171,7 +173,7 @@ async fn settle(term: &Term, read: Read, priority: Priority) -> Result<FillPart,
     }
     term.until(|published| published.frontier >= watermark).await?;
     match term.catalog().tables.get(&table.id) {
-        Some(now) if (now.generation, &now.columns) == (table.generation, &table.columns) => {
+        Some(now) if (now.schema_version, &now.columns) == (table.schema_version, &table.columns) => {
             Ok(FillPart::End { visible_through, watermark })
         }
         _ => Err(table_changed()),

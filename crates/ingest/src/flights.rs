@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sv_log::Position;
+use sv_model::Position;
 use sv_ports::{IngestError, watch};
 
 const MAX_FLIGHTS: usize = 256;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use sv_log::{Arrangement, Epoch, Position, TableId, TableName};
+use sv_model::{Arrangement, Epoch, Position, TableId, TableName};
 use sv_ports::{Fill, FillRequest, Ingest, IngestError, LogWriter, Source, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use metrics::{counter, gauge, histogram};
-use sv_log::{Batch, Checkpoint, Position};
+use sv_model::{Batch, Checkpoint, Position};
 use sv_ports::{Anchor, Birth, Opened, Publisher, SourceEvent, SourceSession, watch};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep_until};
@@ -38,7 +38,7 @@ pub struct Leader {
     role: watch::Sender<Role>,
     published: watch::Sender<Published>,
     unproven: Option<Unproven>,
-    /// Those that no transaction has followed yet. The frontier waits at the first, where the present life ends.
+    /// Those that no transaction has followed yet. The frontier waits at the first, where the present incarnation ends.
     births: Vec<Birth>,
     netting: Netting,
     cutter: Cutter,
@@ -147,13 +147,15 @@ impl Leader {
             match event {
                 SourceEvent::Begin(anchor) => self.begin(anchor),
                 SourceEvent::Change(change) if self.open.is_some() => self.netting.change(change)?,
-                SourceEvent::Fact(fact) if self.open.is_some() => self.netting.fact(fact),
+                SourceEvent::CatalogEvent(catalog_event) if self.open.is_some() => {
+                    self.netting.catalog_event(catalog_event)
+                }
                 SourceEvent::Commit => self.commit().await?,
                 SourceEvent::Progress(position) if self.open.is_none() => {
                     self.cutter
                         .progress(self.births.first().map_or(position, |next| position.min(next.after)));
                 }
-                SourceEvent::Change(_) | SourceEvent::Fact(_) | SourceEvent::Progress(_) => {}
+                SourceEvent::Change(_) | SourceEvent::CatalogEvent(_) | SourceEvent::Progress(_) => {}
             }
         }
         // A source that always has more must not keep the pulse from being sent.
@@ -188,9 +190,9 @@ impl Leader {
         self.open = Some(anchor).filter(|anchor| anchor.position > self.cutter.frontier());
         self.netting.begin(anchor.position);
         let passed = self.births.partition_point(|birth| birth.after < anchor.position);
-        // A life without a transaction was never named to anybody.
+        // An incarnation without a transaction was never named to anybody.
         if passed > 0 {
-            self.netting.begin_life(self.births[0].after, self.births[passed - 1].life);
+            self.netting.begin_incarnation(self.births[0].after, self.births[passed - 1].incarnation);
             self.births.drain(..passed);
         }
     }

@@ -2,20 +2,20 @@
 //!
 //! One ingester leads, by holding the source's slot, and the others stand by (`election`). A leader
 //! proves that the source continues the log, or else begins an epoch (`continuity`). It then nets each
-//! transaction (`netting`), folds its facts into the catalog (`facts`), and cuts the result into batches
+//! transaction (`netting`), folds its catalog events into the catalog (`catalog_events`), and cuts the result into batches
 //! (`cutter`), all as a pure function of the source's log. `leader` drives these, and `term` and `fills`
 //! answer requests for as long as it leads.
 
+mod catalog_events;
 mod config;
 mod continuity;
 mod cutter;
 mod election;
-mod facts;
 mod fills;
 mod flights;
+mod incarnations;
 mod ingester;
 mod leader;
-mod lives;
 mod netting;
 mod spill;
 mod term;

@@ -11,10 +11,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use sv_log::{Catalog, Change, Key, Life, Position, Row, Table, TableId};
-use sv_ports::Fact;
+use sv_model::{Catalog, Change, Incarnation, Key, Position, Row, Table, TableId};
+use sv_ports::CatalogEvent;
 
-use crate::facts;
+use crate::catalog_events;
 use crate::spill::{Items, Spill};
 
 /// A transaction that would spill more than this makes its tables' clients refetch instead. It is a
@@ -44,14 +44,14 @@ pub struct Netted {
 /// Takes in one transaction after another.
 pub struct Netting {
     catalog: Arc<Catalog>,
-    /// The catalog before the open transaction, once that has had a fact.
+    /// The catalog before the open transaction, once that has had a catalog event.
     before: Option<Arc<Catalog>>,
     position: Position,
     /// Most transactions are this one change, and need no sorting and no keys.
     only: Option<Change>,
     steps: Vec<Step>,
     written: BTreeSet<TableId>,
-    held_bytes: usize,
+    resident_bytes: usize,
     total_bytes: u64,
     spill: Spill,
     memory_bytes: usize,
@@ -67,7 +67,7 @@ impl Netting {
             only: None,
             steps: Vec::new(),
             written: BTreeSet::new(),
-            held_bytes: 0,
+            resident_bytes: 0,
             total_bytes: 0,
             spill: Spill::default(),
             memory_bytes,
@@ -79,20 +79,20 @@ impl Netting {
         self.position = position;
     }
 
-    /// The open transaction is the first of `life`, and the life before ended at `last`.
-    pub fn begin_life(&mut self, last: Position, life: Life) {
+    /// The open transaction is the first of `incarnation`, and the incarnation before ended at `last`.
+    pub fn begin_incarnation(&mut self, last: Position, incarnation: Incarnation) {
         self.before.get_or_insert_with(|| self.catalog.clone());
         let lineage = &mut Arc::make_mut(&mut self.catalog).lineage;
-        *lineage = Arc::new(lineage.followed_by(last, life));
+        *lineage = Arc::new(lineage.followed_by(last, incarnation));
     }
 
-    pub fn fact(&mut self, fact: Fact) {
+    pub fn catalog_event(&mut self, catalog_event: CatalogEvent) {
         if let Some(only) = self.only.take() {
             self.push(only);
         }
         self.before.get_or_insert_with(|| self.catalog.clone());
         let written = |table| self.written.contains(&table);
-        facts::fold(Arc::make_mut(&mut self.catalog), fact, self.position, written);
+        catalog_events::fold(Arc::make_mut(&mut self.catalog), catalog_event, self.position, written);
     }
 
     pub fn change(&mut self, change: Change) -> io::Result<()> {
@@ -103,16 +103,16 @@ impl Netting {
         }
         if self.total_bytes > MAX_TRANSACTION_BYTES {
             tracing::warn!(table = %table.name, "a transaction is too large to follow, so clients will refetch");
-            self.fact(Fact::Truncated(change.table));
+            self.catalog_event(CatalogEvent::Truncated(change.table));
             return Ok(());
         }
         self.only.take().into_iter().chain([change]).for_each(|change| self.push(change));
-        if self.held_bytes > self.memory_bytes {
-            metrics::counter!("sharedview_ingest_spilled_bytes_total").increment(self.held_bytes as u64);
+        if self.resident_bytes > self.memory_bytes {
+            metrics::counter!("sharedview_ingest_spilled_bytes_total").increment(self.resident_bytes as u64);
             self.steps.sort_by(|a, b| a.order().cmp(&b.order()));
             self.spill.write_run(&self.spill_directory, &self.steps)?;
             self.steps.clear();
-            self.held_bytes = 0;
+            self.resident_bytes = 0;
         }
         Ok(())
     }
@@ -130,7 +130,7 @@ impl Netting {
             let Some(key) = key else { continue };
             let change = Change { table: id, old, new };
             let bytes = change.bytes() + size_of::<Key>() + key.encoded().len();
-            self.held_bytes += bytes;
+            self.resident_bytes += bytes;
             self.total_bytes += bytes as u64;
             self.steps.push(Step { key, change });
         }
@@ -146,7 +146,7 @@ impl Netting {
             };
             return Ok(Netted { catalog, changes: Changes::One(self.only.take().filter(differs)) });
         }
-        (self.held_bytes, self.total_bytes) = (0, 0);
+        (self.resident_bytes, self.total_bytes) = (0, 0);
         self.written.clear();
         let mut steps = std::mem::take(&mut self.steps);
         steps.sort_by(|a, b| a.order().cmp(&b.order()));
@@ -161,9 +161,9 @@ impl Netting {
     }
 }
 
-/// A table has no changes at the position where its generation starts.
+/// A table has no changes at the position where its schema version starts.
 fn followed(catalog: &Catalog, id: TableId, position: Position) -> Option<&Table> {
-    catalog.tables.get(&id).map(Arc::as_ref).filter(|table| table.generation != position)
+    catalog.tables.get(&id).map(Arc::as_ref).filter(|table| table.schema_version != position)
 }
 
 fn moves_key(table: &Table, change: &Change) -> bool {

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sv_log::{Arrangement, ArrangementId, Batch, Catalog, Epoch, Life, Position, TableId, TableName};
-use sv_ports::{Fact, IngestError, SharedReading, SourceSession, watch};
+use sv_model::{
+    Arrangement, ArrangementId, Batch, Catalog, Epoch, Incarnation, Position, TableId, TableName,
+};
+use sv_ports::{CatalogEvent, IngestError, SharedReading, SourceSession, watch};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Config;
-use crate::facts::{MAX_ARRANGEMENTS_PER_TABLE, arrangement_count, earliest_start};
+use crate::catalog_events::{MAX_ARRANGEMENTS_PER_TABLE, arrangement_count, earliest_start};
 use crate::fills::Fills;
 use crate::flights::Flights;
 
@@ -56,7 +58,7 @@ struct Usage {
 
 pub struct Term {
     pub epoch: Epoch,
-    /// Where the life before the source's present one ended, if the log had yet to pass that.
+    /// Where the incarnation before the source's present one ended, if the log had yet to pass that.
     last_birth: Option<Position>,
     pub session: Arc<dyn SourceSession>,
     pub fills: Fills,
@@ -100,8 +102,8 @@ impl Term {
         self.published.borrow().catalog.clone()
     }
 
-    /// The life of the source that answers queries, once the log has come to it.
-    pub fn life(&self) -> Option<Life> {
+    /// The incarnation of the source that answers queries, once the log has come to it.
+    pub fn incarnation(&self) -> Option<Incarnation> {
         let published = self.published.borrow();
         (Some(published.frontier) > self.last_birth).then(|| published.catalog.lineage.current())
     }
@@ -185,7 +187,7 @@ impl Term {
         let term = self.clone();
         let key = new.clone();
         let arrange = async move {
-            term.while_leading(term.session.emit(Some(Fact::Arranged(new.clone())))).await?;
+            term.while_leading(term.session.emit(Some(CatalogEvent::Arranged(new.clone())))).await?;
             let settled = |it: &Published| !missing(&it.catalog, &new).is_ok_and(|left| !left.is_empty());
             let position = term.until(settled).await?;
             missing(&term.catalog(), &new).map(|_| position)
@@ -202,13 +204,13 @@ impl Term {
         let deleted = move |published: &Published| {
             published.catalog.tables.get(&id).is_none_or(|table| {
                 let shape = query.and_then(|query| table.deleted_shapes.get(&query));
-                table.generation > before || shape.is_some_and(|deleted| *deleted > before)
+                table.schema_version > before || shape.is_some_and(|deleted| *deleted > before)
             })
         };
         let term = self.clone();
         let delete = async move {
             if term.catalog().tables.contains_key(&id) {
-                term.while_leading(term.session.emit(Some(Fact::ShapeDeleted(id, query)))).await?;
+                term.while_leading(term.session.emit(Some(CatalogEvent::ShapeDeleted(id, query)))).await?;
             }
             term.until(deleted).await
         };
@@ -239,7 +241,7 @@ impl Term {
             if !unused.is_empty() {
                 tracing::info!(count = unused.len(), "abandoning arrangements that nobody has used");
                 let gone = |it: &Published| unused.iter().all(|id| !it.catalog.arrangements.contains_key(id));
-                let emitted = self.session.emit(Some(Fact::Abandoned(unused.clone()))).await;
+                let emitted = self.session.emit(Some(CatalogEvent::Abandoned(unused.clone()))).await;
                 // Even a failed commit may have happened, so there is no way back.
                 if emitted.is_err() || self.until(gone).await.is_err() {
                     sleep(Duration::from_secs(1)).await;

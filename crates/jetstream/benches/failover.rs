@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use futures::StreamExt;
 use sv_ingest::Ingester;
 use sv_jetstream::{Nats, Options};
-use sv_log::TableName;
+use sv_model::TableName;
 use sv_ports::{Ingest, Log, LogEvent};
 use sv_postgres::PostgresSource;
 use sv_testbed::{Postgres, Process, Scratch};
@@ -30,7 +30,7 @@ async fn main() -> Result<()> {
 
 async fn ingest(database: String, nats: String) -> Result<()> {
     let source = Arc::new(PostgresSource::new(sv_postgres::Config::new(database))?);
-    let log = Nats::connect(Options::new(nats)).await?.log(sv_chain::Config::default());
+    let log = Nats::connect(Options::new(nats)).await?.log(sv_log::Config::default());
     let ingester = Ingester::start(sv_ingest::Config::default(), source, log);
     loop {
         _ = ingester.join(TableName { schema: "public".into(), name: "tasks".into() }).await;

@@ -10,9 +10,9 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::Result;
 use futures::StreamExt;
 use rand::prelude::*;
-use sv_chain::Chain;
 use sv_jetstream::{Nats, Options};
-use sv_log::{Batch, Mark, Position, Transaction};
+use sv_log::Chain;
+use sv_model::{Batch, Mark, Position, Transaction};
 use sv_ports::{Anchor, Log, LogEvent, LogWriter};
 
 #[global_allocator]
@@ -33,7 +33,7 @@ fn cpu_time(process: u32) -> f64 {
 }
 
 async fn connect(urls: String) -> Result<Arc<Chain>> {
-    let mut config = sv_chain::Config::default();
+    let mut config = sv_log::Config::default();
     if let Ok(millis) = std::env::var("SAVE_MILLIS") {
         config.save_interval = Duration::from_millis(millis.parse()?);
     }

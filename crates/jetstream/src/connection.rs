@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use async_nats::{Client, ConnectErrorKind, ConnectOptions, Event, ReconnectToServer, Server, ServerAddr};
 use percent_encoding::percent_decode_str;
-use sv_chain::Chain;
+use sv_log::Chain;
 use sv_ports::Register;
 
 use crate::network::NatsNetwork;
@@ -19,7 +19,7 @@ use crate::stream::StreamRecords;
 const PING_INTERVAL: Duration = Duration::from_millis(400);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The stream keeps older versions too. One may take a 32nd of this, which lists about 1,000 store nodes.
-const CENSUS_BYTES: u64 = 4 << 20;
+const MEMBER_LIST_BYTES: u64 = 4 << 20;
 
 /// It has no `Debug`, since the URLs may hold secrets.
 #[derive(Clone)]
@@ -158,12 +158,12 @@ impl Nats {
         &self.prefix
     }
 
-    pub fn census(&self) -> Arc<dyn Register> {
-        Arc::new(StreamRecords::new(self.client(), &self.prefix, "census", CENSUS_BYTES))
+    pub fn member_list(&self) -> Arc<dyn Register> {
+        Arc::new(StreamRecords::new(self.client(), &self.prefix, "census", MEMBER_LIST_BYTES))
     }
 
     /// Call it once and share the result, since each subscribes anew.
-    pub fn log(&self, config: sv_chain::Config) -> Arc<Chain> {
+    pub fn log(&self, config: sv_log::Config) -> Arc<Chain> {
         let records = StreamRecords::new(self.client(), &self.prefix, "log", config.max_bytes);
         Chain::new(Arc::new(records), Some(Arc::new(NatsNetwork::new(self.client(), &self.prefix))), config)
     }

@@ -1,6 +1,6 @@
 //! The log's transport in a cluster. Broadcasts and repairs by the leader are plain NATS messages, so they
 //! go on through a JetStream election. The saved log is one stream, read by sequence and never through
-//! consumers. What makes a log of these is in `sv-chain`.
+//! consumers. What makes a log of these is in `sv-log`.
 
 mod connection;
 mod network;

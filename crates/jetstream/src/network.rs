@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
-use sv_chain::{Answerer, Network};
+use sv_log::{Answerer, Network};
 use tokio::sync::mpsc;
 
 use crate::connection::max_message_bytes;

@@ -1,4 +1,4 @@
-//! The saved log, and the census, each as a JetStream stream of one subject.
+//! The saved log, and the member list, each as a JetStream stream of one subject.
 
 use std::fmt::Display;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use async_nats::jetstream::{self, Context, ErrorCode};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use sv_chain::{Freshness, Records, Stored};
+use sv_log::{Freshness, Records, Stored};
 use sv_ports::{LogError, Register};
 use tokio::time::{Instant, sleep, timeout};
 

@@ -1,7 +1,7 @@
 //! The log on real NATS servers that are killed, paused and wiped.
 
 #[allow(dead_code)]
-#[path = "../../chain/tests/chain/script.rs"]
+#[path = "../../log/tests/log/script.rs"]
 mod script;
 
 use std::sync::Arc;
@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use script::{Reader, Writer};
-use sv_chain::{Chain, Config};
 use sv_jetstream::{Nats, Options};
+use sv_log::{Chain, Config};
 use sv_ports::{Log, LogError, LogEvent, LogWriter};
 use sv_testbed::{NatsOptions, eventually};
 use tokio::time::{sleep, timeout};

@@ -1,17 +1,32 @@
-//! The vocabulary that every role shares: positions, rows, keys, the catalog and batches.
+//! The log: batches that chain by position, broadcast at once and saved alongside.
+//!
+//! ```text
+//!              ┌── broadcast ──► heard (one per process) ──► follower, follower, …
+//! publisher ───┤                                                │ on a gap
+//!              └── backlog ──► appender ──► Records ◄── replay ─┤
+//!                     ▲                                         │
+//!                     └──────────────── repairer ◄──────────────┘
+//! ```
+//!
+//! What a crowd asks of the repairer is broadcast again, and kept in each process's `repairs`.
+//!
+//! Nothing here trusts the transport: it may lose, repeat, reorder or damage anything. The same code
+//! runs over one process's disk, over JetStream, and over memory in a simulation.
 
-mod batch;
-mod catalog;
-mod key;
-mod lineage;
-mod position;
-mod row;
+mod appender;
+mod backlog;
+mod bookmark;
+mod chain;
+mod disk;
+mod follower;
+mod format;
+mod heard;
+pub mod memory;
+mod publisher;
+mod repairer;
+mod repairs;
+mod replay;
+mod transport;
 
-pub use batch::{Batch, Change, Checkpoint, DecodeError, Transaction};
-pub use catalog::{
-    Arrangement, ArrangementId, Catalog, Collation, Column, Table, TableId, TableName, Type, TypeKind,
-};
-pub use key::{Group, Key, KeyForm, KeySpec};
-pub use lineage::{Life, Lineage};
-pub use position::{Epoch, Mark, Position, Xid};
-pub use row::{Cell, Cells, Row, Slot};
+pub use chain::{Chain, Config};
+pub use transport::{Answerer, Freshness, Network, Records, Stored};

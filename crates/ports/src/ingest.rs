@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
-use sv_log::{Arrangement, Epoch, Key, Life, Position, Row, TableId, TableName};
+use sv_model::{Arrangement, Epoch, Incarnation, Key, Position, Row, TableId, TableName};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum IngestError {
@@ -28,8 +28,8 @@ pub enum Priority {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FillRequest {
     pub epoch: Epoch,
-    /// Only the source's present life can be read.
-    pub life: Life,
+    /// Only the source's present incarnation can be read.
+    pub incarnation: Incarnation,
     /// With no key columns this is a scan, whatever its priority, and scans are capped.
     pub arrangement: Arrangement,
     pub keys: Vec<Key>,

@@ -19,5 +19,5 @@ pub use ingest::{Fill, FillPart, FillRequest, Ingest, IngestError, Priority};
 pub use log::{Anchor, Log, LogError, LogEvent, LogWriter, Place, Publisher, Register, Saved, Tail};
 pub use reading::SharedReading;
 pub use shard::{CopyStatus, NoPeers, NodeId, Peers, SHARDS, Shard, ShardSet, StoreCopy, group_hash};
-pub use source::{Birth, Fact, Opened, Past, Rewritten, Source, SourceEvent, SourceSession};
+pub use source::{Birth, CatalogEvent, Opened, Past, Rewritten, Source, SourceEvent, SourceSession};
 pub use store::{Cursor, Item, Page, Read, Store, StoreError, Want};

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use serde::{Deserialize, Serialize};
-use sv_log::{Batch, Checkpoint, Epoch, Lineage, Mark, Position, Transaction, Xid};
+use sv_model::{Batch, Checkpoint, Epoch, Lineage, Mark, Position, Transaction, Xid};
 
 #[derive(Clone, Debug)]
 pub enum LogEvent {

@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use sv_log::{Epoch, Group, Position};
+use sv_model::{Epoch, Group, Position};
 
 use crate::{Page, Read, Store, StoreError};
 
@@ -109,8 +109,8 @@ pub struct CopyStatus {
     pub kept: ShardSet,
     /// Those of them that have nothing left to copy from a peer. None has, until the node has caught up with its peers.
     pub complete: ShardSet,
-    pub held_groups: u64,
-    pub held_bytes: u64,
+    pub resident_groups: u64,
+    pub resident_bytes: u64,
     pub history_bytes: u64,
 }
 
@@ -125,7 +125,7 @@ pub trait StoreCopy: Store {
     fn status(&self) -> CopyStatus;
 
     /// A read that never goes to the source: `Unavailable` if it needs a group that is not held.
-    async fn read_held(&self, read: Read) -> Result<Page, StoreError>;
+    async fn read_resident(&self, read: Read) -> Result<Page, StoreError>;
 
     /// The serving side of [`Peers::ask`].
     async fn answer(&self, request: Bytes) -> Bytes;

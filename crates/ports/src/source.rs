@@ -5,8 +5,9 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
-use sv_log::{
-    Arrangement, ArrangementId, Catalog, Change, Epoch, Key, Life, Position, Slot, Table, TableId, TableName,
+use sv_model::{
+    Arrangement, ArrangementId, Catalog, Change, Epoch, Incarnation, Key, Position, Slot, Table, TableId,
+    TableName,
 };
 
 use crate::{Anchor, Fill, IngestError, Priority, Saved};
@@ -14,8 +15,8 @@ use crate::{Anchor, Fill, IngestError, Priority, Saved};
 /// Something that all nodes must agree on. It travels through the source's own log, so that every
 /// ingester finds it at the same position.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Fact {
-    /// From here on the table's changes are all streamed. Ingest fills in the generations.
+pub enum CatalogEvent {
+    /// From here on the table's changes are all streamed. Ingest fills in the schema versions.
     Joined(Table),
     /// The definition after a migration. It is ignored for a table that has not joined.
     Altered(Table, Rewritten),
@@ -41,19 +42,19 @@ pub enum SourceEvent {
     Begin(Anchor),
     /// As it happened, with whole rows: not netted, and an update may change the primary key.
     Change(Change),
-    Fact(Fact),
+    CatalogEvent(CatalogEvent),
     Commit,
     /// Nothing more will come at or before this position. Sent between transactions, and at least twice
     /// a second while the source is idle but known to be alive.
     Progress(Position),
 }
 
-/// Where a life begins. The log notes it with the next transaction.
+/// Where an incarnation begins. The log notes it with the next transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 pub struct Birth {
-    /// The last position of the life before.
+    /// The last position of the incarnation before.
     pub after: Position,
-    pub life: Life,
+    pub incarnation: Incarnation,
 }
 
 /// What earlier leaders left in the source. A restore takes it back too, so it is true of the present history.
@@ -95,24 +96,24 @@ pub trait Source: Send + Sync + 'static {
 #[async_trait]
 pub trait SourceSession: Send + Sync + 'static {
     /// Tells the source which tables are followed: once before `events` is first polled, and again on
-    /// every change. The source checks that they are still as described, and emits facts where not.
+    /// every change. The source checks that they are still as described, and emits catalog events where not.
     fn follow(&self, catalog: Arc<Catalog>);
 
     /// Lets the source forget its log up to and including `position`.
     fn acknowledge(&self, position: Position);
 
-    /// Publishes the table and commits a [`Fact::Joined`].
+    /// Publishes the table and commits a [`CatalogEvent::Joined`].
     async fn join(&self, table: TableName) -> Result<(), IngestError>;
 
-    /// Commits the fact to the source's log. With `None` it commits an empty transaction, as an anchor.
-    async fn emit(&self, fact: Option<Fact>) -> Result<(), IngestError>;
+    /// Commits the catalog event to the source's log. With `None` it commits an empty transaction, as an anchor.
+    async fn emit(&self, catalog_event: Option<CatalogEvent>) -> Result<(), IngestError>;
 
     async fn head(&self) -> Result<Position, IngestError>;
 
     async fn past(&self, saved: &Saved) -> Result<Past, IngestError>;
 
     /// Commits a [`Birth`] with a name that no other history has, unless the slot has been lost.
-    async fn begin_life(&self, epoch: Epoch, after: Position) -> Result<Life, IngestError>;
+    async fn begin_incarnation(&self, epoch: Epoch, after: Position) -> Result<Incarnation, IngestError>;
 
     /// Makes [`Past::vouched`] cover every event of this session, given or to come. It is called once the source
     /// has proved itself, and before the first broadcast.

@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use sv_log::{Epoch, Group, Key, Life, Lineage, Position, Row, Xid};
+use sv_model::{Epoch, Group, Incarnation, Key, Lineage, Position, Row, Xid};
 
 use crate::Priority;
 
@@ -40,7 +40,7 @@ pub struct Cursor {
 pub struct Read {
     pub epoch: Epoch,
     /// The reader's. After a restore, it and the store may hold different histories for a moment.
-    pub life: Life,
+    pub incarnation: Incarnation,
     /// Ascending and distinct, and no key has a NULL. There may be tens of thousands.
     pub groups: Vec<Group>,
     pub want: Want,
@@ -57,7 +57,7 @@ pub struct Read {
 impl Read {
     /// Whether all that the reader has heard and wants is part of this history.
     pub fn is_within(&self, lineage: &Lineage) -> bool {
-        lineage.includes(self.life, self.heard.max(self.want.span().1))
+        lineage.includes(self.incarnation, self.heard.max(self.want.span().1))
     }
 }
 

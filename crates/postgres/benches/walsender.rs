@@ -13,8 +13,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use futures::StreamExt;
-use sv_log::{Catalog, TableName};
-use sv_ports::{Fact, Opened, Source, SourceEvent};
+use sv_model::{Catalog, TableName};
+use sv_ports::{CatalogEvent, Opened, Source, SourceEvent};
 use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions, connect, eventually};
 
@@ -100,7 +100,7 @@ async fn join(url: &str, tables: usize) -> Result<Arc<Catalog>> {
         let before = catalog.tables.len();
         while catalog.tables.len() == before {
             for event in opened.events.next().await.context("the stream ended")?? {
-                if let SourceEvent::Fact(Fact::Joined(table)) = event {
+                if let SourceEvent::CatalogEvent(CatalogEvent::Joined(table)) = event {
                     catalog.tables.insert(table.id, Arc::new(table));
                 }
             }

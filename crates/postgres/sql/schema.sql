@@ -11,7 +11,7 @@ END $$;
 CREATE TABLE IF NOT EXISTS @name@.settings (secret text NOT NULL, version int NOT NULL);
 INSERT INTO @name@.settings SELECT gen_random_uuid()::text || gen_random_uuid(), 0
   WHERE NOT EXISTS (SELECT FROM @name@.settings);
--- What the publication of facts was when the history began.
+-- What the publication of catalog events was when the history began.
 ALTER TABLE @name@.settings ADD IF NOT EXISTS channel text;
 
 -- The tables that have joined, and each of their partitions. Only a root has a stamp.
@@ -101,7 +101,7 @@ BEGIN
     WHERE @name@.is_reference(part));
 END $$;
 
--- A type as `sv_log::Type`, with domains and arrays resolved.
+-- A type as `sv_model::Type`, with domains and arrays resolved.
 CREATE OR REPLACE FUNCTION @name@.describe_type(type_oid oid, modifier int, dimensions int) RETURNS json
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -133,7 +133,7 @@ BEGIN
       ELSE '"Other"' END);
 END $$;
 
--- A collation as `sv_log::Collation`. The rows are read as JSON because versions name their columns differently.
+-- A collation as `sv_model::Collation`. The rows are read as JSON because versions name their columns differently.
 CREATE OR REPLACE FUNCTION @name@.describe_collation(collation_oid oid) RETURNS json LANGUAGE plpgsql STABLE AS $$
 DECLARE
   c jsonb := (SELECT to_jsonb(c) FROM pg_collation c WHERE oid = collation_oid AND collprovider <> 'd');
@@ -149,7 +149,7 @@ BEGIN
     'deterministic', coalesce((c ->> 'collisdeterministic')::bool, true));
 END $$;
 
--- A table as `sv_log::Table`.
+-- A table as `sv_model::Table`.
 CREATE OR REPLACE FUNCTION @name@.describe(root oid) RETURNS json LANGUAGE plpgsql STABLE AS $$
 DECLARE
   collations jsonb := (SELECT jsonb_object_agg(attcollation, @name@.describe_collation(attcollation))

@@ -1,4 +1,4 @@
-//! Turns `pgoutput` into changes and facts, with no I/O.
+//! Turns `pgoutput` into changes and catalog events, with no I/O.
 //!
 //! Every ingester must get the same events from the same log, so the decoder keeps its own definitions and
 //! changes them only at messages in the log. It never asks the live catalog, which may be far ahead.
@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use sv_log::{Catalog, Cell, Change, Column, Row, Slot, Table, TableId, TypeKind};
-use sv_ports::{Anchor, Fact, SourceEvent};
+use sv_model::{Catalog, Cell, Change, Column, Row, Slot, Table, TableId, TypeKind};
+use sv_ports::{Anchor, CatalogEvent, SourceEvent};
 
 use crate::error::Result;
 use crate::message::{Channel, Message, inherit};
@@ -111,7 +111,7 @@ impl Decoder {
             }
             Output::Commit => {
                 while let Some((table, _)) = self.rewriting.pop_first() {
-                    self.state(Fact::Left(table), events);
+                    self.state(CatalogEvent::Left(table), events);
                 }
                 self.transaction = None;
                 self.unreadable.clear();
@@ -128,7 +128,7 @@ impl Decoder {
             }
             Output::Change(table, change) => self.change(table, change, is_unprepared, events)?,
             Output::Truncate(tables) => {
-                tables.into_iter().for_each(|table| self.state(Fact::Truncated(table), events));
+                tables.into_iter().for_each(|table| self.state(CatalogEvent::Truncated(table), events));
             }
             Output::Other => {}
         }
@@ -151,34 +151,34 @@ impl Decoder {
         } else if !self.unreadable.contains(&table) {
             // The definition stays: this may be a replay from before it, where leaving is only garbage.
             self.unreadable.push(table);
-            events.push(SourceEvent::Fact(Fact::Left(table)));
+            events.push(SourceEvent::CatalogEvent(CatalogEvent::Left(table)));
         }
         Ok(())
     }
 
     fn message(&mut self, message: Message, events: &mut Vec<SourceEvent>) {
         match message {
-            Message::Fact(fact) => self.state(fact, events),
+            Message::CatalogEvent(catalog_event) => self.state(catalog_event, events),
             Message::Rewriting(table, slots) => self.rewriting.entry(table).or_default().extend(slots),
             Message::Migrated(mut migration) => {
                 migration.rewritten.extend(self.rewriting.remove(&migration.table.id).unwrap_or_default());
                 if let Some(before) = self.table(migration.table.id) {
                     let rewritten = migration.rewritten_since(before);
                     inherit(&mut migration.table, before);
-                    self.state(Fact::Altered(migration.table, rewritten), events);
+                    self.state(CatalogEvent::Altered(migration.table, rewritten), events);
                 }
             }
             Message::Only(seen) => {
                 let mut others: Vec<_> =
                     self.relations.keys().filter(|id| !seen.contains(id)).copied().collect();
                 others.sort_unstable();
-                others.into_iter().for_each(|table| self.state(Fact::Left(table), events));
+                others.into_iter().for_each(|table| self.state(CatalogEvent::Left(table), events));
             }
             Message::Checked(mut table) => {
                 if let Some(before) = self.table(table.id) {
                     inherit(&mut table, before);
                     if table != *before {
-                        events.push(SourceEvent::Fact(Fact::Left(table.id)));
+                        events.push(SourceEvent::CatalogEvent(CatalogEvent::Left(table.id)));
                     }
                 }
             }
@@ -189,14 +189,16 @@ impl Decoder {
         self.relations.get(&id)?.table.as_ref()
     }
 
-    fn state(&mut self, fact: Fact, events: &mut Vec<SourceEvent>) {
-        match &fact {
-            Fact::Joined(table) | Fact::Altered(table, _) => self.define(table.id, Some(table.clone())),
-            Fact::Left(id) | Fact::Truncated(id) if self.table(*id).is_none() => return,
-            Fact::Left(id) => self.define(*id, None),
+    fn state(&mut self, catalog_event: CatalogEvent, events: &mut Vec<SourceEvent>) {
+        match &catalog_event {
+            CatalogEvent::Joined(table) | CatalogEvent::Altered(table, _) => {
+                self.define(table.id, Some(table.clone()))
+            }
+            CatalogEvent::Left(id) | CatalogEvent::Truncated(id) if self.table(*id).is_none() => return,
+            CatalogEvent::Left(id) => self.define(*id, None),
             _ => {}
         }
-        events.push(SourceEvent::Fact(fact));
+        events.push(SourceEvent::CatalogEvent(catalog_event));
     }
 
     fn define(&mut self, id: TableId, table: Option<Table>) {

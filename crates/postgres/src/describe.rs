@@ -1,6 +1,6 @@
 //! Tables as they would join, for planning a query with no engine running.
 
-use sv_log::{Table, TableName};
+use sv_model::{Table, TableName};
 use sv_ports::IngestError;
 
 use crate::client::Connection;

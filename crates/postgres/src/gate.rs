@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use serde::Deserialize;
-use sv_log::Xid;
+use sv_model::Xid;
 use sv_ports::SourceEvent;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -106,7 +106,7 @@ async fn run(
 enum Haste {
     Progress,
     Changes,
-    /// There is a watermark or a fact, for which a request waits, or no room for more.
+    /// There is a watermark or a catalog event, for which a request waits, or no room for more.
     Awaited,
 }
 

@@ -1,12 +1,12 @@
 //! Postgres as the source: the slot, the catalog and reads. `docs/postgres.md` says what it promises.
 //!
 //! - `source` takes the slot, after `setup` has made whatever is missing.
-//! - `stream` reads the slot, `pgoutput` parses it, and `decoder` turns it into changes and facts.
+//! - `stream` reads the slot, `pgoutput` parses it, and `decoder` turns it into changes and catalog events.
 //! - `message` is how migrations, seen by the triggers in `sql/`, reach the decoder in log order.
 //! - `gate` holds events until the catalog shows no migration that those triggers missed.
-//! - `session` joins tables and commits facts, and `read` fills groups, both through `pool`.
+//! - `session` joins tables and commits catalog events, and `read` fills groups, both through `pool`.
 //! - `visibility` relates snapshots to positions, and `monitor` watches what the stream cannot show.
-//! - `lives` notes in Postgres how far its history was broadcast. A crash loses that, and `restarts` finds the crash.
+//! - `incarnations` notes in Postgres how far its history was broadcast. A crash loses that, and `restarts` finds the crash.
 //! - `client` speaks the wire protocol.
 
 mod client;
@@ -16,7 +16,7 @@ mod describe;
 mod doctor;
 mod error;
 mod gate;
-mod lives;
+mod incarnations;
 mod message;
 mod monitor;
 mod pgoutput;

@@ -1,15 +1,16 @@
 //! What our SQL functions write into the log, and what a new definition means for rows already read.
 
 use serde::Deserialize;
-use sv_log::{Column, Position, Slot, Table, TableId, TypeKind};
-use sv_ports::{Fact, Rewritten};
+use sv_model::{Column, Position, Slot, Table, TableId, TypeKind};
+use sv_ports::{CatalogEvent, Rewritten};
 
 use crate::error::{Error, Result};
 use crate::pgoutput::RawChange;
 
 #[derive(Deserialize)]
 pub enum Message {
-    Fact(Fact),
+    #[serde(rename = "Fact")]
+    CatalogEvent(CatalogEvent),
     /// A rewrite is about to change these columns' values. The new definition follows.
     Rewriting(TableId, Vec<Slot>),
     Migrated(Migration),
@@ -19,7 +20,7 @@ pub enum Message {
     Only(Vec<TableId>),
 }
 
-/// The table of `sql/facts.sql`. Only the engine can write to it, so its rows need no signature.
+/// The table of `sql/catalog_events.sql`. Only the engine can write to it, so its rows need no signature.
 pub struct Channel {
     pub table: TableId,
     /// The secret. The slot can be behind the moment at which it changed.
@@ -30,9 +31,10 @@ impl Channel {
     /// The message in a change to the table, if it is an insert that belongs to this history.
     pub fn read(&self, change: RawChange<'_>) -> Result<Option<Message>> {
         let Some([None, Some(row)]) = change.tuples()? else { return Ok(None) };
-        // Skipping a real fact would make answers wrong.
-        let unreadable =
-            |why| Error::Protocol(format!("a fact that this build cannot read, so upgrade it: {why}"));
+        // Skipping a real catalog event would make answers wrong.
+        let unreadable = |why| {
+            Error::Protocol(format!("a catalog event that this build cannot read, so upgrade it: {why}"))
+        };
         match row[..] {
             [Some(history), _] if history != self.history.as_bytes() => Ok(None),
             [_, Some(text)] => serde_json::from_slice(text).map_err(|error| unreadable(error.to_string())),
@@ -80,13 +82,13 @@ fn prints_alike(before: &Column, after: &Column) -> bool {
     same_values && before.unavailable.is_some() == after.unavailable.is_some()
 }
 
-/// Carries over what the database does not decide: generations, deleted shapes and the planner's hints.
+/// Carries over what the database does not decide: schema versions, deleted shapes and the planner's hints.
 pub fn inherit(table: &mut Table, before: &Table) {
-    table.generation = before.generation;
+    table.schema_version = before.schema_version;
     table.deleted_shapes.clone_from(&before.deleted_shapes);
     for column in &mut table.columns {
-        (column.generation, column.indexed, column.distinct) = match before.column(column.slot) {
-            Some(before) => (before.generation, before.indexed, before.distinct),
+        (column.schema_version, column.indexed, column.distinct) = match before.column(column.slot) {
+            Some(before) => (before.schema_version, before.indexed, before.distinct),
             None => (Position::default(), column.indexed, column.distinct),
         };
     }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use serde::Deserialize;
-use sv_log::{Table, TableId};
+use sv_model::{Table, TableId};
 use tokio::time::sleep;
 
 use crate::client::{Connection, answered, array};

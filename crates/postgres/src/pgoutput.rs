@@ -1,7 +1,7 @@
 //! The messages of `pgoutput`, protocol version 1, which sends each transaction whole and in commit order.
 
 use smallvec::SmallVec;
-use sv_log::{Cell, Position, TableId};
+use sv_model::{Cell, Position, TableId};
 use sv_ports::Anchor;
 
 use crate::client::Reader;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::HashSet;
 use futures::StreamExt;
 use serde::Deserialize;
-use sv_log::{Column, Key, KeySpec, Position, Row, Table, TypeKind};
+use sv_model::{Column, Key, KeySpec, Position, Row, Table, TypeKind};
 use sv_ports::{Fill, FillPart, IngestError, Priority};
 use tokio::sync::mpsc;
 use tokio::time::timeout;

@@ -1,7 +1,7 @@
 //! Finds where Postgres crashed, which logical decoding does not show. Every stop and every recovery
 //! leaves a record in the WAL, so this walks the records' headers, over physical replication.
 
-use sv_log::Position;
+use sv_model::Position;
 
 use crate::client::{Address, Connection, Reader, answered};
 use crate::error::{Error, Result};
@@ -66,7 +66,7 @@ struct Walk {
     /// Where the latest record began, and as much of its header as has been seen, until that is whole.
     record: u64,
     header: Vec<u8>,
-    /// Where records begin that the life before may not have written.
+    /// Where records begin that the incarnation before may not have written.
     restarts: Vec<u64>,
 }
 

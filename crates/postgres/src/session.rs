@@ -7,8 +7,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use sv_log::{Arrangement, Catalog, Epoch, Key, Life, Position, Table, TableName};
-use sv_ports::{Fact, Fill, IngestError, Past, Priority, Saved, SourceSession};
+use sv_model::{Arrangement, Catalog, Epoch, Incarnation, Key, Position, Table, TableName};
+use sv_ports::{CatalogEvent, Fill, IngestError, Past, Priority, Saved, SourceSession};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -19,7 +19,7 @@ use crate::error::{Error, Result, code};
 use crate::pool::{Lane, Pool};
 use crate::setup::Installation;
 use crate::visibility::Doubts;
-use crate::{lives, read};
+use crate::{incarnations, read};
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the application may be queued behind one attempt to lock its table, in milliseconds. The longest
@@ -152,12 +152,12 @@ impl SourceSession for Session {
         }
     }
 
-    async fn emit(&self, fact: Option<Fact>) -> Result<(), IngestError> {
-        let Some(fact) = fact else {
+    async fn emit(&self, catalog_event: Option<CatalogEvent>) -> Result<(), IngestError> {
+        let Some(catalog_event) = catalog_event else {
             let sql = "SELECT NULL FROM pg_logical_emit_message(true, '@name@', '')";
             return Ok(self.0.call(Lane::Urgent, sql, &[]).await?);
         };
-        let message = serde_json::json!({ "Fact": fact }).to_string();
+        let message = serde_json::json!({ "Fact": catalog_event }).to_string();
         Ok(self.0.call(Lane::Urgent, "SELECT NULL FROM @name@.emit($1)", &[&message]).await?)
     }
 
@@ -166,15 +166,15 @@ impl SourceSession for Session {
     }
 
     async fn past(&self, saved: &Saved) -> Result<Past, IngestError> {
-        Ok(lives::past(&self.0, saved).await?)
+        Ok(incarnations::past(&self.0, saved).await?)
     }
 
-    async fn begin_life(&self, epoch: Epoch, after: Position) -> Result<Life, IngestError> {
-        Ok(lives::begin(&self.0, epoch, after).await?)
+    async fn begin_incarnation(&self, epoch: Epoch, after: Position) -> Result<Incarnation, IngestError> {
+        Ok(incarnations::begin(&self.0, epoch, after).await?)
     }
 
     async fn vouch(&self) -> Result<(), IngestError> {
-        Ok(lives::vouch(&self.0).await?)
+        Ok(incarnations::vouch(&self.0).await?)
     }
 
     async fn read(

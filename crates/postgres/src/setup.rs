@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::Deserialize;
-use sv_log::{Position, TableId};
+use sv_model::{Position, TableId};
 use sv_ports::IngestError;
 
 use crate::client::Connection;
@@ -14,8 +14,8 @@ use crate::error::{Error, Result, code};
 const VERSION: u32 = 9;
 const SCRIPTS: [&str; 7] = [
     include_str!("../sql/schema.sql"),
-    include_str!("../sql/facts.sql"),
-    include_str!("../sql/lives.sql"),
+    include_str!("../sql/catalog_events.sql"),
+    include_str!("../sql/incarnations.sql"),
     include_str!("../sql/look.sql"),
     include_str!("../sql/tables.sql"),
     include_str!("../sql/unseen.sql"),
@@ -80,8 +80,9 @@ pub struct Installation {
     pub secret: String,
     version: u32,
     pub watchers: Option<String>,
-    /// The table whose rows are facts.
-    pub facts: TableId,
+    /// The table whose rows are catalog events.
+    #[serde(rename = "facts")]
+    pub catalog_events: TableId,
     /// `None` if they are not all published.
     channel: Option<String>,
     publication: Option<String>,

@@ -89,7 +89,7 @@ impl PostgresSource {
     ) -> Result<(Connection, Tenure)> {
         let mut replication = Connection::open_for_replication(&self.target.address).await?;
         let [system, timeline] = first_row(&mut replication, "IDENTIFY_SYSTEM").await?;
-        // With another secret the facts in the log do not count, so that is another history too.
+        // With another secret the catalog events in the log do not count, so that is another history too.
         let about = "SELECT pg_backend_pid(), (SELECT oid FROM pg_database WHERE datname = current_database()), \
             left(md5(secret), 16) FROM @name@.settings";
         let [walsender, database, secret_hash] = first_row(&mut replication, &self.target.sql(about)).await?;

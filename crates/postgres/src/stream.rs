@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
-use sv_log::{Position, Xid};
+use sv_model::{Position, Xid};
 use sv_ports::{IngestError, SourceEvent};
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval};
@@ -87,7 +87,7 @@ impl Stream<'_> {
         let mut catalog = session.catalog.subscribe();
         self.keeping_alive(async { catalog.wait_for(Option::is_some).await.is_ok() }).await?;
         let installation = &session.tenure.installation;
-        let channel = Channel { table: installation.facts, history: installation.secret.clone() };
+        let channel = Channel { table: installation.catalog_events, history: installation.secret.clone() };
         let mut decoder = Decoder::new(channel, session.first_catalog.get().expect("it has been followed"));
         let mut commits = Vec::new();
         let (mut bytes, mut last_read) = (0, 0);

@@ -5,7 +5,7 @@
 //! never acknowledged past a doubt, so the next leader inherits every doubt by streaming it again.
 
 use serde::Deserialize;
-use sv_log::{Position, Xid};
+use sv_model::{Position, Xid};
 
 #[derive(Clone)]
 pub struct Doubts {

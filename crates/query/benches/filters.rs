@@ -7,7 +7,7 @@ mod schema;
 use std::hint::black_box;
 use std::time::Instant;
 
-use sv_log::{Key, Row};
+use sv_model::{Key, Row};
 use sv_query::{EvalError, SelectId, Subqueries};
 
 /// Views that cost nothing and hold everything.

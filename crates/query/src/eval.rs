@@ -1,7 +1,7 @@
 //! Evaluation of one expression on one row, in SQL's three-valued logic.
 
 use smallvec::SmallVec;
-use sv_log::{Cell, Key, Row};
+use sv_model::{Cell, Key, Row};
 
 use crate::expr::{Comparison, Expr, Op};
 use crate::value::{Evaluated, INVALID, MISTYPED, Ty, Value};

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use sv_log::{KeySpec, Table};
+use sv_model::{KeySpec, Table};
 
-use crate::{Keys, Params, Path, Plan, SelectId};
+use crate::{AccessPath, Keys, Params, Plan, SelectId};
 
 const SHOWN_KEYS: usize = 5;
 
@@ -31,7 +31,7 @@ impl Plan {
     pub fn missing_indexes(&self) -> Vec<String> {
         let mut statements = BTreeSet::new();
         for (select, table) in self.selects.iter().zip(&self.tables) {
-            for Path { index, .. } in &select.paths {
+            for AccessPath { index, .. } in &select.paths {
                 let mut columns = index.by.0.iter().filter_map(|(slot, _)| table.column(*slot));
                 if !index.by.is_whole_table() && !columns.any(|column| column.indexed) {
                     statements.insert(format!(
@@ -75,7 +75,7 @@ impl Plan {
     }
 }
 
-fn route(table: &Table, path: &Path, params: &Params) -> String {
+fn route(table: &Table, path: &AccessPath, params: &Params) -> String {
     let by = names(table, &path.index.by);
     match path.keys {
         Keys::Values(select) => format!("by {by} in the values of subquery {select}"),

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use serde::Serialize;
-use sv_log::{Key, KeySpec, Slot, Table};
+use sv_model::{Key, KeySpec, Slot, Table};
 
 use crate::SelectId;
 use crate::function::Function;
@@ -153,7 +153,7 @@ impl Expr {
     }
 
     /// How to take a key from it, if it is a plain column.
-    pub fn key_column(&self) -> Option<(Slot, sv_log::KeyForm)> {
+    pub fn key_column(&self) -> Option<(Slot, sv_model::KeyForm)> {
         if let Op::Column { slot, ty, .. } = &self.op { Some((*slot, ty.key_form()?)) } else { None }
     }
 }

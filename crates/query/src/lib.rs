@@ -18,7 +18,7 @@ mod query;
 mod value;
 
 pub use params::Params;
-pub use plan::{Index, Keys, Path, Plan, Select, SelectId, Subqueries, Term};
+pub use plan::{AccessPath, Index, Keys, Plan, Select, SelectId, Subqueries, Term};
 pub use query::{Query, QueryError, Replica, Shape};
 
 /// An error that Postgres would raise too, such as a division by zero, or a row that we cannot judge exactly.

@@ -1,6 +1,6 @@
 //! The constants that were lifted out of a query.
 
-use sv_log::{Cell, Key};
+use sv_model::{Cell, Key};
 
 /// One subscription's constants. It is small, since there is one for each.
 #[derive(Clone, Debug, PartialEq)]

@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use sv_log::{Column, Key, KeySpec, Table, TypeKind};
+use sv_model::{Column, Key, KeySpec, Table, TypeKind};
 
 use crate::expr::{Expr, Op};
 use crate::{Keys, Select, SelectId};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::Serialize;
-use sv_log::{Arrangement, ArrangementId, Catalog, Key, KeySpec, Position, Row, Slot, Table, TableId};
+use sv_model::{Arrangement, ArrangementId, Catalog, Key, KeySpec, Position, Row, Slot, Table, TableId};
 
 use crate::eval::Context;
 use crate::expr::Expr;
@@ -17,10 +17,10 @@ pub type SelectId = usize;
 /// whether they write `$1` or a literal, and however long their `IN` lists are.
 #[derive(Debug)]
 pub struct Plan {
-    /// Equal digests mean interchangeable plans. It covers the identity, generation and type of all that
+    /// Equal digests mean interchangeable plans. It covers the identity, schema version and type of all that
     /// the query reads or returns and nothing else, so a harmless migration leaves it alone.
     pub digest: Digest,
-    /// The newest of those generations. The plan means nothing before it.
+    /// The newest of those schema versions. The plan means nothing before it.
     pub since: Position,
     /// The outer table.
     pub table: Arc<Table>,
@@ -80,7 +80,7 @@ impl Plan {
 pub struct Select {
     pub table: TableId,
     /// Every row that matches is reached by at least one of these. There is always at least one.
-    pub paths: Vec<Path>,
+    pub paths: Vec<AccessPath>,
     /// Whether matching is exactly [`Select::admits`] and being reached by a path. If not, it takes
     /// [`Select::matches`].
     pub keyed: bool,
@@ -124,11 +124,11 @@ impl Index {
 
 /// A way to reach rows: some groups of an arrangement.
 #[derive(Debug)]
-pub struct Path {
+pub struct AccessPath {
     pub index: Index,
     pub keys: Keys,
     /// For a subquery, paths with equal digests can share a view, in any plan. It covers the table, the
-    /// index, the output, the filter of `admits`, `reads` unless `keyed`, and their generations.
+    /// index, the output, the filter of `admits`, `reads` unless `keyed`, and their schema versions.
     pub view: Digest,
 }
 

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::Serialize;
-use sv_log::{Column, Key, KeySpec, Position, Slot, Table};
+use sv_model::{Column, Key, KeySpec, Position, Slot, Table};
 
 use crate::expr::{Expr, Op};
 use crate::parse::Checked;
 use crate::paths::Chooser;
 use crate::value::Ty;
-use crate::{Index, Params, Path, Plan, Query, Replica, Select, SelectId, Term, digest};
+use crate::{AccessPath, Index, Params, Plan, Query, Replica, Select, SelectId, Term, digest};
 
 /// The parser allows fewer, but an operand that is repeated repeats its subqueries.
 const MAX_SELECTS: usize = 33;
@@ -34,20 +34,21 @@ pub fn plan(
     }
 
     let returned: Vec<&Column> = columns.iter().filter_map(|slot| table.column(*slot)).collect();
-    let mut since = returned.iter().map(|column| column.generation).fold(Position::default(), Position::max);
+    let mut since =
+        returned.iter().map(|column| column.schema_version).fold(Position::default(), Position::max);
     let mut parts = Vec::new();
     for (select, table) in selects.iter().zip(&tables) {
         let basis = Basis::of(table, select.reads.iter().copied().chain(slots(&select.output)));
         since = basis
             .columns
             .iter()
-            .map(|(_, generation, _)| *generation)
-            .fold(since.max(table.generation), Position::max);
+            .map(|(_, schema_version, _)| *schema_version)
+            .fold(since.max(table.schema_version), Position::max);
         let paths: Vec<_> = select.paths.iter().map(|path| (&path.index.by, path.keys)).collect();
         parts.push((basis, &select.fixed, &select.varying, &select.output, paths));
     }
     // Clients keep the first schema that they are sent, so all that it says must stay true. NOT NULL is
-    // left out because gaining it is harmless, and losing it starts a generation.
+    // left out because gaining it is harmless, and losing it starts a schema version.
     let schema = returned.iter().map(|it| (&it.name, &it.ty.name, it.ty.dimensions, it.ty.modifier));
     let schema = (&table.name, Basis::of(&table, columns.iter().copied()), schema.collect::<Vec<_>>());
     // A list of all the columns is not the same as no list, since only one of them gains a new column.
@@ -68,8 +69,8 @@ impl Basis<'_> {
         let slots: BTreeSet<Slot> = slots.chain(table.primary_key.iter().copied()).collect();
         let columns = slots.into_iter().filter_map(|slot| table.column(slot));
         Basis {
-            table: (table.id.0, table.generation, &table.primary_key),
-            columns: columns.map(|column| (column.slot, column.generation, Ty::of(&column.ty))).collect(),
+            table: (table.id.0, table.schema_version, &table.primary_key),
+            columns: columns.map(|column| (column.slot, column.schema_version, Ty::of(&column.ty))).collect(),
         }
     }
 }
@@ -125,7 +126,7 @@ impl Planner {
                 used.chain(slots(&select.output)).chain(kept.into_iter().flatten().copied()),
             );
             let view = digest(&(basis, &by, &select.output, &select.fixed, kept));
-            select.paths.push(Path { index: Index::new(table.id, by), keys, view });
+            select.paths.push(AccessPath { index: Index::new(table.id, by), keys, view });
         }
         id
     }

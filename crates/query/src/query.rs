@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use sv_log::{Catalog, Slot, Table, TableName};
+use sv_model::{Catalog, Slot, Table, TableName};
 
 use crate::parse::{self, Node};
 use crate::{Params, Plan, bind, planner};

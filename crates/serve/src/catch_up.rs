@@ -4,9 +4,9 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use sv_log::{Group, Position, Xid};
+use sv_engine::{Cover, Reach, Reader, Set, Touch};
+use sv_model::{Group, Position, Xid};
 use sv_ports::{Cursor, Item, Page, Priority, StoreError, Want};
-use sv_views::{Cover, Reach, Reader, Set, Touch};
 
 use crate::held::{Held, Stop, persist};
 use crate::rolled::Rolled;

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, SystemTime};
 
-use sv_log::{Batch, Position};
+use sv_model::{Batch, Position};
 use tokio::time::Instant;
 
 /// Commits closer together than this many microseconds share one entry.

@@ -3,9 +3,9 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use sv_log::{Position, Row, Xid};
+use sv_engine::{Operation, Reader};
+use sv_model::{Position, Row, Xid};
 use sv_query::EvalError;
-use sv_views::{Operation, Reader};
 
 #[derive(Clone, Debug)]
 pub struct Chunk {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sv_log::Position;
+use sv_model::Position;
 use sv_ports::Priority;
 use tokio_util::task::AbortOnDropHandle;
 

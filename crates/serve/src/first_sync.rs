@@ -2,9 +2,9 @@
 
 use std::ops::ControlFlow;
 
-use sv_log::{Key, Position, Row};
+use sv_engine::Reader;
+use sv_model::{Key, Position, Row};
 use sv_ports::{Cursor, Item, Priority, Want};
-use sv_views::Reader;
 
 use crate::held::{Stop, persist};
 use crate::{Refusal, Subscription};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt};
-use sv_log::Mark;
+use sv_model::Mark;
 use sv_ports::LogEvent;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;

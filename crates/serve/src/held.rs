@@ -3,10 +3,10 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use sv_log::Position;
+use sv_engine::{Cover, Hold, Reader, UNCOVERED};
+use sv_model::Position;
 use sv_ports::StoreError;
 use sv_query::EvalError;
-use sv_views::{Cover, Hold, Reader, UNCOVERED};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 

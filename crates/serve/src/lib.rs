@@ -37,9 +37,9 @@ pub use first_sync::SyncPage;
 pub use node::{Serve, Status};
 pub use snapshot::Snapshot;
 pub use subscription::{Identity, Subscription};
+pub use sv_engine::Operation;
 use sv_ports::IngestError;
 use sv_query::QueryError;
-pub use sv_views::Operation;
 
 #[derive(Clone, Debug)]
 pub struct Config {

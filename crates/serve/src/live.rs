@@ -4,9 +4,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use sv_log::Position;
+use sv_engine::{Map, PlanId, Reader, SubscriptionId, Touch};
+use sv_model::Position;
 use sv_query::EvalError;
-use sv_views::{Map, PlanId, Reader, SubscriptionId, Touch};
 use tokio::time::Instant;
 
 use crate::held::TURN;
@@ -205,7 +205,7 @@ impl State {
             return Ok(0);
         };
         let reader =
-            self.views.recent(first.before(), &shared.plan, &shared.params).ok_or(sv_views::UNCOVERED)?;
+            self.views.recent(first.before(), &shared.plan, &shared.params).ok_or(sv_engine::UNCOVERED)?;
         let barrier = self.moves.barrier(&self.views, *plan, shared, live.after).cloned();
         let mut through = barrier.as_ref().map_or(self.views.upper(), |of| of.position.before());
         let (mut events, mut done, started) = (Vec::new(), 0, Instant::now());

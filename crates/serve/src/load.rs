@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use sv_log::{Epoch, Group, Position};
+use sv_engine::{Missing, ViewId};
+use sv_model::{Epoch, Group, Position};
 use sv_ports::{Item, Priority, Want};
-use sv_views::{Missing, ViewId};
 
 use crate::Refusal;
 use crate::held::Stop;

@@ -4,10 +4,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 
-use sv_log::{Epoch, Key, Position, Xid};
+use sv_engine::{Map, PathId, PlanId, Reach, Reader, SharedPlan, SubscriptionId, Touch, Views};
+use sv_model::{Epoch, Key, Position, Xid};
 use sv_ports::{Priority, StoreError, Want};
-use sv_query::{EvalError, Keys, Path, Plan};
-use sv_views::{Map, PathId, PlanId, Reach, Reader, SharedPlan, SubscriptionId, Touch, Views};
+use sv_query::{AccessPath, EvalError, Keys, Plan};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
@@ -244,7 +244,7 @@ impl Moved {
             rows.iter().try_for_each(|row| row.decide(reader).map(|event| events.extend(event)))
         };
         match outer.paths[..] {
-            [Path { keys: Keys::Constant(own), .. }] => {
+            [AccessPath { keys: Keys::Constant(own), .. }] => {
                 shared.params.keys(own).iter().filter_map(|key| self.rows.get(key)).try_for_each(&mut decide)
             }
             _ => self.rows.values().try_for_each(&mut decide),

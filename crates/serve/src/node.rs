@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use sv_log::{Catalog, Epoch, Group, Life, Mark, Position};
+use sv_model::{Catalog, Epoch, Group, Incarnation, Mark, Position};
 use sv_ports::{Cursor, Ingest, Log, Page, Priority, Read, SharedReading, Store, StoreError, Want, watch};
 use sv_query::{Digest, Params, Plan, Query, Shape};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
@@ -133,14 +133,21 @@ impl Serve {
     }
 
     /// [`Serve::reach`], and then as far as it takes for [`Subscription::continues`] to judge the client: it may
-    /// come from a life of the source that this node has yet to hear of.
-    pub async fn retrace(&self, epoch: Epoch, life: Life, position: Position) -> Result<(), Refusal> {
+    /// come from an incarnation of the source that this node has yet to hear of.
+    pub async fn retrace(
+        &self,
+        epoch: Epoch,
+        incarnation: Incarnation,
+        position: Position,
+    ) -> Result<(), Refusal> {
         let reached = self.reach(epoch, position).await;
         match reached {
-            Ok(()) if !self.catalog().lineage.knows(life) => Box::pin(self.node.pass_head(epoch)).await,
+            Ok(()) if !self.catalog().lineage.knows(incarnation) => {
+                Box::pin(self.node.pass_head(epoch)).await
+            }
             Err(Refusal::Invalid(_)) => {
                 Box::pin(self.node.pass_head(epoch)).await?;
-                if self.catalog().lineage.current() == life {
+                if self.catalog().lineage.current() == incarnation {
                     reached
                 } else {
                     Err(Refusal::Refetch("restored"))
@@ -341,9 +348,9 @@ impl Node {
         let as_of_now = || {
             // Any subscription that a migration up to here has made wrong has been ended.
             let heard = self.progress.borrow().map_or(want.span().1, |(_, mark)| mark.frontier());
-            let life = self.state.read().catalog.lineage.current();
+            let incarnation = self.state.read().catalog.lineage.current();
             let (groups, after) = (groups.to_vec(), after.clone());
-            Read { epoch, life, groups, want, heard, after, limit_bytes, priority }
+            Read { epoch, incarnation, groups, want, heard, after, limit_bytes, priority }
         };
         let left = self.left_epoch.notified();
         if self.epoch() == Some(epoch) {

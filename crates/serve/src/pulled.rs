@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use sv_log::Position;
+use sv_model::Position;
 
 use crate::{Chunk, Event};
 

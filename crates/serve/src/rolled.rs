@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use sv_log::{Group, Key, Position, Row};
+use sv_engine::{Map, Reach, SharedPlan};
+use sv_model::{Group, Key, Position, Row};
 use sv_ports::Item;
-use sv_views::{Map, Reach, SharedPlan};
 
 pub(crate) struct Rolled<'a> {
     plan: &'a SharedPlan,

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use sv_log::{Batch, Change, Key, Mark, Row, Transaction};
-use sv_views::{PathId, PlanId, Touch, ViewChange};
+use sv_engine::{PathId, PlanId, Touch, ViewChange};
+use sv_model::{Batch, Change, Key, Mark, Row, Transaction};
 
 use crate::Candidate;
 use crate::live::Pending;

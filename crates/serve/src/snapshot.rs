@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use sv_log::{Position, Xid};
+use sv_model::{Position, Xid};
 
 use crate::Subscription;
 
@@ -50,7 +50,7 @@ impl Committed {
 impl Subscription {
     /// [`Subscription::head`], and the transactions there, unless the node has yet to see one.
     pub fn head_with_snapshot(&self) -> (Position, Option<Snapshot>) {
-        let joined = self.plan().tables.iter().map(|table| table.generation).max().unwrap_or_default();
+        let joined = self.plan().tables.iter().map(|table| table.schema_version).max().unwrap_or_default();
         // The lock keeps the follower from moving the two apart.
         let state = self.node.state.read();
         (self.head(), state.committed.snapshot(joined).filter(|_| state.epoch == self.identity().epoch))

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use slotmap::SlotMap;
-use sv_log::{Arrangement, Catalog, Checkpoint, Epoch, Position};
+use sv_engine::{Map, PlanId, Routing, SubscriptionId, ViewId, Views};
+use sv_model::{Arrangement, Catalog, Checkpoint, Epoch, Position};
 use sv_ports::Priority;
 use sv_query::{Digest, Params, Plan};
-use sv_views::{Map, PlanId, Routing, SubscriptionId, ViewId, Views};
 use tokio::time::Instant;
 
 use crate::delays::Delays;
@@ -155,10 +155,10 @@ impl State {
     /// Ends the subscriptions that the new catalog makes wrong, and disturbs no others.
     pub fn migrate(&mut self, catalog: Arc<Catalog>) {
         let before = std::mem::replace(&mut self.catalog, catalog);
-        let is_new_life = before.lineage.current() != self.catalog.lineage.current();
+        let is_new_incarnation = before.lineage.current() != self.catalog.lineage.current();
         let judge = |plan: &Plan| {
-            // Its clients come back for a handle that names the new life.
-            if is_new_life {
+            // Its clients come back for a handle that names the new incarnation.
+            if is_new_incarnation {
                 return Some(Refusal::unavailable("the database or the engine has restarted"));
             }
             // Each of its clients comes back to a plan of its own, and its handle decides.

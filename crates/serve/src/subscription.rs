@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
-use sv_log::{Epoch, Life, Lineage, Position};
+use sv_engine::{SharedPlan, SubscriptionId};
+use sv_model::{Epoch, Incarnation, Lineage, Position};
 use sv_query::{Params, Plan};
-use sv_views::{SharedPlan, SubscriptionId};
 use tokio::sync::Notify;
 
 use crate::node::Node;
@@ -38,7 +38,7 @@ impl Identity {
 pub(crate) struct Shared {
     pub id: SubscriptionId,
     pub identity: Identity,
-    /// A subscription ends with the source's life, so all that it gives is part of this history.
+    /// A subscription ends with the source's incarnation, so all that it gives is part of this history.
     pub lineage: Arc<Lineage>,
     pub plan: Arc<SharedPlan>,
     pub params: Params,
@@ -70,13 +70,13 @@ impl Subscription {
     }
 
     /// What a client must bring back along with any position that this subscription gives it.
-    pub fn life(&self) -> Life {
+    pub fn incarnation(&self) -> Incarnation {
         self.shared.lineage.current()
     }
 
     /// A client that saw what a restore has undone must refetch.
-    pub fn continues(&self, life: Life, position: Position) -> bool {
-        self.shared.lineage.includes(life, position)
+    pub fn continues(&self, incarnation: Incarnation, position: Position) -> bool {
+        self.shared.lineage.includes(incarnation, position)
     }
 
     /// The node's frontier, from which a first sync or `offset=now` can start.

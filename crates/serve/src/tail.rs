@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use sv_log::Position;
+use sv_model::Position;
 
 use crate::{Chunk, Event, Refusal};
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use sv_log::Position;
-use sv_views::SubscriptionId;
+use sv_engine::SubscriptionId;
+use sv_model::Position;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 

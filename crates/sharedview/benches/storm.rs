@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use sv_chain::Chain;
 use sv_ingest::Ingester;
+use sv_log::Chain;
 use sv_ports::NoPeers;
 use sv_postgres::PostgresSource;
 use sv_query::Shape;

@@ -181,8 +181,8 @@ pub struct LimitArguments {
     #[arg(long, env = "SHAREDVIEW_REPLAY_BYTES", value_name = "SIZE", default_value = "2GiB", value_parser = size)]
     pub replay_bytes: usize,
     /// Disk for rows. Beyond it the groups that were read longest ago go.
-    #[arg(long, env = "SHAREDVIEW_HELD_BYTES", value_name = "SIZE", default_value = "8GiB", value_parser = size)]
-    pub held_bytes: usize,
+    #[arg(long = "held-bytes", env = "SHAREDVIEW_HELD_BYTES", value_name = "SIZE", default_value = "8GiB", value_parser = size)]
+    pub resident_bytes: usize,
     /// The most rows of one key, or of one scan. A query that needs more is refused.
     #[arg(long, env = "SHAREDVIEW_GROUP_BYTES", value_name = "SIZE", default_value = "2GiB", value_parser = size)]
     pub group_bytes: usize,

@@ -1,7 +1,7 @@
 //! The commands that work on the source alone.
 
 use anyhow::{Context, Result, ensure};
-use sv_log::Catalog;
+use sv_model::Catalog;
 use sv_postgres::{Config, Finding, Severity};
 use sv_query::{Query, Shape};
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use sv_chain::Chain;
 use sv_ingest::{Ingester, Status};
+use sv_log::Chain;
 use sv_ports::{Ingest, Log, LogWriter, NoPeers, Peers, ShardSet, Store, StoreCopy};
 use sv_postgres::PostgresSource;
 use sv_serve::Serve;
@@ -57,12 +57,8 @@ impl Roles {
     }
 }
 
-pub fn log_config(ServeArguments { limits, .. }: &ServeArguments) -> sv_chain::Config {
-    sv_chain::Config {
-        max_age: limits.replay_age,
-        max_bytes: limits.replay_bytes as u64,
-        ..Default::default()
-    }
+pub fn log_config(ServeArguments { limits, .. }: &ServeArguments) -> sv_log::Config {
+    sv_log::Config { max_age: limits.replay_age, max_bytes: limits.replay_bytes as u64, ..Default::default() }
 }
 
 pub fn start_ingest(arguments: &ServeArguments, log: Arc<dyn LogWriter>) -> Result<Arc<Ingester>> {
@@ -94,7 +90,7 @@ pub async fn start_store(
         shards,
         retention: limits.retention,
         max_history_bytes: limits.history_bytes as u64,
-        max_held_bytes: limits.held_bytes as u64,
+        max_resident_bytes: limits.resident_bytes as u64,
         max_group_bytes: limits.group_bytes as u64,
         ..sv_store::Config::default()
     };

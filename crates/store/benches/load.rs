@@ -1,10 +1,10 @@
 //! One store node on a real disk under Kestrel's writes: `cargo bench -p sv-store -- [seconds]`.
 //!
 //! 25,000 single-row updates a second fall on 100,000 Zipf-skewed projects of 100 tasks, in a table with four
-//! arrangements. Every tenth project and assignee is held. It measures the cost of following the log, then
+//! arrangements. Every tenth project and assignee is resident. It measures the cost of following the log, then
 //! reads beside those writes, then paging through a transaction of a million rows. It needs Linux's `/proc`.
 //!
-//! With `steady` after the seconds, every other one is held, and it shows how those costs change over a long run.
+//! With `steady` after the seconds, every other one is resident, and it shows how those costs change over a long run.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -15,7 +15,7 @@ use async_trait::async_trait;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use rand::Rng;
-use sv_log::*;
+use sv_model::*;
 use sv_ports::*;
 use sv_store::{Config, DirectoryDisk, StoreNode};
 use tokio::sync::mpsc;
@@ -121,9 +121,9 @@ impl Source {
             false => |unit| (PROJECTS as f64).powf(unit) as u64,
         };
         let name = TableName { schema: "public".into(), name: "tasks".into() };
-        let (generation, deleted_shapes) = (Position(0), BTreeMap::new());
+        let (schema_version, deleted_shapes) = (Position(0), BTreeMap::new());
         let table =
-            Table { id: TASKS, name, generation, columns: vec![], primary_key: vec![0], deleted_shapes };
+            Table { id: TASKS, name, schema_version, columns: vec![], primary_key: vec![0], deleted_shapes };
         let arrangements = (0..4).map(arrangement).map(|by| (by.id(), (by, Position(0)))).collect();
         let catalog = Arc::new(Catalog {
             tables: [(TASKS, Arc::new(table))].into(),
@@ -218,11 +218,11 @@ fn proc_number(file: &str, name: &str) -> f64 {
 async fn read(node: &StoreNode, groups: Vec<Group>, want: Want) -> usize {
     let epoch = Epoch::default();
     let mut read = Read {
-        life: Default::default(),
+        incarnation: Default::default(),
         epoch,
         groups,
         want,
-        heard: sv_log::Position(u64::MAX),
+        heard: sv_model::Position(u64::MAX),
         after: None,
         limit_bytes: 1 << 20,
         priority: Priority::Move,
@@ -279,8 +279,10 @@ async fn time_reads(node: &StoreNode, seconds: u64) {
     let since =
         |at: Position, seconds: u64| Want::Changes { after: Position(at.0 - seconds * RATE), through: at };
     time(node, "move: 1 group", 5000, |at| (groups(PROJECT, any(1, 10)), Want::Untouched { at })).await;
-    time(node, "move: the hottest held group", 500, |at| (groups(PROJECT, 10..11), Want::Untouched { at }))
-        .await;
+    time(node, "move: the hottest resident group", 500, |at| {
+        (groups(PROJECT, 10..11), Want::Untouched { at })
+    })
+    .await;
     time(node, "first sync: 10 groups", 1000, |at| (groups(PROJECT, any(10, 10)), Want::Rows { at })).await;
     for back in [5, seconds] {
         for (count, repeats) in [(1, 5000), (100, 500), (50_000, 3)] {
@@ -329,9 +331,10 @@ async fn main() {
         StoreNode::start(config, disk, source.clone(), source.clone(), Arc::new(NoPeers)).await.unwrap();
     let node = Arc::new(node);
     for slot in [PROJECT, ASSIGNEE] {
-        let held = |at| (groups(slot, (0..PROJECTS).step_by(if steady { 2 } else { 10 })), Want::Rows { at });
+        let resident =
+            |at| (groups(slot, (0..PROJECTS).step_by(if steady { 2 } else { 10 })), Want::Rows { at });
         read(&node, vec![], Want::Rows { at: Position(1) }).await;
-        time(&node, "fill and read the held groups", 1, held).await;
+        time(&node, "fill and read the resident groups", 1, resident).await;
     }
     tokio::time::sleep(Duration::from_secs(3)).await;
     if steady {

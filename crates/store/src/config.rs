@@ -10,9 +10,9 @@ pub struct Config {
     pub retention: Duration,
     /// Beyond this the oldest history goes, however young.
     pub max_history_bytes: u64,
-    /// Beyond either of these, the groups that were read longest ago stop being held.
-    pub max_held_bytes: u64,
-    pub max_held_groups: usize,
+    /// Beyond either of these, the groups that were read longest ago stop being resident.
+    pub max_resident_bytes: u64,
+    pub max_resident_groups: usize,
     /// A larger group is refused.
     pub max_group_bytes: u64,
     /// Memory for recently read history.
@@ -33,8 +33,8 @@ impl Default for Config {
             shards: Some(ShardSet::ALL),
             retention: Duration::from_secs(24 * 60 * 60),
             max_history_bytes: 8 << 30,
-            max_held_bytes: 8 << 30,
-            max_held_groups: 2_000_000,
+            max_resident_bytes: 8 << 30,
+            max_resident_groups: 2_000_000,
             max_group_bytes: 2 << 30,
             cache_bytes: 64 << 20,
             chunk_bytes: 1 << 20,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
-use sv_log::{ArrangementId, Catalog, Epoch, Group, Key, Mark, Row, Transaction};
+use sv_model::{ArrangementId, Catalog, Epoch, Group, Key, Mark, Row, Transaction};
 use sv_ports::{LogEvent, Page, Read, Want};
 use tokio::time::Instant;
 
@@ -49,7 +49,7 @@ impl Copies {
         // Inside a transaction, some of its changes have already gone by.
         let (epoch, mark, catalog) = self.log.as_ref().filter(|(_, mark, _)| mark.is_whole())?;
         let (arrangement, _) = catalog.arrangements.get(&group.arrangement)?;
-        let start = Start { epoch: *epoch, life: catalog.lineage.current(), at: mark.position };
+        let start = Start { epoch: *epoch, incarnation: catalog.lineage.current(), at: mark.position };
         let copy = GroupCopy::new(catalog.tables.get(&arrangement.table)?.clone(), group, start);
         self.bytes += copy.bytes;
         self.loading += 1;
@@ -100,11 +100,11 @@ impl Copies {
         let Some((_, _, catalog)) = &mut self.log else { return };
         if let Some(new) = &transactions[0].catalog {
             // Rather than judge what a migration means for a copy, load it again.
-            let facts = |catalog: &'_ Catalog, id: &ArrangementId| {
+            let catalog_events = |catalog: &'_ Catalog, id: &ArrangementId| {
                 let (arrangement, start) = catalog.arrangements.get(id)?;
                 Some((catalog.tables.get(&arrangement.table)?.clone(), *start))
             };
-            self.arrangements.retain(|id, _| facts(catalog, id) == facts(new, id));
+            self.arrangements.retain(|id, _| catalog_events(catalog, id) == catalog_events(new, id));
             *catalog = new.clone();
         }
         for (id, copies) in &mut self.arrangements {

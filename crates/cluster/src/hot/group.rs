@@ -5,7 +5,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_log::{Change, Group, Key, Position, Row, Table, Transaction, Xid};
+use sv_model::{Change, Group, Key, Position, Row, Table, Transaction, Xid};
 use sv_ports::{Cursor, Item, Page, Read};
 use tokio::time::Instant;
 

@@ -14,7 +14,7 @@ use foldhash::fast::FixedState;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
-use sv_log::{Epoch, Group, Life, Position};
+use sv_model::{Epoch, Group, Incarnation, Position};
 use sv_ports::{Log, LogError, LogEvent, Page, Place, Priority, Read, Store, StoreError, Want};
 use tokio::time::Instant;
 
@@ -125,14 +125,14 @@ impl Log for HotGroups {
 #[derive(Clone, Copy, PartialEq)]
 struct Start {
     epoch: Epoch,
-    life: Life,
+    incarnation: Incarnation,
     at: Position,
 }
 
 async fn load(store: Arc<dyn Store>, copies: Arc<Mutex<Copies>>, group: Group, start: Start) {
     let mut read = Read {
         epoch: start.epoch,
-        life: start.life,
+        incarnation: start.incarnation,
         groups: vec![group.clone()],
         want: Want::Rows { at: start.at },
         heard: start.at,

@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use sv_cluster::wire::*;
 use sv_cluster::{Node, Roster};
-use sv_log::Position;
+use sv_model::Position;
 use sv_ports::*;
 
 use crate::model::*;
@@ -24,7 +24,7 @@ fn seeds(random: &mut StdRng, announcement: &Announcement, secret: &Secret) -> V
     let keys = read.groups.iter().map(|group| group.key.clone()).collect();
     let fill = FillRequest {
         epoch: read.epoch,
-        life: read.life,
+        incarnation: read.incarnation,
         arrangement: arrangement(),
         keys,
         priority: read.priority,

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use sv_cluster::HotGroups;
-use sv_log::*;
+use sv_model::*;
 use sv_ports::*;
 use tokio::time::sleep;
 

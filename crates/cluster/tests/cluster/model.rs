@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::StdRng;
-use sv_log::*;
+use sv_model::*;
 use sv_ports::*;
 
 pub const TABLE: TableId = TableId(1);
@@ -19,17 +19,17 @@ pub fn arrangement() -> Arrangement {
     Arrangement { table: TABLE, by: KeySpec(vec![(1, KeyForm::Verbatim)]) }
 }
 
-pub fn catalog(generation: Position) -> Arc<Catalog> {
+pub fn catalog(schema_version: Position) -> Arc<Catalog> {
     let name = TableName { schema: "public".into(), name: "tasks".into() };
     let table = Table {
         id: TABLE,
         name,
-        generation,
+        schema_version,
         columns: vec![],
         primary_key: vec![0],
         deleted_shapes: BTreeMap::new(),
     };
-    let arrangements = [(arrangement().id(), (arrangement(), generation))].into();
+    let arrangements = [(arrangement().id(), (arrangement(), schema_version))].into();
     Arc::new(Catalog { tables: [(TABLE, Arc::new(table))].into(), arrangements, ..Catalog::default() })
 }
 
@@ -45,11 +45,11 @@ pub fn groups(keys: impl IntoIterator<Item = u32>) -> Vec<Group> {
 
 pub fn read_of(groups: Vec<Group>, want: Want) -> Read {
     Read {
-        life: Default::default(),
+        incarnation: Default::default(),
         epoch: Epoch::default(),
         groups,
         want,
-        heard: sv_log::Position(u64::MAX),
+        heard: sv_model::Position(u64::MAX),
         after: None,
         limit_bytes: 1 << 20,
         priority: Priority::Move,
@@ -241,7 +241,7 @@ impl StoreCopy for ModelCopy {
         CopyStatus { frontier: Some(Default::default()), silent, kept, complete, ..Default::default() }
     }
 
-    async fn read_held(&self, read: Read) -> Result<Page, StoreError> {
+    async fn read_resident(&self, read: Read) -> Result<Page, StoreError> {
         if self.state.lock().cold {
             return Err(StoreError::Unavailable("not held".into()));
         }

@@ -60,7 +60,7 @@ async fn refused(dialer: &Dialer, to: &Announcement, reason: &str) {
 
 fn fill(priority: Priority) -> Request {
     Request::Fill(FillRequest {
-        life: Default::default(),
+        incarnation: Default::default(),
         epoch: Default::default(),
         arrangement: arrangement(),
         keys: vec![],

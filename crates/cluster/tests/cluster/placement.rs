@@ -13,7 +13,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use sv_cluster::wire::{Announcement, Request, Secret};
 use sv_cluster::{Cluster, Ingester, Node, Replies, Roster, Transport, Unreachable};
-use sv_log::Position;
+use sv_model::Position;
 use sv_ports::*;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
@@ -31,8 +31,8 @@ struct Network {
     paused: Vec<u64>,
     nats_is_down: bool,
     calls_fail: bool,
-    census: (u64, Bytes),
-    census_is_down: bool,
+    member_list: (u64, Bytes),
+    member_list_is_down: bool,
     tasks: Vec<AbortHandle>,
 }
 
@@ -59,13 +59,15 @@ impl Transport for World {
 impl Register for World {
     async fn read(&self) -> Result<(u64, Bytes), LogError> {
         let network = self.network.lock();
-        let is_up = !network.census_is_down && !network.nats_is_down;
-        is_up.then(|| network.census.clone()).ok_or(LogError::Unavailable("down".into()))
+        let is_up = !network.member_list_is_down && !network.nats_is_down;
+        is_up.then(|| network.member_list.clone()).ok_or(LogError::Unavailable("down".into()))
     }
 
     async fn swap(&self, revision: u64, value: Bytes) -> Result<(), LogError> {
-        let census = &mut self.network.lock().census;
-        (census.0 == revision).then(|| *census = (revision + 1, value)).ok_or(LogError::Superseded("".into()))
+        let member_list = &mut self.network.lock().member_list;
+        (member_list.0 == revision)
+            .then(|| *member_list = (revision + 1, value))
+            .ok_or(LogError::Superseded("".into()))
     }
 }
 
@@ -86,26 +88,26 @@ impl World {
 
     fn serve(&self) -> Cluster {
         let roster = self.roster();
-        self.take_census(Arc::new(Node::new(NodeId(999), "serve".into(), None, None, roster.clone())));
+        self.take_member_list(Arc::new(Node::new(NodeId(999), "serve".into(), None, None, roster.clone())));
         Cluster::new(NodeId(999), roster, Arc::new(self.clone()))
     }
 
-    /// A paused node keeps away from the census too.
-    fn take_census(&self, node: Arc<Node>) {
+    /// A paused node keeps away from the member list too.
+    fn take_member_list(&self, node: Arc<Node>) {
         let (id, network) = (node.announcement().id.0, self.network.clone());
-        let mut census = Box::pin(node.take_census(Arc::new(self.clone()), Secret::new("")));
+        let mut member_list = Box::pin(node.take_member_list(Arc::new(self.clone()), Secret::new("")));
         let unless_paused = std::future::poll_fn(move |context| {
             let paused = network.lock().paused.contains(&id);
-            if paused { Poll::Pending } else { census.as_mut().poll(context) }
+            if paused { Poll::Pending } else { member_list.as_mut().poll(context) }
         });
         self.network.lock().tasks.push(tokio::spawn(unless_paused).abort_handle());
     }
 
-    /// Only the census is left.
+    /// Only the member list is left.
     fn cut_power(&self) {
         let network = &mut *self.network.lock();
         network.tasks.iter().for_each(AbortHandle::abort);
-        *network = Network { census: network.census.clone(), ..Network::default() };
+        *network = Network { member_list: network.member_list.clone(), ..Network::default() };
     }
 
     fn store(&self, id: u64) -> Arc<ModelCopy> {
@@ -117,7 +119,7 @@ impl World {
     /// Nodes 1 and 101 have the same address.
     fn start(&self, id: u64, ingester: Option<Ingester>, store: Option<Arc<dyn StoreCopy>>) {
         let node = Arc::new(Node::new(NodeId(id), (id % 100).to_string(), ingester, store, self.roster()));
-        self.take_census(node.clone());
+        self.take_member_list(node.clone());
         self.network.lock().nodes.insert(id, node.clone());
         let network = self.network.clone();
         let announce = move |announcement: &Announcement| {
@@ -236,10 +238,10 @@ async fn a_copy_that_is_down_is_waited_for_even_by_a_node_that_never_met_it() {
 
 #[tokio::test(start_paused = true)]
 async fn after_everything_restarts_the_first_node_back_does_not_speak_for_the_rest() {
-    for census_is_down in [false, true] {
+    for member_list_is_down in [false, true] {
         let (world, ..) = World::with_stores(2).await;
         world.cut_power();
-        world.network.lock().census_is_down = census_is_down;
+        world.network.lock().member_list_is_down = member_list_is_down;
         let (wiped, cluster) = (world.store(100), world.serve());
         wiped.state.lock().lost = ShardSet::ALL;
         for _ in 0..100 {
@@ -248,19 +250,19 @@ async fn after_everything_restarts_the_first_node_back_does_not_speak_for_the_re
             assert!(matches!(read, Err(StoreError::Unavailable(_) | StoreError::Awaited)), "{read:?}");
         }
         world.store(1);
-        sleep(if census_is_down { 6 } else { 2 } * SECOND).await;
+        sleep(if member_list_is_down { 6 } else { 2 } * SECOND).await;
         world.time(&cluster).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lost_census_is_written_again_with_the_nodes_that_are_down() {
+async fn a_lost_member_list_is_written_again_with_the_nodes_that_are_down() {
     let (world, ..) = World::with_stores(2).await;
     world.cut_power();
     let (wiped, cluster) = (world.store(100), world.serve());
     wiped.state.lock().lost = ShardSet::ALL;
     sleep(2 * SECOND).await;
-    world.network.lock().census = Default::default();
+    world.network.lock().member_list = Default::default();
     sleep(3 * SECOND).await;
     let newcomer = world.serve();
     sleep(PATIENCE / 2).await;
@@ -276,12 +278,12 @@ async fn a_lost_census_is_written_again_with_the_nodes_that_are_down() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_census_begun_by_a_node_that_knows_nobody_ends_no_wait() {
+async fn a_member_list_begun_by_a_node_that_knows_nobody_ends_no_wait() {
     let (world, ..) = World::with_stores(2).await;
     world.cut_power();
     let cluster = world.serve();
     sleep(SECOND / 2).await;
-    world.network.lock().census = Default::default();
+    world.network.lock().member_list = Default::default();
     world.store(100).state.lock().lost = ShardSet::ALL;
     sleep(PATIENCE / 2).await;
     assert_eq!(cluster.read(world.everything()).await, Err(StoreError::Awaited));
@@ -414,7 +416,7 @@ async fn calls_follow_the_leader() {
     // A paused leader still thinks that it leads.
     world.pause(&[1]);
     assert_eq!(tokio::join!(cluster.head(), elect(0)).0, Ok(Position(0)));
-    let table = sv_log::TableName { schema: "public".into(), name: "missing".into() };
+    let table = sv_model::TableName { schema: "public".into(), name: "missing".into() };
     assert!(matches!(cluster.join(table).await, Err(IngestError::Refused(_))));
 }
 

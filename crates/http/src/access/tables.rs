@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use hyper::StatusCode;
 use parking_lot::RwLock;
-use sv_log::TableName;
+use sv_model::TableName;
 use sv_query::{Query, Shape};
 
 use super::AccessError;

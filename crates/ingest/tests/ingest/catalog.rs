@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
-use sv_log::*;
-use sv_ports::{Fact, Ingest, Rewritten, SourceEvent};
+use sv_model::*;
+use sv_ports::{CatalogEvent, Ingest, Rewritten, SourceEvent};
 
 use crate::database::*;
 use crate::world::*;
@@ -9,20 +9,24 @@ use crate::world::*;
 /// What starts again at a transaction, given a table that is arranged by each of its three columns.
 async fn restarts_of(table: Table, events: Vec<SourceEvent>) -> Vec<String> {
     let (world, _leader, reader) = World::running(config()).await;
-    let setup = [Fact::Left(TASKS), Fact::Joined(table), Fact::Arranged(vec![by(&[0]), by(&[1]), by(&[2])])];
-    world.database.commit(setup.map(SourceEvent::Fact));
+    let setup = [
+        CatalogEvent::Left(TASKS),
+        CatalogEvent::Joined(table),
+        CatalogEvent::Arranged(vec![by(&[0]), by(&[1]), by(&[2])]),
+    ];
+    world.database.commit(setup.map(SourceEvent::CatalogEvent));
     let at = world.database.commit(events);
     let Some(catalog) = reader.transaction(at).await.catalog else { return vec!["unchanged".into()] };
     let Some(table) = catalog.tables.get(&TASKS) else {
         assert!(catalog.arrangements.is_empty());
         return vec!["gone".into()];
     };
-    if table.generation == at {
+    if table.schema_version == at {
         assert!(catalog.arrangements.values().all(|(_, start)| *start == at));
         return vec!["table".into()];
     }
     let mut restarts: Vec<_> =
-        table.columns.iter().filter(|it| it.generation == at).map(|it| it.name.clone()).collect();
+        table.columns.iter().filter(|it| it.schema_version == at).map(|it| it.name.clone()).collect();
     for slot in 0..3 {
         match catalog.arrangements.get(&by(&[slot]).id()) {
             None => restarts.push(format!("by c{slot} ended")),
@@ -33,28 +37,28 @@ async fn restarts_of(table: Table, events: Vec<SourceEvent>) -> Vec<String> {
     restarts
 }
 
-async fn restarts(fact: Fact) -> Vec<String> {
-    restarts_of(tasks(), vec![SourceEvent::Fact(fact)]).await
+async fn restarts(catalog_event: CatalogEvent) -> Vec<String> {
+    restarts_of(tasks(), vec![SourceEvent::CatalogEvent(catalog_event)]).await
 }
 
-fn altered(rewritten: &[Slot], migrate: impl FnOnce(&mut Table)) -> Fact {
+fn altered(rewritten: &[Slot], migrate: impl FnOnce(&mut Table)) -> CatalogEvent {
     let mut table = tasks();
     migrate(&mut table);
-    Fact::Altered(table, Rewritten::Columns(rewritten.into()))
+    CatalogEvent::Altered(table, Rewritten::Columns(rewritten.into()))
 }
 
 #[tokio::test(start_paused = true)]
-async fn repeated_and_irrelevant_facts_change_nothing() {
+async fn repeated_and_irrelevant_catalog_events_change_nothing() {
     let other = Table { id: TableId(2), name: name("other"), ..tasks() };
-    for fact in [
-        Fact::Joined(tasks()),
-        Fact::Arranged(vec![by(&[1]), by(&[7]), Arrangement { table: other.id, ..by(&[1]) }]),
-        Fact::Left(other.id),
-        Fact::Truncated(other.id),
-        Fact::Altered(other, Rewritten::Everything),
+    for catalog_event in [
+        CatalogEvent::Joined(tasks()),
+        CatalogEvent::Arranged(vec![by(&[1]), by(&[7]), Arrangement { table: other.id, ..by(&[1]) }]),
+        CatalogEvent::Left(other.id),
+        CatalogEvent::Truncated(other.id),
+        CatalogEvent::Altered(other, Rewritten::Everything),
         altered(&[], |table| (table.columns[1].indexed, table.columns[1].distinct) = (true, Some(9))),
     ] {
-        assert_eq!(restarts(fact).await, ["unchanged"]);
+        assert_eq!(restarts(catalog_event).await, ["unchanged"]);
     }
 }
 
@@ -82,7 +86,10 @@ async fn a_column_restarts_alone_with_its_arrangements() {
     assert_eq!(restarts(altered(&[], |table| _ = table.columns.pop())).await, ["by c2 ended"]);
     let mut strict = tasks();
     strict.columns[1].not_null = true;
-    assert_eq!(restarts_of(strict, vec![SourceEvent::Fact(altered(&[], |_| {}))]).await, ["c1", "by c1"]);
+    assert_eq!(
+        restarts_of(strict, vec![SourceEvent::CatalogEvent(altered(&[], |_| {}))]).await,
+        ["c1", "by c1"]
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -92,7 +99,7 @@ async fn an_enum_may_gain_labels_but_not_lose_them() {
         table.columns[1].ty.kind = TypeKind::Enum(labels.iter().map(|label| label.to_string()).collect());
         table
     };
-    let to = |labels| vec![SourceEvent::Fact(altered(&[], |table| *table = labelled(labels)))];
+    let to = |labels| vec![SourceEvent::CatalogEvent(altered(&[], |table| *table = labelled(labels)))];
     assert_eq!(restarts_of(labelled(&["a", "c"]), to(&["a", "b", "c"])).await, [""; 0]);
     assert_eq!(restarts_of(labelled(&["a", "c"]), to(&["a", "b"])).await, ["c1", "by c1"]);
     assert_eq!(restarts_of(labelled(&["a", "c"]), to(&["c", "a"])).await, ["c1", "by c1"]);
@@ -100,39 +107,39 @@ async fn an_enum_may_gain_labels_but_not_lose_them() {
 
 #[tokio::test(start_paused = true)]
 async fn the_table_restarts_when_its_rows_lose_their_identity() {
-    for fact in [
-        Fact::Truncated(TASKS),
-        Fact::ShapeDeleted(TASKS, None),
-        Fact::Altered(tasks(), Rewritten::Everything),
+    for catalog_event in [
+        CatalogEvent::Truncated(TASKS),
+        CatalogEvent::ShapeDeleted(TASKS, None),
+        CatalogEvent::Altered(tasks(), Rewritten::Everything),
         altered(&[0], |_| {}),
         altered(&[], |table| table.primary_key = vec![0, 1]),
         altered(&[], |table| table.name = name("renamed")),
     ] {
-        assert_eq!(restarts(fact).await, ["table"]);
+        assert_eq!(restarts(catalog_event).await, ["table"]);
     }
-    let rewrite = || SourceEvent::Fact(altered(&[1], |_| {}));
+    let rewrite = || SourceEvent::CatalogEvent(altered(&[1], |_| {}));
     assert_eq!(restarts_of(tasks(), vec![write("", "1 a"), rewrite()]).await, ["table"]);
     assert_eq!(restarts_of(tasks(), vec![rewrite(), write("", "1 a")]).await, ["c1", "by c1"]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_table_goes_when_it_leaves_or_another_takes_its_name() {
-    assert_eq!(restarts(Fact::Left(TASKS)).await, ["gone"]);
-    assert_eq!(restarts(Fact::Joined(Table { id: TableId(2), ..tasks() })).await, ["gone"]);
+    assert_eq!(restarts(CatalogEvent::Left(TASKS)).await, ["gone"]);
+    assert_eq!(restarts(CatalogEvent::Joined(Table { id: TableId(2), ..tasks() })).await, ["gone"]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn deleted_shapes_are_bounded_by_restarting_the_table() {
     let (world, leader, reader) = World::running(config()).await;
     let table = || Arc::clone(&reader.seen().catalog.tables[&TASKS]);
-    let joined = table().generation;
+    let joined = table().schema_version;
     let position = leader.delete_shape(TASKS, Some(0)).await.unwrap();
     reader.reach(position).await;
-    assert_eq!((table().generation, table().deleted_shapes[&0]), (joined, position));
+    assert_eq!((table().schema_version, table().deleted_shapes[&0]), (joined, position));
     assert!(leader.delete_shape(TASKS, Some(0)).await.unwrap() > position);
 
-    let delete = |query| SourceEvent::Fact(Fact::ShapeDeleted(TASKS, Some(query)));
+    let delete = |query| SourceEvent::CatalogEvent(CatalogEvent::ShapeDeleted(TASKS, Some(query)));
     let position = world.database.commit((1..=1024).map(delete));
     reader.reach(position).await;
-    assert_eq!((table().generation, table().deleted_shapes.len()), (position, 0));
+    assert_eq!((table().schema_version, table().deleted_shapes.len()), (position, 0));
 }

@@ -1,6 +1,6 @@
 use sv_ingest::Config;
-use sv_log::Position;
-use sv_ports::{Fact, SourceEvent};
+use sv_model::Position;
+use sv_ports::{CatalogEvent, SourceEvent};
 use tokio::time::{Instant, sleep};
 
 use crate::database::*;
@@ -189,7 +189,7 @@ async fn a_reader_ends_the_epoch_if_it_alone_heard_what_a_restore_undid() {
 #[tokio::test(start_paused = true)]
 async fn a_reader_that_starts_inside_a_transaction_gets_all_of_it_and_the_catalog_before_it() {
     let (world, leader, reader) = World::running(Config { backlog_bytes: 2000, ..tiny() }).await;
-    let arrange = SourceEvent::Fact(Fact::Arranged(vec![by(&[1])]));
+    let arrange = SourceEvent::CatalogEvent(CatalogEvent::Arranged(vec![by(&[1])]));
     let position =
         world.database.commit((0..2000).map(|key| write("", &format!("{key} a"))).chain([arrange]));
     reader.until(|seen| (500..2000).contains(&seen.place.unwrap().1.changes)).await;
@@ -205,7 +205,7 @@ async fn a_reader_that_starts_inside_a_transaction_gets_all_of_it_and_the_catalo
 
 /// If the saved log passed a restart with no transaction to note it, the next leader would never find it.
 #[tokio::test(start_paused = true)]
-async fn the_log_waits_at_a_restart_until_a_transaction_names_the_new_life() {
+async fn the_log_waits_at_a_restart_until_a_transaction_names_the_new_incarnation() {
     let (world, first, reader) = World::running(config()).await;
     world.database.set(|state| state.refuses_commits = true);
     let last = world.database.restart();
@@ -234,20 +234,20 @@ async fn a_reader_that_is_far_ahead_of_a_restored_log_ends_the_epoch_at_once() {
     assert_new_epoch(&world, &reader).await;
 }
 
-/// A new life sends every client for a new handle, which an ordinary failover must not.
+/// A new incarnation sends every client for a new handle, which an ordinary failover must not.
 #[tokio::test(start_paused = true)]
-async fn a_life_ends_unless_the_new_leader_heard_the_last() {
+async fn an_incarnation_ends_unless_the_new_leader_heard_the_last() {
     let (world, first, reader) = World::running(config()).await;
-    let (second, life) = (world.ingester(), reader.seen().catalog.lineage.current());
+    let (second, incarnation) = (world.ingester(), reader.seen().catalog.lineage.current());
     sleep(seconds(1)).await;
     drop(first);
     let broadcast = world.database.commit([]);
     reader.reach(broadcast).await;
-    assert_eq!(reader.seen().catalog.lineage.current(), life);
+    assert_eq!(reader.seen().catalog.lineage.current(), incarnation);
     drop(second);
     sleep(seconds(1)).await;
     let (unheard, _third) = (world.database.commit([]), world.ingester());
     let lineage = reader.transaction(unheard).await.catalog.unwrap().lineage.clone();
-    assert!(lineage.includes(life, broadcast) && !lineage.includes(life, unheard));
+    assert!(lineage.includes(incarnation, broadcast) && !lineage.includes(incarnation, unheard));
     assert_eq!(reader.epochs(), 1);
 }

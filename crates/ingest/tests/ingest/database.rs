@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
-use sv_log::*;
+use sv_model::*;
 use sv_ports::*;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -28,7 +28,7 @@ pub fn column(slot: Slot) -> Column {
         ty: Type { name: "text".into(), oid: 25, kind: TypeKind::Builtin, dimensions: 0, modifier: -1 },
         not_null: false,
         collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
-        generation: Position(0),
+        schema_version: Position(0),
         unavailable: None,
         indexed: false,
         distinct: None,
@@ -39,7 +39,7 @@ pub fn tasks() -> Table {
     Table {
         id: TASKS,
         name: name("tasks"),
-        generation: Position(0),
+        schema_version: Position(0),
         columns: (0..3).map(column).collect(),
         primary_key: vec![0],
         deleted_shapes: Default::default(),
@@ -123,7 +123,7 @@ impl Database {
         self.set(|state| *state = State { calls: std::mem::take(&mut state.calls), holder: None, ..backup });
     }
 
-    /// Returns the last position of the life that this ends.
+    /// Returns the last position of the incarnation that this ends.
     pub fn restart(&self) -> Position {
         let last = self.state().head;
         self.set(|state| {
@@ -241,16 +241,16 @@ impl SourceSession for Session {
         if table != tasks().name {
             return Err(IngestError::Refused(format!("there is no table {table}")));
         }
-        self.connection.database.commit([SourceEvent::Fact(Fact::Joined(tasks()))]);
+        self.connection.database.commit([SourceEvent::CatalogEvent(CatalogEvent::Joined(tasks()))]);
         Ok(())
     }
 
-    async fn emit(&self, fact: Option<Fact>) -> Result<(), IngestError> {
-        self.connection.call(if fact.is_some() { "fact" } else { "anchor" }).await;
+    async fn emit(&self, catalog_event: Option<CatalogEvent>) -> Result<(), IngestError> {
+        self.connection.call(if catalog_event.is_some() { "catalog_event" } else { "anchor" }).await;
         if self.connection.database.state().refuses_commits {
             return Err(IngestError::Unavailable("the disk is full".into()));
         }
-        self.connection.database.commit(fact.map(SourceEvent::Fact));
+        self.connection.database.commit(catalog_event.map(SourceEvent::CatalogEvent));
         Ok(())
     }
 
@@ -267,10 +267,10 @@ impl SourceSession for Session {
         Ok(Past { births, vouched: Some(state.vouched), is_same_run: state.voucher.is_some() })
     }
 
-    async fn begin_life(&self, epoch: Epoch, after: Position) -> Result<Life, IngestError> {
-        let life = Life(self.connection.database.state().calls.len() as u64);
-        self.while_holding(|state| state.births.push((epoch, Birth { after, life })))?;
-        Ok(life)
+    async fn begin_incarnation(&self, epoch: Epoch, after: Position) -> Result<Incarnation, IngestError> {
+        let incarnation = Incarnation(self.connection.database.state().calls.len() as u64);
+        self.while_holding(|state| state.births.push((epoch, Birth { after, incarnation })))?;
+        Ok(incarnation)
     }
 
     async fn vouch(&self) -> Result<(), IngestError> {

@@ -1,7 +1,7 @@
 use futures::StreamExt;
 use futures::future::join_all;
 use sv_ingest::Config;
-use sv_log::{Key, Position, Row};
+use sv_model::{Key, Position, Row};
 use sv_ports::*;
 use tokio::time::{Instant, sleep};
 
@@ -12,7 +12,7 @@ fn request(reader: &Reader, keys: &[usize], priority: Priority) -> FillRequest {
     let keys = keys.iter().map(|key| Key::new([Some(key.to_string().as_bytes())])).collect();
     FillRequest {
         epoch: reader.seen().place.unwrap().0,
-        life: Default::default(),
+        incarnation: Default::default(),
         arrangement: by(&[1]),
         keys,
         priority,
@@ -86,11 +86,14 @@ async fn the_queue_is_bounded_and_a_stalled_reader_is_cut_loose() {
 
 #[tokio::test(start_paused = true)]
 async fn a_fill_fails_if_its_table_its_leader_or_its_epoch_is_not_what_it_was() {
-    let truncate = |world: &World| _ = world.database.commit([SourceEvent::Fact(Fact::Truncated(TASKS))]);
+    let truncate = |world: &World| {
+        _ = world.database.commit([SourceEvent::CatalogEvent(CatalogEvent::Truncated(TASKS))])
+    };
     let disconnect = |world: &World| world.database.set(|state| state.holder = None);
     for fault in [truncate, disconnect] {
         let (world, leader, reader) = World::running(config()).await;
-        let undone = FillRequest { life: sv_log::Life(7), ..request(&reader, &[1], Priority::Move) };
+        let undone =
+            FillRequest { incarnation: sv_model::Incarnation(7), ..request(&reader, &[1], Priority::Move) };
         assert!(matches!(leader.fill(undone).await, Err(IngestError::Unavailable(_))));
         let elsewhen = FillRequest { epoch: Default::default(), ..request(&reader, &[1], Priority::Move) };
         assert!(leader.fill(elsewhen).await.is_err());

@@ -1,8 +1,8 @@
 use std::collections::BTreeMap;
 
 use rand::prelude::*;
-use sv_log::Change;
-use sv_ports::{Fact, Rewritten, SourceEvent};
+use sv_model::Change;
+use sv_ports::{CatalogEvent, Rewritten, SourceEvent};
 
 use crate::database::*;
 use crate::world::*;
@@ -32,17 +32,17 @@ async fn what_comes_to_nothing_vanishes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_table_has_no_changes_where_its_generation_starts() {
-    let truncate = || SourceEvent::Fact(Fact::Truncated(TASKS));
+async fn a_table_has_no_changes_where_its_schema_version_starts() {
+    let truncate = || SourceEvent::CatalogEvent(CatalogEvent::Truncated(TASKS));
     assert_eq!(net([write("", "1 a"), truncate(), write("", "2 a")]).await, []);
     assert_eq!(net([truncate(), write("", "2 a")]).await, []);
-    let rejoin = [Fact::Left(TASKS), Fact::Joined(tasks())].map(SourceEvent::Fact);
+    let rejoin = [CatalogEvent::Left(TASKS), CatalogEvent::Joined(tasks())].map(SourceEvent::CatalogEvent);
     assert_eq!(net([write("", "1 a")].into_iter().chain(rejoin).chain([write("", "2 a")])).await, []);
 }
 
 #[tokio::test(start_paused = true)]
 async fn tables_that_have_not_joined_are_dropped() {
-    let other = SourceEvent::Change(Change { table: sv_log::TableId(9), ..change("", "1 a") });
+    let other = SourceEvent::Change(Change { table: sv_model::TableId(9), ..change("", "1 a") });
     assert_eq!(net([other, write("", "2 a")]).await, [change("", "2 a")]);
 }
 
@@ -50,7 +50,7 @@ async fn tables_that_have_not_joined_are_dropped() {
 async fn a_row_is_recognised_across_a_dropped_column() {
     let mut narrower = tasks();
     narrower.columns.pop();
-    let drop = SourceEvent::Fact(Fact::Altered(narrower, Rewritten::Columns(vec![])));
+    let drop = SourceEvent::CatalogEvent(CatalogEvent::Altered(narrower, Rewritten::Columns(vec![])));
     assert_eq!(net([write("", "1 a x"), drop, write("1 a", "1 b")]).await, [change("", "1 b")]);
 }
 

@@ -21,7 +21,7 @@ async fn a_crowd_joins_and_arranges_with_one_call_each() {
     }
     leader.join(name("tasks")).await.unwrap();
     leader.arrange(vec![by(&[2])]).await.unwrap();
-    assert_eq!((world.database.calls("join"), world.database.calls("fact")), (1, 1));
+    assert_eq!((world.database.calls("join"), world.database.calls("catalog_event")), (1, 1));
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use sv_chain::memory::Memory;
 use sv_ingest::{Config, Ingester};
-use sv_log::*;
+use sv_log::memory::Memory;
+use sv_model::*;
 use sv_ports::*;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -101,9 +101,9 @@ impl World {
         (world, leader, reader)
     }
 
-    fn chain(&self) -> Arc<sv_chain::Chain> {
+    fn chain(&self) -> Arc<sv_log::Chain> {
         self.processes.set(self.processes.get() + 1);
-        self.memory.chain(sv_chain::Config { seed: self.processes.get(), ..Default::default() })
+        self.memory.chain(sv_log::Config { seed: self.processes.get(), ..Default::default() })
     }
 
     pub fn last_process(&self) -> u64 {

@@ -1,4 +1,4 @@
-use sv_log::Cell;
+use sv_model::Cell;
 
 use crate::error::{Error, Result};
 

@@ -2,7 +2,7 @@
 //! leader nobody looks at all, so nothing here is a race.
 
 use anyhow::Result;
-use sv_log::Catalog;
+use sv_model::Catalog;
 use sv_testbed::PostgresOptions;
 
 use crate::follower::{Follower, until};

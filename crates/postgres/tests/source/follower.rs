@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
-use sv_log::{Arrangement, Catalog, Change, Key, KeyForm, KeySpec, Position, Row, Table, TableName};
-use sv_ports::{Anchor, Fact, FillPart, IngestError, Opened, Priority, Source, SourceEvent};
+use sv_model::{Arrangement, Catalog, Change, Key, KeyForm, KeySpec, Position, Row, Table, TableName};
+use sv_ports::{Anchor, CatalogEvent, FillPart, IngestError, Opened, Priority, Source, SourceEvent};
 use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions, eventually};
 
@@ -83,7 +83,7 @@ pub struct Follower {
     /// Every change so far, and its transaction.
     pub changes: Vec<(Anchor, Change)>,
     begun: Option<Anchor>,
-    /// The changes and facts since they were last taken, as text.
+    /// The changes and catalog events since they were last taken, as text.
     news: Vec<String>,
 }
 
@@ -193,25 +193,25 @@ impl Follower {
                     self.news.push(show_change(&change));
                     self.changes.push((self.begun.unwrap(), change));
                 }
-                SourceEvent::Fact(fact) => self.apply(fact),
+                SourceEvent::CatalogEvent(catalog_event) => self.apply(catalog_event),
             }
         }
         Ok(())
     }
 
-    fn apply(&mut self, fact: Fact) {
+    fn apply(&mut self, catalog_event: CatalogEvent) {
         let tables = &mut self.catalog.tables;
-        let news = match fact {
-            Fact::Joined(table) => {
+        let news = match catalog_event {
+            CatalogEvent::Joined(table) => {
                 tables.insert(table.id, Arc::new(table));
                 Some("joined".into())
             }
-            Fact::Altered(table, rewritten) => tables.get_mut(&table.id).map(|known| {
+            CatalogEvent::Altered(table, rewritten) => tables.get_mut(&table.id).map(|known| {
                 *known = Arc::new(table);
                 format!("{rewritten:?}")
             }),
-            Fact::Truncated(id) => tables.get(&id).map(|_| "truncated".into()),
-            Fact::Left(id) => tables.remove(&id).map(|_| "left".into()),
+            CatalogEvent::Truncated(id) => tables.get(&id).map(|_| "truncated".into()),
+            CatalogEvent::Left(id) => tables.remove(&id).map(|_| "left".into()),
             other => Some(format!("{other:?}")),
         };
         self.news.extend(news);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::StreamExt;
-use sv_log::{Arrangement, Key, KeyForm, KeySpec};
+use sv_model::{Arrangement, Key, KeyForm, KeySpec};
 use sv_ports::Priority;
 use sv_testbed::PostgresOptions;
 

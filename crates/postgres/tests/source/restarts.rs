@@ -1,7 +1,7 @@
 //! What a new leader learns of how far the last one may have broadcast.
 
 use anyhow::Result;
-use sv_log::{Catalog, Checkpoint, Position};
+use sv_model::{Catalog, Checkpoint, Position};
 use sv_ports::{Anchor, Birth, IngestError, Past, Saved};
 use sv_testbed::{Postgres, PostgresOptions};
 
@@ -12,7 +12,7 @@ on_each_version!(
     the_first_crash_is_found_and_nothing_else,
     a_record_that_a_crash_tore_was_not_inherited,
     without_the_wal_a_crash_is_still_noticed,
-    a_life_is_kept_for_its_epoch_and_only_the_leader_begins_one,
+    an_incarnation_is_kept_for_its_epoch_and_only_the_leader_begins_one,
 );
 
 /// Records of many sizes, with a switch of file and an ordinary checkpoint among them.
@@ -82,9 +82,9 @@ async fn the_first_crash_is_found_and_nothing_else(options: PostgresOptions) -> 
         (saved.anchor.position, saved.checkpoint.position) = (anchor, position);
         assert!(known[passed].contains(&past(&postgres, &saved).await?.vouched.unwrap().0));
     }
-    // Nor does one count that a life has begun after, even if the saved log has yet to hear of that.
+    // Nor does one count that an incarnation has begun after, even if the saved log has yet to hear of that.
     let follower = Follower::open(&postgres.url(), Catalog::default()).await?;
-    follower.opened.session.begin_life(saved.checkpoint.epoch, at).await?;
+    follower.opened.session.begin_incarnation(saved.checkpoint.epoch, at).await?;
     assert_eq!(follower.opened.session.past(&saved).await?.vouched, None);
     Ok(())
 }
@@ -120,18 +120,21 @@ async fn without_the_wal_a_crash_is_still_noticed(options: PostgresOptions) -> R
     Ok(())
 }
 
-async fn a_life_is_kept_for_its_epoch_and_only_the_leader_begins_one(options: PostgresOptions) -> Result<()> {
+async fn an_incarnation_is_kept_for_its_epoch_and_only_the_leader_begins_one(
+    options: PostgresOptions,
+) -> Result<()> {
     let (postgres, follower) = start(options, "").await?;
     let (mut saved, session) = (saved(&follower).await?, follower.opened.session.clone());
     let (epoch, after) = (saved.checkpoint.epoch, saved.broadcast);
-    let (replaced, life) = (session.begin_life(epoch, after).await?, session.begin_life(epoch, after).await?);
-    assert_ne!(replaced, life);
+    let (replaced, incarnation) =
+        (session.begin_incarnation(epoch, after).await?, session.begin_incarnation(epoch, after).await?);
+    assert_ne!(replaced, incarnation);
     drop(follower);
     until(&postgres, "SELECT NOT active FROM pg_replication_slots").await?;
-    assert!(matches!(session.begin_life(epoch, after).await, Err(IngestError::Unavailable(_))));
+    assert!(matches!(session.begin_incarnation(epoch, after).await, Err(IngestError::Unavailable(_))));
     let stale = "SELECT sharedview.begin_life(slot_name::text, 1, '', 1) IS NULL FROM pg_replication_slots";
     until(&postgres, stale).await?;
-    assert_eq!(past(&postgres, &saved).await?.births, [Birth { after, life }]);
+    assert_eq!(past(&postgres, &saved).await?.births, [Birth { after, incarnation }]);
     saved.checkpoint.epoch.number += 1;
     assert_eq!(past(&postgres, &saved).await?.births, []);
     Ok(())

@@ -1,8 +1,8 @@
 //! What changes look like, and that reads print the same.
 
 use anyhow::Result;
-use sv_log::{ArrangementId, TypeKind};
-use sv_ports::Fact;
+use sv_model::{ArrangementId, TypeKind};
+use sv_ports::CatalogEvent;
 use sv_testbed::PostgresOptions;
 
 use crate::follower::{show, start};
@@ -11,7 +11,7 @@ on_each_version!(
     changes_carry_whole_rows,
     reads_and_the_stream_print_alike,
     generated_columns,
-    a_role_that_can_read_everything_cannot_forge_a_fact
+    a_role_that_can_read_everything_cannot_forge_a_catalog_event
 );
 
 async fn changes_carry_whole_rows(options: PostgresOptions) -> Result<()> {
@@ -39,7 +39,7 @@ async fn changes_carry_whole_rows(options: PostgresOptions) -> Result<()> {
         postgres.execute(sql).await?;
         assert!(follower.news().await? == news, "{sql}");
     }
-    follower.opened.session.emit(Some(Fact::Abandoned(vec![ArrangementId(u64::MAX)]))).await?;
+    follower.opened.session.emit(Some(CatalogEvent::Abandoned(vec![ArrangementId(u64::MAX)]))).await?;
     assert_eq!(follower.news().await?, [format!("Abandoned([ArrangementId({})])", u64::MAX)]);
     Ok(())
 }
@@ -97,16 +97,18 @@ async fn generated_columns(options: PostgresOptions) -> Result<()> {
     Ok(())
 }
 
-async fn a_role_that_can_read_everything_cannot_forge_a_fact(options: PostgresOptions) -> Result<()> {
+async fn a_role_that_can_read_everything_cannot_forge_a_catalog_event(
+    options: PostgresOptions,
+) -> Result<()> {
     let schema = "CREATE TABLE t (id int PRIMARY KEY, a int); CREATE ROLE spy IN ROLE pg_read_all_data;
         GRANT CREATE ON DATABASE postgres TO spy";
     let (postgres, mut follower) = start(options, schema).await?;
     follower.join("t").await?;
-    let mut forged = sv_log::Table::clone(&follower.table("t"));
+    let mut forged = sv_model::Table::clone(&follower.table("t"));
     forged.columns[1].name = "b".into();
-    let fact = format!("'{}'", serde_json::json!({ "Fact": { "Joined": forged } }));
+    let catalog_event = format!("'{}'", serde_json::json!({ "Fact": { "Joined": forged } }));
     let spy = async |sql: &str| postgres.execute(&format!("SET ROLE spy; {sql}")).await;
-    let body = format!("convert_to({fact}, 'UTF8')");
+    let body = format!("convert_to({catalog_event}, 'UTF8')");
     let signed = format!("sha256((secret || pg_current_xact_id()::xid)::bytea || sha256({body})) || {body}");
     for content in [&body, &signed, "''", r"'\xff00'::bytea", "repeat('{', 3000000)"] {
         for transactional in [true, false] {
@@ -117,11 +119,12 @@ async fn a_role_that_can_read_everything_cannot_forge_a_fact(options: PostgresOp
     postgres.execute("INSERT INTO t VALUES (1, 1)").await?;
     assert_eq!(follower.news().await?, ["> 1|1"]);
 
-    let insert = |table| format!("INSERT INTO {table} SELECT secret, {fact} FROM sharedview.settings");
+    let insert =
+        |table| format!("INSERT INTO {table} SELECT secret, {catalog_event} FROM sharedview.settings");
     spy("CREATE SCHEMA own; CREATE TABLE own.facts (LIKE sharedview.facts)").await?;
     postgres.execute("ALTER PUBLICATION sharedview ADD TABLE own.facts").await?;
     spy(&insert("own.facts")).await?;
-    for sql in [insert("sharedview.facts"), format!("SELECT sharedview.emit({fact})")] {
+    for sql in [insert("sharedview.facts"), format!("SELECT sharedview.emit({catalog_event})")] {
         assert!(format!("{:?}", spy(&sql).await.unwrap_err()).contains("permission denied"));
     }
     assert_eq!(follower.news().await?, [""; 0]);

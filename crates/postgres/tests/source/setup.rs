@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use sv_log::Catalog;
+use sv_model::Catalog;
 use sv_ports::Source;
 use sv_postgres::{Config, PostgresSource, Severity, doctor, uninstall};
 use sv_testbed::{Postgres, PostgresOptions};

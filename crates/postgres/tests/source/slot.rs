@@ -1,7 +1,7 @@
 //! The slot: who holds it, where it starts, and what happens when it or the server is lost.
 
 use anyhow::Result;
-use sv_log::Catalog;
+use sv_model::Catalog;
 use sv_ports::{IngestError, Source};
 use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Link, Postgres, PostgresOptions, Proxy};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use sv_log::Catalog;
+use sv_model::Catalog;
 use sv_testbed::{Postgres, PostgresOptions};
 use tokio::time::{sleep, timeout};
 
@@ -17,7 +17,7 @@ on_each_version!(
     its_own_changes_wait_until_it_is_visible,
     what_fires_no_trigger_or_fires_them_twice_is_not_taken_for_it,
     commands_and_joins_that_race_are_not_taken_for_it,
-    tampering_with_the_publication_of_facts_ends_the_history,
+    tampering_with_the_publication_of_catalog_events_ends_the_history,
 );
 
 const TABLES: &str = "DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; SET search_path = s;
@@ -267,7 +267,9 @@ async fn commands_and_joins_that_race_are_not_taken_for_it(options: PostgresOpti
     follower.news().await.map(drop)
 }
 
-async fn tampering_with_the_publication_of_facts_ends_the_history(options: PostgresOptions) -> Result<()> {
+async fn tampering_with_the_publication_of_catalog_events_ends_the_history(
+    options: PostgresOptions,
+) -> Result<()> {
     let world = World::start(options).await?;
     for sql in [
         "ALTER PUBLICATION sharedview_facts SET (publish = '')",

@@ -1,7 +1,7 @@
 //! Migrations that the triggers do not see, or see from an old snapshot.
 
 use anyhow::Result;
-use sv_log::Catalog;
+use sv_model::Catalog;
 use sv_testbed::{Postgres, PostgresOptions};
 
 use crate::follower::{Follower, name, refusal, start, until, url_as};

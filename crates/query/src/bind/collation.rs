@@ -1,6 +1,6 @@
 //! Which collation applies to text, and whether we can do exactly what it does.
 
-use sv_log::{Collation, Column, TypeKind};
+use sv_model::{Collation, Column, TypeKind};
 
 use super::{Binder, Typed};
 use crate::parse::Checked;

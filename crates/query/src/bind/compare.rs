@@ -1,6 +1,6 @@
 //! Comparisons. Every test of equality with constants becomes a list of keys, which a path can use.
 
-use sv_log::Key;
+use sv_model::Key;
 
 use super::collation::Derivation;
 use super::typed::common_type;

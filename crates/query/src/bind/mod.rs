@@ -8,7 +8,7 @@ mod typed;
 
 use std::sync::Arc;
 
-use sv_log::{Column, Table, TypeKind};
+use sv_model::{Column, Table, TypeKind};
 use typed::Typed;
 
 use crate::expr::{Comparison, Expr, Op};

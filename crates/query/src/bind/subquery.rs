@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use sv_log::KeySpec;
+use sv_model::KeySpec;
 
 use super::collation::Derivation;
 use super::compare::operand_type;

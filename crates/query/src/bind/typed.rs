@@ -1,6 +1,6 @@
 //! An expression with its type, and conversions to other types.
 
-use sv_log::{Column, Row, TypeKind};
+use sv_model::{Column, Row, TypeKind};
 
 use super::collation::Derivation;
 use crate::eval::Context;

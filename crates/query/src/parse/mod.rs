@@ -12,7 +12,7 @@ use sqlparser::ast::{self, Ident};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
-use sv_log::TableName;
+use sv_model::TableName;
 
 use crate::QueryError;
 

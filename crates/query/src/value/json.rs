@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use sv_log::KeyForm;
+use sv_model::KeyForm;
 
 use super::{Evaluated, numeric};
 use crate::EvalError;

@@ -1,7 +1,7 @@
 //! What depends on a collation, and `LIKE`.
 
 use serde::Serialize;
-use sv_log::Collation;
+use sv_model::Collation;
 
 use super::Evaluated;
 use crate::EvalError;

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::Serialize;
-use sv_log::{KeyForm, Type, TypeKind};
+use sv_model::{KeyForm, Type, TypeKind};
 
 /// Numbers, and then instants, are in the order in which Postgres widens them.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]

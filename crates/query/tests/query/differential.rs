@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::prelude::*;
-use sv_log::{Catalog, Key, Row, Slot, TableId};
+use sv_model::{Catalog, Key, Row, Slot, TableId};
 use sv_query::{EvalError, Plan};
 use sv_testbed::{Postgres, PostgresOptions};
 use tokio_postgres::{Client, SimpleQueryMessage};

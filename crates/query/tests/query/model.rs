@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sv_log::{Key, Row, TableId};
-use sv_query::{EvalError, Keys, Params, Path, Plan, SelectId, Subqueries};
+use sv_model::{Key, Row, TableId};
+use sv_query::{AccessPath, EvalError, Keys, Params, Plan, SelectId, Subqueries};
 
 pub type Rows = BTreeMap<TableId, Vec<Row>>;
 
@@ -61,7 +61,7 @@ impl<'a> Model<'a> {
         answer
     }
 
-    pub fn keys(&self, id: SelectId, path: &Path) -> Vec<Key> {
+    pub fn keys(&self, id: SelectId, path: &AccessPath) -> Vec<Key> {
         match path.keys {
             Keys::Constant(constant) => {
                 let keys = self.params.keys(constant);

@@ -1,6 +1,6 @@
 //! Which paths are chosen, what is shared, and what a migration disturbs.
 
-use sv_log::{Catalog, Position, TypeKind};
+use sv_model::{Catalog, Position, TypeKind};
 use sv_query::{Keys, Params, Plan, Query, Shape};
 
 use crate::schema::{self, altered, kestrel, shape};
@@ -116,17 +116,17 @@ fn only_a_migration_of_what_a_query_uses_disturbs_it() {
         tasks.columns[7].ty.kind = TypeKind::Enum(vec!["new".into(), "ok".into()]);
     });
     assert!(plan.holds_in(&before) && plan.holds_in(&relabelled));
-    assert!(plan.holds_in(&altered(&before, 1, |tasks| tasks.columns[3].generation = Position(9))));
+    assert!(plan.holds_in(&altered(&before, 1, |tasks| tasks.columns[3].schema_version = Position(9))));
     assert!(plan.holds_in(&altered(&before, 1, |tasks| drop(tasks.columns.pop()))));
     assert!(plan.holds_in(&altered(&before, 1, |tasks| tasks.columns[4].not_null = true)));
-    assert!(plan.holds_in(&altered(&before, 3, |other| other.generation = Position(9))));
+    assert!(plan.holds_in(&altered(&before, 3, |other| other.schema_version = Position(9))));
 
     assert!(!schema::plan(&before, &narrow("mood > 'ok'")).unwrap().0.holds_in(&relabelled));
     assert!(!plan.holds_in(&altered(&before, 1, |tasks| tasks.columns[4].name = "name".into())));
-    assert!(!plan.holds_in(&altered(&before, 1, |tasks| tasks.columns[4].generation = Position(9))));
-    assert!(!plan.holds_in(&altered(&before, 2, |projects| projects.generation = Position(9))));
+    assert!(!plan.holds_in(&altered(&before, 1, |tasks| tasks.columns[4].schema_version = Position(9))));
+    assert!(!plan.holds_in(&altered(&before, 2, |projects| projects.schema_version = Position(9))));
     assert!(!plan.holds_in(&altered(&before, 2, |projects| projects.name.name = "other".into())));
-    let rewritten = altered(&before, 2, |projects| projects.columns[2].generation = Position(9));
+    let rewritten = altered(&before, 2, |projects| projects.columns[2].schema_version = Position(9));
     let (after, _) = schema::plan(&rewritten, &narrow(&format!("mood = 'ok' AND {ACTIVE}"))).unwrap();
     assert!(!plan.holds_in(&rewritten));
     assert_eq!((plan.since, after.since), (Position(1), Position(9)));

@@ -122,7 +122,7 @@ fn hostile_nesting_and_repetition_are_bounded() {
                         (count < 4000 || is_list) && plan.selects.len() <= 33,
                         "{before}{middle}{after} {count} times"
                     );
-                    let rows = [(plan.table.id, vec![sv_log::Row::default()])].into();
+                    let rows = [(plan.table.id, vec![sv_model::Row::default()])].into();
                     crate::model::Model::run(&plan, &params, &rows);
                 }
             }

@@ -1,6 +1,6 @@
 //! The columns of the random tables, and awkward values for each, as a person might spell them.
 
-use sv_log::{Catalog, Collation};
+use sv_model::{Catalog, Collation};
 
 use crate::schema::{self, MOODS, libc};
 

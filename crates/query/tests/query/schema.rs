@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sv_log::{Catalog, Collation, Column, Position, Table, TableId, TableName, Type, TypeKind};
+use sv_model::{Catalog, Collation, Column, Position, Table, TableId, TableName, Type, TypeKind};
 use sv_query::{Params, Plan, Query, QueryError, Shape};
 
 pub const MOODS: [&str; 4] = ["sad", "ok", "Happy", "a b"];
@@ -27,7 +27,7 @@ pub fn table(id: u32, name: &str, columns: &[&str]) -> Table {
             ty: Type { name: element.into(), oid: 0, kind, dimensions: (element != ty).into(), modifier: -1 },
             not_null: false,
             collation: libc("C.UTF-8"),
-            generation: Position(1),
+            schema_version: Position(1),
             unavailable: None,
             indexed: false,
             distinct: None,
@@ -36,7 +36,7 @@ pub fn table(id: u32, name: &str, columns: &[&str]) -> Table {
     Table {
         id: TableId(id),
         name: TableName { schema: "public".into(), name: name.into() },
-        generation: Position(1),
+        schema_version: Position(1),
         columns: (0..).zip(columns).map(column).collect(),
         primary_key: vec![0],
         deleted_shapes: Default::default(),

@@ -1,6 +1,6 @@
 //! Many values through a few functions, where a random filter would seldom meet the rare case.
 
-use sv_log::{Collation, Row, Table};
+use sv_model::{Collation, Row, Table};
 
 use crate::differential::Oracle;
 use crate::model::Model;

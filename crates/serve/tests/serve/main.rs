@@ -1,5 +1,5 @@
 mod outages;
-#[path = "../../../../tools/simulation/src/predicate.rs"]
+#[path = "../../../../tools/testing/simulation/src/predicate.rs"]
 mod predicate;
 mod random;
 mod resumes;

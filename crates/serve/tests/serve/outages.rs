@@ -191,7 +191,7 @@ async fn a_node_that_alone_is_cut_off_lets_go_at_once_of_those_who_wait_for_its_
         async { when(subscription.follow(left_at).next().await.err()).await },
         async {
             sleep(11 * SECOND / 2).await;
-            when(serve.reach(subscription.identity().epoch, sv_log::Position(1000)).await.err()).await
+            when(serve.reach(subscription.identity().epoch, sv_model::Position(1000)).await.err()).await
         },
     );
     let let_go = (Some(Refusal::Unavailable("cut off from the log".into())), 24);

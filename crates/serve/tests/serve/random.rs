@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::prelude::*;
-use sv_log::Position;
+use sv_model::Position;
 use sv_serve::{Config, Event, Operation, Serve, Subscription};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use sv_log::TableId;
+use sv_model::TableId;
 use sv_ports::Ingest;
 use sv_serve::{Config, Feed, Operation, Refusal, Serve};
 use tokio::time::sleep;
@@ -42,7 +42,7 @@ pub async fn live(serve: &Serve, filter: &str) -> Feed {
 /// What a client would be sent without waiting.
 fn received(feed: &mut Feed) -> Vec<(Operation, i64)> {
     let Some(chunk) = tokio::task::unconstrained(feed.next()).now_or_never() else { return Vec::new() };
-    let id = |row: &Option<sv_log::Row>| values(row.as_ref().unwrap())[0].unwrap();
+    let id = |row: &Option<sv_model::Row>| values(row.as_ref().unwrap())[0].unwrap();
     chunk.unwrap().events.iter().map(|event| (event.operation, id(&event.candidate.after))).collect()
 }
 
@@ -167,7 +167,7 @@ async fn a_node_that_hears_nothing_lets_its_clients_go() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_generation_of_an_inner_table_ends_only_those_who_read_it() {
+async fn a_new_schema_version_of_an_inner_table_ends_only_those_who_read_it() {
     let world = kestrel();
     let serve = world.serve(Config::default()).await;
     let (mut nested, mut plain) = (live(&serve, &visible_to(0)).await, live(&serve, "assignee = 1").await);

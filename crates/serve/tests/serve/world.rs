@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
-use sv_log::*;
+use sv_model::*;
 use sv_ports::*;
 use sv_query::Shape;
 use sv_serve::{Config, Serve};
@@ -64,7 +64,7 @@ fn table(id: u32, name: &str, columns: &[&str]) -> Table {
         ty: Type { name: "int8".into(), oid: 20, kind: TypeKind::Builtin, dimensions: 0, modifier: -1 },
         not_null: slot == 0,
         collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
-        generation: Position(1),
+        schema_version: Position(1),
         unavailable: None,
         indexed: true,
         distinct: None,
@@ -72,7 +72,7 @@ fn table(id: u32, name: &str, columns: &[&str]) -> Table {
     Table {
         id: TableId(id),
         name: TableName { schema: "public".into(), name: name.into() },
-        generation: Position(1),
+        schema_version: Position(1),
         columns: columns.iter().enumerate().map(column).collect(),
         primary_key: vec![0],
         deleted_shapes: BTreeMap::new(),
@@ -312,7 +312,7 @@ impl Ingest for World {
         let table = Arc::make_mut(Arc::make_mut(&mut inner.catalog).tables.get_mut(&table).unwrap());
         match query {
             Some(query) => drop(table.deleted_shapes.insert(query, position)),
-            None => table.generation = position,
+            None => table.schema_version = position,
         }
         Ok(inner.publish(Vec::new(), Some(inner.catalog.clone()), 1))
     }

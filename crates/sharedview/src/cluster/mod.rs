@@ -93,7 +93,7 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Membership)> {
     let channel = Channel::new(nats.client(), nats.prefix(), credentials.secret.clone());
     let mut tasks = JoinSet::new();
     tasks.spawn(channel.clone().hear(roster.clone()));
-    tasks.spawn(node.clone().take_census(nats.census(), credentials.secret.clone()));
+    tasks.spawn(node.clone().take_member_list(nats.member_list(), credentials.secret.clone()));
     if let Some(listener) = listener {
         tasks.spawn(net::listen(listener, credentials, node.clone()));
         tasks.spawn(channel.clone().announce(node.clone()));

@@ -87,7 +87,7 @@ pub async fn of(roles: Roles, announcement: Announcement) -> NodeStatus {
         subscriptions: serve.map(|serve| serve.subscriptions),
         shards: store.as_ref().map(|store| store.kept.len()),
         shards_complete: store.as_ref().map(|store| store.complete.len()),
-        stored_bytes: store.map(|store| store.held_bytes + store.history_bytes),
+        stored_bytes: store.map(|store| store.resident_bytes + store.history_bytes),
         memory_bytes: resident_bytes(),
         cores: (processor_time() - used) / began.elapsed().as_secs_f64(),
     }

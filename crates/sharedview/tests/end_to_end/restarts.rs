@@ -219,7 +219,7 @@ async fn clients_refetch_what_a_restore_of_both_the_database_and_the_engine_undi
     scene.commit_for_all(JOIN).await?;
     let undone = scene.place(&visible_to(1)).await?;
     backup.fork_history(&mut scene).await?;
-    // The engine never meets the life that reused the positions.
+    // The engine never meets the incarnation that reused the positions.
     scene.postgres.crash();
     scene.postgres.restart().await?;
     scene.engine.restart().await?;

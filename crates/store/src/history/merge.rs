@@ -8,7 +8,7 @@ use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use sv_log::{Catalog, Group, Key, Position, Row};
+use sv_model::{Catalog, Group, Key, Position, Row};
 use sv_ports::{Cursor, Item, group_hash};
 
 use super::files::Files;

@@ -24,7 +24,7 @@ pub use retention::Manifest;
 use segment::Segment;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use sv_log::{Group, Position};
+use sv_model::{Group, Position};
 use sv_ports::group_hash;
 
 use crate::Config;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use sv_log::{Catalog, Change, Group, Key, Position, Row, TableId, Xid};
+use sv_model::{Catalog, Change, Group, Key, Position, Row, TableId, Xid};
 
 use crate::disk::DiskError;
 

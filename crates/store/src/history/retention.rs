@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use sv_log::{Catalog, Position};
+use sv_model::{Catalog, Position};
 
 use super::files::Files;
 use super::segment::{Extent, Segment};

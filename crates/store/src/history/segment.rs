@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
-use sv_log::{Catalog, Position};
+use sv_model::{Catalog, Position};
 use sv_ports::group_hash;
 
 use super::files::Files;

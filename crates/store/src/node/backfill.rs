@@ -1,5 +1,5 @@
 //! Completing a shard that this node has gained or rebuilt. It has followed the log since then, so what it
-//! lacks is older history and held groups, and it takes both from peers: the groups as `mirror` does.
+//! lacks is older history and resident groups, and it takes both from peers: the groups as `mirror` does.
 //! If no peer has a complete copy, `salvage` looks in the saved log for what they all lack.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use sv_log::Position;
+use sv_model::Position;
 use sv_ports::{NodeId, Shard, ShardSet};
 use tokio::time::timeout;
 
-use super::mirror::{Place, copy_held};
+use super::mirror::{Place, copy_resident};
 use super::peer::{Export, PeerError, Request, ask};
 use super::salvage::{Orphans, salvage};
 use super::session::{Lane, Session};
@@ -67,7 +67,7 @@ async fn advance(
         copy_history(session, *node, *shards, *through).await?;
     }
     for (node, shards) in lenders {
-        copy_held(session, node, shards, &mut Place::default()).await?;
+        copy_resident(session, node, shards, &mut Place::default()).await?;
     }
     if !current.is_empty() {
         // Once this node says that it is complete, the old copy may be discarded.

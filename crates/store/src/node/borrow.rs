@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use futures::future::join_all;
-use sv_log::{Group, Mark};
+use sv_model::{Group, Mark};
 use sv_ports::{NodeId, Page, Priority, Read, Shard, Want};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -38,7 +38,7 @@ struct Answers {
     loans: BTreeMap<NodeId, Vec<Group>>,
     /// A peer has claimed these. Both lists are ascending.
     soon: Vec<Group>,
-    unheld: Vec<Group>,
+    absent: Vec<Group>,
     /// One of the peers that have claims.
     rival: Option<NodeId>,
 }
@@ -63,7 +63,7 @@ async fn inquire(session: &Session, lane: Lane, groups: &[Group]) -> Answers {
                 answers.soon.push(group);
                 answers.rival = Some(*node);
             }
-            _ => answers.unheld.push(group),
+            _ => answers.absent.push(group),
         }
     }
     answers
@@ -86,11 +86,11 @@ pub async fn borrow(session: &Arc<Session>, flight: &Flight, groups: &mut Vec<Gr
         }
         // It claims before it asks, so of two nodes that ask at once at least one gives way.
         flight.claim(asking.clone());
-        let Answers { loans, soon, rival, unheld } = inquire(session, flight.lane, &asking).await;
-        flight.claim(unheld);
+        let Answers { loans, soon, rival, absent } = inquire(session, flight.lane, &asking).await;
+        flight.claim(absent);
         let loans = loans.into_iter().map(|(node, groups)| copy(session, flight, node, groups));
         for error in join_all(loans).await.into_iter().filter_map(Result::err) {
-            tracing::debug!(%error, "a peer could not give the groups that it held");
+            tracing::debug!(%error, "a peer could not give the groups that it resident");
         }
         groups.retain(|group| !session.replica.holds(group));
         asking = groups.iter().filter(|group| soon.binary_search(group).is_ok()).cloned().collect();
@@ -117,7 +117,7 @@ async fn copy(
     let mut intake = session.replica.begin_intake(flight.arrangement, groups.clone())?;
     let mut read = Read {
         epoch: session.replica.epoch,
-        life: session.replica.life(),
+        incarnation: session.replica.incarnation(),
         groups,
         want: Want::Rows { at },
         heard: at,

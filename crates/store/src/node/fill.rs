@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::select_all;
-use sv_log::{Group, Mark, Position, Row};
+use sv_model::{Group, Mark, Position, Row};
 use sv_ports::{FillPart, FillRequest, IngestError, Priority, StoreError};
 use tokio::time::{sleep, timeout};
 
@@ -70,10 +70,10 @@ async fn read_source(
 ) -> Result<Option<(Intake, Position)>, StoreError> {
     metrics::counter!("sharedview_store_filled_groups_total", "from" => "source")
         .increment(intake.groups.len() as u64);
-    let life = session.replica.life();
+    let incarnation = session.replica.incarnation();
     let request = FillRequest {
         epoch: session.replica.epoch,
-        life,
+        incarnation,
         arrangement: intake.arrangement.clone(),
         keys: intake.groups.iter().map(|group| group.key.clone()).collect(),
         priority: if lane == Lane::Move { Priority::Move } else { Priority::FirstSync },
@@ -87,7 +87,7 @@ async fn read_source(
             FillPart::End { visible_through, watermark } => {
                 drop(parts);
                 session.reach(Mark::whole(watermark), PATIENCE).await?;
-                session.replica.check_life(life)?;
+                session.replica.check_incarnation(incarnation)?;
                 return Ok(Some((intake, visible_through)));
             }
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sv_log::{ArrangementId, Group};
+use sv_model::{ArrangementId, Group};
 use sv_ports::{StoreError, watch};
 use tokio::sync::Notify;
 use tokio::time::Instant;

@@ -1,7 +1,7 @@
 //! Holding what the other copies hold, so that losing one of them costs the source nothing.
 //!
 //! A fill is offered to them at once. But an offer can be lost, and a node that is away gets none, so each
-//! also reads on through the others' lists of held groups.
+//! also reads on through the others' lists of resident groups.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -36,15 +36,15 @@ pub async fn run(session: &Arc<Session>) -> Infallible {
         }
         places.retain(|node, _| shared.contains_key(node));
         for (node, shards) in shared {
-            if let Err(error) = copy_held(session, node, shards, places.entry(node).or_default()).await {
-                tracing::debug!(%error, "a peer's held groups could not be listed");
+            if let Err(error) = copy_resident(session, node, shards, places.entry(node).or_default()).await {
+                tracing::debug!(%error, "a peer's resident groups could not be listed");
             }
         }
     }
 }
 
 /// Borrows the groups that the peer lists after the place, and moves that up to the first that fails to come.
-pub async fn copy_held(
+pub async fn copy_resident(
     session: &Arc<Session>,
     node: NodeId,
     shards: ShardSet,
@@ -56,7 +56,7 @@ pub async fn copy_held(
     place.shards = shards;
     let (replica, mut from) = (&session.replica, Some(place.next));
     while let Some(first) = from.filter(|_| replica.has_room()) {
-        let listing: Listing = ask(session, node, Lane::Copy, Request::ListHeld(shards, first)).await?;
+        let listing: Listing = ask(session, node, Lane::Copy, Request::ListResident(shards, first)).await?;
         if std::mem::replace(&mut place.session, listing.session) != listing.session && first != 0 {
             (place.next, from) = (0, Some(0));
             continue;

@@ -18,7 +18,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use session::Session;
 use supervise::Supervisor;
-use sv_log::Epoch;
+use sv_model::Epoch;
 use sv_ports::{CopyStatus, Ingest, Log, Page, Peers, Read, ShardSet, Store, StoreCopy, StoreError, watch};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
@@ -126,7 +126,7 @@ impl StoreCopy for StoreNode {
         self.supervisor.current.get().map_or_else(closed, |session| session.status())
     }
 
-    async fn read_held(&self, read: Read) -> Result<Page, StoreError> {
+    async fn read_resident(&self, read: Read) -> Result<Page, StoreError> {
         self.session(read.epoch).await?.read(read, false).await
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sv_log::{Epoch, Group, Life};
+use sv_model::{Epoch, Group, Incarnation};
 use sv_ports::{NodeId, Read, Shard, ShardSet, StoreError};
 use tokio::time::timeout;
 
@@ -24,7 +24,7 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 pub enum Request {
     /// A [`Holding`] for each group.
     Holdings(Vec<Group>),
-    /// A page, from held groups only.
+    /// A page, from resident groups only.
     Read(Read),
     /// The sender has filled these from the source, and the receiver should hold them too. No reply.
     Offer(Vec<Group>),
@@ -32,8 +32,8 @@ pub enum Request {
     Inventory,
     /// An [`Export`].
     Export(Wanted, Bookmark),
-    /// A [`Listing`] of the held groups in the shards, from a number on.
-    ListHeld(ShardSet, u64),
+    /// A [`Listing`] of the resident groups in the shards, from a number on.
+    ListResident(ShardSet, u64),
     /// The shards in which the receiver is complete, and has all the history that the sender has.
     Compare(Inventory),
 }
@@ -56,7 +56,7 @@ pub struct Export {
     pub session: [u8; 8],
 }
 
-/// Groups are numbered in the order in which they came to be held.
+/// Groups are numbered in the order in which they came to be resident.
 #[derive(Serialize, Deserialize)]
 pub struct Listing {
     pub groups: Vec<Group>,
@@ -97,7 +97,7 @@ pub async fn ask<T: DeserializeOwned>(
     lane: Lane,
     request: Request,
 ) -> Result<T, PeerError> {
-    let request = encode(&(session.replica.epoch, session.replica.life(), lane, request));
+    let request = encode(&(session.replica.epoch, session.replica.incarnation(), lane, request));
     let call = session.context.peers.ask(node, lane != Lane::Copy, request);
     let reply = timeout(TIMEOUT, call).await.map_err(unavailable)?.map_err(unavailable)?;
     decode::<Result<T, PeerError>>(&reply)?
@@ -105,13 +105,13 @@ pub async fn ask<T: DeserializeOwned>(
 
 pub async fn answer(session: Option<Arc<Session>>, request: &[u8]) -> Bytes {
     let reply = async {
-        let (epoch, life, lane, request): (Epoch, Life, Lane, Request) = decode(request)?;
+        let (epoch, incarnation, lane, request): (Epoch, Incarnation, Lane, Request) = decode(request)?;
         let session = session.ok_or_else(|| unavailable("the peer's disk is not open"))?;
         if session.replica.epoch != epoch {
             return Err(PeerError::Nothing);
         }
         let reply = session.while_open(reply(&session, lane, request)).await;
-        Ok(session.replica.check_life(life).and(reply)?)
+        Ok(session.replica.check_incarnation(incarnation).and(reply)?)
     };
     reply.await.unwrap_or_else(|error: PeerError| encode(&Err::<(), _>(error)))
 }
@@ -140,12 +140,13 @@ async fn reply(session: &Arc<Session>, lane: Lane, request: Request) -> Result<B
         Request::Compare(theirs) => ok(handover::answer(session, &theirs).await),
         Request::Inventory => ok(replica.inventory()),
         Request::Export(wanted, from) => {
-            session.reach(sv_log::Mark::whole(wanted.through), TIMEOUT / 2).await?;
+            session.reach(sv_model::Mark::whole(wanted.through), TIMEOUT / 2).await?;
             let (records, next) = session.work_in(lane, move |replica| replica.export(wanted, from)).await?;
             ok(Export { records, next, inventory: replica.inventory(), session: session.id })
         }
-        Request::ListHeld(shards, from) => {
-            let (groups, next, more) = session.work_in(lane, move |it| it.list_held(shards, from)).await?;
+        Request::ListResident(shards, from) => {
+            let (groups, next, more) =
+                session.work_in(lane, move |it| it.list_resident(shards, from)).await?;
             ok(Listing { groups, next, more, session: session.id })
         }
     })

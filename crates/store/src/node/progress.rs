@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sv_log::Mark;
+use sv_model::Mark;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -70,7 +70,7 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
     use std::task::{Context, Wake, Waker};
 
-    use sv_log::Position;
+    use sv_model::Position;
 
     use super::*;
 

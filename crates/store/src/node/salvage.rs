@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use sv_log::{Batch, Mark, Position, Transaction};
+use sv_model::{Batch, Mark, Position, Transaction};
 use sv_ports::{Shard, ShardSet, StoreError};
 
 use super::session::Session;

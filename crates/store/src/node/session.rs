@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sv_log::{Group, Mark};
+use sv_model::{Group, Mark};
 use sv_ports::{CopyStatus, Page, Priority, Read, Shard, ShardSet, StoreError, Want, watch};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
@@ -170,15 +170,16 @@ impl Session {
     }
 
     pub fn status(&self) -> CopyStatus {
-        let (coverage, (held_groups, held_bytes)) = (self.replica.coverage(), self.replica.held());
+        let (coverage, (resident_groups, resident_bytes)) =
+            (self.replica.coverage(), self.replica.resident());
         let caught_up = self.caught_up.load(Relaxed);
         CopyStatus {
             frontier: Some((self.replica.epoch, coverage.mark.frontier())),
             silent: self.is_silent(),
             kept: coverage.shards(|_| true),
             complete: coverage.shards(|range| range.complete && caught_up),
-            held_groups,
-            held_bytes,
+            resident_groups,
+            resident_bytes,
             history_bytes: self.replica.history_bytes(),
         }
     }
@@ -212,7 +213,9 @@ impl Session {
         let answer = async {
             self.reach(mark, self.context.config.position_timeout).await?;
             if !read.is_within(&self.replica.coverage().catalog.lineage) {
-                return Err(unavailable("the store and the reader are in different lives of the source"));
+                return Err(unavailable(
+                    "the store and the reader are in different incarnations of the source",
+                ));
             }
             if read.groups.len() <= FEW_GROUPS && self.replica.is_empty(&read) {
                 return Ok(Page::default());

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use sv_log::{Checkpoint, Mark};
+use sv_model::{Checkpoint, Mark};
 use sv_ports::{LogEvent, watch};
 use tokio::time::{Instant, sleep};
 
@@ -186,8 +186,8 @@ async fn save(session: &Arc<Session>) -> Infallible {
         metrics::gauge!("sharedview_store_position").set(status.frontier.map_or(0, |(_, at)| at.0) as f64);
         metrics::gauge!("sharedview_store_shards").set(status.kept.len() as f64);
         metrics::gauge!("sharedview_store_shards_copying").set(copying.len() as f64);
-        metrics::gauge!("sharedview_store_held_groups").set(status.held_groups as f64);
-        metrics::gauge!("sharedview_store_held_bytes").set(status.held_bytes as f64);
+        metrics::gauge!("sharedview_store_resident_groups").set(status.resident_groups as f64);
+        metrics::gauge!("sharedview_store_resident_bytes").set(status.resident_bytes as f64);
         metrics::gauge!("sharedview_store_history_bytes").set(status.history_bytes as f64);
     }
 }

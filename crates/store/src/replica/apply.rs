@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use sv_log::{ArrangementId, Batch, Catalog, Change, Group, Mark, Position, Row, Slot, Transaction};
+use sv_model::{ArrangementId, Batch, Catalog, Change, Group, Mark, Position, Row, Slot, Transaction};
 use sv_ports::{Shard, group_hash};
 
 use super::save::ROWS_MARK;
@@ -22,17 +22,17 @@ pub struct Writer {
     /// The end of the last batch. It is ahead of the replica's mark by `unfinished`.
     received: Mark,
     unfinished: Option<Transaction>,
-    /// The number of the next group to be held.
-    pub next_held: u64,
+    /// The number of the next group to be resident.
+    pub next_resident: u64,
 }
 
 impl Writer {
-    pub fn new(mark: Mark, next_held: u64) -> Writer {
-        Writer { received: mark, unfinished: None, next_held }
+    pub fn new(mark: Mark, next_resident: u64) -> Writer {
+        Writer { received: mark, unfinished: None, next_resident }
     }
 }
 
-/// Held rows of an arrangement are good for as long as this stays the same.
+/// Resident rows of an arrangement are good for as long as this stays the same.
 #[derive(PartialEq)]
 pub struct Stamp {
     start: Position,
@@ -101,7 +101,7 @@ impl Replica {
             fresh.insert(0, unfinished);
         }
         let limit = self.config.chunk_bytes * GATHERED_CHUNKS;
-        // The mark moves up to just before it, which may already be in the life that its catalog begins.
+        // The mark moves up to just before it, which may already be in the incarnation that its catalog begins.
         writer.unfinished = fresh.pop_if(|last| {
             last.position > to.frontier()
                 && last.catalog.is_none()
@@ -141,7 +141,7 @@ impl Replica {
     }
 
     fn route(&self, coverage: &Coverage, transaction: Transaction, effects: &mut Effects) {
-        let held = self.held.read();
+        let resident = self.resident.read();
         for change in transaction.changes {
             let record = Record { position: transaction.position, xid: transaction.xid, change };
             let order = record.order(&coverage.catalog);
@@ -152,8 +152,8 @@ impl Replica {
                     return;
                 }
                 groups.push(hash);
-                let Some(entry) = held.get(&group) else { return };
-                held.resize(&group, entry, rows, &mut effects.rows);
+                let Some(entry) = resident.get(&group) else { return };
+                resident.resize(&group, entry, rows, &mut effects.rows);
                 match row_key(entry.space, &order.2) {
                     Ok(key) => _ = effects.rows.insert(key, rows[1].map(stored)),
                     Err(_) => _ = effects.unholdable.insert(group),
@@ -175,12 +175,12 @@ impl Replica {
         self.release_groups(writer, |group, _| effects.unholdable.contains(group))
     }
 
-    /// Held rows can reach the disk before the history does, so they say how far they have come.
+    /// Resident rows can reach the disk before the history does, so they say how far they have come.
     pub(super) fn write_rows(&self, _: &mut Writer, mut writes: Writes, mark: Mark) -> Result<(), DiskError> {
         if writes.is_empty() {
             return Ok(());
         }
-        let reached = (mark.max(self.rows_ready_at()), self.life());
+        let reached = (mark.max(self.rows_ready_at()), self.incarnation());
         writes.insert(ROWS_MARK.into(), Some(postcard::to_stdvec(&reached)?.into()));
         self.volume.write(writes)
     }

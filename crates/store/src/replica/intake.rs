@@ -1,4 +1,4 @@
-//! Turning rows that were read elsewhere into held groups.
+//! Turning rows that were read elsewhere into resident groups.
 //!
 //! The rows go to disk as they come. They reflect every transaction up to some position and any number of
 //! later ones, so the history since that position is written over them: each row that it touches gets its
@@ -6,11 +6,11 @@
 
 use std::sync::Arc;
 
-use sv_log::{Arrangement, ArrangementId, Group, Position, Row, Table};
+use sv_model::{Arrangement, ArrangementId, Group, Position, Row, Table};
 use sv_ports::StoreError;
 
 use super::apply::{Stamp, stored};
-use super::held::stored_bytes;
+use super::resident::stored_bytes;
 use super::space::{Lease, Space, row_key};
 use super::{Failure, Replica, unavailable};
 use crate::disk::Writes;
@@ -78,8 +78,8 @@ impl Replica {
     pub fn take_rows(&self, intake: &mut Intake, rows: &[Row]) -> Result<(), Failure> {
         rows.chunks(ROWS_PER_WRITE).try_for_each(|rows| self.write_taken(intake, rows))?;
         let kept = intake.sizes.iter().zip(&intake.refusals).filter(|(_, refusal)| refusal.is_none());
-        if kept.map(|(size, _)| size).sum::<u64>() > self.config.max_held_bytes {
-            let advice = "narrow the query, or raise the store's limit on held rows";
+        if kept.map(|(size, _)| size).sum::<u64>() > self.config.max_resident_bytes {
+            let advice = "narrow the query, or raise the store's limit on resident rows";
             return Err(StoreError::Refused(format!(
                 "this needs more rows than the store can hold: {advice}"
             ))
@@ -89,7 +89,7 @@ impl Replica {
     }
 
     fn write_taken(&self, intake: &mut Intake, rows: &[Row]) -> Result<(), Failure> {
-        let limit = self.config.max_group_bytes.min(self.config.max_held_bytes);
+        let limit = self.config.max_group_bytes.min(self.config.max_resident_bytes);
         let mut writes = Writes::new();
         for row in rows {
             let Some(group) = intake.group_of(row) else { continue };

@@ -1,14 +1,14 @@
 //! One node's copy of some shards, in one epoch.
 //!
-//! The rows of a held group are written blindly as changes arrive, so they are always at the newest
+//! The rows of a resident group are written blindly as changes arrive, so they are always at the newest
 //! position, and a read rolls them back through the history. A change reaches the history before the rows,
 //! and a read looks at the rows before the history. So a reader needs no snapshot and blocks no writer:
 //! whatever it saw of a later change, it also finds that change, and undoes it.
 
 mod apply;
-mod held;
 mod intake;
 mod read;
+mod resident;
 mod save;
 mod space;
 mod transfer;
@@ -20,7 +20,7 @@ pub use intake::Intake;
 use parking_lot::{Mutex, RwLock};
 pub use read::Answer;
 use serde::{Deserialize, Serialize};
-use sv_log::{Catalog, Epoch, Group, Life, Mark, Position};
+use sv_model::{Catalog, Epoch, Group, Incarnation, Mark, Position};
 use sv_ports::{Place, Shard, ShardSet, StoreError};
 pub use transfer::{Inventory, Wanted};
 
@@ -40,7 +40,7 @@ pub struct Replica {
     /// Replaced as a whole, by whoever has `writer`.
     coverage: Mutex<Arc<Coverage>>,
     /// Changed only by whoever has `writer`.
-    held: RwLock<held::Held>,
+    resident: RwLock<resident::Resident>,
     writer: Mutex<apply::Writer>,
     spaces: Arc<space::Spaces>,
     undos: Mutex<undo::Undos>,
@@ -107,13 +107,13 @@ impl Replica {
         (self.epoch, coverage.mark, coverage.catalog.lineage.clone())
     }
 
-    pub fn life(&self) -> Life {
+    pub fn incarnation(&self) -> Incarnation {
         self.coverage().catalog.lineage.current()
     }
 
-    /// What was learnt from a node in another life of the source may be of a history that a restore undid.
-    pub fn check_life(&self, life: Life) -> Result<(), StoreError> {
-        if self.life() == life { Ok(()) } else { Err(unavailable("the source has restarted")) }
+    /// What was learnt from a node in another incarnation of the source may be of a history that a restore undid.
+    pub fn check_incarnation(&self, incarnation: Incarnation) -> Result<(), StoreError> {
+        if self.incarnation() == incarnation { Ok(()) } else { Err(unavailable("the source has restarted")) }
     }
 
     /// Changes at or before this position may be gone.
@@ -168,10 +168,10 @@ impl Replica {
         });
     }
 
-    /// How many groups are held, and their bytes.
-    pub fn held(&self) -> (u64, u64) {
-        let held = self.held.read();
-        (held.count() as u64, held.bytes())
+    /// How many groups are resident, and their bytes.
+    pub fn resident(&self) -> (u64, u64) {
+        let resident = self.resident.read();
+        (resident.count() as u64, resident.bytes())
     }
 
     pub fn history_bytes(&self) -> u64 {

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use sv_log::{Group, Key, Position, Row};
+use sv_model::{Group, Key, Position, Row};
 use sv_ports::{Cursor, Item, Page, Read, Want};
 
-use super::held::stored_bytes;
+use super::resident::stored_bytes;
 use super::space::{self, Space};
 use super::undo::Rollback;
 use super::{Failure, Replica, unavailable};
@@ -141,14 +141,14 @@ impl Replica {
         Ok(Answer::Page(page.page))
     }
 
-    /// The space of each group, or else the groups that are not held.
+    /// The space of each group, or else the groups that are not resident.
     fn spaces_of(&self, groups: &[Group]) -> Result<Vec<Space>, Vec<Group>> {
-        let held = self.held.read();
-        let spaces: Vec<_> = groups.iter().filter_map(|group| held.read(group)).collect();
+        let resident = self.resident.read();
+        let spaces: Vec<_> = groups.iter().filter_map(|group| resident.read(group)).collect();
         if spaces.len() == groups.len() {
             return Ok(spaces);
         }
-        Err(groups.iter().filter(|group| held.get(group).is_none()).cloned().collect())
+        Err(groups.iter().filter(|group| resident.get(group).is_none()).cloned().collect())
     }
 
     /// Adds to the page, and says whether that is full. `None` is [`Answer::Slow`].

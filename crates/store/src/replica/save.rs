@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use sv_log::{Checkpoint, Epoch, Life, Mark};
+use sv_model::{Checkpoint, Epoch, Incarnation, Mark};
 use sv_ports::{Shard, ShardSet};
 
 use super::apply::Writer;
-use super::held::Held;
+use super::resident::Resident;
 use super::space::Spaces;
 use super::{Coverage, Range, Replica};
 use crate::Config;
@@ -20,7 +20,7 @@ use crate::history::{History, Manifest};
 
 const SAVED: &[u8] = b"s";
 pub const ROWS_MARK: &[u8] = b"m";
-/// Each opening takes this many bits' worth of new numbers, for spaces and for held groups.
+/// Each opening takes this many bits' worth of new numbers, for spaces and for resident groups.
 const SPACE_BITS: u32 = 36;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -70,17 +70,17 @@ impl Replica {
             History::open(volume.clone(), config, saved.history.clone(), &coverage.catalog, saved.uptime)?;
         saved.openings += 1;
         saved.write(&*volume)?;
-        let (mut held, mut used) = (Held::default(), Vec::new());
-        Held::scan(&*volume, 0, |number, group, space, bytes| {
-            held.insert(number, group, space, bytes);
+        let (mut resident, mut used) = (Resident::default(), Vec::new());
+        Resident::scan(&*volume, 0, |number, group, space, bytes| {
+            resident.insert(number, group, space, bytes);
             used.push(space);
             ControlFlow::Continue(())
         })?;
         used.sort_unstable();
-        let rows: Option<(Mark, Life)> =
+        let rows: Option<(Mark, Incarnation)> =
             volume.get(ROWS_MARK)?.map(|it| postcard::from_bytes(&it)).transpose()?;
-        // Rows that are a whole life of the source ahead of the history may be of one that the log never reaches.
-        let astray = rows.is_some_and(|(_, life)| !coverage.catalog.lineage.knows(life));
+        // Rows that are a whole incarnation of the source ahead of the history may be of one that the log never reaches.
+        let astray = rows.is_some_and(|(_, incarnation)| !coverage.catalog.lineage.knows(incarnation));
         let rows_mark = rows.filter(|_| !astray).map_or(coverage.mark, |(mark, _)| mark);
         let replica = Replica {
             epoch: saved.epoch,
@@ -90,7 +90,7 @@ impl Replica {
             volume,
             history,
             coverage: Mutex::new(coverage.clone()),
-            held: RwLock::new(held),
+            resident: RwLock::new(resident),
             writer: Mutex::new(Writer::new(coverage.mark, saved.openings << SPACE_BITS)),
             spaces: Spaces::new(saved.openings << SPACE_BITS, used.into_iter()),
             undos: Mutex::default(),
@@ -132,7 +132,7 @@ impl Replica {
         self.history.shed()
     }
 
-    /// Frees a little of the space of groups that are no longer held, and says whether there may be more.
+    /// Frees a little of the space of groups that are no longer resident, and says whether there may be more.
     pub fn sweep(&self) -> Result<bool, DiskError> {
         self.spaces.sweep(&*self.volume)
     }

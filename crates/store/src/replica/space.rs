@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use sv_log::Key;
+use sv_model::Key;
 use sv_ports::StoreError;
 
 use crate::disk::{DiskError, MAX_KEY_BYTES, Visit, Volume, Writes};

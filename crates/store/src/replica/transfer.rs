@@ -4,15 +4,15 @@ use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use sv_log::{Catalog, Group, Mark, Position};
+use sv_model::{Catalog, Group, Mark, Position};
 use sv_ports::{Shard, ShardSet, group_hash};
 
 use super::Replica;
-use super::held::Held;
+use super::resident::Resident;
 use crate::disk::DiskError;
 use crate::history::{Bookmark, Filed, Origin, Record, each_group};
 
-/// One call looks through at most this many blocks, or held groups, however few are wanted.
+/// One call looks through at most this many blocks, or resident groups, however few are wanted.
 const MAX_SCANNED: usize = 4096;
 
 /// What history a replica has, as it tells its peers.
@@ -97,10 +97,10 @@ impl Replica {
         if last { self.history.finish(Origin::Peer) } else { Ok(()) }
     }
 
-    /// Some of the groups that are held in the shards, the number to go on from, and whether there may be more.
-    pub fn list_held(&self, shards: ShardSet, from: u64) -> Result<(Vec<Group>, u64, bool), DiskError> {
+    /// Some of the groups that are resident in the shards, the number to go on from, and whether there may be more.
+    pub fn list_resident(&self, shards: ShardSet, from: u64) -> Result<(Vec<Group>, u64, bool), DiskError> {
         let (mut groups, mut scanned, mut next) = (Vec::new(), 0, from);
-        Held::scan(&*self.volume, from, |number, group, _, _| {
+        Resident::scan(&*self.volume, from, |number, group, _, _| {
             scanned += 1 + group.key.encoded().len() / 256;
             groups.extend(shards.contains(Shard::of(&group)).then_some(group));
             next = number + 1;
@@ -112,8 +112,8 @@ impl Replica {
     /// Whether to take more groups that nobody here has asked for. Eviction frees only a tenth, so a node
     /// does not take back what it has evicted.
     pub fn has_room(&self) -> bool {
-        let held = self.held.read();
-        held.bytes() < self.config.max_held_bytes / 5 * 4
-            && held.count() < self.config.max_held_groups / 5 * 4
+        let resident = self.resident.read();
+        resident.bytes() < self.config.max_resident_bytes / 5 * 4
+            && resident.count() < self.config.max_resident_groups / 5 * 4
     }
 }

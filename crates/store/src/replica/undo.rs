@@ -9,10 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sv_log::{Catalog, Group, Key, Position, Row};
+use sv_model::{Catalog, Group, Key, Position, Row};
 
-use super::held::stored_bytes;
 use super::read::Stretch;
+use super::resident::stored_bytes;
 use super::space::{self, Lease, row_key};
 use super::{Failure, Replica};
 use crate::disk::{DiskError, Writes};

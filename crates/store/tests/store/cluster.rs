@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use sv_log::{Batch, Epoch, Group, Position};
+use sv_model::{Batch, Epoch, Group, Position};
 use sv_ports::*;
 use sv_store::{Config, Disk, StoreNode};
 use tokio::sync::Notify;
@@ -32,7 +32,7 @@ struct Member {
     node: Option<Arc<StoreNode>>,
     /// Wakes those who are calling the node when it is killed.
     killed: Arc<Notify>,
-    /// The node hears nothing of the log while this is held.
+    /// The node hears nothing of the log while this is resident.
     ears: Arc<tokio::sync::Mutex<()>>,
 }
 
@@ -187,11 +187,11 @@ impl Cluster {
     pub fn request(&self, groups: &[Group], want: Want, limit_bytes: usize) -> Read {
         let epoch = self.database.state.lock().epoch;
         Read {
-            life: Default::default(),
+            incarnation: Default::default(),
             epoch,
             groups: groups.to_vec(),
             want,
-            heard: sv_log::Position(u64::MAX),
+            heard: sv_model::Position(u64::MAX),
             after: None,
             limit_bytes,
             priority: Priority::FirstSync,

@@ -11,7 +11,7 @@ use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use sv_log::*;
+use sv_model::*;
 use sv_ports::*;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -62,7 +62,7 @@ fn table(id: TableId) -> Arc<Table> {
         ty: Type { name: "text".into(), oid: 25, kind: TypeKind::Builtin, dimensions: 0, modifier: -1 },
         not_null: false,
         collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
-        generation: START,
+        schema_version: START,
         unavailable: None,
         indexed: true,
         distinct: None,
@@ -70,7 +70,7 @@ fn table(id: TableId) -> Arc<Table> {
     Arc::new(Table {
         id,
         name: TableName { schema: "public".into(), name: format!("t{}", id.0) },
-        generation: START,
+        schema_version: START,
         columns: (0..=PAYLOAD).map(column).collect(),
         primary_key: vec![0],
         deleted_shapes: BTreeMap::new(),
@@ -294,7 +294,7 @@ impl Database {
 
     pub fn truncate(&self, id: TableId) -> Position {
         self.commit(BTreeMap::new(), |catalog, rows, position| {
-            Arc::make_mut(catalog.tables.get_mut(&id).unwrap()).generation = position;
+            Arc::make_mut(catalog.tables.get_mut(&id).unwrap()).schema_version = position;
             catalog
                 .arrangements
                 .values_mut()
@@ -306,7 +306,7 @@ impl Database {
 
     pub fn rewrite_payloads(&self, id: TableId) -> Position {
         self.commit(BTreeMap::new(), |catalog, rows, position| {
-            Arc::make_mut(catalog.tables.get_mut(&id).unwrap()).columns[PAYLOAD as usize].generation =
+            Arc::make_mut(catalog.tables.get_mut(&id).unwrap()).columns[PAYLOAD as usize].schema_version =
                 position;
             let payload = format!("rewritten at {position}");
             for (_, row) in rows.iter_mut().filter(|((table, _), _)| *table == id) {

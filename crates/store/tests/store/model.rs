@@ -10,7 +10,7 @@ use futures::future::join_all;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
-use sv_log::{Group, Position, Row};
+use sv_model::{Group, Position, Row};
 use sv_ports::{Item, Priority, Shard, ShardSet, StoreError, Want};
 use sv_store::{Config, DirectoryDisk, Disk, MemoryDisk};
 use tokio::time::sleep;
@@ -176,7 +176,11 @@ impl Run {
         let state = self.cluster.database.state.lock();
         let mut expected = state.answer(groups, want);
         if let Want::Rows { at } | Want::Untouched { at } = want
-            && state.catalog().tables.values().any(|table| table.columns[PAYLOAD as usize].generation > at)
+            && state
+                .catalog()
+                .tables
+                .values()
+                .any(|table| table.columns[PAYLOAD as usize].schema_version > at)
         {
             // Nobody may rely on a column from before it was rewritten.
             for item in items.iter_mut().chain(&mut expected) {
@@ -234,7 +238,7 @@ async fn run(mode: Mode, seed: u64) -> (u64, u64) {
     let mut random = SmallRng::seed_from_u64(seed);
     let mut config = Config {
         chunk_bytes: *[30, 300, 1 << 20].choose(&mut random).unwrap(),
-        max_held_groups: *[14, 1000].choose(&mut random).unwrap(),
+        max_resident_groups: *[14, 1000].choose(&mut random).unwrap(),
         save_interval: Duration::from_millis(100),
         ..Config::default()
     };

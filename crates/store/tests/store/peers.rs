@@ -61,7 +61,7 @@ async fn a_copy_waits_for_its_peers_fill_but_not_for_a_dead_peer() {
     assert_eq!(cluster.source_reads(), 1);
 
     let hedge = cluster.request(&by_a(4..5), Want::Rows { at: cluster.database.head_now() }, 100);
-    let hedged = cluster.call(1, async |node| node.read_held(hedge).await).await.unwrap();
+    let hedged = cluster.call(1, async |node| node.read_resident(hedge).await).await.unwrap();
     assert!(matches!(hedged, Err(StoreError::Unavailable(_))) && cluster.source_reads() == 1);
     cluster.kill(0).await;
     assert_eq!(timeout(SECOND * 3 / 2, cluster.check_rows(1, &by_a(4..5))).await, Ok(Ok(10)));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
-use sv_log::{Position, Row};
+use sv_model::{Position, Row};
 use sv_ports::{CopyStatus, NodeId, Peers, Priority, Shard, ShardSet, StoreCopy, StoreError, Want};
 use sv_store::{Config, MemoryDisk, StoreNode};
 use tokio::time::{Instant, sleep, timeout};
@@ -40,7 +40,7 @@ async fn a_fill_outlives_its_requester() {
     cluster.database.state.lock().fill_delay = SECOND;
     assert!(timeout(SECOND / 2, cluster.check_rows(0, &by_a(0..1))).await.is_err());
     sleep(SECOND).await;
-    assert_eq!((cluster.status(0).held_groups, cluster.source_reads()), (1, 1));
+    assert_eq!((cluster.status(0).resident_groups, cluster.source_reads()), (1, 1));
 }
 
 #[tokio::test(start_paused = true)]
@@ -95,13 +95,13 @@ async fn a_primary_key_too_long_for_the_disk_is_refused_not_skipped() {
 
 #[tokio::test(start_paused = true)]
 async fn cold_groups_are_evicted_and_hot_ones_stay() {
-    let (cluster, _) = alone(Config { max_held_bytes: 15_000, ..Config::default() }).await;
+    let (cluster, _) = alone(Config { max_resident_bytes: 15_000, ..Config::default() }).await;
     for a in 0..9 {
         cluster.database.put(a * 100..a * 100 + 100, a);
         assert_eq!(cluster.check_rows(0, &by_a(a..a + 1)).await, Ok(100));
         assert_eq!(cluster.check_rows(0, &by_a(0..1)).await, Ok(100));
         sleep(SECOND * 2).await;
-        assert!(cluster.status(0).held_bytes <= 15_000);
+        assert!(cluster.status(0).resident_bytes <= 15_000);
     }
     assert_eq!(cluster.source_reads(), 9);
     assert!(matches!(cluster.check_rows(0, &by_a(1..7)).await, Err(StoreError::Refused(_))));
@@ -193,7 +193,7 @@ async fn a_log_that_repeats_its_tail_costs_nothing_but_a_new_epoch_costs_all() {
     cluster.settle(0).await;
     assert!(matches!(cluster.read(&[0], old).await, Err(StoreError::Unavailable(_))));
     assert_eq!(cluster.check_changes(0, &by_a(1..2), START).await, Err(StoreError::TooOld));
-    assert_eq!(cluster.status(0).held_groups, 0);
+    assert_eq!(cluster.status(0).resident_groups, 0);
 }
 
 #[tokio::test(start_paused = true)]

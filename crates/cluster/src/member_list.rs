@@ -1,0 +1,73 @@
+//! The list of store nodes, saved beside the log.
+//!
+//! Announcements only tell of nodes that are up. A node that has just started reads the member list to learn of
+//! the others, so that it neither takes their shards nor gives up on their history.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use sv_ports::{LogError, Register, ShardSet};
+use tokio::time::sleep;
+
+use crate::Roster;
+use crate::wire::{Announcement, Holdings, Secret};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+const LOOK_AGAIN: Duration = Duration::from_millis(50);
+
+pub(crate) struct MemberList<'a> {
+    pub register: &'a dyn Register,
+    pub secret: &'a Secret,
+    pub roster: &'a Roster,
+}
+
+/// How a store node is listed. Until it is heard, it may have any shard.
+pub(crate) fn entry(node: &Announcement) -> Announcement {
+    let shards = Some(Holdings { kept: ShardSet::ALL, ..Holdings::default() });
+    Announcement { leading: None, shards, leaving: false, ..node.clone() }
+}
+
+impl MemberList<'_> {
+    /// Returns once every listed node has been heard, or has gone. From then on announcements are enough.
+    pub async fn learn(&self) {
+        while self.read().await.is_err() || !self.roster.has_met_everyone() {
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Never returns. A node adds others only when it has to add itself, as after the loss of the list.
+    /// Otherwise two that gave up on a third a moment apart would keep listing it again for each other.
+    pub async fn keep(&self, own: Announcement) {
+        loop {
+            let soon = matches!(self.correct(&own).await, Ok(true) | Err(LogError::Superseded(_)));
+            sleep(if soon { LOOK_AGAIN } else { LOOK_EVERY }).await;
+        }
+    }
+
+    /// Says whether there was anything to change.
+    async fn correct(&self, own: &Announcement) -> Result<bool, LogError> {
+        let (revision, listed) = self.read().await?;
+        let stays = |node: &&Announcement| node.id != own.id && self.roster.member(node.id).is_some();
+        let others = if listed.iter().any(|node| node.id == own.id) {
+            listed.clone()
+        } else {
+            self.roster.stores().iter().map(|store| entry(store)).collect()
+        };
+        let mut next: Vec<_> = others.iter().filter(stays).chain([own]).cloned().collect();
+        next.sort_by_key(|node| node.id);
+        if next == listed {
+            return Ok(false);
+        }
+        let sealed: Vec<_> = next.iter().map(|node| self.secret.seal(node)).collect();
+        let value = postcard::to_stdvec(&sealed).expect("plain data encodes");
+        self.register.swap(revision, value.into()).await.map(|()| true)
+    }
+
+    async fn read(&self) -> Result<(u64, Vec<Announcement>), LogError> {
+        let (revision, value) = self.register.read().await?;
+        let sealed: Vec<Bytes> = postcard::from_bytes(&value).unwrap_or_default();
+        let listed: Vec<_> = sealed.iter().filter_map(|node| self.secret.open(node).ok()).collect();
+        self.roster.expect(&listed);
+        Ok((revision, listed))
+    }
+}

@@ -1,0 +1,83 @@
+//! A map that may grow to millions of keys under the node's lock. One table of that size would stop every
+//! subscriber for a second each time that it doubled, so a large one is split, and grows a part at a time.
+
+use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
+
+use foldhash::fast::FixedState;
+use smallvec::{SmallVec, smallvec};
+use sv_model::Key;
+
+use crate::Map;
+
+const SPLIT_AT: usize = 100_000;
+const PARTS: usize = 256;
+
+pub(crate) struct KeyMap<V>(SmallVec<[Map<Key, V>; 1]>);
+
+pub(crate) type Entries<V> = std::iter::Flatten<smallvec::IntoIter<[Map<Key, V>; 1]>>;
+
+impl<V> Default for KeyMap<V> {
+    fn default() -> KeyMap<V> {
+        KeyMap(smallvec![Map::default()])
+    }
+}
+
+impl<V> KeyMap<V> {
+    fn part(&self, key: &[u8]) -> usize {
+        // With the parts' own seed, all the keys of one would want the same few places in it.
+        if self.0.len() == 1 { 0 } else { FixedState::with_seed(1).hash_one(key) as usize % PARTS }
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<&V> {
+        self.0[self.part(key)].get(key)
+    }
+
+    pub fn get_mut(&mut self, key: &Key) -> Option<&mut V> {
+        let part = self.part(key.encoded());
+        self.0[part].get_mut(key)
+    }
+
+    pub fn entry(&mut self, key: Key) -> Entry<'_, Key, V> {
+        if self.0.len() == 1 && self.0[0].len() >= SPLIT_AT {
+            let whole = std::mem::take(&mut self.0[0]);
+            self.0.resize_with(PARTS, Map::default);
+            whole.into_iter().for_each(|(key, value)| _ = self.entry(key).or_insert(value));
+        }
+        let part = self.part(key.encoded());
+        self.0[part].entry(key)
+    }
+
+    pub fn remove(&mut self, key: &Key) {
+        let part = self.part(key.encoded());
+        self.0[part].remove(key);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(Map::is_empty)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&Key, &V)> {
+        self.0.iter().flatten()
+    }
+
+    pub fn into_entries(self) -> Entries<V> {
+        self.0.into_iter().flatten()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_split_loses_nothing() {
+        let key = |number: usize| Key::from_encoded(&number.to_le_bytes());
+        let (mut map, numbers) = (KeyMap::default(), 0..SPLIT_AT + 10);
+        numbers.clone().for_each(|number| _ = map.entry(key(number)).or_insert(number));
+        assert_eq!((map.0.len(), map.iter().count()), (PARTS, numbers.len()));
+        assert!(numbers.clone().all(|number| map.get(key(number).encoded()) == Some(&number)));
+        numbers.for_each(|number| map.remove(&key(number)));
+        assert!(map.is_empty());
+    }
+}

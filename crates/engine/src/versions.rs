@@ -1,0 +1,96 @@
+//! How many rows support a value, at every retained position.
+//!
+//! The count is kept as it is *now*, with what it was before each change. So loading, following the log
+//! and extending backwards commute, and a view can do all three at once.
+
+use std::collections::VecDeque;
+
+use sv_model::Position;
+
+#[derive(Default)]
+pub(crate) struct Versions {
+    /// It can be negative while the view is loading.
+    now: i32,
+    /// Each change, oldest first, and the count before it. Boxed, since most values have none.
+    #[expect(clippy::box_collection)]
+    changes: Option<Box<VecDeque<(Position, i32)>>>,
+}
+
+impl Versions {
+    pub fn present_at(&self, position: Position) -> bool {
+        self.first_change_after(position).unwrap_or(self.now) > 0
+    }
+
+    /// True if it is present at `position` or later, and perhaps if it was only touched later.
+    pub fn present_since(&self, position: Position) -> bool {
+        self.now > 0 || self.first_change_after(position).is_some()
+    }
+
+    fn first_change_after(&self, position: Position) -> Option<i32> {
+        let changes = self.changes.as_ref()?;
+        changes.get(changes.partition_point(|(at, _)| *at <= position)).map(|(_, before)| *before)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.now == 0 && self.changes.is_none()
+    }
+
+    /// Counts a row that was there before every recorded change.
+    pub fn load(&mut self) {
+        self.now += 1;
+        self.changes.iter_mut().flat_map(|changes| changes.iter_mut()).for_each(|(_, before)| *before += 1);
+    }
+
+    /// Records a change no older than any other.
+    pub fn append(&mut self, position: Position, delta: i32) {
+        let changes = self.changes.get_or_insert_default();
+        if changes.back().is_none_or(|(last, _)| *last < position) {
+            changes.push_back((position, self.now));
+        }
+        self.now += delta;
+    }
+
+    /// Records a change no newer than any other, whose effect is already counted.
+    pub fn prepend(&mut self, position: Position, delta: i32) {
+        let changes = self.changes.get_or_insert_default();
+        match changes.front_mut() {
+            Some((first, before)) if *first == position => *before -= delta,
+            Some(&mut (_, after)) => changes.push_front((position, after - delta)),
+            None => changes.push_front((position, self.now - delta)),
+        }
+    }
+
+    /// Forgets what it was before `position`.
+    pub fn trim(&mut self, position: Position) {
+        if let Some(changes) = &mut self.changes {
+            changes.drain(..changes.partition_point(|(at, _)| *at <= position));
+        }
+        self.changes.take_if(|changes| changes.is_empty());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two rows support a value at 30. One came at 10 and one at 20, and they go at 40 and 50.
+    #[test]
+    fn loading_following_and_extending_commute() {
+        let steps: [&dyn Fn(&mut Versions); 3] = [
+            &|versions| (0..2).for_each(|_| versions.load()),
+            &|versions| [40, 50].into_iter().for_each(|at| versions.append(Position(at), -1)),
+            &|versions| [20, 10].into_iter().for_each(|at| versions.prepend(Position(at), 1)),
+        ];
+        for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+            let mut versions = Versions::default();
+            order.into_iter().for_each(|step| steps[step](&mut versions));
+            for at in 0..60 {
+                assert_eq!(versions.present_at(Position(at)), (10..50).contains(&at), "{order:?} at {at}");
+            }
+            versions.trim(Position(49));
+            assert!(versions.present_at(Position(49)));
+            versions.trim(Position(50));
+            assert!(versions.is_empty());
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! Saves the backlog, one record at a time, each by compare-and-swap on the one before.
+//!
+//! So the saved chain is unbroken whoever writes to it, a timeout needs no special care, and a slow disk
+//! makes records larger instead of making the log fall behind.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use metrics::{counter, gauge, histogram};
+use parking_lot::Mutex;
+use serde::Serialize;
+use sv_model::{Catalog, Epoch, Mark, Position};
+use sv_ports::{LogError, watch};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::backlog::Backlog;
+use crate::chain::Shared;
+use crate::format::{Payload, Pointer, Record, Summary, piece_bytes, seal, split};
+use crate::{Freshness, Records, replay};
+
+const RETRY: Duration = Duration::from_millis(100);
+/// An idle writer looks this often whether the saved log is still there.
+const IDLE_CHECK: Duration = Duration::from_secs(1);
+/// A server that has just been elected can answer from the past for a moment.
+const LOSS_SIGHTINGS: u32 = 3;
+
+/// The last record.
+pub struct End {
+    pub sequence: u64,
+    pub summary: Summary,
+}
+
+impl End {
+    /// Appends a payload, after which the log is as `summary` says.
+    pub async fn append(
+        &mut self,
+        records: &dyn Records,
+        payload: Payload,
+        content: &(impl Serialize + Sync),
+        summary: Summary,
+    ) -> Result<Pointer, LogError> {
+        let mut pointer = Pointer { start: self.sequence + 1, checksum: 0 };
+        for part in split(content, records.max_record_bytes()) {
+            pointer.checksum = part.checksum;
+            let summary = if part.last { summary.clone() } else { self.summary.clone() };
+            let record = Record { summary, payload, start: pointer.start, part };
+            self.sequence = records.append(self.sequence, seal(&record)).await?;
+            self.summary = record.summary;
+        }
+        Ok(pointer)
+    }
+}
+
+/// The copy of the catalog that records point to. It is written again before it can be trimmed away.
+struct SavedCatalog {
+    catalog: Arc<Catalog>,
+    pointer: Pointer,
+    at: Instant,
+    bytes_since: u64,
+}
+
+pub struct Appender {
+    shared: Arc<Shared>,
+    epoch: Epoch,
+    /// The furthest that the saved log has been seen to reach.
+    saved: Mark,
+    end: Option<End>,
+    catalog: Option<SavedCatalog>,
+    next_append: Instant,
+    /// When the log passed some sequences, oldest first.
+    milestones: VecDeque<(Instant, u64)>,
+}
+
+enum Step {
+    Appended,
+    Early,
+    Idle,
+    Lost(&'static str),
+}
+
+impl Appender {
+    pub fn new(shared: Arc<Shared>, epoch: Epoch, saved: Mark) -> Appender {
+        Appender {
+            shared,
+            epoch,
+            saved,
+            end: None,
+            catalog: None,
+            next_append: Instant::now(),
+            milestones: VecDeque::new(),
+        }
+    }
+
+    pub async fn run(
+        mut self,
+        backlog: &Mutex<Backlog>,
+        published: &Notify,
+        released: watch::Sender<Result<Position, LogError>>,
+    ) {
+        let (mut sightings, mut failures) = (0, 0u32);
+        loop {
+            match self.step(backlog, &released).await {
+                Ok(Step::Appended) => (sightings, failures) = (0, 0),
+                Ok(Step::Early) => sleep_until(self.next_append).await,
+                Ok(Step::Idle) => {
+                    (sightings, failures) = (0, 0);
+                    if timeout(IDLE_CHECK, published.notified()).await.is_err() {
+                        self.end = None;
+                    }
+                }
+                Ok(Step::Lost(why)) if sightings + 1 == LOSS_SIGHTINGS => {
+                    released.send_modify(|released| *released = Err(LogError::Superseded(why.into())));
+                    return;
+                }
+                Ok(Step::Lost(_)) => {
+                    sightings += 1;
+                    sleep(RETRY).await;
+                }
+                Err(error) => {
+                    counter!("sharedview_log_append_failures_total").increment(1);
+                    if failures.is_multiple_of(32) {
+                        tracing::warn!(%error, "cannot save the log yet, so the slot is not acknowledged");
+                    }
+                    failures += 1;
+                    sleep(RETRY).await;
+                }
+            }
+        }
+    }
+
+    /// Any failure forgets where the log ends, so that the next step looks again.
+    async fn step(
+        &mut self,
+        backlog: &Mutex<Backlog>,
+        released: &watch::Sender<Result<Position, LogError>>,
+    ) -> Result<Step, LogError> {
+        if self.shared.heard.borrow().forked == Some(self.epoch) {
+            return Ok(Step::Lost("a reader was given another history by an earlier leader"));
+        }
+        let records = self.shared.records.clone();
+        let mut end = match self.end.take() {
+            Some(end) => end,
+            None => match replay::end(&*records, Freshness::Latest).await? {
+                (sequence, Some(summary)) if summary.tip.epoch == self.epoch => End { sequence, summary },
+                (_, Some(_)) => return Ok(Step::Lost("another epoch has begun")),
+                (_, None) => return Ok(Step::Lost("the saved log has been emptied or damaged")),
+            },
+        };
+        let (tip, limit_bytes) = (end.summary.tip, piece_bytes(records.max_record_bytes()));
+        self.saved = self.saved.max(tip.to);
+        let group = {
+            let mut backlog = backlog.lock();
+            backlog.settle(tip.to);
+            gauge!("sharedview_log_unsaved_bytes").set(backlog.unsaved_bytes() as f64);
+            backlog.after(tip.to, limit_bytes)
+        };
+        if group.as_ref().map_or(self.saved, |(links, _)| links[0].from) > tip.to {
+            return Ok(Step::Lost("the saved log has lost its end"));
+        }
+        released.send_modify(|released| *released = Ok(tip.releases()));
+        let Some((links, catalog)) = group else {
+            self.end = Some(end);
+            return Ok(Step::Idle);
+        };
+
+        if Instant::now() < self.next_append && backlog.lock().unsaved_bytes() < limit_bytes {
+            self.end = Some(end);
+            return Ok(Step::Early);
+        }
+
+        let started = Instant::now();
+        self.next_append = started + self.shared.config.save_interval;
+        let bytes = links.iter().map(|link| link.bytes() as u64).sum();
+        let catalog = Some(self.save_catalog(&mut end, catalog, bytes).await?);
+        let tip = links.iter().fold(tip, |tip, link| tip.merge(link.tip));
+        let summary = Summary { tip, source: end.summary.source.clone(), catalog };
+        end.append(&*records, Payload::Links, &links, summary).await?;
+        histogram!("sharedview_log_append_seconds").record(started.elapsed());
+        self.end = Some(end);
+        self.trim().await;
+        Ok(Step::Appended)
+    }
+
+    async fn save_catalog(
+        &mut self,
+        end: &mut End,
+        catalog: Arc<Catalog>,
+        coming_bytes: u64,
+    ) -> Result<Pointer, LogError> {
+        let config = &self.shared.config;
+        if let Some(saved) = &mut self.catalog {
+            saved.bytes_since += coming_bytes;
+            let current = Arc::ptr_eq(&saved.catalog, &catalog) && end.summary.catalog == Some(saved.pointer);
+            if current
+                && saved.at.elapsed() < config.max_age / 16
+                && saved.bytes_since < config.max_bytes / 16
+            {
+                return Ok(saved.pointer);
+            }
+        }
+        let unchanged = end.summary.clone();
+        let pointer = end.append(&*self.shared.records, Payload::Catalog, &catalog, unchanged).await?;
+        self.catalog = Some(SavedCatalog { catalog, pointer, at: Instant::now(), bytes_since: coming_bytes });
+        if self.milestones.back().is_none_or(|(at, _)| at.elapsed() >= config.max_age / 16) {
+            self.milestones.push_back((Instant::now(), pointer.start));
+        }
+        Ok(pointer)
+    }
+
+    /// The writer trims by age, not the storage, so that the log's end survives a stop of any length.
+    async fn trim(&mut self) {
+        let Some(&(at, sequence)) = self.milestones.front() else { return };
+        if at.elapsed() > self.shared.config.max_age {
+            self.milestones.pop_front();
+            let sequence = self.catalog.as_ref().map_or(0, |saved| sequence.min(saved.pointer.start));
+            if let Err(error) = self.shared.records.trim(sequence).await {
+                tracing::warn!(%error, "cannot trim the log");
+            }
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! One process's handle on the log.
+
+use std::io;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryFutureExt};
+use sv_model::{Batch, Checkpoint, DecodeError, Epoch, Mark};
+use sv_ports::{
+    Anchor, Log, LogError, LogEvent, LogWriter, Place, Publisher, Saved, SharedReading, Tail, watch,
+};
+use tokio::task::JoinSet;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::appender::End;
+use crate::bookmark::Bookmark;
+use crate::disk::DiskRecords;
+use crate::follower::Follower;
+use crate::format::{Assembler, Broadcast, Link, Payload, Summary, Tip, seal, unseal};
+use crate::heard::{Arrival, Heard};
+use crate::publisher::ChainPublisher;
+use crate::{Freshness, Network, Records, replay};
+
+/// Each reading fetches a whole record, and every client of a dead node may ask for one at once.
+const EPOCH_READING_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How much is kept for replay. A reader that misses more starts afresh.
+    pub max_age: Duration,
+    pub max_bytes: u64,
+    /// The least time between appends, unless they are full. No reader waits for one.
+    pub save_interval: Duration,
+    /// Tells this process from all others, and makes the random part of its epochs.
+    pub seed: u64,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            max_age: Duration::from_secs(3600),
+            max_bytes: 2 << 30,
+            save_interval: Duration::from_millis(50),
+            seed: rand::random(),
+        }
+    }
+}
+
+pub struct Shared {
+    pub config: Config,
+    pub records: Arc<dyn Records>,
+    pub network: Option<Arc<dyn Network>>,
+    pub heard: watch::Sender<Heard>,
+    /// Only an ingester has one.
+    pub bookmark: Arc<OnceLock<Bookmark>>,
+    pulses: Arc<AtomicU64>,
+    current_epoch: SharedReading<Result<Option<Epoch>, LogError>>,
+    _listener: JoinSet<()>,
+}
+
+impl Shared {
+    fn new(records: Arc<dyn Records>, network: Option<Arc<dyn Network>>, config: Config) -> Shared {
+        let (heard, pulses) = (watch::Sender::new(Heard::default()), Arc::<AtomicU64>::default());
+        let (bookmark, mut listener) = (Arc::<OnceLock<Bookmark>>::default(), JoinSet::new());
+        if let Some(network) = &network {
+            listener.spawn(listen(
+                network.listen(),
+                config.seed,
+                heard.clone(),
+                pulses.clone(),
+                bookmark.clone(),
+            ));
+        }
+        let current_epoch = SharedReading::new(EPOCH_READING_INTERVAL);
+        Shared { config, records, network, heard, bookmark, pulses, current_epoch, _listener: listener }
+    }
+
+    pub fn id(&self) -> u64 {
+        self.config.seed
+    }
+
+    pub fn report_fork(&self, epoch: Epoch) {
+        self.heard.send_modify(|heard| heard.forked = Some(epoch));
+        if let Some(network) = &self.network {
+            network.broadcast(seal(&Broadcast::Forked(epoch)));
+        }
+    }
+}
+
+/// Both ends of the log. However many follow it, it listens once and decodes once.
+pub struct Chain(Arc<Shared>);
+
+impl Chain {
+    /// Without a network, only this process hears what it publishes.
+    pub fn new(records: Arc<dyn Records>, network: Option<Arc<dyn Network>>, config: Config) -> Arc<Chain> {
+        Arc::new(Chain(Arc::new(Shared::new(records, network, config))))
+    }
+
+    /// The log of a process that is alone, kept in a directory of its own.
+    pub fn on_disk(directory: impl AsRef<Path>, config: Config) -> io::Result<Arc<Chain>> {
+        let records = DiskRecords::open(directory.as_ref(), config.max_bytes)?;
+        // After a power cut nobody remembers what was broadcast and not saved, so keep that as short as can be.
+        let chain = Chain::new(Arc::new(records), None, Config { save_interval: Duration::ZERO, ..config });
+        chain.keep_bookmark(directory.as_ref())?;
+        Ok(chain)
+    }
+
+    /// Lets an ingester remember, when it is restarted, what it had heard.
+    pub fn keep_bookmark(&self, directory: &Path) -> io::Result<()> {
+        let (bookmark, found) = Bookmark::open(directory)?;
+        if let Some((tip, is_memory)) = found {
+            self.0.heard.send_modify(|heard| {
+                heard.note(tip);
+                heard.remembered = is_memory.then_some(tip.epoch);
+            });
+        }
+        self.0.bookmark.get_or_init(|| bookmark);
+        Ok(())
+    }
+}
+
+async fn listen(
+    mut messages: BoxStream<'static, Bytes>,
+    own_id: u64,
+    heard: watch::Sender<Heard>,
+    pulses: Arc<AtomicU64>,
+    bookmark: Arc<OnceLock<Bookmark>>,
+) {
+    let mut assembler = Assembler::default();
+    let mut unreadable = 0u64;
+    while let Some(message) = messages.next().await {
+        match unseal(&message) {
+            Ok(Broadcast::Pulse { sender } | Broadcast::Links { sender, .. }) if sender == own_id => {}
+            Ok(Broadcast::Pulse { .. }) => _ = pulses.fetch_add(1, Ordering::Relaxed),
+            Ok(Broadcast::Forked(epoch)) => heard.send_modify(|heard| heard.forked = Some(epoch)),
+            Ok(Broadcast::Links { tip, part, .. }) => {
+                let links: Vec<Link> = assembler.push(&part).unwrap_or_default();
+                heard.send_modify(|heard| {
+                    heard.note(tip);
+                    links.into_iter().for_each(|link| heard.push(Arrival::new(link, None)));
+                });
+                if let Some(bookmark) = bookmark.get() {
+                    let furthest = heard.borrow().tip(tip.epoch);
+                    bookmark.write(furthest.unwrap_or(tip));
+                }
+            }
+            Ok(Broadcast::Repair(part)) => {
+                let links: Vec<Link> = Assembler::default().push(&part).unwrap_or_default();
+                heard.send_modify(|heard| heard.repairs.add(&links));
+            }
+            Err(error) => {
+                // A leader that speaks a newer format is still a leader, and must not be evicted.
+                pulses.fetch_add(matches!(error, DecodeError::Version(_)).into(), Ordering::Relaxed);
+                if unreadable.is_multiple_of(1024) {
+                    tracing::error!(%error, "cannot read a broadcast");
+                }
+                unreadable += 1;
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl Log for Chain {
+    fn follow(&self, from: Option<Place>) -> BoxStream<'static, LogEvent> {
+        let next = |mut follower: Follower| async move { Some((follower.next().await, follower)) };
+        stream::unfold(Follower::new(self.0.clone(), from), next).boxed()
+    }
+
+    fn before(&self, place: Place) -> BoxStream<'static, Result<Batch, LogError>> {
+        replay::before(self.0.records.clone(), place).try_flatten_stream().boxed()
+    }
+
+    async fn current_epoch(&self) -> Result<Option<Epoch>, LogError> {
+        let read = async {
+            let (_, summary) = replay::end(&*self.0.records, Freshness::Latest).await?;
+            Ok(summary.map(|summary| summary.tip.epoch))
+        };
+        self.0.current_epoch.get(read).await
+    }
+}
+
+#[async_trait]
+impl LogWriter for Chain {
+    async fn tail(&self) -> Result<Tail, LogError> {
+        let (revision, summary) = replay::end(&*self.0.records, Freshness::Latest).await?;
+        let summary = summary.filter(|summary| self.0.heard.borrow().forked != Some(summary.tip.epoch));
+        let Some(summary) = summary else { return Ok(Tail { revision, saved: None }) };
+        let checkpoint = replay::checkpoint(&*self.0.records, &summary).await?;
+        let (Summary { tip, source, .. }, heard) = (summary, self.0.heard.borrow());
+        let Tip { epoch, anchor, to } = heard.tip(tip.epoch).map_or(tip, |heard| heard.merge(tip));
+        let (broadcast, was_heard) = (to.frontier(), heard.has_heard(epoch));
+        let saved = checkpoint.map(|checkpoint| Saved { checkpoint, source, anchor, broadcast, was_heard });
+        Ok(Tail { revision, saved })
+    }
+
+    async fn begin_epoch(&self, revision: u64, source: String, anchor: Anchor) -> Result<Saved, LogError> {
+        let (_, previous) = replay::end(&*self.0.records, Freshness::Latest).await?;
+        let saved_number = previous.map_or(0, |summary| summary.tip.epoch.number);
+        let number = saved_number.max(self.0.heard.borrow().highest_epoch_number()).wrapping_add(1);
+        let epoch = Epoch { number, nonce: xxh3_64_with_seed(&seal(&(number, anchor)), self.0.config.seed) };
+        let tip = Tip { epoch, to: Mark::whole(anchor.position), anchor };
+        let summary = Summary { tip, source: source.clone(), catalog: None };
+        let mut end = End { sequence: revision, summary: summary.clone() };
+        end.append(&*self.0.records, Payload::Links, &Vec::<Link>::new(), summary).await?;
+        let checkpoint = Checkpoint { epoch, position: anchor.position, catalog: Arc::default() };
+        Ok(Saved { checkpoint, source, anchor, broadcast: anchor.position, was_heard: true })
+    }
+
+    fn resume(&self, saved: &Saved) -> Box<dyn Publisher> {
+        Box::new(ChainPublisher::start(self.0.clone(), saved))
+    }
+
+    fn pulse(&self) {
+        if let Some(network) = &self.0.network {
+            network.broadcast(seal(&Broadcast::Pulse { sender: self.0.id() }));
+        }
+    }
+
+    fn pulses_heard(&self) -> u64 {
+        self.0.pulses.load(Ordering::Relaxed)
+    }
+}

@@ -1,0 +1,347 @@
+//! One reader's unbroken stream, made from broadcasts where it can be and repaired where it cannot.
+
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use metrics::counter;
+use sv_model::{Batch, Checkpoint, Epoch, Lineage, Mark};
+use sv_ports::{Anchor, LogError, LogEvent, Place, watch};
+use tokio::time::{sleep, timeout};
+
+use crate::chain::Shared;
+use crate::format::{Answer, Assembler, Link, Question, seal, unseal};
+use crate::heard::{Arrival, Heard, News};
+use crate::repairer::ROUND;
+use crate::repairs::Repairs;
+use crate::replay::{self, Replay, Stretch};
+use crate::{Freshness, Network};
+
+/// After this much silence, look whether the saved log has moved on.
+const SILENCE: Duration = Duration::from_secs(1);
+/// The pause after a batch that cannot be used.
+const STUCK: Duration = Duration::from_millis(500);
+const RETRY: Duration = Duration::from_millis(50);
+/// The leader is asked this long before the saved log, since a paused one never answers.
+const HEAD_START: Duration = Duration::from_millis(300);
+const LEADER_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Why a follower turns from the broadcasts to the slower ways of reading.
+#[derive(Clone, Copy, PartialEq)]
+enum Doubt {
+    /// It has not asked yet, or has met another epoch.
+    Epoch,
+    Gap,
+    Silence,
+}
+
+enum Found {
+    Arrival(Arc<Arrival>),
+    /// From the leader.
+    Links(Vec<Link>),
+    Replayed(Stretch),
+    Start(Checkpoint),
+    Nothing,
+}
+
+pub struct Follower {
+    shared: Arc<Shared>,
+    heard: watch::Receiver<Heard>,
+    seen: u64,
+    /// Tells [`Heard`] what to keep.
+    reported: Arc<AtomicU64>,
+    place: Option<(Epoch, Mark)>,
+    lineage: Arc<Lineage>,
+    /// The last transaction at or before the place, once it is known.
+    last: Option<Anchor>,
+    repaired: VecDeque<Link>,
+    /// Where the replay in progress goes on.
+    replaying: Option<u64>,
+    doubts_epoch: bool,
+    /// Repairs in a row that came to nothing.
+    failures: u32,
+}
+
+impl Follower {
+    pub fn new(shared: Arc<Shared>, from: Option<Place>) -> Follower {
+        let reported = Arc::new(AtomicU64::new(u64::MAX));
+        // A single process replays from its own disk, which is cheaper than keeping a huge transaction in memory.
+        if shared.network.is_some() {
+            shared.heard.send_modify(|heard| heard.add_reader(&reported));
+        }
+        let heard = shared.heard.subscribe();
+        let repaired = VecDeque::new();
+        let (place, lineage) = from.map(|(epoch, mark, lineage)| ((epoch, mark), lineage)).unzip();
+        Follower {
+            shared,
+            heard,
+            seen: 0,
+            reported,
+            place,
+            lineage: lineage.unwrap_or_default(),
+            last: None,
+            repaired,
+            replaying: None,
+            doubts_epoch: true,
+            failures: 0,
+        }
+    }
+
+    pub async fn next(&mut self) -> LogEvent {
+        loop {
+            let found = match self.repaired.pop_front() {
+                Some(link) => Found::Arrival(Arrival::new(link, None)),
+                None => self.find().await,
+            };
+            match found {
+                Found::Arrival(arrival) => match self.advance(&arrival) {
+                    Ok(Some(batch)) => return LogEvent::Batch(batch),
+                    Ok(None) => {}
+                    Err(reason) => {
+                        tracing::error!(reason, "cannot follow the log");
+                        self.repaired.clear();
+                        self.shared.heard.send_modify(|heard| heard.repairs = Repairs::default());
+                        sleep(STUCK).await;
+                    }
+                },
+                Found::Start(checkpoint) => return self.start(checkpoint),
+                Found::Links(links) => {
+                    counter!("sharedview_log_repairs_total", "from" => "leader").increment(1);
+                    self.repaired = links.into();
+                }
+                Found::Replayed(stretch) => {
+                    counter!("sharedview_log_repairs_total", "from" => "replay").increment(1);
+                    (self.repaired, self.replaying) = (stretch.links.into(), Some(stretch.resume));
+                }
+                Found::Nothing => {}
+            }
+        }
+    }
+
+    fn start(&mut self, checkpoint: Checkpoint) -> LogEvent {
+        if self.place.is_some_and(|(epoch, _)| epoch == checkpoint.epoch) {
+            tracing::warn!(position = %checkpoint.position, "missed more than the log keeps: starting afresh");
+        }
+        counter!("sharedview_log_starts_total").increment(1);
+        self.place = Some((checkpoint.epoch, Mark::whole(checkpoint.position)));
+        (self.seen, self.failures, self.last) = (0, 0, None);
+        self.lineage = checkpoint.catalog.lineage.clone();
+        LogEvent::Start(checkpoint)
+    }
+
+    /// Drops overlap. These are the checks that every batch passes, however it came.
+    fn advance(&mut self, arrival: &Arrival) -> Result<Option<Arc<Batch>>, String> {
+        let link = &arrival.link;
+        let fits = |(epoch, mark): &(Epoch, Mark)| {
+            link.tip.epoch == *epoch && (link.from == *mark || link.continues(*mark))
+        };
+        let Some((epoch, mark)) = self.place.filter(fits) else { return Ok(None) };
+        let batch = arrival.batch().as_ref().map_err(|error| error.to_string())?;
+        // A leader proves the source against all that it knows was broadcast. This reader may have heard
+        // more from the last one, which a restored source no longer has.
+        let behind = batch.transactions.iter().take_while(|it| it.position <= mark.position).last();
+        let previous = behind.map(Anchor::of).or(link.previous);
+        let agrees = self.last.zip(previous).is_none_or(|(last, previous)| last == previous);
+        let Some(lineage) = self.lineage_after(mark, link, batch).filter(|_| agrees) else {
+            self.report_fork();
+            return Err("the source's history has changed, so the epoch must end".into());
+        };
+        self.lineage = lineage;
+        self.last = batch.transactions.last().map(Anchor::of).or(previous).or(self.last);
+        (self.place, self.failures) = (Some((epoch, batch.to)), 0);
+        Ok(Some(if batch.from == mark { batch.clone() } else { Arc::new(batch.after(mark)) }))
+    }
+
+    /// `None` if the link and this reader are on two branches. It needs no memory of the last transaction,
+    /// which a reader lacks when it starts from its disk.
+    fn lineage_after(&self, mark: Mark, link: &Link, batch: &Batch) -> Option<Arc<Lineage>> {
+        if self.lineage.includes(link.incarnation, link.tip.to.position) {
+            return Some(self.lineage.clone());
+        }
+        let catalog = batch.transactions.iter().rev().find_map(|it| it.catalog.as_ref())?;
+        catalog.lineage.includes(self.lineage.current(), mark.position).then(|| catalog.lineage.clone())
+    }
+
+    fn report_fork(&mut self) {
+        self.place.into_iter().for_each(|(epoch, _)| self.shared.report_fork(epoch));
+        self.doubts_epoch = true;
+    }
+
+    /// While this epoch is being broadcast there is no need to ask about it. A newer one will be heard again.
+    fn weigh(&mut self, news: &News) {
+        match news {
+            News::Next(_) => self.doubts_epoch = false,
+            News::Stranger => self.doubts_epoch = true,
+            News::Fork => self.report_fork(),
+            News::Gap | News::Nothing => {}
+        }
+    }
+
+    /// The next broadcast that fits, or else whatever a repair finds.
+    async fn find(&mut self) -> Found {
+        let news = self.heard.borrow_and_update().news(&mut self.seen, self.place, &self.lineage);
+        self.reported.store(self.seen, Ordering::Relaxed);
+        self.weigh(&news);
+        let doubt = match news {
+            News::Next(arrival) => {
+                self.replaying = None;
+                return Found::Arrival(arrival);
+            }
+            News::Gap => Doubt::Gap,
+            _ if self.doubts_epoch => Doubt::Epoch,
+            _ => Doubt::Silence,
+        };
+        let attempt = Attempt {
+            shared: &self.shared,
+            place: self.place,
+            replaying: self.replaying.take(),
+            failures: self.failures,
+        };
+        let repeated = |heard: &Heard| heard.repairs.after(self.place?);
+        // The saved log may be slow to answer, and must not hold up a broadcast that fits.
+        let repair = tokio::select! {
+            biased;
+            news = fresh_news(&mut self.heard, &mut self.seen, self.place, &self.lineage, doubt), if doubt != Doubt::Gap => {
+                self.weigh(&news);
+                self.failures = 0;
+                return if let News::Next(arrival) = news { Found::Arrival(arrival) } else { Found::Nothing };
+            }
+            link = self.shared.heard.until(repeated), if doubt == Doubt::Gap => {
+                return Found::Arrival(Arrival::new(link, None));
+            }
+            repair = attempt.run(doubt) => repair,
+        };
+        self.doubts_epoch &= repair.is_err() || doubt == Doubt::Gap || self.place.is_none();
+        self.failures = self.failures.saturating_add(1);
+        repair.unwrap_or_else(|error| {
+            if self.failures % 32 == 8 {
+                tracing::warn!(%error, "cannot replay the log");
+            }
+            Found::Nothing
+        })
+    }
+}
+
+async fn fresh_news(
+    heard: &mut watch::Receiver<Heard>,
+    seen: &mut u64,
+    place: Option<(Epoch, Mark)>,
+    lineage: &Lineage,
+    doubt: Doubt,
+) -> News {
+    loop {
+        heard.changed().await.expect("the follower keeps the sender alive");
+        match heard.borrow_and_update().news(seen, place, lineage) {
+            News::Nothing => {}
+            News::Stranger if doubt == Doubt::Epoch => {}
+            news => return news,
+        }
+    }
+}
+
+/// One try at finding what comes next. It changes nothing, so it can be abandoned.
+struct Attempt<'a> {
+    shared: &'a Shared,
+    place: Option<(Epoch, Mark)>,
+    replaying: Option<u64>,
+    failures: u32,
+}
+
+impl Attempt<'_> {
+    async fn run(&self, doubt: Doubt) -> Result<Found, LogError> {
+        let records = &*self.shared.records;
+        if let (Some(sequence), Some(place)) = (self.replaying, self.place)
+            && let Some(stretch) = replay::read_on(records, sequence, place, Freshness::Any).await?
+        {
+            return Ok(Found::Replayed(stretch));
+        }
+        if doubt == Doubt::Silence {
+            sleep(SILENCE).await;
+        } else if self.failures > 0 {
+            sleep(RETRY * self.failures.min(4)).await;
+        }
+        let Some(place) = self.place else { return self.start().await };
+        let Some(network) = self.shared.network.as_deref().filter(|_| doubt == Doubt::Gap) else {
+            return self.replay(place, doubt).await;
+        };
+        // One that keeps missing the broadcast turns to the saved log.
+        let is_of_use = |found: &Found| self.failures < 2 || !matches!(found, Found::Nothing);
+        let mut leader = pin!(async { ask_leader(network, place).await.filter(is_of_use) });
+        match timeout(HEAD_START, &mut leader).await {
+            Ok(Some(found)) => return Ok(found),
+            Ok(None) => return self.replay(place, doubt).await,
+            Err(_) => {}
+        }
+        // On a crowded link the answer may still come, and the saved log may have no leader to read it from.
+        let mut replay = pin!(self.replay(place, doubt));
+        tokio::select! {
+            biased;
+            found = &mut leader => match found {
+                Some(found) => Ok(found),
+                None => replay.await,
+            },
+            replayed = &mut replay => match replayed {
+                Ok(Found::Nothing) | Err(_) => leader.await.map_or(replayed, Ok),
+                found => found,
+            },
+        }
+    }
+
+    async fn replay(&self, place: (Epoch, Mark), doubt: Doubt) -> Result<Found, LogError> {
+        let records = &*self.shared.records;
+        // A replica can supply links, but only the authority can say that they are gone. Ask it now and
+        // then anyway, in case the replica is stuck.
+        if doubt != Doubt::Epoch && self.failures % 4 != 3 {
+            match replay::after(records, place, Freshness::Any).await? {
+                Replay::Found(stretch) => return Ok(Found::Replayed(stretch)),
+                Replay::NotYet => return Ok(Found::Nothing),
+                Replay::Lost => {}
+            }
+        }
+        match replay::after(records, place, Freshness::Latest).await? {
+            Replay::Found(stretch) => Ok(Found::Replayed(stretch)),
+            Replay::NotYet => Ok(Found::Nothing),
+            Replay::Lost => self.start().await,
+        }
+    }
+
+    async fn start(&self) -> Result<Found, LogError> {
+        let records = &*self.shared.records;
+        let (last, Some(mut summary)) = replay::end(records, Freshness::Latest).await? else {
+            return Ok(Found::Nothing);
+        };
+        // A store node that was away when the epoch changed still owes its shards a copy of the history.
+        if self.place.is_some_and(|(epoch, _)| epoch != summary.tip.epoch) {
+            summary = replay::opening(records, summary.tip.epoch, last).await?.unwrap_or(summary);
+        }
+        // In the middle of a transaction that outgrew the log there is nowhere better to start yet.
+        let start = Mark::whole(summary.tip.to.frontier());
+        if self.place.is_some_and(|(epoch, mark)| epoch == summary.tip.epoch && start <= mark) {
+            return Ok(Found::Nothing);
+        }
+        Ok(replay::checkpoint(records, &summary).await?.map_or(Found::Nothing, Found::Start))
+    }
+}
+
+async fn ask_leader(network: &dyn Network, (epoch, after): (Epoch, Mark)) -> Option<Found> {
+    let mut assembler = Assembler::default();
+    for index in 0..u32::MAX {
+        let asked = network.ask(seal(&Question { epoch, after, index }));
+        let part = match unseal(&timeout(LEADER_PATIENCE, asked).await.ok()??).ok()? {
+            Answer::Part(part) => part,
+            Answer::Lacking => return None,
+            Answer::Broadcast => {
+                // The broadcast ends this wait, unless it is lost.
+                sleep(ROUND).await;
+                return Some(Found::Nothing);
+            }
+        };
+        let links = assembler.push(&part);
+        if part.last {
+            return links.map(Found::Links);
+        }
+    }
+    None
+}

@@ -1,0 +1,238 @@
+//! What travels and what is stored. Everything is sealed with a format number and a checksum.
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use sv_model::{Batch, DecodeError, Epoch, Incarnation, Mark, Position};
+use sv_ports::Anchor;
+use xxhash_rust::xxh3::xxh3_64;
+
+const FORMAT: u8 = 2;
+/// Room for everything in a message or record but its piece.
+const ENVELOPE_BYTES: usize = 1024;
+/// Postgres's largest row, old and new, fits.
+const MAX_PAYLOAD_BYTES: usize = 3 << 30;
+
+/// How far a log reaches.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tip {
+    pub epoch: Epoch,
+    pub to: Mark,
+    /// The newest transaction that the writer knew to have been broadcast.
+    pub anchor: Anchor,
+}
+
+impl Tip {
+    /// All that two tips of one epoch know between them.
+    pub fn merge(self, other: Tip) -> Tip {
+        let anchor = if other.anchor.position > self.anchor.position { other.anchor } else { self.anchor };
+        Tip { epoch: self.epoch, to: self.to.max(other.to), anchor }
+    }
+
+    /// What the source may forget once this tip is durable.
+    pub fn releases(self) -> Position {
+        self.to.frontier().min(self.anchor.position.before())
+    }
+}
+
+/// An encoded batch, with enough beside it to place it in the chain without decoding it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Link {
+    pub from: Mark,
+    /// The last transaction at or before `from`, unless the writer began without knowing it.
+    pub previous: Option<Anchor>,
+    pub tip: Tip,
+    /// The source's, at the tip.
+    pub incarnation: Incarnation,
+    pub decoded_bytes: u32,
+    pub encoded: Bytes,
+}
+
+impl Link {
+    pub fn new(batch: &Batch, previous: Option<Anchor>, anchor: Anchor, incarnation: Incarnation) -> Link {
+        let tip = Tip { epoch: batch.epoch, to: batch.to, anchor };
+        let decoded_bytes = batch.bytes().try_into().unwrap_or(u32::MAX);
+        Link { from: batch.from, previous, tip, incarnation, decoded_bytes, encoded: batch.encode() }
+    }
+
+    /// Whether a reader at `mark` can take this next.
+    pub fn continues(&self, mark: Mark) -> bool {
+        self.from <= mark && mark < self.tip.to
+    }
+
+    pub fn decode(&self) -> Result<Batch, DecodeError> {
+        let batch = Batch::decode(&self.encoded)?;
+        let as_labelled = (batch.epoch, batch.from, batch.to) == (self.tip.epoch, self.from, self.tip.to);
+        if as_labelled { Ok(batch) } else { Err(DecodeError::Damaged) }
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of::<Link>() + self.encoded.len()
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Broadcast {
+    Pulse {
+        sender: u64,
+    },
+    /// A reader has been given two histories under one epoch, so it must end.
+    Forked(Epoch),
+    /// The payload is a list of links.
+    Links {
+        sender: u64,
+        tip: Tip,
+        part: Part,
+    },
+    /// Earlier links that many have asked for, all in one part.
+    Repair(Part),
+}
+
+/// Asks the leader for the links that follow a mark.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Question {
+    pub epoch: Epoch,
+    pub after: Mark,
+    pub index: u32,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Lacking,
+    /// Of a list of links.
+    Part(Part),
+    /// They have just been sent to everyone, or soon will be.
+    Broadcast,
+}
+
+/// Every record describes the whole log up to itself, so the last one is all that a successor needs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    pub tip: Tip,
+    pub source: String,
+    /// The catalog at the tip's frontier. `None` is the empty one.
+    pub catalog: Option<Pointer>,
+}
+
+/// Where a payload is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pointer {
+    pub start: u64,
+    pub checksum: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Payload {
+    Links,
+    Catalog,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Record {
+    /// It takes a payload into account only with that payload's last part.
+    pub summary: Summary,
+    pub payload: Payload,
+    /// The payload's first part is the first record from this sequence on.
+    pub start: u64,
+    pub part: Part,
+}
+
+/// A piece of a payload, which may be larger than a message.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    /// Of the whole payload.
+    pub checksum: u64,
+    pub index: u32,
+    pub last: bool,
+    pub piece: Bytes,
+}
+
+/// How much payload fits in a message.
+pub fn piece_bytes(message_bytes: usize) -> usize {
+    message_bytes.saturating_sub(ENVELOPE_BYTES).max(ENVELOPE_BYTES)
+}
+
+/// Never returns nothing, since no encoding is empty.
+pub fn split(payload: &impl Serialize, message_bytes: usize) -> Vec<Part> {
+    let whole = Bytes::from(postcard::to_stdvec(payload).expect("plain data encodes"));
+    let checksum = xxh3_64(&whole);
+    let pieces = whole.chunks(piece_bytes(message_bytes));
+    let count = pieces.len();
+    let part = |(index, piece)| Part {
+        checksum,
+        index: index as u32,
+        last: index + 1 == count,
+        piece: whole.slice_ref(piece),
+    };
+    pieces.enumerate().map(part).collect()
+}
+
+/// Joins parts that arrive in order. A payload with a part missing is dropped.
+#[derive(Default)]
+pub struct Assembler {
+    expected: (u64, u32),
+    bytes: Vec<u8>,
+}
+
+impl Assembler {
+    pub fn push<T: DeserializeOwned>(&mut self, part: &Part) -> Option<T> {
+        if part.index == 0 {
+            self.bytes = Vec::new();
+        } else if (part.checksum, part.index) != self.expected || self.bytes.len() > MAX_PAYLOAD_BYTES {
+            return None;
+        }
+        self.expected = (part.checksum, part.index.saturating_add(1));
+        self.bytes.extend_from_slice(&part.piece);
+        if !part.last {
+            return None;
+        }
+        let whole = std::mem::take(self).bytes;
+        (xxh3_64(&whole) == part.checksum).then(|| postcard::from_bytes(&whole).ok())?
+    }
+}
+
+pub fn seal(message: &impl Serialize) -> Bytes {
+    let mut sealed = postcard::to_extend(message, vec![FORMAT]).expect("plain data encodes");
+    sealed.extend(xxh3_64(&sealed).to_le_bytes());
+    sealed.into()
+}
+
+/// The checksum covers the format number, so that damage is never mistaken for a newer build's work.
+pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T, DecodeError> {
+    match sealed.split_last_chunk() {
+        Some((body, checksum)) if xxh3_64(body) == u64::from_le_bytes(*checksum) => match body {
+            [FORMAT, message @ ..] => postcard::from_bytes(message).map_err(|_| DecodeError::Damaged),
+            [format, ..] => Err(DecodeError::Version(*format)),
+            [] => Err(DecodeError::Damaged),
+        },
+        _ => Err(DecodeError::Damaged),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_payload_needs_all_its_parts_in_order() {
+        let payload = "x".repeat(3000);
+        let parts = split(&payload, 2048);
+        let assemble = |order: &[usize]| {
+            let mut assembler = Assembler::default();
+            order.iter().filter_map(|index| assembler.push::<String>(&parts[*index])).collect::<Vec<_>>()
+        };
+        assert_eq!(assemble(&[0, 1, 0, 1, 1, 2, 2]), [payload]);
+        assert!(assemble(&[0, 2, 1]).is_empty());
+        assert!(assemble(&[1, 2]).is_empty());
+    }
+
+    #[test]
+    fn a_newer_format_is_told_from_damage() {
+        let mut sealed = seal(&7u8).to_vec();
+        sealed[0] = 9;
+        assert!(matches!(unseal::<u8>(&sealed), Err(DecodeError::Damaged)));
+        sealed.truncate(2);
+        sealed.extend(xxh3_64(&sealed).to_le_bytes());
+        assert!(matches!(unseal::<u8>(&sealed), Err(DecodeError::Version(9))));
+    }
+}

@@ -1,0 +1,144 @@
+//! The latest broadcasts, shared by a process's followers, so that each batch is decoded once at most.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use sv_model::{Batch, DecodeError, Epoch, Lineage, Mark};
+use tokio::time::Instant;
+
+use crate::format::{Link, Tip};
+use crate::repairs::Repairs;
+
+/// About two seconds at full load.
+const MAX_BYTES: usize = 32 << 20;
+const MAX_ARRIVALS: usize = 4096;
+/// This many times as much is kept while a follower has yet to read it. It then repairs only its gap, where
+/// otherwise it would chase the log, and a hundred followers that do so together never catch up.
+const WHILE_UNREAD: usize = 16;
+/// An older heartbeat no longer shows that the source is there.
+const HEARTBEAT_LIFE: Duration = Duration::from_secs(1);
+
+pub struct Arrival {
+    pub link: Link,
+    at: Instant,
+    batch: OnceLock<Result<Arc<Batch>, DecodeError>>,
+}
+
+impl Arrival {
+    /// The publisher's own process has the batch already.
+    pub fn new(link: Link, batch: Option<Arc<Batch>>) -> Arc<Arrival> {
+        let batch = batch.map_or_else(OnceLock::new, |batch| Ok(batch).into());
+        Arc::new(Arrival { link, at: Instant::now(), batch })
+    }
+
+    pub fn batch(&self) -> &Result<Arc<Batch>, DecodeError> {
+        self.batch.get_or_init(|| self.link.decode().map(Arc::new))
+    }
+
+    fn bytes(&self) -> usize {
+        self.link.bytes() + self.link.decoded_bytes as usize
+    }
+}
+
+/// What the broadcasts hold for one follower.
+pub enum News {
+    Next(Arc<Arrival>),
+    /// The broadcasts have moved on past something that it lacks.
+    Gap,
+    /// Somebody is writing another epoch. It may be a new leader, or an old one that woke up.
+    Stranger,
+    /// The log is behind it, and in an incarnation that it never saw. It holds what a restore has undone.
+    Fork,
+    Nothing,
+}
+
+#[derive(Default)]
+pub struct Heard {
+    arrivals: VecDeque<Arc<Arrival>>,
+    /// How many arrivals have been dropped from the front.
+    dropped: u64,
+    bytes: usize,
+    /// How many arrivals each follower has seen.
+    readers: Vec<Weak<AtomicU64>>,
+    /// The furthest tips of the last few epochs, newest last.
+    tips: VecDeque<Tip>,
+    /// The last epoch that some reader found to have two histories.
+    pub forked: Option<Epoch>,
+    /// The epoch that this ingester had heard before it was restarted.
+    pub remembered: Option<Epoch>,
+    pub repairs: Repairs,
+}
+
+impl Heard {
+    pub fn add_reader(&mut self, seen: &Arc<AtomicU64>) {
+        self.readers.retain(|reader| reader.strong_count() > 0);
+        self.readers.push(Arc::downgrade(seen));
+    }
+
+    fn has_room(&self, bytes: usize) -> bool {
+        let mut readers = self.readers.iter().filter_map(Weak::upgrade);
+        let oldest_is_unread = readers.any(|seen| seen.load(Ordering::Relaxed) <= self.dropped);
+        let times = if oldest_is_unread { WHILE_UNREAD } else { 1 };
+        self.arrivals.len() < MAX_ARRIVALS * times && self.bytes + bytes <= MAX_BYTES * times
+    }
+
+    pub fn push(&mut self, arrival: Arc<Arrival>) {
+        self.note(arrival.link.tip);
+        self.repairs.expire();
+        while !self.has_room(arrival.bytes()) {
+            let Some(oldest) = self.arrivals.pop_front() else { break };
+            self.bytes -= oldest.bytes();
+            self.dropped += 1;
+        }
+        self.bytes += arrival.bytes();
+        self.arrivals.push_back(arrival);
+    }
+
+    pub fn note(&mut self, tip: Tip) {
+        match self.tips.iter_mut().find(|known| known.epoch == tip.epoch) {
+            Some(known) => *known = known.merge(tip),
+            None => self.tips.push_back(tip),
+        }
+        if self.tips.len() > 8 {
+            self.tips.pop_front();
+        }
+    }
+
+    pub fn tip(&self, epoch: Epoch) -> Option<Tip> {
+        self.tips.iter().find(|tip| tip.epoch == epoch).copied()
+    }
+
+    pub fn has_heard(&self, epoch: Epoch) -> bool {
+        self.remembered == Some(epoch) || self.arrivals.iter().any(|arrival| arrival.link.tip.epoch == epoch)
+    }
+
+    pub fn highest_epoch_number(&self) -> u32 {
+        self.tips.iter().map(|tip| tip.epoch.number).max().unwrap_or(0)
+    }
+
+    /// Looks through the arrivals after `seen`, and moves it past those that are of no more use.
+    pub fn news(&self, seen: &mut u64, place: Option<(Epoch, Mark)>, lineage: &Lineage) -> News {
+        *seen = self.dropped.max(*seen);
+        let mut news = News::Nothing;
+        for arrival in self.arrivals.range((*seen - self.dropped) as usize..) {
+            let link = &arrival.link;
+            let mark = place.filter(|(epoch, _)| *epoch == link.tip.epoch).map(|(_, mark)| mark);
+            if mark.is_some_and(|mark| link.from > mark) {
+                return News::Gap;
+            }
+            *seen += 1;
+            match mark {
+                None => news = News::Stranger,
+                Some(mark) if link.continues(mark) => return News::Next(arrival.clone()),
+                Some(mark) if link.from == mark && arrival.at.elapsed() < HEARTBEAT_LIFE => {
+                    return News::Next(arrival.clone());
+                }
+                Some(_) if !lineage.knows(link.incarnation) => return News::Fork,
+                Some(_) => {}
+            }
+        }
+        news
+    }
+}

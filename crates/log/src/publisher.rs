@@ -1,0 +1,120 @@
+//! The leader's end of the log.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use metrics::counter;
+use parking_lot::Mutex;
+use sv_model::{Batch, Catalog, Mark, Position};
+use sv_ports::{Anchor, LogError, Publisher, Saved, watch};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+
+use crate::appender::Appender;
+use crate::backlog::Backlog;
+use crate::chain::Shared;
+use crate::format::{Broadcast, Link, seal, split};
+use crate::heard::Arrival;
+use crate::repairer::Repairer;
+
+pub struct ChainPublisher {
+    shared: Arc<Shared>,
+    backlog: Arc<Mutex<Backlog>>,
+    published: Arc<Notify>,
+    released: watch::Receiver<Result<Position, LogError>>,
+    /// The newest transaction that anyone has broadcast, and the one that this publisher last passed.
+    anchor: Anchor,
+    last: Option<Anchor>,
+    /// As of the last whole transaction.
+    catalog: Arc<Catalog>,
+    /// From a transaction that has been published in part.
+    coming_catalog: Option<Arc<Catalog>>,
+    _tasks: JoinSet<()>,
+}
+
+impl ChainPublisher {
+    pub fn start(shared: Arc<Shared>, saved: &Saved) -> ChainPublisher {
+        let (backlog, published) = (Arc::<Mutex<Backlog>>::default(), Arc::new(Notify::new()));
+        let (release, released) = watch::channel(Ok(Position::default()));
+        let epoch = saved.checkpoint.epoch;
+        let mut tasks = JoinSet::new();
+        tasks.spawn({
+            let appender = Appender::new(shared.clone(), epoch, Mark::whole(saved.checkpoint.position));
+            let (backlog, published) = (backlog.clone(), published.clone());
+            async move { appender.run(&backlog, &published, release).await }
+        });
+        if let Some(network) = &shared.network {
+            let repairer = Mutex::new(Repairer::new(backlog.clone(), network.clone(), epoch));
+            tasks.spawn(network.answer(Box::new(move |question| seal(&repairer.lock().answer(question)))));
+        }
+        ChainPublisher {
+            shared,
+            backlog,
+            published,
+            released,
+            anchor: saved.anchor,
+            last: Some(saved.anchor).filter(|anchor| anchor.position <= saved.checkpoint.position),
+            catalog: saved.checkpoint.catalog.clone(),
+            coming_catalog: None,
+            _tasks: tasks,
+        }
+    }
+
+    fn track(&mut self, batch: &Batch) {
+        for transaction in &batch.transactions {
+            let position = transaction.position;
+            self.last = Some(Anchor::of(transaction));
+            if position > self.anchor.position {
+                self.anchor = Anchor::of(transaction);
+            }
+            if let Some(catalog) = &transaction.catalog {
+                // An incarnation begins before its first transaction, so a checkpoint inside that one has it already.
+                if catalog.lineage != self.catalog.lineage {
+                    Arc::make_mut(&mut self.catalog).lineage = catalog.lineage.clone();
+                }
+                self.coming_catalog = Some(catalog.clone());
+            }
+            if let Some(catalog) = self.coming_catalog.take_if(|_| position <= batch.to.frontier()) {
+                self.catalog = catalog;
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl Publisher for ChainPublisher {
+    fn publish(&mut self, batch: Arc<Batch>) {
+        let previous = self.last;
+        self.track(&batch);
+        let link = Link::new(&batch, previous, self.anchor, self.catalog.lineage.current());
+        counter!("sharedview_log_published_bytes_total").increment(link.encoded.len() as u64);
+        if batch.from < batch.to {
+            if let Some(bookmark) = self.shared.bookmark.get() {
+                let earlier = self.shared.heard.borrow().tip(batch.epoch);
+                bookmark.write(earlier.map_or(link.tip, |earlier| earlier.merge(link.tip)));
+            }
+            self.backlog.lock().push(link.clone(), self.catalog.clone());
+        }
+        if let Some(network) = &self.shared.network {
+            for part in split(&std::slice::from_ref(&link), network.max_message_bytes()) {
+                network.broadcast(seal(&Broadcast::Links { sender: self.shared.id(), tip: link.tip, part }));
+            }
+        }
+        if batch.from < batch.to {
+            self.published.notify_one();
+        }
+        self.shared.heard.send_modify(|heard| heard.push(Arrival::new(link, Some(batch))));
+    }
+
+    fn backlog_bytes(&self) -> usize {
+        self.backlog.lock().unsaved_bytes()
+    }
+
+    async fn released(&mut self) -> Result<Position, LogError> {
+        let stopped = self.released.changed().await.is_err();
+        match self.released.borrow_and_update().clone() {
+            Ok(_) if stopped => Err(LogError::Superseded("the appender has stopped".into())),
+            released => released,
+        }
+    }
+}

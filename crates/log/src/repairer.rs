@@ -1,0 +1,115 @@
+//! The leader's answers to readers that have a gap.
+//!
+//! After an outage of the network every reader has the same gap. Sent to each in turn, it would take the
+//! leader's one link far longer than the outage did, so what a crowd asks for is broadcast again.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sv_model::{Epoch, Mark};
+use tokio::time::Instant;
+
+use crate::Network;
+use crate::backlog::Backlog;
+use crate::format::{Answer, Broadcast, Part, Question, piece_bytes, seal, split, unseal};
+
+/// A stretch is broadcast once this many have asked for it within one `ROUND`.
+const CROWD: usize = 8;
+pub const ROUND: Duration = Duration::from_millis(500);
+const STRETCHES_AT_ONCE: usize = 4;
+const MAX_STRETCHES: usize = 256;
+
+pub struct Repairer {
+    backlog: Arc<Mutex<Backlog>>,
+    network: Arc<dyn Network>,
+    epoch: Epoch,
+    /// The last answer. A large one is asked for part by part.
+    last: Option<(Mark, Mark, Vec<Part>)>,
+    /// The stretches that were asked for in the last round.
+    sent: VecDeque<Sent>,
+}
+
+struct Sent {
+    at: Instant,
+    after: Mark,
+    to: Mark,
+    askers: usize,
+    is_broadcast: bool,
+}
+
+impl Repairer {
+    pub fn new(backlog: Arc<Mutex<Backlog>>, network: Arc<dyn Network>, epoch: Epoch) -> Repairer {
+        Repairer { backlog, network, epoch, last: None, sent: VecDeque::new() }
+    }
+
+    pub fn answer(&mut self, question: &[u8]) -> Answer {
+        let question = unseal::<Question>(question).ok().filter(|it| it.epoch == self.epoch);
+        question.and_then(|it| self.find(it.after, it.index as usize)).unwrap_or(Answer::Lacking)
+    }
+
+    fn find(&mut self, after: Mark, index: usize) -> Option<Answer> {
+        while self.sent.pop_front_if(|sent| sent.at.elapsed() >= ROUND).is_some() {}
+        let Some(place) = self.covering(after).or_else(|| self.begin(after)) else {
+            return self.part(after, index).map(Answer::Part);
+        };
+        // A crowd that has been sent one stretch will want the next, so those who ask first wait for more.
+        let is_crowded = self.sent.iter().any(|sent| sent.is_broadcast && sent.after <= after);
+        let sent = &mut self.sent[place];
+        sent.askers += 1;
+        if !sent.is_broadcast && sent.askers >= if is_crowded { CROWD / 2 } else { CROWD } {
+            self.broadcast(place);
+        } else if !is_crowded {
+            return self.part(after, index).map(Answer::Part);
+        }
+        Some(Answer::Broadcast)
+    }
+
+    /// The stretch, and a few after it, so that the links do not stand idle while the next question travels.
+    fn broadcast(&mut self, mut place: usize) -> Option<()> {
+        for left in (0..STRETCHES_AT_ONCE).rev() {
+            let Sent { after, to, .. } = self.sent[place];
+            let part = self.part(after, 0)?;
+            metrics::counter!("sharedview_log_repeated_bytes_total").increment(part.piece.len() as u64);
+            self.network.broadcast(seal(&Broadcast::Repair(part)));
+            self.sent[place].is_broadcast = true;
+            if left > 0 {
+                place = self
+                    .covering(to)
+                    .or_else(|| self.begin(to))
+                    .filter(|next| !self.sent[*next].is_broadcast)?;
+            }
+        }
+        Some(())
+    }
+
+    /// Readers lose the log a few batches apart, so their gaps need not begin at one mark.
+    fn covering(&self, mark: Mark) -> Option<usize> {
+        self.sent.iter().position(|sent| sent.after <= mark && mark < sent.to)
+    }
+
+    /// Starts to count who asks for a stretch, if it would fit in a broadcast.
+    fn begin(&mut self, after: Mark) -> Option<usize> {
+        let (to, _) = self.stretch(after).filter(|(_, parts)| parts.len() == 1)?;
+        let place = Some(self.sent.len()).filter(|place| *place < MAX_STRETCHES)?;
+        self.sent.push_back(Sent { at: Instant::now(), after, to, askers: 0, is_broadcast: false });
+        Some(place)
+    }
+
+    fn part(&mut self, after: Mark, index: usize) -> Option<Part> {
+        self.stretch(after)?.1.get(index).cloned()
+    }
+
+    /// A message's worth of links, and where they end.
+    fn stretch(&mut self, after: Mark) -> Option<(Mark, &[Part])> {
+        if self.last.as_ref().is_none_or(|(answered, ..)| *answered != after) {
+            let message_bytes = self.network.max_message_bytes();
+            let found = self.backlog.lock().after(after, piece_bytes(message_bytes));
+            let (links, _) = found.filter(|(links, _)| links[0].continues(after))?;
+            self.backlog.lock().want();
+            self.last = Some((after, links.last()?.tip.to, split(&links, message_bytes)));
+        }
+        self.last.as_ref().map(|(_, to, parts)| (*to, &parts[..]))
+    }
+}

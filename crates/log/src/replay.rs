@@ -1,0 +1,208 @@
+//! Reading the saved log: its end, its catalog, and the links after a mark or before it.
+
+use std::future::ready;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use sv_model::{Batch, Catalog, Checkpoint, DecodeError, Epoch, Mark};
+use sv_ports::{LogError, Place};
+
+use crate::format::{Assembler, Link, Payload, Pointer, Record, Summary, Tip, unseal};
+use crate::{Freshness, Records, Stored};
+
+/// How many records are fetched at once, so that replay outruns the log on a slow network.
+const WINDOW: u64 = 8;
+/// In records. Under load that is most of a second.
+const SHORTEST_STRETCH: u64 = 16;
+
+/// Links that chain from a mark, and the sequence to go on from.
+pub struct Stretch {
+    pub links: Vec<Link>,
+    pub resume: u64,
+}
+
+pub enum Replay {
+    Found(Stretch),
+    /// The saved log does not reach past the mark yet.
+    NotYet,
+    /// It is in another epoch, or has a hole after the mark.
+    Lost,
+}
+
+/// A damaged record counts as missing. One from a newer build does not: nothing may be concluded from it.
+fn open(stored: &Stored) -> Result<Option<Record>, LogError> {
+    match unseal(&stored.bytes) {
+        Ok(record) => Ok(Some(record)),
+        Err(DecodeError::Damaged) => Ok(None),
+        Err(error) => Err(LogError::Unavailable(error.to_string())),
+    }
+}
+
+/// The last sequence, and what its record says if it is intact.
+pub async fn end(records: &dyn Records, freshness: Freshness) -> Result<(u64, Option<Summary>), LogError> {
+    match records.last(freshness).await? {
+        Some(stored) => Ok((stored.sequence, open(&stored)?.map(|record| record.summary))),
+        None => Ok((0, None)),
+    }
+}
+
+/// `None` if the catalog has been lost.
+pub async fn checkpoint(records: &dyn Records, summary: &Summary) -> Result<Option<Checkpoint>, LogError> {
+    let catalog = match summary.catalog {
+        Some(pointer) => catalog(records, pointer).await?,
+        None => Some(Arc::default()),
+    };
+    let (epoch, position) = (summary.tip.epoch, summary.tip.to.frontier());
+    Ok(catalog.map(|catalog| Checkpoint { epoch, position, catalog }))
+}
+
+async fn catalog(records: &dyn Records, pointer: Pointer) -> Result<Option<Arc<Catalog>>, LogError> {
+    let mut assembler = Assembler::default();
+    let mut sequence = pointer.start;
+    while let Some(stored) = records.first_from(sequence, Freshness::Latest).await? {
+        match open(&stored)? {
+            Some(Record { part, .. }) if part.checksum == pointer.checksum => {
+                let catalog = assembler.push(&part);
+                if part.last {
+                    return Ok(catalog);
+                }
+            }
+            _ => break,
+        }
+        sequence = stored.sequence + 1;
+    }
+    Ok(None)
+}
+
+pub async fn after(
+    records: &dyn Records,
+    (epoch, mark): (Epoch, Mark),
+    freshness: Freshness,
+) -> Result<Replay, LogError> {
+    let Some(stored) = records.last(freshness).await? else { return Ok(Replay::NotYet) };
+    let Some(last) = open(&stored)? else { return Ok(Replay::NotYet) };
+    if last.summary.tip.epoch != epoch {
+        return Ok(Replay::Lost);
+    }
+    if last.summary.tip.to <= mark {
+        return Ok(Replay::NotYet);
+    }
+    let is_past = |tip: &Tip| tip.epoch == epoch && tip.to > mark;
+    let payload = first_payload(records, last.start..=stored.sequence, is_past, freshness).await?;
+    let stretch = read_on(records, *payload.start(), (epoch, mark), freshness).await?;
+    Ok(stretch.map_or(Replay::Lost, Replay::Found))
+}
+
+/// The sequences of the payload with which the log first got so far, given a later one.
+async fn first_payload(
+    records: &dyn Records,
+    mut found: RangeInclusive<u64>,
+    is_far_enough: impl Fn(&Tip) -> bool,
+    freshness: Freshness,
+) -> Result<RangeInclusive<u64>, LogError> {
+    // Most gaps are recent, so gallop back from the end before bisecting.
+    let (mut low, mut high, mut stride) = (0, *found.end(), 1u64);
+    while low + 1 < high {
+        let probe = high.saturating_sub(stride).max(low.midpoint(high));
+        stride = stride.saturating_mul(2);
+        let Some(stored) = records.first_from(probe, freshness).await?.filter(|it| it.sequence < high) else {
+            high = probe;
+            continue;
+        };
+        match open(&stored)? {
+            Some(record) if is_far_enough(&record.summary.tip) => {
+                (high, found) = (probe, record.start..=stored.sequence);
+            }
+            _ => low = stored.sequence,
+        }
+    }
+    Ok(found)
+}
+
+/// The batches that lead up to the place, from as far before it as the log's end is after it.
+pub async fn before(
+    records: Arc<dyn Records>,
+    (epoch, mark, lineage): Place,
+) -> Result<impl Stream<Item = Result<Batch, LogError>>, LogError> {
+    let is_there = |tip: &Tip| tip.epoch == epoch && tip.to >= mark;
+    // Only a log that ends in the reader's own history can show that something is gone.
+    let elsewhere = || LogError::Unavailable("the saved log is not where this reader is".into());
+    let stored = records.last(Freshness::Latest).await?.ok_or_else(elsewhere)?;
+    let record = open(&stored)?.filter(|record| is_there(&record.summary.tip)).ok_or_else(elsewhere)?;
+    let (last, Record { summary, start, .. }) = (stored.sequence, record);
+    let is_ours = |end: &Checkpoint| lineage.includes(end.catalog.lineage.current(), end.position);
+    checkpoint(&*records, &summary).await?.filter(is_ours).ok_or_else(elsewhere)?;
+
+    let payload = first_payload(&*records, start..=last, is_there, Freshness::Latest).await?;
+    let first = payload.start().saturating_sub(SHORTEST_STRETCH.max(last - payload.end()));
+    // The oldest records may have been dropped.
+    let first = records.first_from(first, Freshness::Latest).await?.map_or(last, |stored| stored.sequence);
+    let fetch = move |sequence| {
+        let records = records.clone();
+        async move {
+            let stored = records.first_from(sequence, Freshness::Latest).await?;
+            stored.filter(|stored| stored.sequence == sequence).as_ref().map_or(Ok(None), open)
+        }
+    };
+    let mut assembler = Assembler::default();
+    let links =
+        stream::iter(first..=*payload.end()).map(fetch).buffered(WINDOW as usize).map_ok(move |record| {
+            let record = record.filter(|record| record.payload == Payload::Links);
+            let links = record.and_then(|record| assembler.push::<Vec<Link>>(&record.part));
+            stream::iter(links.into_iter().flatten().map(Ok))
+        });
+    Ok(links.try_flatten().try_filter_map(move |link| {
+        let is_ours = link.tip.epoch == epoch && lineage.includes(link.incarnation, link.tip.to.position);
+        ready(Ok((is_ours && link.from < mark).then(|| link.decode().ok()).flatten()))
+    }))
+}
+
+/// Reads from `sequence` until it has some links. `None` at the end of the log, or at a hole.
+pub async fn read_on(
+    records: &dyn Records,
+    mut sequence: u64,
+    (epoch, mut mark): (Epoch, Mark),
+    freshness: Freshness,
+) -> Result<Option<Stretch>, LogError> {
+    let mut stretch = Stretch { links: Vec::new(), resume: sequence };
+    let mut assembler = Assembler::default();
+    'reading: while stretch.links.is_empty() {
+        let window = (0..WINDOW).map(|step| records.first_from(sequence.saturating_add(step), freshness));
+        for stored in try_join_all(window).await? {
+            let Some(stored) = stored else { break 'reading };
+            if stored.sequence < sequence {
+                continue;
+            }
+            sequence = stored.sequence + 1;
+            let Some(record) = open(&stored)?.filter(|it| it.payload == Payload::Links) else { continue };
+            let Some(links) = assembler.push::<Vec<Link>>(&record.part) else { continue };
+            for link in links {
+                if link.tip.epoch != epoch || link.from > mark {
+                    break 'reading;
+                }
+                if link.continues(mark) {
+                    mark = link.tip.to;
+                    stretch.links.push(link);
+                }
+            }
+            stretch.resume = sequence;
+        }
+    }
+    Ok((!stretch.links.is_empty()).then_some(stretch))
+}
+
+/// The summary with which an epoch began, unless that has been trimmed. Its records end at `last`.
+pub async fn opening(records: &dyn Records, epoch: Epoch, last: u64) -> Result<Option<Summary>, LogError> {
+    let (mut low, mut high, mut first) = (0, last.saturating_add(1), None);
+    while low + 1 < high {
+        let probe = low.midpoint(high);
+        let record = records.first_from(probe, Freshness::Latest).await?.as_ref().map(open).transpose()?;
+        match record.flatten().filter(|record| record.summary.tip.epoch == epoch) {
+            Some(record) => (high, first) = (probe, Some(record.summary)),
+            None => low = probe,
+        }
+    }
+    Ok(first.filter(|summary| summary.catalog.is_none()))
+}

@@ -1,0 +1,162 @@
+//! Feeds the decoders mutated input with correct checksums, which is what a faulty peer would send.
+//! `make fuzz` runs more.
+//!
+//! It is a program of its own because it watches the allocator.
+
+#[allow(dead_code)]
+#[path = "log/script.rs"]
+mod script;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use peak_alloc::PeakAlloc;
+use rand::prelude::*;
+use script::Writer;
+use sv_log::Config;
+use sv_log::memory::Memory;
+use sv_model::*;
+use sv_ports::{Log, LogEvent, LogWriter};
+use xxhash_rust::xxh3::xxh3_64;
+
+#[global_allocator]
+static ALLOCATOR: PeakAlloc = PeakAlloc;
+
+/// No input here is over 4 KB.
+const MAX_GROWTH_BYTES: usize = 4 << 20;
+
+fn mutate(random: &mut SmallRng, original: &[u8]) -> Vec<u8> {
+    let mut bytes = original.to_vec();
+    for _ in 0..random.random_range(1..4) {
+        // Headers come first, and have the most structure.
+        let reach = if random.random() { bytes.len() } else { bytes.len().min(96) };
+        let at = random.random_range(0..=reach);
+        let end = (at + random.random_range(0..4)).min(bytes.len());
+        let patch = match random.random_range(0..5) {
+            0 => vec![0xff, 0xff, 0xff, 0xff, 0x0f],
+            1 => [vec![0xff; 9], vec![1]].concat(),
+            2 => vec![random.random_range(0..3); end - at],
+            3 => (at..end).map(|_| random.random()).collect(),
+            _ => Vec::new(),
+        };
+        bytes.splice(at..end, patch);
+    }
+    bytes
+}
+
+fn sample_batch() -> Batch {
+    let column = Column {
+        slot: 0,
+        name: "mood".into(),
+        ty: Type {
+            name: "mood".into(),
+            oid: 9,
+            kind: TypeKind::Enum(vec!["ok".into()]),
+            dimensions: 0,
+            modifier: -1,
+        },
+        not_null: true,
+        collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
+        schema_version: Position(1),
+        unavailable: None,
+        indexed: true,
+        distinct: Some(3),
+    };
+    let (id, name) = (TableId(1), TableName { schema: "public".into(), name: "tasks".into() });
+    let deleted_shapes = [(1, Position(1))].into();
+    let table = Table {
+        id,
+        name,
+        schema_version: Position(1),
+        columns: vec![column],
+        primary_key: vec![0],
+        deleted_shapes,
+    };
+    let catalog = Arc::new(Catalog { tables: [(id, Arc::new(table))].into(), ..Catalog::default() });
+    let row = || Some(Row::new([Some(&b"12"[..]), None, Some(b"some text")]));
+    let transaction = |position| Transaction {
+        position: Position(position),
+        xid: 7,
+        committed_at: 1 << 50,
+        catalog: (position == 20).then(|| catalog.clone()),
+        changes: vec![Change { table: id, old: row(), new: row() }; 2].into(),
+    };
+    let [from, to] = [10, 30].map(|position| Mark { position: Position(position), changes: 2 });
+    Batch { epoch: Epoch::default(), from, to, transactions: [10, 20, 30].map(transaction).into() }
+}
+
+fn batches(random: &mut SmallRng, inputs: usize) {
+    let plain = postcard::to_stdvec(&sample_batch()).unwrap();
+    let envelope = |body: &[u8]| [&[2], &xxh3_64(body).to_le_bytes()[..], body].concat();
+    let compressed = lz4_flex::compress_prepend_size(&plain);
+    assert_eq!(envelope(&compressed), sample_batch().encode());
+    let (mut accepted, mut worst) = (0, 0);
+    for index in 0..inputs {
+        let input = match index % 2 {
+            0 => envelope(&lz4_flex::compress_prepend_size(&mutate(random, &plain))),
+            _ => envelope(&mutate(random, &compressed)),
+        };
+        ALLOCATOR.reset_peak_usage();
+        let before = ALLOCATOR.current_usage();
+        if let Ok(batch) = Batch::decode(&input) {
+            accepted += 1;
+            let inside = batch.transactions.iter().map(|it| Mark { position: it.position, changes: 3 });
+            for mark in inside.chain([batch.from, batch.to]).filter(|it| (batch.from..=batch.to).contains(it))
+            {
+                let rest = batch.after(mark);
+                let rows = rest.transactions.iter().flat_map(|it| &it.changes).flat_map(Change::rows);
+                rows.for_each(|row| _ = KeySpec(vec![(2, KeyForm::Numeric)]).key(row));
+            }
+        }
+        worst = worst.max(ALLOCATOR.peak_usage().saturating_sub(before));
+    }
+    println!("{inputs} batches, {accepted} accepted, at most {worst} bytes allocated");
+    assert!(worst < MAX_GROWTH_BYTES && accepted > inputs / 50 && accepted < inputs / 2);
+}
+
+/// Whatever the saved log holds, a reader's stream is a chain, and looking at it ends.
+async fn records(random: &mut SmallRng, inputs: usize) {
+    let memory = Memory::new(0);
+    memory.medium().max_message_bytes = 2048;
+    let mut writer =
+        Writer::take_over(&*memory.chain(Config { seed: 0, ..Config::default() })).await.unwrap();
+    let start = writer.place();
+    writer.save(11).await;
+    drop(writer);
+    let (intact, mut delivered) = (memory.medium().records.clone(), 0);
+    for _ in 0..inputs {
+        let mut records = intact.clone();
+        let record = records.values_mut().choose(random).unwrap();
+        let mut body = mutate(random, &record[..record.len() - 8]);
+        body.extend(xxh3_64(&body).to_le_bytes());
+        *record = body.into();
+        memory.medium().records = records;
+        ALLOCATOR.reset_peak_usage();
+        let (before, mut place) = (ALLOCATOR.current_usage(), start);
+        let log = memory.chain(Config { seed: 1, ..Config::default() });
+        _ = log.tail().await;
+        let mut events = log.follow(start.map(|(epoch, mark)| (epoch, mark, Arc::default()))).take(50);
+        while let Ok(Some(event)) = tokio::time::timeout(Duration::from_millis(1500), events.next()).await {
+            place = Some(match event {
+                LogEvent::Start(start) => (start.epoch, Mark::whole(start.position)),
+                LogEvent::Batch(batch) => {
+                    assert_eq!(place, Some((batch.epoch, batch.from)));
+                    delivered += 1;
+                    (batch.epoch, batch.to)
+                }
+            });
+        }
+        assert!(ALLOCATOR.peak_usage().saturating_sub(before) < MAX_GROWTH_BYTES);
+    }
+    println!("{inputs} saved logs, {delivered} batches delivered");
+    assert!(delivered > inputs);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_fuzzed_input_makes_a_decoder_panic_or_allocate_without_bound() {
+    let inputs = std::env::var("FUZZ_INPUTS").map_or(200_000, |inputs| inputs.parse().unwrap());
+    let mut random = SmallRng::seed_from_u64(inputs as u64);
+    batches(&mut random, inputs);
+    records(&mut random, inputs / 50).await;
+}

@@ -1,0 +1,137 @@
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use sv_log::{Chain, Config};
+use sv_model::Position;
+use sv_ports::LogWriter;
+
+use crate::script::*;
+
+/// The last handle on the directory may still be closing.
+async fn open(directory: &Path) -> Arc<Chain> {
+    for _ in 0..3000 {
+        match Chain::on_disk(directory, Config { max_bytes: 1 << 20, ..Config::default() }) {
+            Ok(chain) => return chain,
+            Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
+        }
+    }
+    panic!("the directory stayed locked");
+}
+
+fn segments(directory: &Path) -> Vec<PathBuf> {
+    let mut segments: Vec<_> = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+    segments.retain(|path| path.extension().is_some());
+    segments.sort();
+    segments
+}
+
+#[tokio::test]
+async fn a_restart_keeps_the_epoch_and_replays_and_an_emptied_directory_does_neither() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = Writer::take_over(&*open(directory.path()).await).await.unwrap();
+    assert!(Chain::on_disk(directory.path(), Config::default()).is_err(), "two processes share a directory");
+    let (place, epoch) = (writer.place(), writer.epoch);
+    writer.save(12).await;
+    writer.row_bytes = 100_000;
+    writer.save(2).await;
+    drop(writer);
+
+    let log = open(directory.path()).await;
+    Reader::new(&*log, place).reach(15).await;
+    assert_eq!(Reader::new(&*log, None).start().await.position, Position(15));
+    assert_eq!(Writer::take_over(&*log).await.unwrap().epoch, epoch);
+    drop(log);
+
+    segments(directory.path()).into_iter().for_each(|segment| fs::remove_file(segment).unwrap());
+    let log = open(directory.path()).await;
+    let writer = Writer::take_over(&*log).await.unwrap();
+    assert_ne!(writer.epoch, epoch);
+    assert_eq!(Reader::new(&*log, place).start().await.epoch, writer.epoch);
+}
+
+#[tokio::test]
+async fn a_torn_write_costs_only_itself() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = Writer::take_over(&*open(directory.path()).await).await.unwrap();
+    let (place, epoch) = (writer.place(), writer.epoch);
+    writer.save(3).await;
+    let path = segments(directory.path()).pop().unwrap();
+    let intact = fs::read(&path).unwrap().len();
+    writer.save(1).await;
+    drop(writer);
+    let whole = fs::read(&path).unwrap();
+    for (written, zero_filled) in (intact..whole.len() - 8).step_by(37).zip([false, true].into_iter().cycle())
+    {
+        drop(open(directory.path()).await);
+        let mut torn = whole[..written].to_vec();
+        torn.resize(if zero_filled { whole.len() } else { written }, 0);
+        fs::write(&path, torn).unwrap();
+        let mut writer = Writer::take_over(&*open(directory.path()).await).await.unwrap();
+        assert_eq!((writer.epoch, writer.position), (epoch, 4));
+        writer.save(2).await;
+        drop(writer);
+        Reader::new(&*open(directory.path()).await, place).reach(6).await;
+    }
+}
+
+#[tokio::test]
+async fn a_restart_remembers_what_was_broadcast_and_not_saved() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = Writer::take_over(&*open(directory.path()).await).await.unwrap();
+    writer.save(3).await;
+    // The appender never gets to run.
+    writer.publish(2);
+    drop(writer);
+    // Nor may a leader that has yet to get as far again make it forget.
+    for saved_through in [4, 5] {
+        let log = open(directory.path()).await;
+        let saved = log.tail().await.unwrap().saved.unwrap();
+        assert_eq!(saved.checkpoint.position, Position(saved_through));
+        assert_eq!((saved.anchor, saved.broadcast), (anchor(6), Position(6)));
+        Writer::take_over(&*log).await.unwrap().save(1).await;
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn what_was_heard_counts_after_a_restart_unless_it_has_been_copied_back() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, copy) = (directory.path().join("broadcast"), directory.path().join("copy"));
+    let was_heard = async || open(directory.path()).await.tail().await.unwrap().saved.unwrap().was_heard;
+    for in_place in [true, false] {
+        Writer::take_over(&*open(directory.path()).await).await.unwrap().save(1).await;
+        assert!(was_heard().await && was_heard().await);
+        if in_place {
+            let file = fs::File::options().write(true).open(&path).unwrap();
+            file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        } else {
+            fs::copy(&path, &copy).and_then(|_| fs::rename(&copy, &path)).unwrap();
+        }
+        assert!(!was_heard().await && !was_heard().await);
+    }
+}
+
+#[tokio::test]
+async fn a_crash_just_after_a_segment_is_made_is_harmless() {
+    let directory = tempfile::tempdir().unwrap();
+    let place = Writer::take_over(&*open(directory.path()).await).await.unwrap().place();
+    drop(open(directory.path()).await);
+    fs::write(directory.path().join(format!("{:020}.log", 2)), "").unwrap();
+    Writer::take_over(&*open(directory.path()).await).await.unwrap().save(2).await;
+    Reader::new(&*open(directory.path()).await, place).reach(3).await;
+}
+
+#[tokio::test]
+async fn the_directory_stays_within_its_bound() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = Writer::take_over(&*open(directory.path()).await).await.unwrap();
+    let place = writer.place();
+    writer.row_bytes = 30_000;
+    writer.save(100).await;
+    drop(writer);
+    let bytes: u64 = segments(directory.path()).iter().map(|path| path.metadata().unwrap().len()).sum();
+    assert!((900_000..1_150_000).contains(&bytes), "{bytes}");
+    assert_eq!(Reader::new(&*open(directory.path()).await, place).start().await.position, Position(101));
+}

@@ -1,0 +1,106 @@
+use std::time::Duration;
+
+use sv_log::Config;
+use sv_log::memory::Memory;
+use sv_model::Position;
+use sv_ports::{Log, LogError, LogWriter};
+use tokio::time::sleep;
+
+use crate::repair::process;
+use crate::script::*;
+
+#[tokio::test(start_paused = true)]
+async fn an_epoch_cannot_be_begun_on_stale_knowledge() {
+    let memory = Memory::new(0);
+    let (sleeper, other) = (process(&memory, 1), process(&memory, 2));
+    for _ in 0..2 {
+        let stale = sleeper.tail().await.unwrap();
+        let mut writer = Writer::take_over(&*other).await.unwrap();
+        writer.save(1).await;
+        let begun = sleeper.begin_epoch(stale.revision, "source".into(), anchor(5)).await;
+        assert!(matches!(begun, Err(LogError::Superseded(_))));
+        assert_eq!(sleeper.current_epoch().await.unwrap(), Some(writer.epoch));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_writer_of_an_old_epoch_is_stopped_and_cannot_take_readers_back() {
+    let memory = Memory::new(0);
+    let (log, readers) = (process(&memory, 1), process(&memory, 3));
+    let mut old = Writer::take_over(&*process(&memory, 2)).await.unwrap();
+    let mut reader = Reader::new(&*readers, old.place());
+    log.begin_epoch(log.tail().await.unwrap().revision, "source".into(), anchor(1)).await.unwrap();
+    let mut new = Writer::take_over(&*log).await.unwrap();
+    assert_eq!((reader.start().await.epoch, new.epoch.number), (new.epoch, 2));
+    for _ in 0..30 {
+        old.publish(2);
+        sleep(Duration::from_millis(50)).await;
+        new.publish(1);
+        reader.reach(new.position).await;
+    }
+    assert!(matches!(old.saved().await, Err(LogError::Superseded(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_knows_what_was_broadcast_and_not_saved() {
+    let memory = Memory::new(0);
+    let standby = process(&memory, 2);
+    let mut writer = Writer::take_over(&*process(&memory, 1)).await.unwrap();
+    writer.save(14).await;
+    memory.medium().electing = true;
+    writer.publish(10);
+    drop(writer);
+    sleep(Duration::from_millis(1)).await;
+    memory.medium().electing = false;
+    let saved = standby.tail().await.unwrap().saved.unwrap();
+    assert_eq!((saved.checkpoint.position, saved.checkpoint.catalog), (Position(15), catalog(10)));
+    assert_eq!((saved.anchor, saved.broadcast), (anchor(25), Position(25)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_end_is_written_again_if_the_leader_still_has_it() {
+    for (row_bytes, recovers) in [(100, true), (500_000, false)] {
+        let memory = Memory::new(0);
+        let mut writer = Writer::take_over(&*process(&memory, 1)).await.unwrap();
+        writer.save(3).await;
+        let (place, records) = (writer.place(), memory.medium().records.clone());
+        writer.row_bytes = row_bytes;
+        writer.save(30).await;
+        memory.medium().records = records;
+        writer.publish(1);
+        assert_eq!(writer.saved().await.is_ok(), recovers);
+        if recovers {
+            drop(writer);
+            Reader::new(&*process(&memory, 2), place).reach(35).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_records_are_trimmed_but_the_end_outlives_any_stop() {
+    let memory = Memory::new(0);
+    let config = |seed| Config { seed, max_age: Duration::from_secs(16), ..Config::default() };
+    let mut writer = Writer::take_over(&*memory.chain(config(1))).await.unwrap();
+    let mut places = Vec::new();
+    for _ in 0..600 {
+        places.push(writer.place());
+        writer.save(1).await;
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert!(memory.medium().records.len() < 240);
+    let epoch = writer.epoch;
+    drop(writer);
+    sleep(Duration::from_secs(1_000_000)).await;
+    Reader::new(&*process(&memory, 2), places[600 - 160]).reach(601).await;
+    assert_eq!(Reader::new(&*process(&memory, 3), places[100]).start().await.position, Position(601));
+    assert_eq!(Writer::take_over(&*process(&memory, 4)).await.unwrap().epoch, epoch);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_without_its_catalog_cannot_be_continued() {
+    let memory = Memory::new(0);
+    Writer::take_over(&*process(&memory, 1)).await.unwrap().save(15).await;
+    let last = memory.medium().records.pop_last().unwrap();
+    memory.medium().records = [last].into();
+    assert_eq!(process(&memory, 2).tail().await.unwrap().saved, None);
+}

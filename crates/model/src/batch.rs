@@ -1,0 +1,213 @@
+//! What the log carries: netted transactions, cut into batches that chain by position.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Catalog, Epoch, KeySpec, Mark, Position, Row, TableId, Xid};
+
+/// What one transaction did to one primary key, with whole rows. If both are there they have the same key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Change {
+    pub table: TableId,
+    pub old: Option<Row>,
+    pub new: Option<Row>,
+}
+
+impl Change {
+    pub fn rows(&self) -> impl Iterator<Item = &Row> + Clone {
+        self.old.iter().chain(&self.new)
+    }
+
+    /// The [encoded](KeySpec::encoded_key) key of the old row, and that of the new one if it differs.
+    #[inline]
+    pub fn keys(&self, by: &KeySpec) -> impl Iterator<Item = Cow<'_, [u8]>> + use<'_> {
+        let old = self.old.as_ref().map(|row| by.encoded_key(row));
+        let new = self.new.as_ref().map(|row| by.encoded_key(row));
+        old.filter(|old| Some(old) != new.as_ref()).into_iter().chain(new)
+    }
+
+    /// Roughly the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        size_of::<Change>() + self.rows().map(|row| row.encoded().len()).sum::<usize>()
+    }
+}
+
+/// A transaction, or the part of one that falls in a batch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Transaction {
+    pub position: Position,
+    pub xid: Xid,
+    /// When the source committed it, in microseconds since 1970. It never affects an answer.
+    pub committed_at: i64,
+    /// The whole new catalog, if the transaction changed it. It comes with the first part, and applies
+    /// before the changes. A table whose schema version is this position has no changes here.
+    pub catalog: Option<Arc<Catalog>>,
+    /// At most one for each primary key, in an order that depends on the source's log alone.
+    /// Most transactions have only one, and every node decodes them all.
+    pub changes: SmallVec<[Change; 1]>,
+}
+
+/// Everything in the log in `(from, to]`. With `from == to` it only says that the source is still there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    pub epoch: Epoch,
+    pub from: Mark,
+    pub to: Mark,
+    /// The first continues a transaction unless `from` is whole; the last is unfinished unless `to` is.
+    pub transactions: Vec<Transaction>,
+}
+
+/// All that a reader needs to start following the log just after a position.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub epoch: Epoch,
+    pub position: Position,
+    pub catalog: Arc<Catalog>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum DecodeError {
+    #[error("batch format {0} is not one that this build reads ({FORMAT}): upgrade this node")]
+    Version(u8),
+    #[error("the batch is damaged")]
+    Damaged,
+}
+
+const FORMAT: u8 = 2;
+/// LZ4 cannot expand its input by more than this, so a larger claimed size is a lie.
+const MAX_EXPANSION: usize = 255;
+/// No more room than this is made for a list before its items have been seen.
+const TRUSTED_COUNT: usize = 1024;
+
+impl Batch {
+    /// Its transactions, in stretches of which only the first may change the catalog.
+    pub fn by_catalog(&self) -> impl Iterator<Item = &[Transaction]> {
+        self.transactions.chunk_by(|_, next| next.catalog.is_none())
+    }
+
+    /// The part after `mark`, which must lie in `from..=to`. Two ingesters may cut batches differently.
+    pub fn after(&self, mark: Mark) -> Batch {
+        let mut transactions = Vec::new();
+        for transaction in self.transactions.iter().filter(|t| Mark::whole(t.position) > mark) {
+            let mut transaction = transaction.clone();
+            if transaction.position == mark.position {
+                let earlier = if self.from.position == mark.position { self.from.changes } else { 0 };
+                let seen = (mark.changes - earlier) as usize;
+                transaction.changes.drain(..seen.min(transaction.changes.len()));
+                transaction.catalog = None;
+            }
+            transactions.push(transaction);
+        }
+        Batch { epoch: self.epoch, from: mark, to: self.to, transactions }
+    }
+
+    /// Roughly the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        let of =
+            |t: &Transaction| size_of::<Transaction>() + t.changes.iter().map(Change::bytes).sum::<usize>();
+        size_of::<Batch>() + self.transactions.iter().map(of).sum::<usize>()
+    }
+
+    /// The form for wires and disks: a format number, a checksum, and the compressed batch.
+    pub fn encode(&self) -> Bytes {
+        let body = lz4_flex::compress_prepend_size(&postcard::to_stdvec(self).expect("plain data encodes"));
+        [&[FORMAT], &xxh3_64(&body).to_le_bytes()[..], &body[..]].concat().into()
+    }
+
+    pub fn decode(encoded: &[u8]) -> Result<Batch, DecodeError> {
+        let (&format, rest) = encoded.split_first().ok_or(DecodeError::Damaged)?;
+        if format != FORMAT {
+            return Err(DecodeError::Version(format));
+        }
+        let decode = || {
+            let (checksum, body) = rest.split_first_chunk()?;
+            let (size, block) = lz4_flex::block::uncompressed_size(body).ok()?;
+            let intact = xxh3_64(body) == u64::from_le_bytes(*checksum);
+            if !intact || size > block.len() * MAX_EXPANSION {
+                return None;
+            }
+            Batch::parse(&lz4_flex::decompress(block, size).ok()?.into()).ok()
+        };
+        decode().filter(Batch::is_well_formed).ok_or(DecodeError::Damaged)
+    }
+
+    /// Reads what the derived `Serialize` wrote, but leaves the rows where they lie: every node reads every
+    /// batch, and wants almost none of them. Whoever keeps a row must take [`Row::detached`].
+    fn parse(bytes: &Bytes) -> postcard::Result<Batch> {
+        let input = &mut postcard::Deserializer::from_bytes(bytes);
+        let row = |encoded: Option<&[u8]>| encoded.map(|encoded| Row::from_encoded(bytes.slice_ref(encoded)));
+        let (epoch, from, to, count): (_, _, _, usize) = Deserialize::deserialize(&mut *input)?;
+        let mut transactions = Vec::with_capacity(count.min(TRUSTED_COUNT));
+        for _ in 0..count {
+            let (position, xid, committed_at, catalog, count): (_, _, _, _, usize) =
+                Deserialize::deserialize(&mut *input)?;
+            let mut changes = SmallVec::with_capacity(count.min(TRUSTED_COUNT));
+            for _ in 0..count {
+                let (table, old, new) = Deserialize::deserialize(&mut *input)?;
+                changes.push(Change { table, old: row(old), new: row(new) });
+            }
+            transactions.push(Transaction { position, xid, committed_at, catalog, changes });
+        }
+        Ok(Batch { epoch, from, to, transactions })
+    }
+
+    /// Readers rely on these without checking.
+    fn is_well_formed(&self) -> bool {
+        let fits = |t: &Transaction| {
+            self.from < Mark::whole(t.position)
+                && t.position <= self.to.position
+                && t.changes.iter().all(|change| change.rows().next().is_some())
+        };
+        self.from <= self.to
+            && self.transactions.is_sorted_by(|earlier, later| earlier.position < later.position)
+            && self.transactions.iter().all(fits)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn transaction(position: u64, ids: &[&str]) -> Transaction {
+        let insert =
+            |id: &&str| Change { table: TableId(1), old: None, new: Some(Row::new([Some(id.as_bytes())])) };
+        let changes = ids.iter().map(insert).collect();
+        Transaction { position: Position(position), xid: 1, committed_at: 0, catalog: None, changes }
+    }
+
+    fn batch() -> Batch {
+        Batch {
+            epoch: Epoch::default(),
+            from: Mark { position: Position(10), changes: 5 },
+            to: Mark::whole(Position(25)),
+            transactions: vec![transaction(10, &["a", "b"]), transaction(20, &["c", "d"])],
+        }
+    }
+
+    #[test]
+    fn overlap_is_dropped_even_inside_a_transaction() {
+        let after =
+            |position, changes| batch().after(Mark { position: Position(position), changes }).transactions;
+        assert_eq!(after(10, 6), [transaction(10, &["b"]), transaction(20, &["c", "d"])]);
+        assert_eq!(after(10, u32::MAX), [transaction(20, &["c", "d"])]);
+        assert_eq!(after(20, 1), [transaction(20, &["d"])]);
+        assert_eq!(after(25, u32::MAX), []);
+    }
+
+    #[test]
+    fn any_damage_is_noticed() {
+        let encoded = batch().encode();
+        assert_eq!(Batch::decode(&encoded).unwrap(), batch());
+        for at in 0..encoded.len() {
+            let mut damaged = encoded.to_vec();
+            damaged[at] ^= 4;
+            assert!(Batch::decode(&damaged).is_err());
+            assert!(Batch::decode(&encoded[..at]).is_err());
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! The catalog events that all nodes must agree on. The catalog changes only at positions in the log.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Key, KeySpec, Lineage, Position, Row, Slot};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Catalog {
+    pub tables: BTreeMap<TableId, Arc<Table>>,
+    /// Each arrangement, and the position that its history starts from. It starts again whenever the
+    /// schema version of its table, or of a column in its key, does.
+    pub arrangements: BTreeMap<ArrangementId, (Arrangement, Position)>,
+    /// It changes with the first transaction of each incarnation.
+    pub lineage: Arc<Lineage>,
+}
+
+impl Catalog {
+    pub fn table_named(&self, name: &TableName) -> Option<&Arc<Table>> {
+        self.tables.values().find(|table| table.name == *name)
+    }
+}
+
+/// The table's oid in the source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableId(pub u32);
+
+/// Exact names, with no quoting or case folding left to do.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableName {
+    pub schema: String,
+    pub name: String,
+}
+
+impl fmt::Display for TableName {
+    /// Quoted as in SQL.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "\"{}\".\"{}\"", self.schema.replace('"', "\"\""), self.name.replace('"', "\"\""))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    pub id: TableId,
+    pub name: TableName,
+    /// Where the table joined, or its rows last changed without the log saying how, as in a `TRUNCATE`.
+    pub schema_version: Position,
+    /// In slot order, without dropped columns.
+    pub columns: Vec<Column>,
+    pub primary_key: Vec<Slot>,
+    /// Where each deleted shape was deleted, by the hash of its query.
+    pub deleted_shapes: BTreeMap<u64, Position>,
+}
+
+impl Table {
+    pub fn column(&self, slot: Slot) -> Option<&Column> {
+        self.columns.iter().find(|column| column.slot == slot)
+    }
+
+    /// A row's identity. It is the text as it stands, since that is how clients tell rows apart.
+    pub fn primary_key_of(&self, row: &Row) -> Key {
+        Key::new(self.primary_key.iter().map(|slot| row.cell(*slot)))
+    }
+
+    /// Rows that were read before this position are wrong in some column, and must be read again.
+    pub fn rewritten_at(&self) -> Position {
+        self.columns.iter().map(|column| column.schema_version).fold(self.schema_version, Position::max)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    pub slot: Slot,
+    pub name: String,
+    pub ty: Type,
+    pub not_null: bool,
+    pub collation: Collation,
+    /// Where this column's values last changed without the log saying how, as in `ALTER TYPE … USING`.
+    /// Queries that do not use the column are not disturbed.
+    pub schema_version: Position,
+    /// Why the source does not give the column, such as that it is not streamed.
+    pub unavailable: Option<String>,
+    /// Whether an index of the source starts with this column. Like `distinct`, it is a hint for the
+    /// planner that is frozen when the column joins, so that every node makes the same plan at any time.
+    pub indexed: bool,
+    /// An estimate of the number of different values.
+    pub distinct: Option<u64>,
+}
+
+impl Column {
+    /// Why it can be neither synced nor filtered on.
+    pub fn refusal(&self) -> Option<&str> {
+        let names = "it prints the names of other objects, which can change unseen";
+        self.unavailable.as_deref().or((self.ty.kind == TypeKind::Reference).then_some(names))
+    }
+}
+
+/// A column's type, with domains resolved to their base type.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Type {
+    /// `pg_type.typname` of the type, or of its element if it is an array: `int4`, `bpchar`, `mood`.
+    pub name: String,
+    /// The oid that goes with `name`.
+    pub oid: u32,
+    pub kind: TypeKind,
+    /// Zero unless it is an array.
+    pub dimensions: u8,
+    /// `atttypmod`, or -1.
+    pub modifier: i32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TypeKind {
+    /// From `pg_catalog`, so the name says what it is.
+    Builtin,
+    /// The labels, in their sort order.
+    Enum(Vec<String>),
+    /// A range or an extension's type. It can be synced but not compared.
+    Other,
+    /// The same, but even `IS NULL` would have to look at its fields.
+    Composite,
+    /// `regclass` and the like, or a type made of one. Its text changes when another object is renamed.
+    Reference,
+}
+
+/// A column's collation, with the database's default resolved. For a type without one it is the
+/// database's default, which is what a text expression over no column gets.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Collation {
+    /// As in `pg_collation.collprovider`: `c` for libc, `i` for ICU, `b` for builtin.
+    pub provider: char,
+    /// The locale that orders text, such as `C` or `en_US.UTF-8`.
+    pub order: String,
+    /// The locale that says what upper and lower case are, and then the database's encoding unless that
+    /// is UTF-8: `C in LATIN1`.
+    pub case: String,
+    pub deterministic: bool,
+}
+
+impl Collation {
+    /// The two parts of `case`.
+    pub fn case_and_encoding(&self) -> (&str, &str) {
+        self.case.rsplit_once(" in ").unwrap_or((&self.case, "UTF8"))
+    }
+}
+
+/// A table indexed by some of its columns, with its history.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Arrangement {
+    pub table: TableId,
+    pub by: KeySpec,
+}
+
+/// A hash of the [`Arrangement`], so that a plan can name one that has not begun yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ArrangementId(pub u64);
+
+impl Arrangement {
+    pub fn id(&self) -> ArrangementId {
+        let hash = blake3::hash(&postcard::to_stdvec(self).expect("plain data encodes"));
+        ArrangementId(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes")))
+    }
+}

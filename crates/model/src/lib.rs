@@ -1,0 +1,17 @@
+//! The vocabulary that every role shares: positions, rows, keys, the catalog and batches.
+
+mod batch;
+mod catalog;
+mod key;
+mod lineage;
+mod position;
+mod row;
+
+pub use batch::{Batch, Change, Checkpoint, DecodeError, Transaction};
+pub use catalog::{
+    Arrangement, ArrangementId, Catalog, Collation, Column, Table, TableId, TableName, Type, TypeKind,
+};
+pub use key::{Group, Key, KeyForm, KeySpec};
+pub use lineage::{Incarnation, Lineage};
+pub use position::{Epoch, Mark, Position, Xid};
+pub use row::{Cell, Cells, Row, Slot};

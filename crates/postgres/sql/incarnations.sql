@@ -1,0 +1,46 @@
+-- Where a history can have forked. A restore takes all of this back with everything else, so it says only
+-- what is true of the history that Postgres has now.
+
+-- Each `sv_ports::Birth` that the slot has yet to pass, and how far the WAL had come when it was noted.
+CREATE TABLE IF NOT EXISTS @name@.lives (after int8 PRIMARY KEY, life int8 NOT NULL, epoch text NOT NULL, noted int8 NOT NULL);
+
+-- How far a leader may have broadcast, and in which run of Postgres. Setting them writes no WAL and waits for no
+-- disk, so it can be done before every batch. They outlive a leader and a clean stop, and any recovery unsets them.
+CREATE UNLOGGED SEQUENCE IF NOT EXISTS @name@.vouched;
+CREATE UNLOGGED SEQUENCE IF NOT EXISTS @name@.vouched_run;
+
+CREATE OR REPLACE FUNCTION @name@.run() RETURNS int8 LANGUAGE sql AS $$
+  SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::int8
+$$;
+
+-- The next record starts where the WAL ends, and it may be a commit.
+CREATE OR REPLACE FUNCTION @name@.head() RETURNS int8 LANGUAGE sql AS $$
+  SELECT (pg_current_wal_flush_lsn() - '0/0')::int8 - 1
+$$;
+
+-- `incarnations::Notes`. The lock waits for an incarnation that the last leader was still beginning.
+CREATE OR REPLACE FUNCTION @name@.past(wanted text) RETURNS json LANGUAGE plpgsql AS $$
+BEGIN
+  LOCK @name@.lives IN SHARE MODE;
+  RETURN json_build_object(
+    'births', ARRAY(SELECT json_build_object('after', after, 'incarnation', life) FROM @name@.lives WHERE epoch = wanted ORDER BY after),
+    'noted', (SELECT coalesce(max(noted), 0) FROM @name@.lives),
+    'vouched', (SELECT last_value FROM @name@.vouched WHERE is_called),
+    'is_same_run', (SELECT last_value = @name@.run() FROM @name@.vouched_run));
+END $$;
+
+-- Returns the incarnation's name, or NULL if the slot has been lost. The clock is in the name only because a machine
+-- that is put back with its memory may draw the same random numbers again.
+CREATE OR REPLACE FUNCTION @name@.begin_life(slot text, walsender int, of_epoch text, follows int8) RETURNS int8
+LANGUAGE plpgsql AS $$
+DECLARE
+  name int8 := hashtextextended(gen_random_uuid() || clock_timestamp()::text, 0) & 9223372036854775807;
+  forgotten int8;
+BEGIN
+  LOCK @name@.lives IN ROW EXCLUSIVE MODE;
+  SELECT restart_lsn - '0/0' - 1 INTO forgotten FROM pg_replication_slots WHERE slot_name = slot AND active_pid = walsender;
+  IF NOT FOUND THEN RETURN NULL; END IF;
+  DELETE FROM @name@.lives WHERE noted < forgotten OR after = follows;
+  INSERT INTO @name@.lives VALUES (follows, name, of_epoch, @name@.head());
+  RETURN name;
+END $$;

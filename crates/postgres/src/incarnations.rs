@@ -1,0 +1,54 @@
+//! What `sql/incarnations.sql` remembers for the next leader: the incarnations that have begun, and how far the last was broadcast.
+
+use std::sync::atomic::Ordering;
+
+use serde::Deserialize;
+use sv_model::{Epoch, Incarnation, Position};
+use sv_ports::{Birth, Past, Saved};
+
+use crate::error::{Error, Result};
+use crate::pool::Lane;
+use crate::restarts;
+use crate::session::{Shared, Tenure};
+
+const VOUCH: &str = "SELECT json_build_array(setval('@name@.vouched', @name@.head()), \
+    setval('@name@.vouched_run', @name@.run())) FROM pg_replication_slots WHERE slot_name = $1 AND active_pid = $2";
+
+#[derive(Deserialize)]
+struct Notes {
+    births: Vec<Birth>,
+    /// Any restart up to here has been dealt with.
+    noted: Position,
+    vouched: Option<Position>,
+    is_same_run: bool,
+}
+
+pub async fn past(session: &Shared, saved: &Saved) -> Result<Past> {
+    let epoch = saved.checkpoint.epoch.to_string();
+    let Notes { births, noted, mut vouched, is_same_run } =
+        session.call(Lane::Urgent, "SELECT @name@.past($1)", &[&epoch]).await?;
+    if vouched.is_none() {
+        // Hosts refuse in many ways, so any failure counts as one. A lost server ends the whole session anyway.
+        let walk = restarts::first(&session.target.address, noted.max(saved.proven_through()));
+        vouched = session.during(walk).await.unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot see where Postgres crashed: clients ahead of the log will refetch");
+            None
+        });
+    }
+    Ok(Past { births, vouched, is_same_run })
+}
+
+pub async fn begin(session: &Shared, epoch: Epoch, after: Position) -> Result<Incarnation> {
+    let Tenure { slot, walsender, .. } = &session.tenure;
+    let parameters = [slot, walsender, &*epoch.to_string(), &*after.to_string()];
+    let sql = "SELECT @name@.begin_life($1, $2, $3, $4)";
+    session.call::<Option<_>>(Lane::Urgent, sql, &parameters).await?.ok_or(Error::SlotTaken)
+}
+
+/// The gate vouches for what it passes from now on, and this for all that it has passed.
+pub async fn vouch(session: &Shared) -> Result<()> {
+    let Tenure { slot, walsender, .. } = &session.tenure;
+    session.vouches.store(true, Ordering::SeqCst);
+    let set: Option<[i64; 2]> = session.call(Lane::Urgent, VOUCH, &[slot, walsender]).await?;
+    set.map(drop).ok_or(Error::SlotTaken)
+}

@@ -1,0 +1,206 @@
+//! The database at one position, and the four queries written out by hand.
+
+use foldhash::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
+
+use super::crowd::Subscription;
+use super::lists::{Edited, Lists};
+use super::task::Task;
+use super::world::{GIANT_TEAM, ORGANISATION, World};
+
+/// A catalog event in one of the three small tables.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Link {
+    Member { team: u32, user: u32 },
+    Shared { team: u32, project: u32 },
+    Archived { project: u32 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    Put(Task),
+    Remove(u32),
+    Set(Link, bool),
+}
+
+/// A transaction as the source's log has it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Commit {
+    pub position: u64,
+    /// The source's own commit time, in microseconds since 1970.
+    pub at: i64,
+    pub changes: Vec<Change>,
+}
+
+/// A column by which tasks can be looked up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum By {
+    Project,
+    Assignee,
+    Label,
+}
+
+impl By {
+    fn key(self, task: &Task) -> u32 {
+        match self {
+            By::Project => task.project,
+            By::Assignee => task.assignee,
+            By::Label => task.label,
+        }
+    }
+}
+
+/// Where the tasks were at the start. Each stretch of projects has its own lists, so that threads share the work.
+pub struct Index {
+    by_assignee: Vec<Lists>,
+    by_label: Vec<Lists>,
+}
+
+impl Index {
+    const STRETCHES: u32 = 4;
+
+    pub fn new(world: &World) -> Index {
+        let edge = |stretch: u32| {
+            (world.project_count().div_ceil(Self::STRETCHES) * stretch).min(world.project_count())
+        };
+        let lists = |by: By, keys, stretch| {
+            Lists::new(keys, || {
+                world.tasks_in(edge(stretch)..edge(stretch + 1)).map(|task| (by.key(&task), task.id))
+            })
+        };
+        std::thread::scope(|scope| {
+            let start = |(by, keys)| -> Vec<_> {
+                (0..Self::STRETCHES).map(|stretch| scope.spawn(move || lists(by, keys, stretch))).collect()
+            };
+            let [by_assignee, by_label] =
+                [(By::Assignee, world.users.cold.end), (By::Label, world.labels)].map(start).map(|threads| {
+                    threads.into_iter().map(|it| it.join().expect("indexing does not panic")).collect()
+                });
+            Index { by_assignee, by_label }
+        })
+    }
+}
+
+pub struct State<'a> {
+    pub world: &'a World,
+    index: &'a Index,
+    written: HashMap<u32, Option<Task>>,
+    /// Tasks that have had a key at some time since the start.
+    arrived: HashMap<(By, u32), Vec<u32>>,
+    archived: HashMap<u32, bool>,
+    pub members_of_team: Edited<'a>,
+    pub teams_of_user: Edited<'a>,
+    pub projects_of_team: Edited<'a>,
+    pub teams_of_project: Edited<'a>,
+}
+
+impl<'a> State<'a> {
+    pub fn new(world: &'a World, index: &'a Index) -> State<'a> {
+        State {
+            world,
+            index,
+            written: HashMap::default(),
+            arrived: HashMap::default(),
+            archived: HashMap::default(),
+            members_of_team: Edited::new(&world.members_of_team),
+            teams_of_user: Edited::new(&world.teams_of_user),
+            projects_of_team: Edited::new(&world.projects_of_team),
+            teams_of_project: Edited::new(&world.teams_of_project),
+        }
+    }
+
+    pub fn apply(&mut self, change: Change) {
+        match change {
+            Change::Put(task) => {
+                let old = self.task(task.id);
+                for by in [By::Project, By::Assignee, By::Label] {
+                    if old.is_none_or(|old| by.key(&old) != by.key(&task)) {
+                        self.arrived.entry((by, by.key(&task))).or_default().push(task.id);
+                    }
+                }
+                self.written.insert(task.id, Some(task));
+            }
+            Change::Remove(id) => _ = self.written.insert(id, None),
+            Change::Set(Link::Member { team, user }, present) => {
+                self.members_of_team.set(team, user, present);
+                self.teams_of_user.set(user, team, present);
+            }
+            Change::Set(Link::Shared { team, project }, present) => {
+                self.projects_of_team.set(team, project, present);
+                self.teams_of_project.set(project, team, present);
+            }
+            Change::Set(Link::Archived { project }, archived) => _ = self.archived.insert(project, archived),
+        }
+    }
+
+    /// Makes room, since growing the map of millions of written tasks would stop a live source for half a second.
+    pub fn expect_writes(&mut self, count: usize) {
+        self.written.reserve(count);
+    }
+
+    pub fn task(&self, id: u32) -> Option<Task> {
+        self.written.get(&id).copied().unwrap_or_else(|| self.world.task(id))
+    }
+
+    pub fn tasks(&self, by: By, key: u32) -> Vec<Task> {
+        let listed =
+            |stretches: &[Lists]| stretches.iter().flat_map(|lists| lists.get(key)).copied().collect();
+        let mut ids: Vec<u32> = match by {
+            By::Project => self.world.task_ids(key).collect(),
+            By::Assignee => listed(&self.index.by_assignee),
+            By::Label => listed(&self.index.by_label),
+        };
+        if let Some(arrived) = self.arrived.get(&(by, key)) {
+            ids.extend(arrived);
+            ids.sort_unstable();
+            ids.dedup();
+        }
+        ids.into_iter().filter_map(|id| self.task(id)).filter(|task| by.key(task) == key).collect()
+    }
+
+    pub fn holds(&self, link: Link) -> bool {
+        match link {
+            Link::Member { team, user } => self.teams_of_user.get(user).contains(&team),
+            Link::Shared { team, project } => self.teams_of_project.get(project).contains(&team),
+            Link::Archived { project } => {
+                self.archived.get(&project).copied().unwrap_or_else(|| self.world.archived(project))
+            }
+        }
+    }
+
+    pub fn admits(&self, subscription: Subscription, task: &Task) -> bool {
+        let project = task.project;
+        let sees = |user| {
+            self.teams_of_user.get(user).iter().any(|&team| self.holds(Link::Shared { team, project }))
+        };
+        match subscription {
+            Subscription::Visible(user) => sees(user),
+            Subscription::Assigned(user) => task.assignee == user && sees(user),
+            Subscription::InOrganisation(user) => {
+                task.assignee == user
+                    && self.world.organisation(project) == ORGANISATION
+                    && !self.holds(Link::Archived { project })
+            }
+            Subscription::Labelled(label) => {
+                task.label == label && self.holds(Link::Member { team: GIANT_TEAM, user: task.assignee })
+            }
+        }
+    }
+
+    /// Evaluates a query from nothing.
+    pub fn evaluate(&self, subscription: Subscription) -> Vec<Task> {
+        let mut tasks = match subscription {
+            Subscription::Visible(user) => {
+                let teams = self.teams_of_user.get(user).iter();
+                let projects: HashSet<_> = teams.flat_map(|team| self.projects_of_team.get(*team)).collect();
+                projects.into_iter().flat_map(|project| self.tasks(By::Project, *project)).collect()
+            }
+            Subscription::InOrganisation(user) | Subscription::Assigned(user) => {
+                self.tasks(By::Assignee, user)
+            }
+            Subscription::Labelled(label) => self.tasks(By::Label, label),
+        };
+        tasks.retain(|task| self.admits(subscription, task));
+        tasks
+    }
+}

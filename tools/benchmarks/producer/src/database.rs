@@ -1,0 +1,166 @@
+//! A database that is computed instead of stored: the world, the writes since, and a log of them.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use kestrel::model::profile::SECOND;
+use kestrel::model::state::{Change, Commit, Index, State};
+use kestrel::model::traffic::Traffic;
+use kestrel::run::Load;
+use kestrel::source::{History, SourceRead};
+use parking_lot::Mutex;
+use sv_model::Position;
+use sv_ports::{Anchor, CatalogEvent, SourceEvent};
+use tokio::sync::Notify;
+
+use crate::tables::{Record, look_up};
+
+/// Positions are as far apart as Postgres's would be, so that they take as many digits.
+const STRIDE: u64 = 600;
+const TRANSACTIONS_AT_A_TIME: usize = 1_000;
+
+#[derive(Clone)]
+enum Content {
+    /// Old and new rows.
+    Changes(Vec<[Option<Record>; 2]>),
+    CatalogEvent(Box<CatalogEvent>),
+    Nothing,
+}
+
+struct Inner {
+    state: State<'static>,
+    /// With their commit times. A run is short enough for all of it to be kept.
+    log: Vec<(i64, Content)>,
+    history: History,
+    reads: Vec<SourceRead>,
+}
+
+pub struct Database {
+    pub load: &'static Load,
+    /// Every time is by the coordinator's clock.
+    clock_offset: i64,
+    inner: Mutex<Inner>,
+    pub grown: Notify,
+    pub acknowledged: AtomicU64,
+}
+
+impl Inner {
+    fn head(&self) -> Position {
+        Position(self.log.len() as u64 * STRIDE)
+    }
+}
+
+impl Database {
+    /// It lives as long as the process.
+    pub fn new(load: Load, clock_offset: i64) -> &'static Database {
+        let load: &Load = Box::leak(Box::new(load));
+        let state = State::new(&load.world, Box::leak(Box::new(Index::new(&load.world))));
+        let log = vec![(0, Content::Nothing)];
+        let inner = Mutex::new(Inner { state, log, history: History::default(), reads: Vec::new() });
+        Box::leak(Box::new(Database {
+            load,
+            clock_offset,
+            inner,
+            grown: Notify::new(),
+            acknowledged: STRIDE.into(),
+        }))
+    }
+
+    fn now(&self) -> i64 {
+        kestrel::now() + self.clock_offset
+    }
+
+    pub fn head(&self) -> Position {
+        self.inner.lock().head()
+    }
+
+    pub fn acknowledge(&self, position: Position) {
+        self.acknowledged.fetch_max(position.0, Ordering::Relaxed);
+    }
+
+    pub fn emit(&self, catalog_event: Option<CatalogEvent>) {
+        self.inner
+            .lock()
+            .log
+            .push((self.now(), catalog_event.map(Box::new).map_or(Content::Nothing, Content::CatalogEvent)));
+        self.grown.notify_one();
+    }
+
+    /// Commits each write when it is due. It blocks until the last.
+    pub fn write(&self, from: i64, until: i64) -> History {
+        let Load { profile, world, crowd } = self.load;
+        let writes = (until - from) / SECOND * i64::from(profile.commits_per_second);
+        self.inner.lock().state.expect_writes(writes as usize);
+        for (due, write) in Traffic::new(profile, world, crowd, from).take_while(|(due, _)| *due < until) {
+            while due > self.now() {
+                self.grown.notify_one();
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            let inner = &mut *self.inner.lock();
+            let changes = write.changes(due, &inner.state);
+            let task = |id| inner.state.task(id).map(Record::Task);
+            let rows = |change: &Change| match *change {
+                Change::Put(new) => [task(new.id), Some(Record::Task(new))],
+                Change::Remove(id) => [task(id), None],
+                Change::Set(link, holds) => [Record::of(link, !holds), Record::of(link, holds)],
+            };
+            let at = self.now();
+            inner.log.push((at, Content::Changes(changes.iter().map(rows).collect())));
+            changes.iter().for_each(|change| inner.state.apply(*change));
+            inner.history.commits.push(Commit { position: inner.head().0, at, changes });
+            inner.history.lateness.record(at - due);
+        }
+        self.grown.notify_one();
+        std::mem::take(&mut self.inner.lock().history)
+    }
+
+    /// Counts the read, and returns its rows with the position of a watermark at which they are exact.
+    pub fn read(&self, table: &str, column: &str, keys: Vec<u32>) -> (Vec<Record>, Position) {
+        let inner = &mut *self.inner.lock();
+        let records = keys.iter().flat_map(|key| look_up(&inner.state, table, column, *key)).collect();
+        inner.reads.push(SourceRead { at: self.now(), table: table.into(), column: column.into(), keys });
+        inner.log.push((self.now(), Content::Nothing));
+        self.grown.notify_one();
+        (records, inner.head())
+    }
+
+    pub fn reads(&self) -> Vec<SourceRead> {
+        self.inner.lock().reads.clone()
+    }
+
+    /// The next transactions after a position, which is moved past them.
+    pub fn stream(&self, after: &mut Position) -> Vec<SourceEvent> {
+        let first = (after.0 / STRIDE) as usize;
+        let transactions: Vec<_> = {
+            let inner = &mut *self.inner.lock();
+            let transactions = &inner.log[first..inner.log.len().min(first + TRANSACTIONS_AT_A_TIME)];
+            after.0 = after.0.max((first + transactions.len()) as u64 * STRIDE);
+            inner.history.sent.push((self.now(), after.0 + 1));
+            transactions.to_vec()
+        };
+        let mut events = Vec::new();
+        for (number, (committed_at, content)) in (first as u64 + 1..).zip(transactions) {
+            events.push(SourceEvent::Begin(Anchor {
+                position: Position(number * STRIDE),
+                xid: number as u32,
+                committed_at,
+            }));
+            match content {
+                Content::Changes(changes) => {
+                    events.extend(changes.into_iter().filter_map(|records| self.change(records)))
+                }
+                Content::CatalogEvent(catalog_event) => {
+                    events.push(SourceEvent::CatalogEvent(*catalog_event))
+                }
+                Content::Nothing => {}
+            }
+            events.push(SourceEvent::Commit);
+        }
+        events
+    }
+
+    fn change(&self, records: [Option<Record>; 2]) -> Option<SourceEvent> {
+        let [old, new] = records.map(|record| Some(record?.row(&self.load.world)));
+        Some(SourceEvent::Change(sv_model::Change { table: records[0].or(records[1])?.table(), old, new }))
+    }
+}

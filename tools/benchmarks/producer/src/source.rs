@@ -1,0 +1,109 @@
+//! The database behind the engine's source interface.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use foldhash::HashSet;
+use futures::{StreamExt, stream};
+use kestrel::model::task::parse_number;
+use sv_model::{Arrangement, Catalog, Epoch, Incarnation, Key, Position, Table, TableName};
+use sv_ports::{
+    CatalogEvent, Fill, FillPart, IngestError, Opened, Past, Priority, Saved, Source, SourceEvent,
+    SourceSession,
+};
+
+use crate::database::Database;
+use crate::tables::describe;
+
+const IDLE: Duration = Duration::from_millis(200);
+const ROWS_PER_PART: usize = 8_000;
+
+#[derive(Clone, Copy)]
+pub struct Generated(pub &'static Database);
+
+#[async_trait]
+impl Source for Generated {
+    /// Only the ingester in this process can ask, so the slot is always free.
+    async fn open(&self, _evict: bool) -> Result<Opened, IngestError> {
+        let database = self.0;
+        let start = Position(database.acknowledged.load(Ordering::Relaxed));
+        let events = stream::unfold(start, move |mut after| async move {
+            if database.head() <= after {
+                let _ = tokio::time::timeout(IDLE, database.grown.notified()).await;
+            }
+            let mut events = database.stream(&mut after);
+            if events.is_empty() {
+                events.push(SourceEvent::Progress(after));
+            }
+            Some((Ok(events), after))
+        });
+        let identity = format!("kestrel {} in process {}", database.load.world.seed, std::process::id());
+        Ok(Opened { identity, start, events: events.boxed(), session: Arc::new(*self) })
+    }
+}
+
+#[async_trait]
+impl SourceSession for Generated {
+    fn follow(&self, _catalog: Arc<Catalog>) {}
+
+    fn acknowledge(&self, position: Position) {
+        self.0.acknowledge(position);
+    }
+
+    async fn join(&self, name: TableName) -> Result<(), IngestError> {
+        let table =
+            describe(&self.0.load.world, &name).ok_or(IngestError::Refused(format!("there is no {name}")))?;
+        self.emit(Some(CatalogEvent::Joined(table))).await
+    }
+
+    async fn emit(&self, catalog_event: Option<CatalogEvent>) -> Result<(), IngestError> {
+        self.0.emit(catalog_event);
+        Ok(())
+    }
+
+    async fn head(&self) -> Result<Position, IngestError> {
+        Ok(self.0.head())
+    }
+
+    /// It ends with its only ingester, so nobody ever comes back to it from a disk.
+    async fn past(&self, _: &Saved) -> Result<Past, IngestError> {
+        Ok(Past { is_same_run: true, ..Past::default() })
+    }
+
+    async fn begin_incarnation(&self, _: Epoch, after: Position) -> Result<Incarnation, IngestError> {
+        Ok(Incarnation(after.0))
+    }
+
+    async fn vouch(&self) -> Result<(), IngestError> {
+        Ok(())
+    }
+
+    async fn read(
+        &self,
+        table: Arc<Table>,
+        arrangement: Arrangement,
+        keys: Vec<Key>,
+        _: Priority,
+    ) -> Result<Fill, IngestError> {
+        let columns = arrangement.by.0.iter().map(|(slot, _)| table.column(*slot));
+        let indexed =
+            columns.enumerate().find_map(|(place, column)| Some((place, column.filter(|it| it.indexed)?)));
+        let (place, column) =
+            indexed.ok_or(IngestError::Refused("the producer reads by index only".into()))?;
+        let number = |key: &Key| u32::try_from(parse_number(key.cells().nth(place)??)?).ok();
+        let numbers: HashSet<_> = keys.iter().filter_map(number).collect();
+        let (records, watermark) = self.0.read(&table.name.name, &column.name, numbers.into_iter().collect());
+
+        let (world, keys) = (&self.0.load.world, keys.into_iter().collect::<HashSet<_>>());
+        let parts = stream::iter(records).chunks(ROWS_PER_PART).map(move |records| {
+            let rows = records.into_iter().map(|record| record.row(world));
+            FillPart::Rows(rows.filter(|row| keys.contains(&arrangement.by.key(row))).collect())
+        });
+        Ok(parts
+            .chain(stream::iter([FillPart::End { visible_through: watermark, watermark }]))
+            .map(Ok)
+            .boxed())
+    }
+}

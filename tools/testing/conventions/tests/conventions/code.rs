@@ -1,0 +1,94 @@
+//! Which way dependencies point, and what the inner crates may not use.
+
+use crate::{File, assert_none, files};
+
+const MAX_LINES: usize = 500;
+
+/// Each of the engine's libraries, and all the others that it may depend on. The binary may use any.
+const LAYERS: [(&str, &[&str]); 12] = [
+    ("model", &[]),
+    ("query", &["model"]),
+    ("engine", &["model", "query"]),
+    ("ports", &["model"]),
+    ("serve", &["model", "query", "engine", "ports"]),
+    ("store", &["model", "ports"]),
+    ("ingest", &["model", "ports"]),
+    ("log", &["model", "ports"]),
+    ("jetstream", &["model", "ports", "log"]),
+    ("postgres", &["model", "ports"]),
+    ("cluster", &["model", "ports"]),
+    ("http", &["model", "query", "ports", "serve"]),
+];
+
+/// They have no I/O, clock or runtime.
+const CORE: [&str; 3] = ["model", "query", "engine"];
+const RUNTIMES: [&str; 7] = ["tokio", "futures", "async", "hyper", "metrics", "tracing", "rand"];
+
+/// What the simulation runs, and must be able to replay.
+const SIMULATED: [&str; 5] = ["serve", "store", "ingest", "log", "cluster"];
+
+fn dependencies(folder: &str) -> Vec<String> {
+    let manifest: toml::Table = toml::from_str(&files(folder, "Cargo.toml")[0].text).unwrap();
+    manifest["dependencies"].as_table().unwrap().keys().cloned().collect()
+}
+
+fn sources(crates: &[&str]) -> Vec<File> {
+    crates.iter().flat_map(|name| files(&format!("crates/{name}/src"), ".rs")).collect()
+}
+
+/// Where a line of code passes the test, which is also given the line after it.
+fn places(files: &[File], test: impl Fn(&str, &str) -> bool) -> Vec<String> {
+    let mut found = Vec::new();
+    for File { path, text } in files {
+        let pairs = (1..).zip(text.lines().map(str::trim).zip(text.lines().map(str::trim).skip(1)));
+        let breaches = pairs.filter(|(_, (line, next))| !line.starts_with("//") && test(line, next));
+        found.extend(breaches.map(|(number, _)| format!("{}:{number}", path.display())));
+    }
+    found
+}
+
+#[test]
+fn dependencies_point_one_way() {
+    assert_eq!(files("crates", "Cargo.toml").len(), LAYERS.len() + 1, "give each new crate its layer");
+    let breaches = LAYERS.into_iter().flat_map(|(name, allowed)| {
+        let ours = dependencies(&format!("crates/{name}")).into_iter();
+        ours.filter(|other| other.strip_prefix("sv-").is_some_and(|other| !allowed.contains(&other)))
+            .map(move |other| format!("{name} depends on {other}"))
+    });
+    assert_none("roles know each other only through sv-ports", breaches);
+}
+
+#[test]
+fn the_checker_shares_no_code_with_the_engine() {
+    let ours = dependencies("tools/testing/checker").into_iter().filter(|name| name.starts_with("sv-"));
+    assert_none("a bug that both shared would go unseen", ours);
+}
+
+#[test]
+fn the_core_has_no_io_clock_or_runtime() {
+    let libraries = CORE.into_iter().flat_map(|name| dependencies(&format!("crates/{name}")));
+    let is_runtime = |library: &String| RUNTIMES.iter().any(|runtime| library.starts_with(runtime));
+    assert_none("the core depends on no runtime", libraries.filter(is_runtime));
+
+    let modules = ["std::time", "std::fs", "std::net", "std::io", "std::thread", "std::env"];
+    let reaches_out = |line: &str, _: &str| modules.iter().any(|module| line.contains(module));
+    assert_none("the core leaves the world to its callers", places(&sources(&CORE), reaches_out));
+}
+
+#[test]
+fn the_roles_leave_no_order_to_chance() {
+    let mut files = sources(&SIMULATED);
+    files.retain(|file| !file.path.starts_with("crates/cluster/src/net"));
+    let is_unbiased = |line: &str, next: &str| line.contains("select! {") && next != "biased;";
+    assert_none("every select! starts with `biased;`", places(&files, is_unbiased));
+    let is_tokios = |line: &str, _: &str| line.contains("tokio::sync::") && line.contains("watch");
+    assert_none("use sv_ports::watch, since tokio's wakes at random", places(&files, is_tokios));
+}
+
+#[test]
+fn files_are_short() {
+    let all = files("crates", ".rs").into_iter().chain(files("tools", ".rs"));
+    let long = all.filter(|file| file.text.lines().count() > MAX_LINES);
+    let rule = format!("split a file of over {MAX_LINES} lines");
+    assert_none(&rule, long.map(|file| file.path.display().to_string()));
+}

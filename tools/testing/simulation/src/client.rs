@@ -1,0 +1,232 @@
+//! A client, which sends each request to any node and checks all that it is told.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use metrics::counter;
+use parking_lot::Mutex;
+use rand::prelude::*;
+use sv_model::{Epoch, Incarnation, Position};
+use sv_query::Shape;
+use sv_serve::{Event, Operation, Refusal};
+use tokio::time::sleep;
+
+use crate::database::Timeline;
+use crate::front::{Offset, Response, answer};
+use crate::process::call;
+use crate::query::{Query, Rows};
+use crate::world::{Place, World};
+
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// What the run and its clients tell each other.
+#[derive(Default)]
+pub struct Audience {
+    pub balancer: Vec<Place>,
+    /// Clients have stopped going away, and going back.
+    pub attentive: bool,
+    /// How many times something has happened that may end an epoch.
+    pub breaks: usize,
+    /// History up to here may be gone from every copy.
+    pub forgotten: Position,
+    ended_epochs: BTreeSet<(u32, u64)>,
+    /// Where each client is, once its first sync is over.
+    pub places: Vec<Option<(Epoch, Position, Incarnation, Rows)>>,
+}
+
+pub struct Client {
+    pub world: Arc<World>,
+    pub audience: Arc<Mutex<Audience>>,
+    pub number: usize,
+    pub query: Arc<Query>,
+    pub shape: Arc<Shape>,
+    pub random: StdRng,
+    pub offset: Option<Offset>,
+    pub rows: Rows,
+}
+
+impl Client {
+    pub async fn run(mut self) {
+        let mut saved = None;
+        loop {
+            if let Err(violation) = self.request().await {
+                let (number, shape, offset) = (self.number, &self.shape, &self.offset);
+                return self
+                    .world
+                    .violate(format!("{violation}; client {number} of {shape:?} at {offset:?}"));
+            }
+            if self.audience.lock().attentive {
+                continue;
+            }
+            match self.random.random_range(0..40) {
+                0..2 => sleep(Duration::from_millis(1 << self.random.random_range(6..13))).await,
+                2..4 => saved = Some((self.offset.clone(), self.rows.clone())),
+                // As a program does that starts again from what it had written down.
+                4 => (self.offset, self.rows) = saved.take().unwrap_or((self.offset, self.rows)),
+                _ => {}
+            }
+            self.report();
+        }
+    }
+
+    async fn request(&mut self) -> Result<(), String> {
+        let place = *self.audience.lock().balancer.choose(&mut self.random).expect("some node serves");
+        let process = self.world.process(place).expect("it has been booted");
+        let (shape, offset, there) = (self.shape.clone(), self.offset.clone(), process.clone());
+        let count = *[1, 1, 3, 12].choose(&mut self.random).expect("there are four");
+        let work = stream::once(async move {
+            match there.roles().and_then(|roles| roles.serve.clone()) {
+                Some(serve) => answer(serve, shape, offset, count),
+                None => stream::iter([Err(Refusal::Unavailable("starting".into()))]).boxed(),
+            }
+        });
+        let mut responses = call(&self.world, (Place::Clients, process), PATIENCE, work.flatten());
+        while let Some(response) = responses.next().await {
+            match response.map_err(Refusal::Unavailable).flatten() {
+                Ok(response) => self.take(response)?,
+                Err(refusal) => {
+                    self.world
+                        .trace(format_args!("client {} is refused by {place:?}: {refusal}", self.number));
+                    self.refused(refusal)?;
+                    sleep(Duration::from_millis(self.random.random_range(50..500))).await;
+                    break;
+                }
+            }
+            self.report();
+        }
+        Ok(())
+    }
+
+    fn report(&self) {
+        let whole = self.offset.as_ref().filter(|offset| offset.after.is_none());
+        self.audience.lock().places[self.number] =
+            whole.map(|offset| (offset.handle.epoch, offset.position, offset.incarnation, self.rows.clone()));
+    }
+
+    fn take(&mut self, (incarnation, response): (Incarnation, Response)) -> Result<(), String> {
+        match response {
+            Response::Rows(handle, position, page) => {
+                self.world.trace(format_args!(
+                    "client {} gets {} rows at {position}",
+                    self.number,
+                    page.rows.len()
+                ));
+                for (id, row) in page.rows.iter().map(|row| self.query.read(row)) {
+                    if self.rows.insert(id, row).is_some() {
+                        return Err(format!("Duplicate: row {id} came twice in a first sync"));
+                    }
+                }
+                let whole = page.more.is_none();
+                self.offset = Some(Offset { handle, incarnation, position, after: page.more });
+                if whole { self.advance(&[], position) } else { Ok(()) }
+            }
+            Response::Changes(events, through) => {
+                self.world.trace(format_args!(
+                    "client {} gets {} events through {through}",
+                    self.number,
+                    events.len()
+                ));
+                self.offset.as_mut().expect("changes follow an offset").incarnation = incarnation;
+                self.advance(&events, through)
+            }
+        }
+    }
+
+    /// A client cannot know which timeline it is on, but all of a response must be true of one of them.
+    fn advance(&mut self, events: &[Event], through: Position) -> Result<(), String> {
+        let from = self.offset.as_ref().expect("changes follow an offset").position;
+        if through < from {
+            return Err(format!("OutOfOrder: a response ends at {through}"));
+        }
+        let database = self.world.database.lock();
+        let mut verdicts = database.timelines.iter().rev().map(|it| self.replay(it, from, events, through));
+        let newest = verdicts.next().expect("there is always one");
+        self.rows = newest.or_else(|violation| verdicts.find_map(Result::ok).ok_or(violation))?;
+        self.offset.as_mut().expect("just seen").position = through;
+        counter!("simulation_events_checked").increment(events.len() as u64);
+        Ok(())
+    }
+
+    /// Checks the state at `from` and after every transaction since, whether or not that had events.
+    fn replay(
+        &self,
+        timeline: &Timeline,
+        from: Position,
+        events: &[Event],
+        through: Position,
+    ) -> Result<Rows, String> {
+        if through > timeline.head {
+            return Err(format!("Invented: the log does not reach {through}"));
+        }
+        let (mut rows, mut events) = (self.rows.clone(), events.iter().peekable());
+        let commits = &timeline.commits[timeline.count_through(from) - 1..timeline.count_through(through)];
+        for commit in commits {
+            let (at, mut written) = (commit.anchor.position, BTreeSet::new());
+            while let Some(event) = events.next_if(|event| event.candidate.position == at && at > from) {
+                if event.candidate.xid != commit.anchor.xid {
+                    return Err(format!("WrongTxid: {event:?}"));
+                }
+                if !written.insert(self.apply(event, &mut rows)?) {
+                    return Err(format!("Duplicate: a key came twice in a transaction: {event:?}"));
+                }
+            }
+            let expected = self.query.answer(&commit.state);
+            if rows != *expected {
+                return Err(format!("WrongState: at {at} it has {rows:?}, and not {expected:?}"));
+            }
+        }
+        counter!("simulation_states_checked").increment(commits.len() as u64);
+        events.next().map_or(Ok(rows), |event| Err(format!("OutOfOrder: {event:?}")))
+    }
+
+    fn apply(&self, event: &Event, rows: &mut Rows) -> Result<i64, String> {
+        let Event { operation, candidate } = event;
+        let read = |row: &Option<_>, unless| {
+            row.as_ref().filter(|_| *operation != unless).map(|row| self.query.read(row))
+        };
+        let (before, after) =
+            (read(&candidate.before, Operation::Insert), read(&candidate.after, Operation::Delete));
+        let Some((id, _)) = after.or(before).filter(|_| before != after) else {
+            return Err(format!("Invented: {event:?} changes nothing"));
+        };
+        let held = rows.remove_entry(&id);
+        rows.extend(after);
+        if held == before { Ok(id) } else { Err(format!("WrongOldValue: {event:?} while it has {held:?}")) }
+    }
+
+    fn refused(&mut self, refusal: Refusal) -> Result<(), String> {
+        let reason = match refusal {
+            Refusal::Unavailable(_) => return Ok(()),
+            Refusal::Invalid(error) => {
+                return Err(format!("Protocol: a good request is refused for good: {error}"));
+            }
+            Refusal::Refetch(reason) => reason,
+        };
+        // A client that has nothing loses nothing.
+        if self.offset.as_ref().is_some_and(|offset| !self.has_cause(offset, reason)) {
+            return Err(format!("NeedlessRefetch: {reason}"));
+        }
+        counter!("simulation_refetches", "reason" => reason).increment(self.offset.is_some().into());
+        (self.offset, self.rows) = Default::default();
+        self.report();
+        Ok(())
+    }
+
+    fn has_cause(&self, Offset { handle, position, .. }: &Offset, reason: &str) -> bool {
+        let (database, mut audience) = (self.world.database.lock(), self.audience.lock());
+        if reason == "restored" {
+            return database.undone.iter().any(|undone| undone.contains(position));
+        }
+        let since = database.timelines.iter().flat_map(|it| &it.commits[it.count_through(*position)..]);
+        if since.filter_map(|commit| commit.upheaval).any(|upheaval| self.query.can_see(upheaval))
+            || reason != "epoch" && *position <= audience.forgotten
+        {
+            return true;
+        }
+        // Each break pays for the end of one epoch, and no more.
+        audience.ended_epochs.insert((handle.epoch.number, handle.epoch.nonce));
+        reason != "retention" && audience.ended_epochs.len() <= audience.breaks + database.breaks
+    }
+}

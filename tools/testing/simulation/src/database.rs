@@ -1,0 +1,307 @@
+//! The source's tables and log. It remembers every state that it ever had, for the checks.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::prelude::*;
+use sv_model::*;
+use sv_ports::{Anchor, CatalogEvent, Rewritten, SourceEvent};
+
+use crate::incarnations::{Noted, Vouched};
+use crate::predicate::{self, COLUMNS, DOMAIN, TABLES, Values};
+use crate::world::Place;
+
+/// What a transaction did that may oblige some of a table's clients to refetch.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Upheaval {
+    /// Truncated, rewritten whole, or its shapes deleted.
+    Table(usize),
+    Column(usize, usize),
+    NewColumn(usize),
+}
+
+pub struct Commit {
+    pub anchor: Anchor,
+    pub events: Vec<SourceEvent>,
+    pub upheaval: Option<Upheaval>,
+    pub state: Arc<State>,
+}
+
+pub struct State {
+    /// Commits that change no row share a state.
+    pub serial: Xid,
+    pub rows: predicate::Database,
+    /// How many columns each table has. Those that migrations add are always NULL.
+    widths: [usize; 3],
+}
+
+/// One line of history. A failover or a restore starts another from a prefix of it.
+#[derive(Clone)]
+pub struct Timeline {
+    pub commits: Vec<Arc<Commit>>,
+    pub head: Position,
+    /// The last position before each restart.
+    pub restarts: Vec<Position>,
+    pub births: Vec<Noted>,
+}
+
+impl Timeline {
+    pub fn count_through(&self, position: Position) -> usize {
+        self.commits.partition_point(|commit| commit.anchor.position <= position)
+    }
+
+    pub fn last(&self) -> &Arc<Commit> {
+        self.commits.last().expect("there is always the first")
+    }
+}
+
+pub struct Database {
+    pub now: Duration,
+    pub random: StdRng,
+    /// The last is the current one.
+    pub timelines: Vec<Timeline>,
+    /// The positions that each restore or failover took back. If it took back an incarnation they are all the earlier
+    /// ones too, since a client that is catching up is given the newest incarnation with an old position.
+    pub undone: Vec<RangeInclusive<Position>>,
+    /// Commits that are in the log, and may have been streamed, but that no snapshot sees until a time.
+    pub invisible: Vec<(Arc<Commit>, Duration)>,
+    pub vouched: Vouched,
+    /// Whether it refuses to say where it crashed.
+    pub hides_restarts: bool,
+    /// It has been put back with its memory, and up to here no leader has been to see.
+    pub exposed_through: Option<Position>,
+    /// How many of its crashes may end an epoch, for one of those two reasons.
+    pub breaks: usize,
+    pub identity: u32,
+    pub slot: Position,
+    /// The number of the stream that has the slot.
+    pub holder: Option<Xid>,
+    /// Where that stream went, if its end has not been heard of here.
+    pub orphan: Option<(Xid, Place)>,
+    /// The log is durable beyond this.
+    pub acknowledged: Position,
+    pub stream_delay: Duration,
+    pub read_delay: Duration,
+    serial: Xid,
+    /// Ids are below this.
+    size: i64,
+}
+
+pub fn row(values: &Values) -> Row {
+    let texts: Vec<_> = values.iter().map(|value| value.map(|value| value.to_string())).collect();
+    Row::new(texts.iter().map(|text| text.as_ref().map(String::as_bytes)))
+}
+
+fn written(commit: &Commit) -> impl Iterator<Item = &Change> {
+    commit.events.iter().filter_map(|event| if let SourceEvent::Change(it) = event { Some(it) } else { None })
+}
+
+impl Database {
+    pub fn new(mut random: StdRng) -> Database {
+        let state = Arc::new(State { serial: 0, rows: Default::default(), widths: [COLUMNS.len(); 3] });
+        let anchor = Anchor { position: Position(0), xid: 0, committed_at: 0 };
+        let commits = vec![Arc::new(Commit { anchor, events: Vec::new(), upheaval: None, state })];
+        let (now, invisible, identity, slot, holder, orphan, acknowledged, stream_delay, read_delay, serial) =
+            Default::default();
+        let (timelines, size) = (
+            vec![Timeline { commits, head: Position(9), restarts: Vec::new(), births: Vec::new() }],
+            random.random_range(2..24),
+        );
+        let mut database = Database {
+            now,
+            hides_restarts: random.random_ratio(1, 16),
+            random,
+            timelines,
+            undone: Vec::new(),
+            invisible,
+            vouched: Vouched::default(),
+            exposed_through: None,
+            breaks: 0,
+            identity,
+            slot,
+            holder,
+            orphan,
+            acknowledged,
+            stream_delay,
+            read_delay,
+            serial,
+            size,
+        };
+        database.write(4 * size as usize);
+        database.invisible.clear();
+        database.slot = database.timeline().head;
+        database
+    }
+
+    pub fn timeline(&self) -> &Timeline {
+        self.timelines.last().expect("there is always one")
+    }
+
+    /// A number that has never been used, on any timeline.
+    pub fn fresh(&mut self) -> Xid {
+        self.serial += 1;
+        self.serial
+    }
+
+    fn draft(&mut self) -> State {
+        let serial = self.fresh();
+        let State { rows, widths, .. } = &*self.timeline().last().state;
+        State { serial, rows: rows.clone(), widths: *widths }
+    }
+
+    fn commit(
+        &mut self,
+        events: Vec<SourceEvent>,
+        state: Arc<State>,
+        upheaval: Option<Upheaval>,
+    ) -> Arc<Commit> {
+        let (xid, committed_at) = (self.fresh(), self.now.as_micros() as i64);
+        let timeline = self.timelines.last_mut().expect("there is always one");
+        // Neighbouring positions occur, as well as gaps.
+        let position = Position(timeline.head.0 + self.random.random_range(1..3));
+        timeline.head = Position(position.0 + self.random.random_range(0..3));
+        let commit =
+            Arc::new(Commit { anchor: Anchor { position, xid, committed_at }, events, upheaval, state });
+        timeline.commits.push(commit.clone());
+        commit
+    }
+
+    pub fn emit(&mut self, catalog_event: Option<CatalogEvent>) -> Position {
+        let state = self.timeline().last().state.clone();
+        self.commit(catalog_event.map(SourceEvent::CatalogEvent).into_iter().collect(), state, None)
+            .anchor
+            .position
+    }
+
+    fn value(&mut self) -> Option<i64> {
+        self.random.random_ratio(9, 10).then(|| self.random.random_range(0..DOMAIN))
+    }
+
+    /// One transaction. It may write a row many times, and change primary keys or swap them.
+    pub fn write(&mut self, statements: usize) {
+        let (mut state, mut events) = (self.draft(), Vec::new());
+        for _ in 0..statements {
+            let table = self.random.random_range(0..3);
+            let [id, other] = [(); 2].map(|()| Some(self.random.random_range(0..self.size)));
+            let rows = &mut state.rows[table];
+            let find = |id| rows.iter().find(|row| row[0] == id).cloned();
+            let renamed = |row: &Values, id| Some([&[id], &row[1..]].concat());
+            let steps = match (find(id), find(other), self.random.random_range(0..8)) {
+                (None, ..) => vec![(None, Some(vec![id, self.value(), self.value(), self.value()]))],
+                (Some(old), _, 0..2) => vec![(Some(old), None)],
+                (Some(old), None, 2) => vec![(Some(old.clone()), renamed(&old, other))],
+                (Some(a), Some(b), 2) if id != other => vec![
+                    (Some(a.clone()), renamed(&a, Some(-1))),
+                    (Some(b.clone()), renamed(&b, id)),
+                    (renamed(&a, Some(-1)), renamed(&a, other)),
+                ],
+                (Some(old), ..) => {
+                    let mut new = old.clone();
+                    new[self.random.random_range(1..4)] = self.value();
+                    vec![(Some(old), Some(new))]
+                }
+            };
+            for (old, new) in steps {
+                let change = Change {
+                    table: TableId(table as u32),
+                    old: old.as_ref().map(row),
+                    new: new.as_ref().map(row),
+                };
+                events.push(SourceEvent::Change(change));
+                rows.retain(|row| Some(row) != old.as_ref());
+                rows.extend(new);
+            }
+        }
+        let commit = self.commit(events, state.into(), None);
+        // A writer waits for the locks on its rows, which go only once their holder is visible.
+        let keys = |commit| written(commit).flat_map(|it| it.rows().map(|row| (it.table, row.cell(0))));
+        let mine: Vec<_> = keys(&commit).collect();
+        let blocks = |other: &Commit| {
+            written(other).any(|it| it.rows().any(|row| mine.contains(&(it.table, row.cell(0)))))
+        };
+        self.invisible.retain(|(other, until)| *until > self.now && !blocks(other));
+        if self.random.random_ratio(1, 4) {
+            self.invisible
+                .push((commit.clone(), self.now + Duration::from_millis(self.random.random_range(0..150))));
+        }
+    }
+
+    /// A migration, a truncation or a deletion of shapes. With `harmless` no client may notice.
+    pub fn migrate(&mut self, harmless: bool) -> Option<Upheaval> {
+        self.invisible.clear();
+        let (mut state, table, column) =
+            (self.draft(), self.random.random_range(0..3), self.random.random_range(1..4));
+        let (id, kind) = (TableId(table as u32), if harmless { 5 } else { self.random.random_range(0..5) });
+        match kind {
+            0 => state.rows[table].clear(),
+            2 | 3 => state.rows[table].iter_mut().for_each(|row| row[column] = self.value()),
+            4 => state.widths[table] += 1,
+            _ => {}
+        }
+        let altered = |rewritten| CatalogEvent::Altered(describe(table, &state), rewritten);
+        let (catalog_event, upheaval) = match kind {
+            0 => (CatalogEvent::Truncated(id), Some(Upheaval::Table(table))),
+            1 => (CatalogEvent::ShapeDeleted(id, None), Some(Upheaval::Table(table))),
+            2 => (altered(Rewritten::Everything), Some(Upheaval::Table(table))),
+            3 => (altered(Rewritten::Columns(vec![column as Slot])), Some(Upheaval::Column(table, column))),
+            _ => (altered(Rewritten::Columns(Vec::new())), (kind == 4).then_some(Upheaval::NewColumn(table))),
+        };
+        self.commit(vec![SourceEvent::CatalogEvent(catalog_event)], state.into(), upheaval).upheaval
+    }
+
+    /// A table's rows as a query that starts now sees them, and the position through which it sees everything.
+    pub fn snapshot(&mut self, table: TableId) -> (Vec<Row>, Position) {
+        self.invisible.retain(|(_, until)| *until > self.now);
+        let mut rows: Vec<_> = self.timeline().last().state.rows[table.0 as usize].iter().map(row).collect();
+        // No later commit has written their rows, so they can simply be undone.
+        for (commit, _) in &self.invisible {
+            for change in
+                written(commit).filter(|change| change.table == table).collect::<Vec<_>>().iter().rev()
+            {
+                rows.retain(|row| Some(row) != change.new.as_ref());
+                rows.extend(change.old.clone());
+            }
+        }
+        rows.shuffle(&mut self.random);
+        let first_invisible = self.invisible.first().map(|(commit, _)| commit.anchor.position.before());
+        (rows, first_invisible.unwrap_or(self.timeline().head))
+    }
+
+    pub fn changes_after(&self, position: Position) -> impl Iterator<Item = &Change> {
+        self.timeline().commits[self.timeline().count_through(position)..].iter().flat_map(|it| written(it))
+    }
+}
+
+pub fn describe(table: usize, state: &State) -> Table {
+    let collation = Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true };
+    let ty = Type { name: "int4".into(), oid: 23, kind: TypeKind::Builtin, dimensions: 0, modifier: -1 };
+    let (schema_version, unavailable, distinct, deleted_shapes) = Default::default();
+    let id = Column {
+        slot: 0,
+        name: "id".into(),
+        ty,
+        not_null: true,
+        collation,
+        schema_version,
+        unavailable,
+        indexed: true,
+        distinct,
+    };
+    let column = |slot: usize| {
+        let name = COLUMNS.get(slot).map_or(format!("added{slot}"), |name| name.to_string());
+        Column { slot: slot as Slot, name, not_null: slot == 0, ..id.clone() }
+    };
+    let (name, columns) = (
+        TableName { schema: "public".into(), name: TABLES[table].into() },
+        (0..state.widths[table]).map(column),
+    );
+    Table {
+        id: TableId(table as u32),
+        name,
+        schema_version,
+        columns: columns.collect(),
+        primary_key: vec![0],
+        deleted_shapes,
+    }
+}

@@ -1,0 +1,142 @@
+//! The ways in which the database stops or goes back in time, and what leaders have left in it for one another.
+
+use rand::prelude::*;
+use sv_model::{Epoch, Incarnation, Position};
+use sv_ports::{Birth, Past, Saved};
+
+use crate::database::{Database, Timeline};
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Noted {
+    epoch: Epoch,
+    birth: Birth,
+    /// The head when it was committed.
+    at: Position,
+}
+
+/// What is kept in memory, and is not in the log.
+#[derive(Clone, Copy, Default)]
+pub struct Vouched {
+    pub through: Option<Position>,
+    is_same_run: bool,
+}
+
+#[derive(Clone)]
+pub struct Backup {
+    timeline: Timeline,
+    identity: u32,
+    slot: Position,
+    vouched: Vouched,
+}
+
+impl Database {
+    pub fn past(&self, saved: &Saved) -> Past {
+        let Timeline { births, restarts, .. } = self.timeline();
+        let from = births.iter().map(|it| it.at).fold(saved.proven_through(), Position::max);
+        let crash = restarts.iter().copied().find(|last| *last >= from).filter(|_| !self.hides_restarts);
+        let births = births.iter().filter(|it| it.epoch == saved.checkpoint.epoch).map(|it| it.birth);
+        let Vouched { through, is_same_run } = self.vouched;
+        Past { births: births.collect(), vouched: through.or(crash), is_same_run }
+    }
+
+    pub fn begin_incarnation(&mut self, epoch: Epoch, after: Position) -> Incarnation {
+        let (incarnation, slot) = (Incarnation(self.fresh().into()), self.slot);
+        let Timeline { births, head, .. } = self.timelines.last_mut().expect("there is always one");
+        births.retain(|it| it.at >= slot && it.birth.after != after);
+        births.push(Noted { epoch, birth: Birth { after, incarnation }, at: *head });
+        births.sort_by_key(|it| it.birth.after);
+        head.0 += 1;
+        incarnation
+    }
+
+    pub fn vouch(&mut self) {
+        self.vouched = Vouched { through: Some(self.timeline().head), is_same_run: true };
+        if self.exposed_through == Some(Position(u64::MAX)) {
+            self.exposed_through = self.timelines.iter().map(|it| it.head).max();
+        }
+    }
+
+    /// One time in four it stops cleanly.
+    pub fn crash(&mut self) {
+        let is_clean = self.random.random_ratio(1, 4);
+        // Once a leader has been to see, only a further restore can take away what it noted.
+        let seen = self.exposed_through.take_if(|through| through.0 != u64::MAX);
+        self.restart(is_clean);
+        self.exposed_through = self.exposed_through.or(seen);
+    }
+
+    /// Afterwards the slot is where it was last saved, so transactions are streamed again.
+    fn restart(&mut self, is_clean: bool) {
+        let timeline = self.timelines.last_mut().expect("there is always one");
+        let last = timeline.head;
+        timeline.restarts.push(last);
+        timeline.head.0 += 1;
+        self.invisible.clear();
+        self.vouched = Vouched { through: self.vouched.through.filter(|_| is_clean), is_same_run: false };
+        (self.holder, self.slot) =
+            (None, Position(self.slot.0.saturating_sub(self.random.random_range(0..40))));
+        // The first is what no engine could notice, so the slot is dropped as `docs/log.md` says.
+        if !is_clean && Some(last) <= self.exposed_through {
+            self.lose_slot();
+            self.breaks += 1;
+        } else if !is_clean && self.hides_restarts {
+            self.undone.push(Position(0)..=last);
+            self.breaks += 1;
+        }
+    }
+
+    pub fn lose_slot(&mut self) {
+        (self.holder, self.slot) = (None, self.timeline().head);
+    }
+
+    /// Loses what follows `latest` and a few commits more. Their positions will be used again.
+    pub fn go_back(&mut self, latest: Position) {
+        let most = *[3, 12].choose(&mut self.random).expect("there are two");
+        let count = self.timeline().count_through(latest).saturating_sub(self.random.random_range(0..most));
+        let mut timeline = self.timeline().clone();
+        timeline.commits.truncate(count.max(2));
+        let head = timeline.last().anchor.position;
+        timeline.head = head;
+        timeline.restarts.retain(|last| *last < head);
+        timeline.births.retain(|it| it.at < head);
+        let (identity, slot) = (self.identity, self.slot.min(head));
+        self.put_back(Backup { timeline, identity, slot, vouched: Vouched::default() });
+        self.restart(false);
+    }
+
+    pub fn backup(&self) -> Backup {
+        let Database { identity, slot, vouched, .. } = *self;
+        Backup { timeline: self.timeline().clone(), identity, slot, vouched }
+    }
+
+    /// One backup in four was taken after a clean stop.
+    pub fn restore_disk(&mut self, mut backup: Backup) {
+        let is_clean = self.random.random_ratio(1, 4);
+        backup.vouched.through.take_if(|_| !is_clean);
+        self.put_back(backup);
+        self.restart(is_clean);
+    }
+
+    /// It goes on as if nothing had happened, but its connections are dead.
+    pub fn restore_memory(&mut self, backup: Backup) {
+        // An incarnation that had yet to be vouched for had served nobody, so whoever is in it was served after the backup.
+        let Timeline { births, restarts, head, .. } = &backup.timeline;
+        let is_unvouched = |it: &&Noted| backup.vouched.through.is_none() && restarts.last() < Some(&it.at);
+        self.undone
+            .extend(births.last().filter(is_unvouched).map(|it| Position(it.birth.after.0 + 1)..=*head));
+        self.put_back(backup);
+        self.invisible.clear();
+        (self.holder, self.exposed_through) = (None, Some(Position(u64::MAX)));
+    }
+
+    fn put_back(&mut self, Backup { timeline, identity, slot, vouched }: Backup) {
+        (self.identity, self.slot, self.vouched) = (identity, slot, vouched);
+        self.acknowledged = self.acknowledged.min(timeline.head);
+        let is_kept = |it: &Noted| timeline.births.contains(it) && timeline.last().anchor.position > it.at;
+        // Whoever is past this was served after the backup was taken.
+        let kept = vouched.through.unwrap_or(timeline.head);
+        let first = if self.timeline().births.iter().all(is_kept) { kept.0 + 1 } else { 0 };
+        self.undone.push(Position(first)..=self.timeline().head);
+        self.timelines.push(timeline);
+    }
+}

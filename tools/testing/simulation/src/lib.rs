@@ -1,0 +1,36 @@
+//! A whole cluster of the real roles on one thread, in a world that a seed replays exactly.
+//!
+//! Each process has a paused tokio runtime of its own, and [`run()`] steps them in turn. So a kill ends all of
+//! a process's tasks at once, and a pause stops its timers too. Nothing but the world is simulated.
+//!
+//! ```text
+//! run        one seed from start to end, and what must hold once faults have healed
+//! world      the clock, the dice, the links between places, and the trace
+//! process    runtimes, and calls from one to another
+//! node       the real roles, wired as the binary wires them
+//! short_log  the log, as store nodes see it
+//! network    NATS and the peers' connections
+//! database   the source's history, and its failures       source   the same, as ingest sees it
+//! front      requests, answered as the HTTP layer does    client   the checks
+//! predicate  random queries, and the oracle for them      faults   what goes wrong
+//! ```
+
+mod client;
+mod counters;
+mod database;
+mod faults;
+mod front;
+mod incarnations;
+mod network;
+mod node;
+mod predicate;
+mod process;
+mod query;
+mod round;
+mod run;
+mod short_log;
+mod source;
+mod world;
+
+pub use round::{Round, round};
+pub use run::{Outcome, run};

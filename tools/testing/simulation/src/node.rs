@@ -1,0 +1,125 @@
+//! The real roles, wired as `crates/sharedview` wires them, with limits small enough to be met.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::prelude::*;
+use sv_cluster::wire::Secret;
+use sv_cluster::{Cluster, HotGroups, Node, Roster};
+use sv_ingest::Ingester;
+use sv_log::Chain;
+use sv_ports::{NodeId, StoreCopy};
+use sv_serve::Serve;
+use sv_store::{MemoryDisk, StoreNode};
+
+use crate::network::Port;
+use crate::process::{Process, Running};
+use crate::short_log::ShortLog;
+use crate::world::{Place, World};
+
+pub const PEER_PATIENCE: Duration = Duration::from_secs(30);
+const FOR_EVER: Duration = Duration::from_secs(24 * 3600);
+
+/// What outlives a process.
+#[derive(Clone)]
+pub struct Machine {
+    pub number: usize,
+    pub id: NodeId,
+    pub ingests: bool,
+    pub disk: Option<MemoryDisk>,
+    pub serves: bool,
+    /// How long the log and the store keep history, if that can run out.
+    pub retention: Option<Duration>,
+}
+
+pub struct Roles {
+    pub id: NodeId,
+    pub node: Arc<Node>,
+    pub store: Option<Arc<StoreNode>>,
+    pub serve: Option<Serve>,
+}
+
+impl Machine {
+    pub fn boot(&self, world: &Arc<World>) -> Running {
+        let running = Running::start(world, Place::Node(self.number));
+        let port = Arc::new(Port { world: world.clone(), place: running.process.place });
+        running.process.handle.spawn(self.clone().run(port, running.process.clone(), world.dice()));
+        running
+    }
+
+    async fn run(self, port: Arc<Port>, process: Arc<Process>, mut random: StdRng) {
+        let (random, retention) = (&mut random, self.retention.unwrap_or(FOR_EVER));
+        let config = sv_log::Config { max_age: retention, seed: random.random(), ..Default::default() };
+        let log = Chain::new(port.clone(), Some(port.clone()), config);
+        let roster = Arc::new(Roster::new(PEER_PATIENCE));
+        let cluster = Arc::new(Cluster::new(self.id, roster.clone(), port.clone()));
+        let ingester = self.ingests.then(|| {
+            let ingest = Ingester::start(ingest_config(random, retention), port.clone(), log.clone());
+            sv_cluster::Ingester { ingest: ingest.clone(), leads: Box::new(move || ingest.is_leader()) }
+        });
+        let mut store = None;
+        if let Some(disk) = self.disk {
+            let config = store_config(random, retention);
+            let log = Arc::new(ShortLog(log.clone(), port.world.clone()));
+            let started = StoreNode::start(config, Arc::new(disk), log, cluster.clone(), cluster.clone());
+            store = Some(Arc::new(started.await.expect("only an operator's mistake stops a store")));
+        }
+        let serve = self.serves.then(|| {
+            let hot = HotGroups::new(cluster.clone(), log.clone(), sized(random, 8, 20));
+            Serve::start(serve_config(random, retention), hot.clone(), hot, cluster)
+        });
+        let copy = store.clone().map(|store| store as Arc<dyn StoreCopy>);
+        let node = Arc::new(Node::new(self.id, self.number.to_string(), ingester, copy, roster.clone()));
+        let roles = Arc::new(Roles { id: self.id, node, store, serve });
+        process.roles.get_or_init(|| Arc::downgrade(&roles));
+        tokio::spawn(roles.node.clone().take_member_list(port.clone(), Secret::new("")));
+        let mut announcements = port.announcements();
+        tokio::spawn(async move {
+            while let Some(announcement) = announcements.recv().await {
+                roster.hear(announcement);
+            }
+        });
+        roles.node.run(|announcement| port.announce(announcement)).await;
+    }
+}
+
+/// A power of two.
+fn sized(random: &mut StdRng, least: u32, most: u32) -> usize {
+    1 << random.random_range(least..=most)
+}
+
+fn ingest_config(random: &mut StdRng, retention: Duration) -> sv_ingest::Config {
+    sv_ingest::Config {
+        retention,
+        batch_interval: Duration::from_millis(sized(random, 3, 6) as u64),
+        batch_bytes: sized(random, 8, 13),
+        // A spill is to a real file, which is slow but changes no order.
+        transaction_memory_bytes: sized(random, 11, 20),
+        backlog_bytes: sized(random, 12, 24),
+        anchor_interval: Duration::from_secs(random.random_range(1..10)),
+        seed: random.random(),
+        ..Default::default()
+    }
+}
+
+fn store_config(random: &mut StdRng, retention: Duration) -> sv_store::Config {
+    sv_store::Config {
+        shards: None,
+        retention,
+        max_resident_groups: sized(random, 3, 9),
+        cache_bytes: sized(random, 8, 20) as u64,
+        chunk_bytes: sized(random, 6, 16),
+        ..Default::default()
+    }
+}
+
+fn serve_config(random: &mut StdRng, retention: Duration) -> sv_serve::Config {
+    sv_serve::Config {
+        page_bytes: sized(random, 5, 12),
+        buffer_bytes: sized(random, 13, 24),
+        linger: Duration::from_secs(random.random_range(0..3)),
+        lease: Duration::from_secs(sized(random, 0, 3) as u64),
+        retention,
+        ..Default::default()
+    }
+}

@@ -1,0 +1,104 @@
+//! What clients ask for, and what they must be given.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rand::prelude::*;
+use sv_model::{Row, Slot, Xid};
+use sv_query::Shape;
+
+use crate::database::{State, Upheaval};
+use crate::predicate::{COLUMNS, DOMAIN, Inner, Predicate, TABLES};
+
+/// With NULL for the columns that were not asked for.
+pub type Seen = [Option<i64>; 4];
+pub type Rows = BTreeMap<i64, Seen>;
+
+pub struct Query {
+    table: usize,
+    predicate: Arc<Predicate>,
+    params: [i64; 3],
+    /// The first few columns, or without a list all of them.
+    listed: Option<usize>,
+    answers: Mutex<BTreeMap<Xid, Arc<Rows>>>,
+}
+
+/// A query for each client. Some share a plan, and those of the crowd share an inner query too.
+pub fn queries(random: &mut StdRng) -> Vec<Arc<Query>> {
+    let mut families: Vec<_> = (0..4).map(|_| (Predicate::random(random, 4), 2)).collect();
+    let nested =
+        (0..3).fold(Predicate::Equals(1, 1), |filter, _| Predicate::In(Inner::random(random, 1, filter)));
+    families.push((nested, 2));
+    if random.random_ratio(1, 3) {
+        let shared = Predicate::In(Inner::random(random, 1, Predicate::Equals(3, 0)));
+        families.push((Predicate::And(Predicate::Equals(1, 1).into(), shared.into()), 24));
+    }
+    let mut queries = Vec::new();
+    for (predicate, clients) in families {
+        let (predicate, table) = (Arc::new(predicate), random.random_range(0..3));
+        let listed = random.random_ratio(1, 3).then(|| random.random_range(1..=4));
+        let query = |_| {
+            let params = [0, random.random_range(0..DOMAIN), random.random_range(0..DOMAIN)];
+            Arc::new(Query { table, predicate: predicate.clone(), params, listed, answers: Mutex::default() })
+        };
+        let variants: Vec<_> = (0..clients.min(5)).map(query).collect();
+        queries.extend(variants.iter().cycle().take(clients).cloned());
+    }
+    queries
+}
+
+impl Query {
+    /// Clients with different comments have subscriptions of their own.
+    pub fn shape(&self, comment: usize) -> Shape {
+        let table = TABLES[self.table];
+        let filter = Some(format!("{} /* {comment} */", self.predicate.sql(table, &self.params)));
+        let columns = self.listed.map(|count| COLUMNS[..count].join(","));
+        Shape { table: table.into(), filter, columns, ..Shape::default() }
+    }
+
+    fn project(&self, cell: impl Fn(usize) -> Option<i64>) -> (i64, Seen) {
+        let seen = std::array::from_fn(|column| cell(column).filter(|_| column < self.listed.unwrap_or(4)));
+        (seen[0].expect("a row has its key"), seen)
+    }
+
+    pub fn read(&self, row: &Row) -> (i64, Seen) {
+        self.project(|column| str::from_utf8(row.cell(column as Slot)?).ok()?.parse().ok())
+    }
+
+    pub fn answer(&self, state: &State) -> Arc<Rows> {
+        let evaluate = || {
+            let rows = self.predicate.select(self.table, &state.rows, &self.params);
+            Arc::new(rows.iter().map(|row| self.project(|column| row[column])).collect())
+        };
+        self.answers.lock().entry(state.serial).or_insert_with(evaluate).clone()
+    }
+
+    pub fn can_see(&self, upheaval: Upheaval) -> bool {
+        let mut used: Vec<_> = (0..self.listed.unwrap_or(4)).map(|column| (self.table, column)).collect();
+        columns_used(&self.predicate, self.table, &mut used);
+        match upheaval {
+            Upheaval::Table(table) => used.iter().any(|used| used.0 == table),
+            Upheaval::Column(table, column) => used.contains(&(table, column)),
+            Upheaval::NewColumn(table) => table == self.table && self.listed.is_none(),
+        }
+    }
+}
+
+fn columns_used(predicate: &Predicate, table: usize, used: &mut Vec<(usize, usize)>) {
+    match predicate {
+        Predicate::Among(_, 0) => {}
+        Predicate::Equals(column, _) | Predicate::Above(column, _) | Predicate::Among(column, _) => {
+            used.push((table, *column));
+        }
+        Predicate::In(inner) | Predicate::Exists(inner) => {
+            used.extend(inner.left.iter().map(|column| (table, *column)));
+            used.extend(inner.output.iter().chain(&[0]).map(|column| (inner.table, *column)));
+            columns_used(&inner.filter, inner.table, used);
+        }
+        Predicate::Not(part) | Predicate::Unknown(part) => columns_used(part, table, used),
+        Predicate::And(a, b) | Predicate::Or(a, b) => {
+            [a, b].iter().for_each(|it| columns_used(it, table, used))
+        }
+    }
+}

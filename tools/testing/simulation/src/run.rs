@@ -1,0 +1,303 @@
+//! One seed: writes and faults, then recovery, then a calm in which changes must arrive in time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::prelude::*;
+use sv_model::Position;
+use sv_ports::{NodeId, Shard, StoreCopy};
+use sv_store::MemoryDisk;
+
+use crate::client::{Audience, Client};
+use crate::counters::{Counters, Counts, take_panic};
+use crate::faults::{Heal, Snapshot};
+use crate::node::Machine;
+use crate::process::Running;
+use crate::query::{Query, queries};
+use crate::short_log::Salvage;
+use crate::world::{Place, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// Until then some shards have only one copy.
+const FIRST_FAULT: Duration = Duration::from_secs(2);
+/// Both are promised in `docs/guarantees.md`.
+const RECOVERY: Duration = Duration::from_secs(60);
+const DELIVERY: Duration = Duration::from_secs(2);
+
+#[derive(Debug, PartialEq)]
+pub struct Outcome {
+    pub violation: Option<String>,
+    /// Of every broadcast, call, fault and response, with its time.
+    pub digest: u64,
+    pub counts: Counts,
+}
+
+pub fn run(seed: u64) -> Outcome {
+    let (counters, world) = (Counters::start(), World::new(seed));
+    metrics::with_local_recorder(&counters, || {
+        _ = catch_unwind(AssertUnwindSafe(|| Run::new(world.clone()).play()));
+        world.tick();
+    });
+    let violation = take_panic().or(world.violation.lock().take());
+    Outcome { violation, digest: world.digest(), counts: counters.counts() }
+}
+
+pub struct Run {
+    pub world: Arc<World>,
+    pub random: StdRng,
+    pub audience: Arc<Mutex<Audience>>,
+    pub machines: Vec<Machine>,
+    pub running: BTreeMap<usize, Running>,
+    /// Nodes that are paused or leaving.
+    pub suffering: BTreeSet<usize>,
+    pub backups: BTreeMap<usize, MemoryDisk>,
+    pub snapshot: Option<Snapshot>,
+    pub lost_copies: usize,
+    retention: Option<Duration>,
+    clients: Running,
+    queries: Vec<Arc<Query>>,
+}
+
+impl Run {
+    fn new(world: Arc<World>) -> Run {
+        let mut random = world.dice();
+        let retention = random.random_ratio(1, 8).then(|| random.random_range(3..8) * SECOND);
+        world.records.medium().max_message_bytes = 1 << random.random_range(11..16);
+        let (clients, queries) = (Running::start(&world, Place::Clients), queries(&mut random));
+        let (audience, machines, running, suffering, backups, snapshot, lost_copies) = Default::default();
+        Run {
+            world,
+            random,
+            audience,
+            machines,
+            running,
+            suffering,
+            backups,
+            snapshot,
+            lost_copies,
+            retention,
+            clients,
+            queries,
+        }
+    }
+
+    pub fn add_machine(&mut self, ingests: bool, stores: bool, serves: bool) {
+        let (number, id, disk) =
+            (self.machines.len(), NodeId(self.random.random()), stores.then(MemoryDisk::default));
+        self.machines.push(Machine { number, id, ingests, disk, serves, retention: self.retention });
+        self.audience.lock().balancer.extend(serves.then_some(Place::Node(number)));
+        self.boot(number);
+    }
+
+    pub fn boot(&mut self, node: usize) {
+        self.running.insert(node, self.machines[node].boot(&self.world));
+    }
+
+    /// It ends early, with `None`, at a violation.
+    fn play(mut self) -> Option<()> {
+        let layouts: [&[&str]; 3] =
+            [&["ist", "ist", "ist"], &["i", "i", "s", "s", "s", "t", "t"], &["is", "s", "it"]];
+        for roles in *layouts.choose(&mut self.random)? {
+            self.add_machine(roles.contains('i'), roles.contains('s'), roles.contains('t'));
+        }
+        if self.retention.is_some() {
+            self.audience.lock().forgotten = Position(u64::MAX);
+        }
+        if self.random.random() {
+            *self.world.salvage.lock() = Salvage::UntilCopied;
+        }
+        self.start_clients();
+        self.storm()?;
+        self.recover()?;
+        self.calm()
+    }
+
+    fn start_clients(&mut self) {
+        for (number, query) in self.queries.iter().cloned().enumerate() {
+            self.audience.lock().places.push(None);
+            let (world, audience, shape) =
+                (self.world.clone(), self.audience.clone(), query.shape(number).into());
+            let (random, offset, rows) = (world.dice(), None, Default::default());
+            let client = Client { world, audience, number, query, shape, random, offset, rows };
+            let arrival = (8 * SECOND).mul_f64(self.random.random::<f64>().powi(3));
+            self.clients.process.handle.spawn(async move {
+                tokio::time::sleep(arrival).await;
+                client.run().await;
+            });
+        }
+    }
+
+    fn step(&mut self) -> Option<()> {
+        self.world.tick();
+        let mut order: Vec<_> = self.running.values_mut().chain([&mut self.clients]).collect();
+        order.shuffle(&mut self.random);
+        order.into_iter().for_each(|process| process.step(self.world.now()));
+        self.world.violation.lock().is_none().then_some(())
+    }
+
+    /// A few transactions a second, of which some are too large for a batch.
+    fn write(&mut self, chance: f64) {
+        let mut database = self.world.database.lock();
+        while self.random.random_bool(chance) {
+            match *[0, 1, 1, 1, 1, 1, 1, 1, 1, 2, 2, 2, 3, 3, 8, 40].choose(&mut self.random).expect("sizes")
+            {
+                0 if self.random.random_ratio(1, 8) => _ = database.migrate(true),
+                statements => database.write(statements),
+            }
+        }
+    }
+
+    /// While nothing else is wrong the next leader has heard every broadcast, so even a restore that undoes only
+    /// unsaved commits must be noticed.
+    fn restore_in_calm(&mut self) -> Option<()> {
+        self.write_for(FIRST_FAULT)?;
+        self.world.trace(format_args!("fault: a restore of the last commits"));
+        self.world.database.lock().go_back(Position(u64::MAX));
+        self.audience.lock().breaks += 1;
+        self.write_for(FIRST_FAULT)
+    }
+
+    fn write_for(&mut self, duration: Duration) -> Option<()> {
+        let end = self.world.now() + duration;
+        while self.world.now() < end {
+            self.write(0.5);
+            self.step()?;
+        }
+        Some(())
+    }
+
+    fn storm(&mut self) -> Option<()> {
+        if self.random.random_ratio(1, 8) {
+            self.restore_in_calm()?;
+        }
+        let end = self.world.now().max(FIRST_FAULT) + self.random.random_range(4..14) * SECOND;
+        let (writes, faults) = (self.random.random_range(0.03..0.15), self.random.random_range(0.002..0.015));
+        let mut heals = Vec::<(Duration, Heal)>::new();
+        while self.world.now() < end || !heals.is_empty() {
+            let now = self.world.now();
+            if *self.world.salvage.lock() == Salvage::UntilCopied && self.shard_without_two_copies().is_none()
+            {
+                *self.world.salvage.lock() = Salvage::Withheld;
+            }
+            if (FIRST_FAULT..end).contains(&now) && self.random.random_bool(faults) {
+                let until = now + (8 * SECOND).mul_f64(self.random.random::<f64>().powi(2));
+                heals.extend(self.harm().map(|heal| (until, heal)));
+            }
+            for (_, heal) in heals.extract_if(.., |(until, _)| *until <= now).collect::<Vec<_>>() {
+                self.world.trace(format_args!("a fault heals"));
+                heal(self);
+            }
+            if self.random.random_ratio(1, 50) {
+                let Machine { number, disk, .. } = self.machines.choose(&mut self.random)?;
+                self.backups.extend(disk.as_ref().map(|disk| (*number, disk.copy())));
+            }
+            if self.random.random_ratio(1, 200) {
+                self.take_snapshot();
+            }
+            self.write(writes);
+            self.step()?;
+        }
+        Some(())
+    }
+
+    fn recover(&mut self) -> Option<()> {
+        self.world.trace(format_args!("every fault has healed"));
+        self.audience.lock().attentive = true;
+        let healed = self.mark_healing();
+        self.within(RECOVERY, 0.005, "NoRecovery", |run| run.unwell(healed))?;
+        let mut audience = self.audience.lock();
+        audience.forgotten = audience.forgotten.min(self.world.database.lock().timeline().head);
+        Some(())
+    }
+
+    /// A restore uses positions again. Only one that no earlier history reached shows that its hearer has recovered.
+    fn mark_healing(&self) -> Position {
+        let mut database = self.world.database.lock();
+        let reached = database.timelines.iter().rev().skip(1).map(|it| it.head).max().unwrap_or_default();
+        std::iter::repeat_with(|| database.emit(None)).find(|mark| *mark > reached).expect("positions grow")
+    }
+
+    fn calm(&mut self) -> Option<()> {
+        for _ in 0..4 {
+            self.world.database.lock().write(self.random.random_range(1..4));
+            let state = self.world.database.lock().timeline().last().state.clone();
+            self.within(DELIVERY, 0.0, "Late", |run| {
+                let places = &run.audience.lock().places;
+                let current = |number: &usize| {
+                    places[*number]
+                        .as_ref()
+                        .is_some_and(|(.., rows)| *rows == *run.queries[*number].answer(&state))
+                };
+                (0..places.len())
+                    .find(|number| !current(number))
+                    .map(|number| format!("client {number} lacks a change"))
+            })?;
+        }
+        Some(())
+    }
+
+    /// Runs until there is no complaint.
+    fn within(
+        &mut self,
+        limit: Duration,
+        writes: f64,
+        violation: &str,
+        complaint: impl Fn(&Run) -> Option<String>,
+    ) -> Option<()> {
+        let deadline = self.world.now() + limit;
+        while let Some(complaint) = complaint(self) {
+            if self.world.now() >= deadline {
+                self.world.violate(format!("{violation}: {complaint}"));
+            }
+            for _ in 0..10 {
+                self.write(writes);
+                self.step()?;
+            }
+        }
+        Some(())
+    }
+
+    fn shard_without_two_copies(&self) -> Option<Shard> {
+        let status = |running: &Running| Some(running.process.roles()?.store.as_ref()?.status());
+        let copies: Vec<_> = self.running.values().filter_map(status).collect();
+        Shard::all().find(|shard| copies.iter().filter(|it| it.complete.contains(*shard)).count() < 2)
+    }
+
+    /// What keeps the cluster from having recovered, if anything.
+    fn unwell(&self, healed: Position) -> Option<String> {
+        let Some(roles) = self.running.values().map(|it| it.process.roles()).collect::<Option<Vec<_>>>()
+        else {
+            return Some("a node has not started".into());
+        };
+        let copies: Vec<_> = roles.iter().filter_map(|roles| Some(roles.store.as_ref()?.status())).collect();
+        let serves: Vec<_> = roles.iter().filter_map(|roles| roles.serve.as_ref()).collect();
+        let epoch = serves[0].status().epoch;
+        let is_current =
+            |place: Option<_>| place.is_some_and(|(its, position)| Some(its) == epoch && position >= healed);
+        let places = &self.audience.lock().places;
+        if let Some(serve) = serves
+            .iter()
+            .find(|it| it.health().is_err() || !is_current(it.status().epoch.zip(Some(it.status().frontier))))
+        {
+            Some(format!("a serve node is behind: {:?}", serve.status()))
+        } else if let Some(copy) = copies.iter().find(|copy| !is_current(copy.frontier)) {
+            Some(format!("a store node is behind, at {:?}", copy.frontier))
+        } else if let Some(shard) = self.shard_without_two_copies() {
+            Some(format!("{shard:?} lacks a second copy"))
+        } else {
+            // A position that a restore has undone is not current, however far on it is.
+            let incarnation = serves[0].catalog().lineage.current();
+            let behind = places.iter().position(|place| {
+                !is_current(place.as_ref().filter(|it| it.2 == incarnation).map(|it| (it.0, it.1)))
+            })?;
+            Some(format!(
+                "client {behind} of {:?} is at {:?}",
+                self.queries[behind].shape(behind),
+                places[behind]
+            ))
+        }
+    }
+}

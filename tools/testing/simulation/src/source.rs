@@ -1,0 +1,225 @@
+//! The database as one ingester sees it: a slot, a stream and some queries, over a link that can fail.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use rand::Rng;
+use sv_model::{Arrangement, Catalog, Epoch, Incarnation, Key, Position, Row, Table, TableName, Xid};
+use sv_ports::*;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::database::{Database, describe};
+use crate::network::Port;
+use crate::predicate::TABLES;
+use crate::world::{Place, TICK};
+
+const PATIENCE: Duration = Duration::from_secs(4);
+const KEEPALIVE: Duration = Duration::from_millis(250);
+
+fn lost<T>(_: T) -> IngestError {
+    IngestError::Unavailable("the connection to the database was lost".into())
+}
+
+impl Port {
+    /// It may fail before or after it has had its effect.
+    async fn query<T>(&self, query: impl FnOnce(&mut Database) -> T) -> Result<T, IngestError> {
+        let exchange = async {
+            sleep(Duration::from_millis(1)).await;
+            self.world.travel(self.place, Place::Source).await;
+            let result = query(&mut self.world.database.lock());
+            self.world.travel(Place::Source, self.place).await;
+            result
+        };
+        timeout(PATIENCE, exchange).await.map_err(lost)
+    }
+}
+
+#[async_trait]
+impl Source for Port {
+    async fn open(&self, evict: bool) -> Result<Opened, IngestError> {
+        let open = |database: &mut Database| {
+            // Its next keepalive is answered with a reset.
+            if let Some((number, _)) = database.orphan.take_if(|it| self.world.connected(it.1, Place::Source))
+            {
+                database.holder.take_if(|holder| *holder == number);
+            }
+            if database.holder.is_some() && !evict {
+                return Err(IngestError::NotLeader);
+            }
+            let (number, start) = (database.fresh(), database.slot);
+            database.holder = Some(number);
+            let session = Arc::new(Session {
+                port: self.clone(),
+                number,
+                decoded: Arc::new(Mutex::new(Some(start))),
+                vouches: false.into(),
+            });
+            let sender = Walsender { session: session.clone(), sent: start, unsent: VecDeque::new() };
+            let events = stream::unfold(sender, |mut sender| async { Some((sender.next().await, sender)) });
+            Ok(Opened { identity: database.identity.to_string(), start, events: events.boxed(), session })
+        };
+        self.query(open).await?
+    }
+}
+
+struct Walsender {
+    session: Arc<Session>,
+    /// What follows this is not yet in `unsent`.
+    sent: Position,
+    unsent: VecDeque<SourceEvent>,
+}
+
+impl Walsender {
+    async fn next(&mut self) -> Result<Vec<SourceEvent>, IngestError> {
+        let (Port { world, place }, since) = (self.session.port.clone(), Instant::now());
+        while self.unsent.is_empty() {
+            let delay = self.decode(since.elapsed() >= KEEPALIVE)?;
+            if self.unsent.is_empty() || !delay.is_zero() {
+                sleep(delay.max(TICK)).await;
+            }
+        }
+        // What is already on its way arrives even if the stream has been ended since.
+        timeout(PATIENCE, world.travel(Place::Source, place)).await.map_err(lost)?;
+        let count = world.random().random_range(1..40).min(self.unsent.len());
+        if count == self.unsent.len() {
+            *self.session.decoded.lock() = Some(self.sent);
+        }
+        Ok(self.unsent.drain(..count).collect())
+    }
+
+    /// Takes all that is new in the log, and returns how long that takes.
+    fn decode(&mut self, keepalive: bool) -> Result<Duration, IngestError> {
+        let mut database = self.session.port.world.database.lock();
+        if database.holder != Some(self.session.number) {
+            return Err(lost(()));
+        }
+        let timeline = database.timeline();
+        for commit in &timeline.commits[timeline.count_through(self.sent)..] {
+            self.unsent.push_back(SourceEvent::Begin(commit.anchor));
+            self.unsent.extend(commit.events.iter().cloned().chain([SourceEvent::Commit]));
+            self.sent = commit.anchor.position;
+        }
+        if keepalive {
+            self.sent = timeline.head;
+            self.unsent.push_back(SourceEvent::Progress(timeline.head));
+        }
+        if !self.unsent.is_empty() && self.session.vouches.load(Ordering::Relaxed) {
+            database.vouched.through = Some(self.sent).max(database.vouched.through);
+        }
+        Ok(database.stream_delay)
+    }
+}
+
+impl Drop for Walsender {
+    /// If the database cannot hear that the connection has closed, the slot stays taken.
+    fn drop(&mut self) {
+        let Session { port, number, decoded, .. } = &*self.session;
+        *decoded.lock() = None;
+        let mut database = port.world.database.lock();
+        if port.world.passes(port.place, Place::Source) {
+            database.holder.take_if(|holder| holder == number);
+        } else if database.holder == Some(*number) {
+            database.orphan = Some((*number, port.place));
+        }
+    }
+}
+
+struct Session {
+    port: Port,
+    number: Xid,
+    /// How far its stream has come, until that ends.
+    decoded: Arc<Mutex<Option<Position>>>,
+    vouches: AtomicBool,
+}
+
+impl Session {
+    async fn while_holding<T>(&self, work: impl FnOnce(&mut Database) -> T) -> Result<T, IngestError> {
+        let query = |database: &mut Database| (database.holder == Some(self.number)).then(|| work(database));
+        self.port.query(query).await?.ok_or(IngestError::NotLeader)
+    }
+}
+
+#[async_trait]
+impl SourceSession for Session {
+    fn follow(&self, _: Arc<Catalog>) {}
+
+    fn acknowledge(&self, position: Position) {
+        let Port { world, place } = &self.port;
+        let mut database = world.database.lock();
+        if database.holder == Some(self.number) && world.passes(*place, Place::Source) {
+            database.slot = database.slot.max(position);
+            database.acknowledged = database.acknowledged.max(position);
+        }
+    }
+
+    async fn join(&self, name: TableName) -> Result<(), IngestError> {
+        let table = TABLES.iter().position(|table| *table == name.name).expect("clients name real tables");
+        let join = |database: &mut Database| {
+            database.emit(Some(CatalogEvent::Joined(describe(table, &database.timeline().last().state))));
+        };
+        self.port.query(join).await
+    }
+
+    async fn emit(&self, catalog_event: Option<CatalogEvent>) -> Result<(), IngestError> {
+        self.port.query(|database| _ = database.emit(catalog_event)).await
+    }
+
+    async fn head(&self) -> Result<Position, IngestError> {
+        self.port.query(|database| database.timeline().head).await
+    }
+
+    async fn past(&self, saved: &Saved) -> Result<Past, IngestError> {
+        self.port.query(|database| database.past(saved)).await
+    }
+
+    async fn begin_incarnation(&self, epoch: Epoch, after: Position) -> Result<Incarnation, IngestError> {
+        self.while_holding(|database| database.begin_incarnation(epoch, after)).await
+    }
+
+    async fn vouch(&self) -> Result<(), IngestError> {
+        self.vouches.store(true, Ordering::Relaxed);
+        self.while_holding(Database::vouch).await
+    }
+
+    async fn read(
+        &self,
+        table: Arc<Table>,
+        of: Arrangement,
+        keys: Vec<Key>,
+        _: Priority,
+    ) -> Result<Fill, IngestError> {
+        let wanted = |row: &Row| keys.contains(&of.by.key(row));
+        let begin = |database: &mut Database| {
+            let delay = database.read_delay.mul_f64(database.random.random());
+            (database.snapshot(table.id), delay)
+        };
+        let ((mut rows, visible_through), delay) = self.port.query(begin).await?;
+        rows.retain(wanted);
+        sleep(delay).await;
+        let end = |database: &mut Database| {
+            let mut unseen =
+                database.changes_after(visible_through).filter(|change| change.table == table.id);
+            if unseen.any(|change| change.rows().any(wanted)) {
+                metrics::counter!("simulation_fills_raced").increment(1);
+            }
+            drop(unseen);
+            // The real source too makes sure that it read the server whose log it is following.
+            (database.holder == Some(self.number)).then(|| database.emit(None))
+        };
+        let watermark = self.port.query(end).await?.ok_or(()).map_err(lost)?;
+        let decoded = self.decoded.clone();
+        let end = async move {
+            while decoded.lock().ok_or(()).map_err(lost)? < watermark {
+                sleep(TICK).await;
+            }
+            Ok(FillPart::End { visible_through, watermark })
+        };
+        let parts: Vec<_> = rows.chunks(5).map(|rows| Ok(FillPart::Rows(rows.to_vec()))).collect();
+        Ok(stream::iter(parts).chain(stream::once(end)).boxed())
+    }
+}

@@ -1,0 +1,144 @@
+//! What every simulated part shares.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Write};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use rand::prelude::*;
+use sv_log::memory::Memory;
+use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::database::Database;
+use crate::network::Bus;
+use crate::process::{Cancellations, Process};
+use crate::short_log::Salvage;
+
+/// How long each process runs before the next has its turn, and so about the least delay between two.
+pub const TICK: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Place {
+    Node(usize),
+    Nats,
+    Source,
+    Clients,
+}
+
+/// Each entry is one fault's doing.
+#[derive(Default)]
+pub struct Links {
+    /// From and to.
+    pub cuts: Vec<(Place, Place)>,
+    /// Places that lose half of their messages through NATS.
+    pub lossy: Vec<Place>,
+    /// Places whose traffic is delayed by up to so long, which also reorders it.
+    pub slow: Vec<(Place, Duration)>,
+}
+
+pub struct World {
+    elapsed_ms: AtomicU64,
+    random: Mutex<StdRng>,
+    digest: Mutex<(u64, String)>,
+    pub violation: Mutex<Option<String>>,
+    pub links: Mutex<Links>,
+    pub processes: Mutex<BTreeMap<Place, Arc<Process>>>,
+    pub cancellations: Cancellations,
+    pub database: Mutex<Database>,
+    pub bus: Mutex<Bus>,
+    pub records: Memory,
+    pub member_list: Memory,
+    pub salvage: Mutex<Salvage>,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Arc<World> {
+        let mut random = StdRng::seed_from_u64(seed);
+        Arc::new(World {
+            database: Mutex::new(Database::new(StdRng::from_rng(&mut random))),
+            records: Memory::new(seed),
+            member_list: Memory::new(seed),
+            random: Mutex::new(random),
+            elapsed_ms: AtomicU64::new(0),
+            digest: Mutex::default(),
+            violation: Mutex::default(),
+            links: Mutex::default(),
+            processes: Mutex::default(),
+            cancellations: Cancellations::default(),
+            bus: Mutex::default(),
+            salvage: Mutex::default(),
+        })
+    }
+
+    /// The true time, whatever a process's own clock says.
+    pub fn now(&self) -> Duration {
+        Duration::from_millis(self.elapsed_ms.load(Ordering::Relaxed))
+    }
+
+    pub fn tick(&self) {
+        self.elapsed_ms.fetch_add(TICK.as_millis() as u64, Ordering::Relaxed);
+        self.database.lock().now = self.now();
+        self.cancellations.carry_out();
+        self.bus.lock().deliver(self.now());
+    }
+
+    pub fn dice(&self) -> StdRng {
+        StdRng::from_rng(&mut *self.random())
+    }
+
+    pub fn random(&self) -> MutexGuard<'_, StdRng> {
+        self.random.lock()
+    }
+
+    pub fn process(&self, place: Place) -> Option<Arc<Process>> {
+        self.processes.lock().get(&place).cloned()
+    }
+
+    pub fn passes(&self, from: Place, to: Place) -> bool {
+        !self.links.lock().cuts.contains(&(from, to))
+    }
+
+    pub fn connected(&self, a: Place, b: Place) -> bool {
+        self.passes(a, b) && self.passes(b, a)
+    }
+
+    pub fn delay(&self, from: Place, to: Place) -> Duration {
+        let links = self.links.lock();
+        let most = links.slow.iter().filter(|(place, _)| [from, to].contains(place)).map(|slow| slow.1).max();
+        most.map_or(Duration::ZERO, |most| most.mul_f64(self.random().random::<f64>().powi(2)))
+    }
+
+    /// As over TCP: it may take any time, but it arrives.
+    pub async fn travel(&self, from: Place, to: Place) {
+        let delay = self.delay(from, to);
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
+        while !self.passes(from, to) {
+            sleep(5 * TICK).await;
+        }
+    }
+
+    /// Adds to the digest by which two runs of a seed are compared.
+    pub fn trace(&self, event: fmt::Arguments<'_>) {
+        tracing::debug!("{event}");
+        let (digest, line) = &mut *self.digest.lock();
+        line.clear();
+        line.write_fmt(event).expect("a string grows");
+        *digest = xxh3_64_with_seed(line.as_bytes(), *digest ^ self.elapsed_ms.load(Ordering::Relaxed));
+    }
+
+    /// The next throw of the dice depends on every delay and loss so far.
+    pub fn digest(&self) -> u64 {
+        self.digest.lock().0 ^ self.random().random::<u64>()
+    }
+
+    /// The first one ends the run.
+    pub fn violate(&self, violation: String) {
+        tracing::error!(violation);
+        self.violation.lock().get_or_insert_with(|| format!("{violation} (after {:?})", self.now()));
+    }
+}
