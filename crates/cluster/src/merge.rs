@@ -1,6 +1,6 @@
 //! Splitting a read among several answerers, and putting their pages back together.
 
-use sv_ports::{Page, Read, StoreError};
+use sv_ports::{Outage, Page, Read, StoreError};
 
 /// The answer for some of a read's groups.
 pub(crate) struct Part {
@@ -26,7 +26,7 @@ pub(crate) fn narrow(read: &Read, groups: &[u32]) -> Read {
 
 /// The page ends where the first unfinished part does: beyond that, the others would leave gaps.
 pub(crate) fn merge(read: &Read, parts: Vec<Part>) -> Result<Page, StoreError> {
-    let misfit = || StoreError::Unavailable("a store node's page does not fit the read".to_owned());
+    let misfit = || StoreError::Unavailable(Outage::Peer("a store node's page does not fit the read".into()));
     let more = parts.iter().filter_map(|part| part.page.more.as_ref()).min().cloned();
     let mut items = Vec::with_capacity(parts.iter().map(|part| part.page.items.len()).sum());
     for Part { groups, page } in parts {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use sv_model::Position;
-use sv_ports::{Ingest, IngestError, NodeId, Page, Register, StoreCopy, StoreError};
+use sv_ports::{Ingest, IngestError, NodeId, Outage, Page, Register, StoreCopy, StoreError};
 use tokio::time::{Instant, sleep};
 
 use crate::member_list::{MemberList, entry};
@@ -124,7 +124,7 @@ impl Node {
             (Request::ReadResident(read), Some(store), _) => page(store.read_resident(read).await),
             (Request::Copy { request, .. }, Some(store), _) => Reply::Copy(store.answer(request).await),
             (Request::Read(_) | Request::ReadResident(_) | Request::Copy { .. }, None, _) => {
-                Reply::StoreFailed(StoreError::Unavailable(format!("{} is not a store node", self.address)))
+                Reply::StoreFailed(StoreError::Unavailable(Outage::NotResident))
             }
             (Request::Silence, Some(store), _) => {
                 let status = store.status();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use sv_model::{Arrangement, Position, TableId, TableName};
-use sv_ports::{Fill, FillRequest, Ingest, IngestError};
+use sv_ports::{Fill, FillRequest, Ingest, IngestError, Outage};
 use tokio::time::{Instant, sleep};
 
 use crate::wire::{Reply, Request};
@@ -19,7 +19,7 @@ impl Cluster {
     /// The leader's first reply, and the rest. Every call is idempotent, so it is safe to repeat.
     async fn ask_leader(&self, request: Request) -> Result<(Reply, Replies), IngestError> {
         let deadline = Instant::now() + FAILOVER;
-        let mut reason = "no ingest node is known".to_owned();
+        let mut reason = Outage::Peer("no ingest node is known".into());
         while Instant::now() < deadline {
             for member in self.roster.ingesters() {
                 let mut replies = self.call(&member, request.clone());
@@ -29,12 +29,10 @@ impl Cluster {
                     () = self.roster.deposed(member.id) => break,
                 };
                 reason = match first {
-                    Some(Ok(Reply::IngestFailed(IngestError::NotLeader))) => {
-                        "no ingest node leads".to_owned()
-                    }
+                    Some(Ok(Reply::IngestFailed(IngestError::NotLeader))) => Outage::NoLeader,
                     Some(Ok(Reply::IngestFailed(error))) => return Err(error),
                     Some(Ok(reply)) => return Ok((reply, replies)),
-                    Some(Err(Unreachable(reason))) => reason,
+                    Some(Err(Unreachable(reason))) => Outage::Peer(reason),
                     None => return Err(misfit()),
                 };
             }
@@ -52,7 +50,7 @@ impl Cluster {
 }
 
 fn misfit() -> IngestError {
-    IngestError::Unavailable("an ingest node's reply does not fit the call".to_owned())
+    Outage::Peer("an ingest node's reply does not fit the call".into()).into()
 }
 
 #[async_trait]
@@ -79,7 +77,7 @@ impl Ingest for Cluster {
             Ok(Reply::Fill(part)) => Ok(part),
             Ok(Reply::IngestFailed(error)) => Err(error),
             Ok(_) => Err(misfit()),
-            Err(Unreachable(reason)) => Err(IngestError::Unavailable(reason)),
+            Err(Unreachable(reason)) => Err(Outage::Peer(reason).into()),
         });
         Ok(parts.boxed())
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::future::{BoxFuture, join, join_all, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use sv_ports::{NodeId, Page, Read, Shard, Store, StoreError};
+use sv_ports::{NodeId, Outage, Page, Read, Shard, Store, StoreError};
 use tokio::time::sleep;
 
 use crate::merge::{Part, merge, narrow};
@@ -89,7 +89,7 @@ struct Search<'a> {
     read: &'a Read,
     asked: Vec<NodeId>,
     /// Set unless every node that was asked said that the history is too old.
-    failure: Option<String>,
+    failure: Option<Outage>,
     /// Whether any answered that it does not have the history.
     is_lacking: bool,
     may_fill: bool,
@@ -119,7 +119,7 @@ impl<'a> Search<'a> {
         match &self.failure {
             Some(_) if self.is_lacking => StoreError::Awaited,
             Some(reason) => StoreError::Unavailable(reason.clone()),
-            None if self.asked.is_empty() => StoreError::Unavailable("no store node is known".to_owned()),
+            None if self.asked.is_empty() => Outage::Peer("no store node is known".into()).into(),
             None if unasked || !self.cluster.roster.knows_everyone() => StoreError::Awaited,
             None => StoreError::TooOld,
         }
@@ -145,14 +145,15 @@ impl<'a> Search<'a> {
         match reply {
             Some(Ok(Reply::Page(page))) => return Ok(vec![Part { groups, page }]),
             Some(Ok(Reply::StoreFailed(StoreError::TooOld))) => others.is_lacking = true,
-            Some(Ok(Reply::StoreFailed(copying @ StoreError::Awaited))) => {
-                (others.is_lacking, others.failure) = (true, Some(copying.to_string()));
+            Some(Ok(Reply::StoreFailed(StoreError::Awaited))) => {
+                (others.is_lacking, others.failure) = (true, Some(Outage::NotResident));
             }
-            Some(Ok(Reply::StoreFailed(refused @ StoreError::Refused(_)))) => return Err(refused),
-            Some(Ok(Reply::StoreFailed(StoreError::Unavailable(reason))) | Err(Unreachable(reason))) => {
-                others.failure.get_or_insert(reason);
+            Some(Ok(Reply::StoreFailed(refused @ StoreError::Invalid(_)))) => return Err(refused),
+            Some(Ok(Reply::StoreFailed(StoreError::Unavailable(outage)))) => {
+                _ = others.failure.get_or_insert(outage)
             }
-            _ => others.failure = Some("a store node's reply does not fit the read".to_owned()),
+            Some(Err(Unreachable(reason))) => _ = others.failure.get_or_insert(Outage::Peer(reason)),
+            _ => others.failure = Some(Outage::Peer("a store node's reply does not fit the read".into())),
         }
         others.gather(shards).await
     }

@@ -115,7 +115,7 @@ impl Api {
                     "try GET /v1/shape, /v1/health, /metrics or /status",
                 ));
             }
-            _ if crowded => return Err(Problem::Unavailable("this node has too many connections".into())),
+            _ if crowded => return Err(Problem::Unavailable("this node has too many connections")),
             (&Method::GET | &Method::HEAD | &Method::POST, _) => {
                 return self.ask(request).await.map(Routed::Asked);
             }
@@ -152,9 +152,7 @@ impl Api {
     }
 
     fn serving(&self) -> Result<&(Shapes, Arc<dyn Ingest>), Problem> {
-        self.serving
-            .as_ref()
-            .ok_or_else(|| Problem::Unavailable("this node does not have the serve role".into()))
+        self.serving.as_ref().ok_or(Problem::Unavailable("this node does not have the serve role"))
     }
 
     /// The body of a POST can only describe a subset. Without one it is as good as a GET.

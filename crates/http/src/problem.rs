@@ -17,7 +17,7 @@ pub enum Problem {
     Invalid(&'static str, String),
     /// The reason, and the handle to start again with.
     Refetch(&'static str, Option<Handle>),
-    Unavailable(String),
+    Unavailable(&'static str),
     Other(StatusCode, String),
 }
 
@@ -82,9 +82,6 @@ impl From<Refusal> for Problem {
 
 impl From<IngestError> for Problem {
     fn from(error: IngestError) -> Problem {
-        match error {
-            IngestError::Refused(message) => Problem::Invalid("table", message),
-            _ => Problem::Unavailable(error.to_string()),
-        }
+        Refusal::from(error).into()
     }
 }

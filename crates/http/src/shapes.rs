@@ -130,7 +130,7 @@ impl Shapes {
                 let handle = Handle::of(&subscription).after([place.handle, place.expired_handle]);
                 Problem::Refetch(reason, Some(handle))
             }
-            Err(Refusal::Refetch(_)) => Problem::Unavailable("the shape is changing".into()),
+            Err(Refusal::Refetch(_)) => Problem::Unavailable("the shape is changing"),
             Err(refusal) => refusal.into(),
         }
     }
@@ -175,7 +175,7 @@ impl Shapes {
     ) -> Progress {
         let memory = timeout(QUEUE_TIME, self.first_sync_memory.clone().acquire_many_owned(self.page_bytes));
         let Ok(Ok(mut memory)) = memory.await else {
-            return Err(Refusal::Unavailable("too many first syncs are under way".into()));
+            return Err(Refusal::Unavailable("too many first syncs are under way"));
         };
         let first = after.is_none();
         let page = subscription.first_sync(at, after).await?;

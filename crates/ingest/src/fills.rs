@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use metrics::counter;
 use parking_lot::Mutex;
 use sv_model::{Arrangement, Key, KeySpec, Position, Row, Table};
-use sv_ports::{Fill, FillPart, FillRequest, IngestError, Priority};
+use sv_ports::{Fill, FillPart, FillRequest, IngestError, Outage, Priority};
 use tokio::sync::mpsc;
 
 use crate::Config;
@@ -87,9 +87,7 @@ impl Fills {
 
 pub fn fill(term: Arc<Term>, request: FillRequest) -> Result<Fill, IngestError> {
     if request.epoch != term.epoch || Some(request.incarnation) != term.incarnation() {
-        return Err(IngestError::Unavailable(
-            "the fill is for another epoch, or incarnation of the source".into(),
-        ));
+        return Err(Outage::Stale.into());
     }
     let kind = match request.priority {
         _ if request.arrangement.by.is_whole_table() => Kind::Scan,
@@ -101,7 +99,7 @@ pub fn fill(term: Arc<Term>, request: FillRequest) -> Result<Fill, IngestError> 
     let mut lane = term.fills.lanes[kind as usize].lock();
     if lane.bytes > MAX_WAITING_BYTES {
         counter!("sharedview_ingest_fills_refused_total").increment(1);
-        return Err(IngestError::Unavailable("too many reads are waiting for the source".into()));
+        return Err(Outage::Overloaded.into());
     }
     counter!("sharedview_ingest_fills_total").increment(1);
     lane.bytes += waiting.bytes();
@@ -113,7 +111,7 @@ pub fn fill(term: Arc<Term>, request: FillRequest) -> Result<Fill, IngestError> 
     // The stream ends with its last part, or with an error if the sender gave up on this reader.
     let next = |received: Option<mpsc::Receiver<_>>| async {
         let mut received = received?;
-        let cut_short = || Err(IngestError::Unavailable("the fill was not read in time".into()));
+        let cut_short = || Err(Outage::Abandoned.into());
         let part = received.recv().await.unwrap_or_else(cut_short);
         let more = matches!(part, Ok(FillPart::Rows(_)));
         Some((part, more.then_some(received)))
@@ -150,7 +148,7 @@ async fn read(
     priority: Priority,
     readers: &mut Readers,
 ) -> Result<Read, IngestError> {
-    let table = term.catalog().tables.get(&arrangement.table).cloned().ok_or_else(table_changed)?;
+    let table = term.catalog().tables.get(&arrangement.table).cloned().ok_or(Outage::Stale)?;
     let keys: Vec<_> = readers.by_key.keys().cloned().collect();
     let mut parts = term.session.read(table.clone(), arrangement.clone(), keys, priority).await?;
     while let Some(part) = parts.next().await {
@@ -161,7 +159,7 @@ async fn read(
             }
         }
     }
-    Err(IngestError::Unavailable("the source ended a read early".into()))
+    Err(Outage::Source("the source ended a read early".into()).into())
 }
 
 /// Rows count only once this same term has broadcast their watermark, with the table still as it was read.
@@ -176,12 +174,8 @@ async fn settle(term: &Term, read: Read, priority: Priority) -> Result<FillPart,
         Some(now) if (now.schema_version, &now.columns) == (table.schema_version, &table.columns) => {
             Ok(FillPart::End { visible_through, watermark })
         }
-        _ => Err(table_changed()),
+        _ => Err(Outage::Stale.into()),
     }
-}
-
-fn table_changed() -> IngestError {
-    IngestError::Unavailable("the table changed while it was being read".into())
 }
 
 /// Those who share one read.
@@ -215,7 +209,7 @@ impl Readers {
         join_all(self.waiting.iter_mut().zip(shares).map(send_share)).await;
         match self.waiting.iter().any(Option::is_some) {
             true => Ok(()),
-            false => Err(IngestError::Unavailable("nobody is reading the fill".into())),
+            false => Err(Outage::Abandoned.into()),
         }
     }
 }

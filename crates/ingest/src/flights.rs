@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sv_model::Position;
-use sv_ports::{IngestError, watch};
+use sv_ports::{IngestError, Outage, watch};
 
 const MAX_FLIGHTS: usize = 256;
 
@@ -35,7 +35,7 @@ impl<K: Ord + Clone + Send + 'static> Flights<K> {
             return Ok(outcome.clone());
         }
         if flights.len() >= MAX_FLIGHTS {
-            return Err(IngestError::Unavailable("too many changes to the catalog are waiting".into()));
+            return Err(Outage::Overloaded.into());
         }
         let (land, outcome) = watch::channel(None);
         flights.insert(key.clone(), outcome.clone());

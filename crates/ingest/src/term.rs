@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use sv_model::{
     Arrangement, ArrangementId, Batch, Catalog, Epoch, Incarnation, Position, TableId, TableName,
 };
-use sv_ports::{CatalogEvent, IngestError, SharedReading, SourceSession, watch};
+use sv_ports::{CatalogEvent, IngestError, Outage, SharedReading, SourceSession, watch};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -146,7 +146,7 @@ impl Term {
         match timeout(PATIENCE, published.wait_for(test)).await {
             Ok(Ok(published)) => Ok(published.catalog_at),
             Ok(Err(_)) => Err(IngestError::NotLeader),
-            Err(_) => Err(IngestError::Unavailable("the source's stream is too far behind".into())),
+            Err(_) => Err(Outage::Behind.into()),
         }
     }
 
@@ -173,9 +173,7 @@ impl Term {
             let (mut usage, catalog) = (self.usage.lock(), self.catalog());
             for id in wanted.iter().map(Arrangement::id).filter(|id| catalog.arrangements.contains_key(id)) {
                 if usage.abandoning.contains(&id) {
-                    return Err(IngestError::Unavailable(
-                        "the arrangement is ending, and can then begin again".into(),
-                    ));
+                    return Err(Outage::Stale.into());
                 }
                 usage.last_used.insert(id, Instant::now());
             }
@@ -274,11 +272,11 @@ fn missing(catalog: &Catalog, wanted: &[Arrangement]) -> Result<Vec<Arrangement>
     for arrangement in &new {
         let table = catalog.tables.get(&arrangement.table);
         let Some(table) = table.filter(|table| earliest_start(table, arrangement).is_some()) else {
-            return Err(IngestError::Unavailable("the table has changed since the query was planned".into()));
+            return Err(Outage::Stale.into());
         };
         let more = new.iter().filter(|other| other.table == table.id).count();
         if arrangement_count(catalog, table.id) + more > MAX_ARRANGEMENTS_PER_TABLE {
-            return Err(IngestError::Refused(format!(
+            return Err(IngestError::Invalid(format!(
                 "{} is already looked up by {MAX_ARRANGEMENTS_PER_TABLE} different sets of columns, which is \
                  the limit: filter on columns that other shapes use",
                 table.name

@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sv_log::{Freshness, Records, Stored};
-use sv_ports::{LogError, Register};
+use sv_ports::{Conflict, LogError, Outage, Register};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::max_message_bytes;
@@ -32,7 +32,7 @@ pub struct StreamRecords {
 }
 
 fn unavailable(error: impl Display) -> LogError {
-    LogError::Unavailable(format!("JetStream: {error}"))
+    Outage::Log(format!("JetStream: {error}")).into()
 }
 
 async fn within<T>(
@@ -76,9 +76,9 @@ impl StreamRecords {
             }
         }
         let Config { name, max_bytes, .. } = &self.config;
-        Err(unavailable(format!(
-            "cannot create the stream {name}, which reserves {max_bytes} bytes: {refusal}"
-        )))
+        let problem =
+            format!("JetStream cannot create the stream {name}, which reserves {max_bytes} bytes: {refusal}");
+        Err(Outage::Misconfigured(problem).into())
     }
 
     /// Now and then, gives the stream the replicas that it could not have at first, and today's size.
@@ -152,9 +152,7 @@ impl Records for StreamRecords {
         let append = async {
             let sent = self.context.send_publish(self.subject.clone(), message).await.map_err(unavailable)?;
             sent.await.map_err(|error| match error.kind() {
-                PublishErrorKind::WrongLastSequence => {
-                    LogError::Superseded("another record was written first".into())
-                }
+                PublishErrorKind::WrongLastSequence => LogError::Superseded(Conflict::LostRace),
                 _ => unavailable(error),
             })
         };

@@ -11,7 +11,7 @@ use metrics::{counter, gauge, histogram};
 use parking_lot::Mutex;
 use serde::Serialize;
 use sv_model::{Catalog, Epoch, Mark, Position};
-use sv_ports::{LogError, watch};
+use sv_ports::{Conflict, LogError, watch};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -77,7 +77,7 @@ enum Step {
     Appended,
     Early,
     Idle,
-    Lost(&'static str),
+    Lost(Conflict),
 }
 
 impl Appender {
@@ -111,7 +111,7 @@ impl Appender {
                     }
                 }
                 Ok(Step::Lost(why)) if sightings + 1 == LOSS_SIGHTINGS => {
-                    released.send_modify(|released| *released = Err(LogError::Superseded(why.into())));
+                    released.send_modify(|released| *released = Err(LogError::Superseded(why)));
                     return;
                 }
                 Ok(Step::Lost(_)) => {
@@ -137,15 +137,15 @@ impl Appender {
         released: &watch::Sender<Result<Position, LogError>>,
     ) -> Result<Step, LogError> {
         if self.shared.heard.borrow().forked == Some(self.epoch) {
-            return Ok(Step::Lost("a reader was given another history by an earlier leader"));
+            return Ok(Step::Lost(Conflict::Forked));
         }
         let records = self.shared.records.clone();
         let mut end = match self.end.take() {
             Some(end) => end,
             None => match replay::end(&*records, Freshness::Latest).await? {
                 (sequence, Some(summary)) if summary.tip.epoch == self.epoch => End { sequence, summary },
-                (_, Some(_)) => return Ok(Step::Lost("another epoch has begun")),
-                (_, None) => return Ok(Step::Lost("the saved log has been emptied or damaged")),
+                (_, Some(_)) => return Ok(Step::Lost(Conflict::NewEpoch)),
+                (_, None) => return Ok(Step::Lost(Conflict::Emptied)),
             },
         };
         let (tip, limit_bytes) = (end.summary.tip, piece_bytes(records.max_record_bytes()));
@@ -157,7 +157,7 @@ impl Appender {
             backlog.after(tip.to, limit_bytes)
         };
         if group.as_ref().map_or(self.saved, |(links, _)| links[0].from) > tip.to {
-            return Ok(Step::Lost("the saved log has lost its end"));
+            return Ok(Step::Lost(Conflict::Truncated));
         }
         released.send_modify(|released| *released = Ok(tip.releases()));
         let Some((links, catalog)) = group else {

@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sv_model::DecodeError;
-use sv_ports::LogError;
+use sv_ports::{Conflict, LogError, Outage};
 
 use crate::format::{Record, unseal};
 use crate::{Freshness, Records, Stored};
@@ -189,7 +189,7 @@ impl DiskRecords {
         let directory = self.0.clone();
         let outcome = tokio::task::spawn_blocking(move || work(&directory)).await;
         let outcome = outcome.unwrap_or_else(|error| Err(io::Error::other(error)));
-        outcome.map_err(|error| LogError::Unavailable(format!("{}: {error}", self.0.path.display())))
+        outcome.map_err(|error| Outage::Disk(format!("{}: {error}", self.0.path.display())).into())
     }
 }
 
@@ -201,7 +201,7 @@ impl Records for DiskRecords {
 
     async fn append(&self, after: u64, record: Bytes) -> Result<u64, LogError> {
         let sequence = self.run(move |directory| directory.append(after, &record)).await?;
-        sequence.ok_or_else(|| LogError::Superseded("another record was written first".into()))
+        sequence.ok_or(LogError::Superseded(Conflict::LostRace))
     }
 
     async fn last(&self, _: Freshness) -> Result<Option<Stored>, LogError> {

@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use sv_ports::LogError;
+use sv_ports::{Conflict, LogError, Outage};
 use tokio::sync::mpsc;
 
 use crate::{Answerer, Chain, Config, Freshness, Network, Records, Stored};
@@ -100,7 +100,7 @@ impl Port {
     fn reach(&self, freshness: Freshness) -> Result<MutexGuard<'_, Medium>, LogError> {
         let medium = self.memory.medium();
         if medium.cut_off.contains(&self.process) || (medium.electing && freshness == Freshness::Latest) {
-            return Err(LogError::Unavailable("no answer".into()));
+            return Err(LogError::Unavailable(Outage::Log("no answer".into())));
         }
         Ok(medium)
     }
@@ -126,10 +126,14 @@ impl Records for Port {
         let mut medium = self.reach(Freshness::Latest)?;
         assert!(record.len() <= medium.max_message_bytes);
         if medium.records.keys().last().copied().unwrap_or(0) != after {
-            return Err(LogError::Superseded("another record was written first".into()));
+            return Err(LogError::Superseded(Conflict::LostRace));
         }
         medium.records.insert(after + 1, record);
-        if medium.lost() { Err(LogError::Unavailable("no answer".into())) } else { Ok(after + 1) }
+        if medium.lost() {
+            Err(LogError::Unavailable(Outage::Log("no answer".into())))
+        } else {
+            Ok(after + 1)
+        }
     }
 
     async fn last(&self, freshness: Freshness) -> Result<Option<Stored>, LogError> {

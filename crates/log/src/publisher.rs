@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use metrics::counter;
 use parking_lot::Mutex;
 use sv_model::{Batch, Catalog, Mark, Position};
-use sv_ports::{Anchor, LogError, Publisher, Saved, watch};
+use sv_ports::{Anchor, Conflict, LogError, Publisher, Saved, watch};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
@@ -113,7 +113,7 @@ impl Publisher for ChainPublisher {
     async fn released(&mut self) -> Result<Position, LogError> {
         let stopped = self.released.changed().await.is_err();
         match self.released.borrow_and_update().clone() {
-            Ok(_) if stopped => Err(LogError::Superseded("the appender has stopped".into())),
+            Ok(_) if stopped => Err(LogError::Superseded(Conflict::WriterStopped)),
             released => released,
         }
     }

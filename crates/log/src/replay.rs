@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use sv_model::{Batch, Catalog, Checkpoint, DecodeError, Epoch, Mark};
-use sv_ports::{LogError, Place};
+use sv_ports::{LogError, Outage, Place};
 
 use crate::format::{Assembler, Link, Payload, Pointer, Record, Summary, Tip, unseal};
 use crate::{Freshness, Records, Stored};
@@ -36,7 +36,7 @@ fn open(stored: &Stored) -> Result<Option<Record>, LogError> {
     match unseal(&stored.bytes) {
         Ok(record) => Ok(Some(record)),
         Err(DecodeError::Damaged) => Ok(None),
-        Err(error) => Err(LogError::Unavailable(error.to_string())),
+        Err(error) => Err(Outage::Misconfigured(error.to_string()).into()),
     }
 }
 
@@ -128,7 +128,7 @@ pub async fn before(
 ) -> Result<impl Stream<Item = Result<Batch, LogError>>, LogError> {
     let is_there = |tip: &Tip| tip.epoch == epoch && tip.to >= mark;
     // Only a log that ends in the reader's own history can show that something is gone.
-    let elsewhere = || LogError::Unavailable("the saved log is not where this reader is".into());
+    let elsewhere = || LogError::Unavailable(Outage::Stale);
     let stored = records.last(Freshness::Latest).await?.ok_or_else(elsewhere)?;
     let record = open(&stored)?.filter(|record| is_there(&record.summary.tip)).ok_or_else(elsewhere)?;
     let (last, Record { summary, start, .. }) = (stored.sequence, record);

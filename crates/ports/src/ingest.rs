@@ -5,13 +5,16 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use sv_model::{Arrangement, Epoch, Incarnation, Key, Position, Row, TableId, TableName};
 
+use crate::Outage;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum IngestError {
-    /// Asking again will not help. The message says what to change, and is fit to show to a client.
+    /// The request is at fault, so asking again will not help. The message is for the client.
     #[error("{0}")]
-    Refused(String),
-    #[error("{0}")]
-    Unavailable(String),
+    Invalid(String),
+    #[error(transparent)]
+    Unavailable(#[from] Outage),
+    /// Ask another ingester.
     #[error("this ingester does not lead")]
     NotLeader,
 }

@@ -9,6 +9,7 @@
 
 mod ingest;
 mod log;
+mod outage;
 mod reading;
 mod shard;
 mod source;
@@ -16,7 +17,10 @@ mod store;
 pub mod watch;
 
 pub use ingest::{Fill, FillPart, FillRequest, Ingest, IngestError, Priority};
-pub use log::{Anchor, Log, LogError, LogEvent, LogWriter, Place, Publisher, Register, Saved, Tail};
+pub use log::{
+    Anchor, Conflict, Log, LogError, LogEvent, LogWriter, Place, Publisher, Register, Saved, Tail,
+};
+pub use outage::Outage;
 pub use reading::SharedReading;
 pub use shard::{CopyStatus, NoPeers, NodeId, Peers, SHARDS, Shard, ShardSet, StoreCopy, group_hash};
 pub use source::{Birth, CatalogEvent, Opened, Past, Rewritten, Source, SourceEvent, SourceSession};

@@ -8,6 +8,8 @@ use futures::stream::{self, BoxStream};
 use serde::{Deserialize, Serialize};
 use sv_model::{Batch, Checkpoint, Epoch, Lineage, Mark, Position, Transaction, Xid};
 
+use crate::Outage;
+
 #[derive(Clone, Debug)]
 pub enum LogEvent {
     /// Forget everything and start from here: the reader is new, the epoch changed, or it missed more
@@ -21,10 +23,27 @@ pub enum LogEvent {
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum LogError {
     #[error("the log is unavailable: {0}")]
-    Unavailable(String),
+    Unavailable(#[from] Outage),
     /// The writer must stop, and begin again from [`LogWriter::tail`].
     #[error("the log is not where this writer left it: {0}")]
-    Superseded(String),
+    Superseded(Conflict),
+}
+
+/// What a writer found in place of its own last record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Conflict {
+    #[error("another record was written first")]
+    LostRace,
+    #[error("a reader was given another history by an earlier leader")]
+    Forked,
+    #[error("another epoch has begun")]
+    NewEpoch,
+    #[error("the saved log has been emptied or damaged")]
+    Emptied,
+    #[error("the saved log has lost its end")]
+    Truncated,
+    #[error("the task that saves the log has stopped")]
+    WriterStopped,
 }
 
 /// How far a reader has come, and by which history.

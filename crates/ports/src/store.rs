@@ -4,7 +4,7 @@ use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use sv_model::{Epoch, Group, Incarnation, Key, Lineage, Position, Row, Xid};
 
-use crate::Priority;
+use crate::{Outage, Priority};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Want {
@@ -87,12 +87,12 @@ pub enum StoreError {
     /// The history is gone for good, so the reader must refetch. It is never said on a guess.
     #[error("the history does not reach back that far")]
     TooOld,
-    /// Asking again will not help, as with a group beyond the size limit.
+    /// The query is at fault, as when a group is beyond the size limit. The message is for the client.
     #[error("{0}")]
-    Refused(String),
+    Invalid(String),
     /// Try again. This includes another epoch, and a position that did not arrive in time.
-    #[error("{0}")]
-    Unavailable(String),
+    #[error(transparent)]
+    Unavailable(#[from] Outage),
     /// The copies that answer lack the history, and a node that is away may have it. That can take as long
     /// as the cluster's patience, so the reader must not wait for it while it has a turn that others need.
     #[error("a store node that may have that history is away")]

@@ -38,10 +38,10 @@ impl Config {
         let name = format!("{prefix}{}", self.name);
         let plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
         if !plain || !(1..=48).contains(&name.len()) {
-            return Err(Error::Refused(format!("the name {name:?} must be 1 to 48 of a-z, 0-9 and _")));
+            return Err(Error::Misconfigured(format!("the name {name:?} must be 1 to 48 of a-z, 0-9 and _")));
         }
         if self.scan_connections == 0 || self.move_connections >= self.read_connections {
-            return Err(Error::Refused(
+            return Err(Error::Misconfigured(
                 "the read pool needs a connection for scans, and more connections than it keeps for moves"
                     .into(),
             ));

@@ -28,7 +28,7 @@ pub async fn describe(config: &Config, names: &[TableName]) -> Result<Vec<Table>
     let mut tables = Vec::new();
     for TableName { schema, name } in names {
         let table: Result<Table, String> = connection.json(DESCRIBE, &[schema, name]).await?;
-        tables.push(table.map_err(IngestError::Refused)?);
+        tables.push(table.map_err(IngestError::Invalid)?);
     }
     connection.script("ROLLBACK").await?;
     Ok(tables)

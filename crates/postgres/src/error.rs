@@ -1,4 +1,5 @@
-use sv_ports::IngestError;
+use sv_model::TableName;
+use sv_ports::{IngestError, Outage};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -30,11 +31,30 @@ pub enum Error {
     Io(#[from] std::io::Error),
     #[error("Postgres sent something unexpected: {0}")]
     Protocol(String),
-    /// The message says what to change.
+    /// An operator must change something, and the message says what.
     #[error("{0}")]
-    Refused(String),
-    #[error("{0}")]
-    Unavailable(String),
+    Misconfigured(String),
+    #[error("Postgres did not answer in time")]
+    Timeout,
+    #[error("Postgres ended the replication stream")]
+    StreamEnded,
+    #[error("the replication connection has gone silent")]
+    StreamSilent,
+    #[error("the engine's setup in the database has changed")]
+    SetupChanged,
+    #[error("a migration changed values, and with no event trigger to say where, every client must refetch")]
+    UnannouncedMigration,
+    #[error("the read did not reach the server whose log is being followed")]
+    WrongServer,
+    #[error("a statement's parameters are too large")]
+    ParametersTooLarge,
+    #[error("{0} changed while it was being read")]
+    TableChanged(TableName),
+    #[error("the rows were not read in time")]
+    Abandoned,
+    /// The work was given up because another part of the session failed.
+    #[error("the source was lost: {0}")]
+    SessionEnded(IngestError),
     #[error("another ingester has the slot")]
     SlotTaken,
 }
@@ -62,10 +82,12 @@ impl Error {
 impl From<Error> for IngestError {
     fn from(error: Error) -> IngestError {
         match error {
-            Error::Server { code, message } if code == code::REFUSED => IngestError::Refused(message),
-            Error::Refused(message) => IngestError::Refused(message),
+            Error::Server { code, message } if code == code::REFUSED => IngestError::Invalid(message),
+            Error::Misconfigured(message) => Outage::Misconfigured(message).into(),
+            Error::TableChanged(_) => Outage::Stale.into(),
+            Error::Abandoned => Outage::Abandoned.into(),
             Error::SlotTaken => IngestError::NotLeader,
-            other => IngestError::Unavailable(other.to_string()),
+            other => Outage::Source(other.to_string()).into(),
         }
     }
 }

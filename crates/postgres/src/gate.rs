@@ -201,14 +201,13 @@ impl Looker<'_> {
         let vouches = if self.session.vouches.load(Ordering::SeqCst) { "t" } else { "f" };
         let look: Option<(Look, f64)> =
             self.connection.json(&target.sql(LOOK), &[slot, walsender, vouches]).await?;
-        let (mut look, seconds) = look.ok_or_else(|| Error::Unavailable("the walsender is gone".into()))?;
+        let (mut look, seconds) = look.ok_or(Error::StreamEnded)?;
         self.cost = Duration::try_from_secs_f64(seconds).unwrap_or_default();
         if !look.is_judged {
             look.secret = self.connection.json(&target.sql("SELECT @name@.judge()"), &[]).await?;
         }
         if look.secret != installation.secret {
-            let why = "a migration changed values, and with no event trigger to say where, every client must refetch";
-            return Err(Error::Unavailable(why.into()));
+            return Err(Error::UnannouncedMigration);
         }
         Ok(look)
     }

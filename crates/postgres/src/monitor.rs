@@ -100,7 +100,7 @@ impl Monitor<'_> {
 
         report_slot(Some(&survey));
         if survey.installation != tenure.installation || counts_us_as_standby(&survey.synchronous_standbys) {
-            return Err(Error::Unavailable("the engine's setup in the database has changed".into()));
+            return Err(Error::SetupChanged);
         }
         self.session.doubts.lock().settle(&survey.snapshot);
         // Decoding a huge transaction can keep it from answering for a long time.

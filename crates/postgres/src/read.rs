@@ -79,7 +79,7 @@ pub async fn start(
 }
 
 fn changed(table: &Table) -> Error {
-    Error::Unavailable(format!("{} changed while it was being read", table.name))
+    Error::TableChanged(table.name.clone())
 }
 
 struct Read {
@@ -110,9 +110,7 @@ impl Read {
         drop(connection);
 
         if receipt.walsender.as_ref() != Some(&self.session.tenure.walsender) {
-            return Err(Error::Unavailable(
-                "the read did not reach the server whose log is being followed".into(),
-            ));
+            return Err(Error::WrongServer);
         }
         if receipt.table != self.table.id.0 || !available(&self.table).map(|it| &it.name).eq(&receipt.columns)
         {
@@ -192,11 +190,10 @@ impl Read {
         let mut receipt = None;
         loop {
             let part = timeout(PART_TIMEOUT, self.next_part(connection, &mut receipt)).await;
-            let (rows, more) =
-                part.map_err(|_| Error::Unavailable("Postgres did not answer a read".into()))??;
+            let (rows, more) = part.map_err(|_| Error::Timeout)??;
             if !rows.is_empty() {
                 let sent = self.parts.send_timeout(Ok(FillPart::Rows(rows)), READER_TIMEOUT).await;
-                sent.map_err(|_| Error::Unavailable("the fill was not read in time".into()))?;
+                sent.map_err(|_| Error::Abandoned)?;
             }
             if !more {
                 return receipt.ok_or_else(|| Error::Protocol("a read without its receipt".into()));

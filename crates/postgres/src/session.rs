@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use sv_model::{Arrangement, Catalog, Epoch, Incarnation, Key, Position, Table, TableName};
-use sv_ports::{CatalogEvent, Fill, IngestError, Past, Priority, Saved, SourceSession};
+use sv_ports::{CatalogEvent, Fill, IngestError, Outage, Past, Priority, Saved, SourceSession};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -88,9 +88,7 @@ impl Shared {
     /// Gives the work up if the session ends first.
     pub async fn during<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let outcome = self.ended.run_until_cancelled(work).await;
-        outcome.unwrap_or_else(|| {
-            Err(Error::Unavailable(format!("the source was lost: {}", self.reason_ended())))
-        })
+        outcome.unwrap_or_else(|| Err(Error::SessionEnded(self.reason_ended())))
     }
 
     pub async fn call<T: DeserializeOwned>(&self, lane: Lane, sql: &str, parameters: &[&str]) -> Result<T> {
@@ -143,12 +141,10 @@ impl SourceSession for Session {
         match timeout(JOIN_TIMEOUT, self.0.join(&table)).await {
             // Such as a zero byte.
             Ok(Err(error)) if error.is(code::DATA_EXCEPTION) => {
-                Err(IngestError::Refused(format!("the table {table} does not exist")))
+                Err(IngestError::Invalid(format!("the table {table} does not exist")))
             }
             Ok(outcome) => Ok(outcome?),
-            Err(_) => Err(IngestError::Unavailable(format!(
-                "{table} cannot join until a long transaction on it ends"
-            ))),
+            Err(_) => Err(Outage::TableLocked(table).into()),
         }
     }
 

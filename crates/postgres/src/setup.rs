@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use sv_model::{Position, TableId};
-use sv_ports::IngestError;
+use sv_ports::{IngestError, Outage};
 
 use crate::client::Connection;
 use crate::config::{Config, Target};
@@ -211,18 +211,19 @@ pub async fn uninstall(config: &Config) -> Result<(), IngestError> {
     let server = Server::inspect(&mut connection, &target).await?;
     drop_slot(&mut connection, &server.slot_name).await.map_err(|error| {
         match error.is(code::OBJECT_IN_USE) {
-            true => {
-                Error::Refused("an ingester is using the slot, and would make it again: stop it first".into())
-            }
+            true => Error::Misconfigured(
+                "an ingester is using the slot, and would make it again: stop it first".into(),
+            ),
             false => error,
         }
     })?;
     let script =
         target.sql("DROP SCHEMA IF EXISTS @name@ CASCADE; DROP PUBLICATION IF EXISTS @name@, @name@_facts;");
     match connection.script(&script).await {
-        Err(error) if error.is(code::INSUFFICIENT_PRIVILEGE) => {
-            Err(IngestError::Refused(format!("the slot is gone. For the rest, run as a superuser: {script}")))
-        }
+        Err(error) if error.is(code::INSUFFICIENT_PRIVILEGE) => Err(Outage::Misconfigured(format!(
+            "the slot is gone. For the rest, run as a superuser: {script}"
+        ))
+        .into()),
         other => Ok(other?),
     }
 }

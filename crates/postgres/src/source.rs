@@ -70,7 +70,7 @@ impl PostgresSource {
         let (errors, warnings): (Vec<_>, _) =
             findings.iter().partition(|found| found.severity == Severity::Error);
         if !errors.is_empty() {
-            return Err(Error::Refused(errors.into_iter().map(summary).collect::<Vec<_>>().join("\n")));
+            return Err(Error::Misconfigured(errors.into_iter().map(summary).collect::<Vec<_>>().join("\n")));
         }
         warnings.into_iter().for_each(|warning| tracing::warn!("{}", summary(warning)));
         let start = server.slot.as_ref().map(Slot::start).unwrap_or_default();

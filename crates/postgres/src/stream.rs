@@ -120,7 +120,7 @@ impl Stream<'_> {
             match tag {
                 b'd' => {}
                 b'E' => return Err(body.into_error()),
-                b'c' | b'C' => return Err(Error::Unavailable("Postgres ended the stream".into())),
+                b'c' | b'C' => return Err(Error::StreamEnded),
                 _ => continue,
             }
             match body.u8()? {
@@ -158,7 +158,7 @@ impl Stream<'_> {
                 count = self.connection.read_more() => return count,
             }
             if self.session.unanswered.fetch_add(1, Ordering::Relaxed) >= MAX_UNANSWERED {
-                return Err(Error::Unavailable("the replication connection has gone silent".into()));
+                return Err(Error::StreamSilent);
             }
         }
     }

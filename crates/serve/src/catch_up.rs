@@ -73,7 +73,8 @@ impl Subscription {
             }
             // It has one place for each subscription, and no time limit: a client that was sent away would
             // only bring the same work to another node. Meanwhile the tail moves on, so `to` is found again.
-            turn = Some(queue.acquire().await.map_err(Refusal::unavailable)?);
+            turn =
+                Some(queue.acquire().await.map_err(|_| Refusal::unavailable("this node is shutting down"))?);
             // So many must not hold up the moves of those who are live.
             priority = Priority::Resume;
         };

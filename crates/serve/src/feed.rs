@@ -71,7 +71,7 @@ impl Feed {
         }
         let pulled = self.pulling.as_mut().expect("just begun").await;
         self.pulling = None;
-        let (chunk, feed) = pulled.map_err(Refusal::unavailable)??;
+        let (chunk, feed) = pulled.map_err(|_| Refusal::unavailable("this node is shutting down"))??;
         *self = feed;
         Ok(self.pass(chunk))
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sv_engine::{Cover, Hold, Reader, UNCOVERED};
 use sv_model::Position;
-use sv_ports::StoreError;
+use sv_ports::{Outage, StoreError};
 use sv_query::EvalError;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
@@ -30,7 +30,7 @@ pub(crate) struct Held<'a> {
 pub(crate) enum Stop {
     /// The lease ran out. The views can be extended backwards again from the store.
     CutLoose,
-    StoreAway(String),
+    StoreAway(Outage),
     Refused(Refusal),
 }
 
@@ -44,9 +44,11 @@ impl From<StoreError> for Stop {
     fn from(error: StoreError) -> Stop {
         match error {
             StoreError::TooOld => Refusal::Refetch("retention").into(),
-            StoreError::Refused(message) => Refusal::invalid("where", message).into(),
+            StoreError::Invalid(message) => Refusal::invalid("where", message).into(),
             StoreError::Unavailable(reason) => Stop::StoreAway(reason),
-            StoreError::Awaited => Refusal::unavailable(error).into(),
+            StoreError::Awaited => {
+                Refusal::unavailable("a store node that may have that history is away").into()
+            }
         }
     }
 }
@@ -67,7 +69,7 @@ pub(crate) async fn persist<T, F: Future<Output = Result<T, Stop>>>(
             Err(Stop::StoreAway(reason)) => {
                 let is_patient = was_live && began.elapsed() / 2 < node.config.lease;
                 if !is_patient || node.out_of_reach.get(node.store.is_out_of_reach()).await {
-                    return Err(Refusal::Unavailable(reason));
+                    return Err(reason.into());
                 }
             }
         }

@@ -38,7 +38,7 @@ pub use node::{Serve, Status};
 pub use snapshot::Snapshot;
 pub use subscription::{Identity, Subscription};
 pub use sv_engine::Operation;
-use sv_ports::IngestError;
+use sv_ports::{IngestError, LogError, Outage};
 use sv_query::QueryError;
 
 #[derive(Clone, Debug)]
@@ -87,9 +87,10 @@ pub enum Refusal {
     /// Start again from nothing. The reason is a short label, fit for a metric.
     #[error("must refetch: {0}")]
     Refetch(&'static str),
-    /// Try again, here or elsewhere.
+    /// Try again, here or elsewhere. The text is a constant, so that it cannot show a client the name of a role,
+    /// a host or a file.
     #[error("{0}")]
-    Unavailable(String),
+    Unavailable(&'static str),
 }
 
 impl Refusal {
@@ -97,16 +98,30 @@ impl Refusal {
         Refusal::Invalid(QueryError { parameter, message: message.into() })
     }
 
-    fn unavailable(reason: impl ToString) -> Refusal {
-        Refusal::Unavailable(reason.to_string())
+    fn unavailable(reason: &'static str) -> Refusal {
+        Refusal::Unavailable(reason)
     }
 }
 
 impl From<IngestError> for Refusal {
     fn from(error: IngestError) -> Refusal {
         match error {
-            IngestError::Refused(message) => Refusal::invalid("table", message),
-            other => Refusal::unavailable(other),
+            IngestError::Invalid(message) => Refusal::invalid("table", message),
+            IngestError::Unavailable(outage) => outage.into(),
+            IngestError::NotLeader => Outage::NoLeader.into(),
         }
+    }
+}
+
+impl From<LogError> for Refusal {
+    fn from(error: LogError) -> Refusal {
+        Outage::Log(error.to_string()).into()
+    }
+}
+
+impl From<Outage> for Refusal {
+    fn from(outage: Outage) -> Refusal {
+        tracing::debug!(%outage, "refusing a request");
+        Refusal::Unavailable(outage.summary())
     }
 }

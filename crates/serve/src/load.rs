@@ -59,7 +59,9 @@ impl State {
             let task =
                 tokio::spawn(Load { node: node.clone(), epoch: self.epoch, priority, views }.run(need, from));
             let loading = task
-                .map(|done| done.unwrap_or_else(|e| Err(Refusal::unavailable(e).into())))
+                .map(|done| {
+                    done.unwrap_or_else(|_| Err(Refusal::unavailable("this node is shutting down").into()))
+                })
                 .boxed()
                 .shared();
             self.loading.extend(ids.into_iter().map(|id| (id, loading.clone())));

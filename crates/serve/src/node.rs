@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use sv_model::{Catalog, Epoch, Group, Incarnation, Mark, Position};
-use sv_ports::{Cursor, Ingest, Log, Page, Priority, Read, SharedReading, Store, StoreError, Want, watch};
+use sv_ports::{
+    Cursor, Ingest, Log, Outage, Page, Priority, Read, SharedReading, Store, StoreError, Want, watch,
+};
 use sv_query::{Digest, Params, Plan, Query, Shape};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
@@ -249,7 +251,7 @@ impl Node {
 
     /// A refetch is only ordered by a node that is in the current epoch, since it names the next handle.
     async fn confirm(&self, epoch: Epoch) -> Result<(), Refusal> {
-        let current = self.log.current_epoch().await.map_err(Refusal::unavailable)?;
+        let current = self.log.current_epoch().await?;
         if current == Some(epoch) {
             return Ok(());
         }
@@ -312,7 +314,9 @@ impl Node {
             return Ok(work());
         }
         let _turn = turn(&self.long_filters).await?;
-        tokio::task::spawn_blocking(work).await.map_err(Refusal::unavailable)
+        tokio::task::spawn_blocking(work)
+            .await
+            .map_err(|_| Refusal::unavailable("this node is shutting down"))
     }
 
     /// A 400 stops a client for good, so it must not come from a migration that is still on its way here.
@@ -360,7 +364,7 @@ impl Node {
                 outcome = self.read_with_retries(as_of_now) => return outcome,
             }
         }
-        Err(StoreError::Unavailable("this node has left that epoch".into()))
+        Err(Outage::Stale.into())
     }
 
     async fn read_with_retries(&self, as_of_now: impl Fn() -> Read) -> Result<Page, StoreError> {

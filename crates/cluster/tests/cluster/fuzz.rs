@@ -33,7 +33,7 @@ fn seeds(random: &mut StdRng, announcement: &Announcement, secret: &Secret) -> V
     let requests = [Request::Read(read), Request::Fill(fill), Request::Arrange(vec![arrangement()]), copy];
     let rows = FillPart::Rows(page.items.iter().filter_map(|item| item.new.clone()).collect());
     let replies =
-        [Reply::Page(page), Reply::Fill(rows), Reply::StoreFailed(StoreError::Refused("no".into()))];
+        [Reply::Page(page), Reply::Fill(rows), Reply::StoreFailed(StoreError::Invalid("no".into()))];
     let framed = requests.iter().map(frame).chain(replies.iter().map(frame)).chain([frame(announcement)]);
     framed.map(Result::unwrap).chain([secret.seal(announcement)]).collect()
 }

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::StdRng;
 use sv_model::*;
+use sv_ports::Outage;
 use sv_ports::*;
 
 pub const TABLE: TableId = TableId(1);
@@ -218,7 +219,7 @@ impl Store for ModelCopy {
         };
         tokio::time::sleep(delay).await;
         if !read.groups.iter().all(|group| complete.contains(Shard::of(group))) {
-            return Err(StoreError::Unavailable("not here".into()));
+            return Err(StoreError::Unavailable(Outage::NotResident));
         }
         if read.groups.iter().any(|group| lost.contains(Shard::of(group))) {
             return Err(StoreError::TooOld);
@@ -243,7 +244,7 @@ impl StoreCopy for ModelCopy {
 
     async fn read_resident(&self, read: Read) -> Result<Page, StoreError> {
         if self.state.lock().cold {
-            return Err(StoreError::Unavailable("not held".into()));
+            return Err(StoreError::Unavailable(Outage::NotResident));
         }
         self.read(read).await
     }
@@ -272,7 +273,7 @@ impl ModelIngest {
 #[async_trait]
 impl Ingest for ModelIngest {
     async fn join(&self, table: TableName) -> Result<Position, IngestError> {
-        Err(IngestError::Refused(format!("there is no {table}")))
+        Err(IngestError::Invalid(format!("there is no {table}")))
     }
 
     async fn arrange(&self, _: Vec<Arrangement>) -> Result<Position, IngestError> {

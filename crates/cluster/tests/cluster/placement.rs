@@ -15,6 +15,7 @@ use sv_cluster::wire::{Announcement, Request, Secret};
 use sv_cluster::{Cluster, Ingester, Node, Replies, Roster, Transport, Unreachable};
 use sv_model::Position;
 use sv_ports::*;
+use sv_ports::{Conflict, Outage};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -60,14 +61,14 @@ impl Register for World {
     async fn read(&self) -> Result<(u64, Bytes), LogError> {
         let network = self.network.lock();
         let is_up = !network.member_list_is_down && !network.nats_is_down;
-        is_up.then(|| network.member_list.clone()).ok_or(LogError::Unavailable("down".into()))
+        is_up.then(|| network.member_list.clone()).ok_or(LogError::Unavailable(Outage::Log("down".into())))
     }
 
     async fn swap(&self, revision: u64, value: Bytes) -> Result<(), LogError> {
         let member_list = &mut self.network.lock().member_list;
         (member_list.0 == revision)
             .then(|| *member_list = (revision + 1, value))
-            .ok_or(LogError::Superseded("".into()))
+            .ok_or(LogError::Superseded(Conflict::LostRace))
     }
 }
 
@@ -417,7 +418,7 @@ async fn calls_follow_the_leader() {
     world.pause(&[1]);
     assert_eq!(tokio::join!(cluster.head(), elect(0)).0, Ok(Position(0)));
     let table = sv_model::TableName { schema: "public".into(), name: "missing".into() };
-    assert!(matches!(cluster.join(table).await, Err(IngestError::Refused(_))));
+    assert!(matches!(cluster.join(table).await, Err(IngestError::Invalid(_))));
 }
 
 #[tokio::test(start_paused = true)]

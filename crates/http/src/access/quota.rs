@@ -71,7 +71,7 @@ impl Quotas {
             });
         }
         if users.len() >= MAX_USERS && !users.contains_key(&user) {
-            return Err(Problem::Unavailable("this node has as many users as it can take".into()));
+            return Err(Problem::Unavailable("this node has as many users as it can take"));
         }
         let user = users.entry(user).or_insert_with(|| User {
             requests: Arc::new(Semaphore::new(self.limits.requests_per_user as usize)),

@@ -137,7 +137,7 @@ impl Tokens {
         let header = jsonwebtoken::decode_header(token).map_err(|_| refused("is not a signed JWT"))?;
         let keys = self.keys.for_id(header.kid.as_ref()).await;
         if keys.is_empty() {
-            return Err(Problem::Unavailable("this node has no keys to check tokens with".into()));
+            return Err(Problem::Unavailable("this node has no keys to check tokens with"));
         }
         for Key { key, .. } in keys.iter().filter(|key| key.answers_to(header.kid.as_ref())) {
             match jsonwebtoken::decode(token, key, &self.validation(key)).map_err(|error| error.into_kind()) {

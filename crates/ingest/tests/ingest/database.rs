@@ -7,6 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use sv_model::*;
+use sv_ports::Outage;
 use sv_ports::*;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -201,7 +202,7 @@ impl Sender {
         });
         let state = database.borrow();
         if state.holder != self.holder {
-            return Err(IngestError::Unavailable("the stream was ended".into()));
+            return Err(Outage::Source("the stream was ended".into()).into());
         }
         let events = state.log[self.next..].iter().take(EVENTS_AT_ONCE);
         let events: Vec<_> = events.map(|(_, event)| event.clone()).collect();
@@ -239,7 +240,7 @@ impl SourceSession for Session {
     async fn join(&self, table: TableName) -> Result<(), IngestError> {
         self.connection.call("join").await;
         if table != tasks().name {
-            return Err(IngestError::Refused(format!("there is no table {table}")));
+            return Err(IngestError::Invalid(format!("there is no table {table}")));
         }
         self.connection.database.commit([SourceEvent::CatalogEvent(CatalogEvent::Joined(tasks()))]);
         Ok(())
@@ -248,7 +249,7 @@ impl SourceSession for Session {
     async fn emit(&self, catalog_event: Option<CatalogEvent>) -> Result<(), IngestError> {
         self.connection.call(if catalog_event.is_some() { "catalog_event" } else { "anchor" }).await;
         if self.connection.database.state().refuses_commits {
-            return Err(IngestError::Unavailable("the disk is full".into()));
+            return Err(Outage::Source("the disk is full".into()).into());
         }
         self.connection.database.commit(catalog_event.map(SourceEvent::CatalogEvent));
         Ok(())

@@ -29,7 +29,7 @@ async fn unknown_tables_cannot_load_the_source() {
     let (world, leader, _reader) = World::running(config()).await;
     let started = Instant::now();
     let outcomes = join_all((0..10_000).map(|index| leader.join(name(&format!("no{index}"))))).await;
-    assert!(matches!(&outcomes[0], Err(IngestError::Refused(message)) if message.contains("no0")));
+    assert!(matches!(&outcomes[0], Err(IngestError::Invalid(message)) if message.contains("no0")));
     assert!(outcomes.iter().any(|outcome| matches!(outcome, Err(IngestError::Unavailable(_)))));
     assert!(world.database.calls("join") as f64 <= 1.0 + 200.0 * started.elapsed().as_secs_f64());
 }
@@ -50,7 +50,7 @@ async fn the_head_is_shared_but_never_older_than_the_call() {
 async fn a_table_has_only_so_many_arrangements() {
     let (_world, leader, reader) = World::running(config()).await;
     let outcomes = join_all((1..=80).map(|width| leader.arrange(vec![by(&vec![1; width])]))).await;
-    assert_eq!(outcomes.iter().filter(|outcome| matches!(outcome, Err(IngestError::Refused(_)))).count(), 16);
+    assert_eq!(outcomes.iter().filter(|outcome| matches!(outcome, Err(IngestError::Invalid(_)))).count(), 16);
     reader.reach(outcomes.into_iter().flatten().max().unwrap()).await;
     assert_eq!(reader.seen().catalog.arrangements.len(), 64);
     assert!(matches!(leader.arrange(vec![by(&[9])]).await, Err(IngestError::Unavailable(_))));

@@ -23,7 +23,7 @@ impl Address {
     pub fn parse(url: &str) -> Result<Address> {
         // The URL itself must stay out of the message.
         let malformed = || {
-            Error::Refused(
+            Error::Misconfigured(
                 "the database URL must look like postgres://user:password@host:5432/database".into(),
             )
         };

@@ -97,7 +97,7 @@ impl Connection {
             Ok(IsNull::No)
         };
         frontend::bind("", "", None, parameters.iter().map(AsRef::as_ref), write, None, &mut self.output)
-            .map_err(|_| Error::Unavailable("a statement's parameters are too large".into()))?;
+            .map_err(|_| Error::ParametersTooLarge)?;
         frontend::execute("", 0, &mut self.output)?;
         frontend::sync(&mut self.output);
         self.flush().await
@@ -194,7 +194,7 @@ impl Connection {
 /// For work that is quick, so that silence means a lost connection.
 pub async fn answered<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let outcome = tokio::time::timeout(ANSWER_TIMEOUT, work).await;
-    outcome.map_err(|_| Error::Unavailable("Postgres did not answer in time".into()))?
+    outcome.map_err(|_| Error::Timeout)?
 }
 
 pub fn quote(identifier: &str) -> String {

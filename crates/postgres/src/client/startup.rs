@@ -70,7 +70,7 @@ impl Connection {
         };
         answered(open).await.map_err(|error: Error| {
             if error.is(code::INVALID_AUTHORIZATION) || error.is(code::NO_SUCH_DATABASE) {
-                return Error::Refused(format!("{error}: check the database URL and pg_hba.conf"));
+                return Error::Misconfigured(format!("{error}: check the database URL and pg_hba.conf"));
             }
             error
         })
@@ -85,7 +85,7 @@ impl Connection {
                 self.scram(sasl::SCRAM_SHA_256_PLUS, password, binding).await?;
             }
             _ if address.bind_channel => {
-                return Err(Error::Refused("channel_binding=require needs TLS and SCRAM".into()));
+                return Err(Error::Misconfigured("channel_binding=require needs TLS and SCRAM".into()));
             }
             (0, _) => return Ok(()),
             (3, _) => frontend::password_message(password, &mut self.output)?,
@@ -94,7 +94,7 @@ impl Connection {
                 frontend::password_message(hash.as_bytes(), &mut self.output)?;
             }
             (10, _) => self.scram(sasl::SCRAM_SHA_256, password, sasl::ChannelBinding::unsupported()).await?,
-            _ => return Err(Error::Refused("use scram-sha-256 for this role in pg_hba.conf".into())),
+            _ => return Err(Error::Misconfigured("use scram-sha-256 for this role in pg_hba.conf".into())),
         }
         match self.challenge().await? {
             (0, _) => Ok(()),

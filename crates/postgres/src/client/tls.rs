@@ -34,7 +34,7 @@ impl Tls {
             "allow" | "prefer" | "require" => roots.map(load_roots).transpose()?,
             "verify-ca" | "verify-full" => Some(load_roots(roots.unwrap_or("system"))?),
             _ => {
-                return Err(Error::Refused(format!(
+                return Err(Error::Misconfigured(format!(
                     "sslmode={mode} is not one of disable, allow, prefer, require, verify-ca and verify-full"
                 )));
             }
@@ -65,7 +65,7 @@ impl Tls {
             b'S' => {}
             b'N' if !self.required => return Ok((Box::new(socket), None)),
             b'N' => {
-                return Err(Error::Refused(
+                return Err(Error::Misconfigured(
                     "Postgres does not offer TLS: set ssl = on, or change sslmode".into(),
                 ));
             }
@@ -77,7 +77,7 @@ impl Tls {
             .expect("a valid name");
         let socket = self.connector.connect(name, socket).await.map_err(|error| {
             match error.get_ref().and_then(|inner| inner.downcast_ref()) {
-                Some(rustls::Error::InvalidCertificate(why)) => Error::Refused(format!(
+                Some(rustls::Error::InvalidCertificate(why)) => Error::Misconfigured(format!(
                     "Postgres's certificate is not trusted ({why}): check the host, sslmode and sslrootcert"
                 )),
                 _ => error.into(),
@@ -125,7 +125,7 @@ fn load_roots(path: &str) -> Result<Vec<CertificateDer<'static>>> {
         return Ok(rustls_native_certs::load_native_certs().certs);
     }
     let certificates = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
-    certificates.map_err(|error| Error::Refused(format!("sslrootcert {path} cannot be read: {error}")))
+    certificates.map_err(|error| Error::Misconfigured(format!("sslrootcert {path} cannot be read: {error}")))
 }
 
 #[derive(Debug)]

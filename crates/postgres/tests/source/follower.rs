@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
 use sv_model::{Arrangement, Catalog, Change, Key, KeyForm, KeySpec, Position, Row, Table, TableName};
-use sv_ports::{Anchor, CatalogEvent, FillPart, IngestError, Opened, Priority, Source, SourceEvent};
+use sv_ports::{Anchor, CatalogEvent, FillPart, IngestError, Opened, Outage, Priority, Source, SourceEvent};
 use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions, eventually};
 
@@ -39,7 +39,9 @@ pub fn show_change(change: &Change) -> String {
 
 pub fn refusal<T>(outcome: Result<T, IngestError>) -> String {
     match outcome {
-        Err(IngestError::Refused(message)) => message,
+        Err(IngestError::Invalid(message) | IngestError::Unavailable(Outage::Misconfigured(message))) => {
+            message
+        }
         other => panic!("expected a refusal, and got {:?}", other.map(drop)),
     }
 }

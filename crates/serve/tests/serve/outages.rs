@@ -194,7 +194,7 @@ async fn a_node_that_alone_is_cut_off_lets_go_at_once_of_those_who_wait_for_its_
             when(serve.reach(subscription.identity().epoch, sv_model::Position(1000)).await.err()).await
         },
     );
-    let let_go = (Some(Refusal::Unavailable("cut off from the log".into())), 24);
+    let let_go = (Some(Refusal::Unavailable("cut off from the log")), 24);
     assert_eq!([syncing, resuming, ahead], [(); 3].map(|()| let_go.clone()));
 }
 

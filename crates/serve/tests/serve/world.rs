@@ -10,6 +10,7 @@ use futures::channel::mpsc;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use sv_model::*;
+use sv_ports::Outage;
 use sv_ports::*;
 use sv_query::Shape;
 use sv_serve::{Config, Serve};
@@ -217,13 +218,13 @@ impl Store for World {
         if read.epoch != self.0.lock().epoch {
             // A store waits, since the epoch may be one that it has yet to hear of.
             tokio::time::sleep(Duration::from_secs(10)).await;
-            return Err(StoreError::Unavailable("another epoch".into()));
+            return Err(StoreError::Unavailable(Outage::Stale));
         }
         let mut inner = self.0.lock();
         inner.reads += 1;
         inner.move_reads += usize::from(read.priority == Priority::Move);
         if inner.store_is_away {
-            return Err(StoreError::Unavailable("away".into()));
+            return Err(StoreError::Unavailable(Outage::Peer("away".into())));
         } else if read.want.span().0 < inner.history_is_away_through {
             return Err(StoreError::Awaited);
         }
@@ -290,7 +291,7 @@ impl Log for World {
 #[async_trait]
 impl Ingest for World {
     async fn join(&self, table: TableName) -> Result<Position, IngestError> {
-        Err(IngestError::Refused(format!("{table} does not exist")))
+        Err(IngestError::Invalid(format!("{table} does not exist")))
     }
 
     async fn arrange(&self, arrangements: Vec<Arrangement>) -> Result<Position, IngestError> {

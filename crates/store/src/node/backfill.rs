@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use sv_model::Position;
-use sv_ports::{NodeId, Shard, ShardSet};
+use sv_ports::{NodeId, Outage, Shard, ShardSet, StoreError};
 use tokio::time::timeout;
 
 use super::mirror::{Place, copy_resident};
@@ -17,7 +17,7 @@ use super::peer::{Export, PeerError, Request, ask};
 use super::salvage::{Orphans, salvage};
 use super::session::{Lane, Session};
 use crate::history::Bookmark;
-use crate::replica::{Coverage, Inventory, Range, Wanted, unavailable};
+use crate::replica::{Coverage, Inventory, Range, Wanted};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -141,7 +141,7 @@ async fn copy_history(
         let wanted = Wanted { shards, after, through };
         let export: Export = ask(session, node, Lane::Copy, Request::Export(wanted, from)).await?;
         if *peer_session.get_or_insert(export.session) != export.session {
-            return Err(unavailable("the peer restarted").into());
+            return Err(StoreError::Unavailable(Outage::Stale).into());
         }
         inventory.narrow(&export.inventory);
         next = export.next;

@@ -7,13 +7,13 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::select_all;
 use sv_model::{Group, Mark, Position, Row};
-use sv_ports::{FillPart, FillRequest, IngestError, Priority, StoreError};
+use sv_ports::{FillPart, FillRequest, IngestError, Outage, Priority, StoreError};
 use tokio::time::{sleep, timeout};
 
 use super::borrow::{borrow, offer};
 use super::flights::Flight;
 use super::session::{Lane, Session};
-use crate::replica::{Intake, unavailable};
+use crate::replica::Intake;
 
 /// How long a fill waits for its next part, and for its watermark.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -78,7 +78,7 @@ async fn read_source(
         keys: intake.groups.iter().map(|group| group.key.clone()).collect(),
         priority: if lane == Lane::Move { Priority::Move } else { Priority::FirstSync },
     };
-    let silent = |_| unavailable("the database did not answer");
+    let silent = |_| StoreError::Unavailable(Outage::Source("the database did not answer".into()));
     let mut parts =
         timeout(PATIENCE, session.context.ingest.fill(request)).await.map_err(silent)?.map_err(failed)?;
     while let Some(part) = timeout(PATIENCE, parts.next()).await.map_err(silent)? {
@@ -96,13 +96,14 @@ async fn read_source(
             return Ok(None);
         }
     }
-    Err(unavailable("the read from the database was cut short"))
+    Err(Outage::Source("the read from the database was cut short".into()).into())
 }
 
 fn failed(error: IngestError) -> StoreError {
     match error {
-        IngestError::Refused(reason) => StoreError::Refused(reason),
-        other => unavailable(other),
+        IngestError::Invalid(reason) => StoreError::Invalid(reason),
+        IngestError::Unavailable(outage) => outage.into(),
+        IngestError::NotLeader => Outage::NoLeader.into(),
     }
 }
 

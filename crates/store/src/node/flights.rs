@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sv_model::{ArrangementId, Group};
-use sv_ports::{StoreError, watch};
+use sv_ports::{Outage, StoreError, watch};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::session::Lane;
-use crate::replica::unavailable;
 
 const MAX_GROUPS_PER_FLIGHT: usize = 65_536;
 /// Beyond this many groups in the air, readers are told to come back.
@@ -61,7 +60,7 @@ impl Flight {
     async fn wait(&self, own: usize) -> Result<(), StoreError> {
         match self.outcome.until(Option::clone).await {
             // The objection may be to another reader's key. This reader is to try again alone.
-            Err(StoreError::Refused(_)) if own < self.state.lock().groups.len() => Ok(()),
+            Err(StoreError::Invalid(_)) if own < self.state.lock().groups.len() => Ok(()),
             outcome => outcome,
         }
     }
@@ -95,7 +94,7 @@ impl Flights {
             return Err(refusal.clone());
         }
         if board.flights.len() > MAX_GROUPS {
-            return Err(unavailable("the store has too many groups to fill"));
+            return Err(Outage::Overloaded.into());
         }
         let mut booked: Vec<(Arc<Flight>, usize)> = Vec::new();
         let mut own = None;

@@ -19,11 +19,12 @@ use bytes::Bytes;
 use session::Session;
 use supervise::Supervisor;
 use sv_model::Epoch;
-use sv_ports::{CopyStatus, Ingest, Log, Page, Peers, Read, ShardSet, Store, StoreCopy, StoreError, watch};
+use sv_ports::{
+    CopyStatus, Ingest, Log, Outage, Page, Peers, Read, ShardSet, Store, StoreCopy, StoreError, watch,
+};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
-use crate::replica::unavailable;
 use crate::{Config, Disk, DiskError};
 
 /// Runs until it is dropped, which is as abrupt as a crash.
@@ -94,7 +95,7 @@ impl StoreNode {
             .current
             .until(|session| session.clone().filter(|session| session.replica.epoch == epoch));
         let session = timeout(self.supervisor.context.config.position_timeout, current).await;
-        session.map_err(|_| unavailable("the store is not open in that epoch"))
+        session.map_err(|_| StoreError::Unavailable(Outage::Stale))
     }
 }
 

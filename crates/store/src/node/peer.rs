@@ -7,13 +7,13 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sv_model::{Epoch, Group, Incarnation};
-use sv_ports::{NodeId, Read, Shard, ShardSet, StoreError};
+use sv_ports::{NodeId, Outage, Read, Shard, ShardSet, StoreError};
 use tokio::time::timeout;
 
 use super::handover;
 use super::session::{Lane, Session};
 use crate::history::{Bookmark, Record};
-use crate::replica::{Inventory, Wanted, unavailable};
+use crate::replica::{Inventory, Wanted};
 
 /// The first byte of every message. Any change to the types below needs a new one.
 const VERSION: u8 = 3;
@@ -76,17 +76,21 @@ pub enum PeerError {
     Failed(#[from] StoreError),
 }
 
+fn peer_failed(error: impl ToString) -> StoreError {
+    Outage::Peer(error.to_string()).into()
+}
+
 fn encode(message: &impl Serialize) -> Bytes {
     postcard::to_io(message, vec![VERSION]).expect("plain data encodes").into()
 }
 
 fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T, StoreError> {
     match message.split_first() {
-        Some((&VERSION, body)) => postcard::from_bytes(body).map_err(unavailable),
+        Some((&VERSION, body)) => postcard::from_bytes(body).map_err(peer_failed),
         _ => {
             let problem = format!("a store peer does not speak version {VERSION}: upgrade the older node");
             tracing::error!(found = message.first(), problem);
-            Err(unavailable(problem))
+            Err(Outage::Misconfigured(problem).into())
         }
     }
 }
@@ -99,14 +103,14 @@ pub async fn ask<T: DeserializeOwned>(
 ) -> Result<T, PeerError> {
     let request = encode(&(session.replica.epoch, session.replica.incarnation(), lane, request));
     let call = session.context.peers.ask(node, lane != Lane::Copy, request);
-    let reply = timeout(TIMEOUT, call).await.map_err(unavailable)?.map_err(unavailable)?;
+    let reply = timeout(TIMEOUT, call).await.map_err(peer_failed)?.map_err(peer_failed)?;
     decode::<Result<T, PeerError>>(&reply)?
 }
 
 pub async fn answer(session: Option<Arc<Session>>, request: &[u8]) -> Bytes {
     let reply = async {
         let (epoch, incarnation, lane, request): (Epoch, Incarnation, Lane, Request) = decode(request)?;
-        let session = session.ok_or_else(|| unavailable("the peer's disk is not open"))?;
+        let session = session.ok_or(StoreError::Unavailable(Outage::NotResident))?;
         if session.replica.epoch != epoch {
             return Err(PeerError::Nothing);
         }

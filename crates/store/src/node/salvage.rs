@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use sv_model::{Batch, Mark, Position, Transaction};
-use sv_ports::{Shard, ShardSet, StoreError};
+use sv_ports::{Outage, Shard, ShardSet, StoreError};
 
 use super::session::Session;
 use crate::history::Record;
-use crate::replica::{Range, unavailable};
+use crate::replica::Range;
 
 /// Shards, each with where its history starts. One pass over the log serves them all.
 pub type Orphans = BTreeMap<Shard, Position>;
@@ -49,12 +49,12 @@ async fn import_stretch(
     let (epoch, _, lineage) = session.replica.place();
     let mut batches = session.context.log.before((epoch, to, lineage));
     let mut unbroken = None::<(Mark, Mark)>;
-    while let Some(batch) = batches.try_next().await.map_err(unavailable)? {
+    while let Some(batch) = batches.try_next().await.map_err(|error| Outage::Log(error.to_string()))? {
         let earlier = unbroken.filter(|(from, end)| (from..=end).contains(&&batch.from));
         unbroken = Some((earlier.map_or(batch.from, |(from, _)| from), batch.to));
         let coverage = session.replica.coverage();
         if orphans.keys().all(|shard| coverage.range(*shard).is_none()) {
-            return Err(unavailable("the shards have been given up"));
+            return Err(Outage::NotResident.into());
         }
         let lacking = orphans.iter().filter(|(_, since)| batch.from < Mark::whole(**since));
         let shards = lacking.map(|(shard, _)| *shard).collect();

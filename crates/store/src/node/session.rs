@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sv_model::{Group, Mark};
-use sv_ports::{CopyStatus, Page, Priority, Read, Shard, ShardSet, StoreError, Want, watch};
+use sv_ports::{CopyStatus, Outage, Page, Priority, Read, Shard, ShardSet, StoreError, Want, watch};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -15,7 +15,7 @@ use super::Context;
 use super::flights::Flights;
 use super::progress::Progress;
 use crate::DiskError;
-use crate::replica::{Answer, Failure, Range, Replica, unavailable};
+use crate::replica::{Answer, Failure, Range, Replica};
 
 /// A read of more groups is too much work for the caller's thread, and for the lane of moves.
 const FEW_GROUPS: usize = 256;
@@ -99,7 +99,7 @@ impl Session {
                 Failure::Request(error) => error,
                 Failure::Disk(error) => {
                     session.fail(error.clone());
-                    unavailable(error)
+                    Outage::Disk(error.to_string()).into()
                 }
             })
         };
@@ -112,7 +112,7 @@ impl Session {
         work: impl FnOnce(&Replica) -> Result<T, E> + Send + 'static,
     ) -> Result<T, StoreError> {
         // The work keeps its turn even if its caller leaves, since its thread is still busy.
-        let turn = self.lanes[lane as usize].clone().acquire_owned().await.map_err(unavailable)?;
+        let turn = self.lanes[lane as usize].clone().acquire_owned().await.expect("it is never closed");
         self.work(move |replica| (work(replica), turn).0).await
     }
 
@@ -141,7 +141,7 @@ impl Session {
         tokio::select! {
             biased;
             result = work => result,
-            _ = self.failed() => Err(unavailable("the store is restarting")),
+            _ = self.failed() => Err(Outage::NotResident.into()),
         }
     }
 
@@ -186,7 +186,7 @@ impl Session {
 
     pub async fn reach(&self, mark: Mark, patience: Duration) -> Result<(), StoreError> {
         let reached = self.progress.reach(mark);
-        timeout(patience, reached).await.map_err(|_| unavailable("the store has not reached that position"))
+        timeout(patience, reached).await.map_err(|_| StoreError::Unavailable(Outage::Behind))
     }
 
     pub async fn read(self: &Arc<Self>, read: Read, may_fill: bool) -> Result<Page, StoreError> {
@@ -213,9 +213,7 @@ impl Session {
         let answer = async {
             self.reach(mark, self.context.config.position_timeout).await?;
             if !read.is_within(&self.replica.coverage().catalog.lineage) {
-                return Err(unavailable(
-                    "the store and the reader are in different incarnations of the source",
-                ));
+                return Err(Outage::Stale.into());
             }
             if read.groups.len() <= FEW_GROUPS && self.replica.is_empty(&read) {
                 return Ok(Page::default());
@@ -241,13 +239,17 @@ impl Session {
                 Answer::Missing(groups) if may_fill || groups.is_empty() => {
                     let lane = |group: &Group| Lane::of(read.priority, group.is_whole_table());
                     let filled = self.flights.fill(groups, lane, attempt > 0);
-                    let late = |_| unavailable("the rows are still being read from the database");
+                    let late = |_| {
+                        StoreError::Unavailable(Outage::Source(
+                            "the rows are still being read from the database".into(),
+                        ))
+                    };
                     tokio::time::timeout_at(deadline, filled).await.map_err(late)??;
                 }
                 Answer::Missing(_) => break,
                 Answer::Slow => lane = Lane::Scan,
             }
         }
-        Err(unavailable("the store does not hold those rows"))
+        Err(Outage::NotResident.into())
     }
 }

@@ -7,12 +7,12 @@
 use std::sync::Arc;
 
 use sv_model::{Arrangement, ArrangementId, Group, Position, Row, Table};
-use sv_ports::StoreError;
+use sv_ports::{Outage, StoreError};
 
 use super::apply::{Stamp, stored};
 use super::resident::stored_bytes;
 use super::space::{Lease, Space, row_key};
-use super::{Failure, Replica, unavailable};
+use super::{Failure, Replica};
 use crate::disk::Writes;
 use crate::history::Query;
 
@@ -67,7 +67,7 @@ impl Replica {
     /// The groups must be of one arrangement, ascending and distinct.
     pub fn begin_intake(&self, id: ArrangementId, groups: Vec<Group>) -> Result<Intake, StoreError> {
         let catalog = &self.coverage().catalog;
-        let stamp = Stamp::of(catalog, id).ok_or_else(|| unavailable("the arrangement was dropped"))?;
+        let stamp = Stamp::of(catalog, id).ok_or(StoreError::Unavailable(Outage::Stale))?;
         let arrangement = catalog.arrangements[&id].0.clone();
         let table = catalog.tables[&arrangement.table].clone();
         let (sizes, refusals) = (vec![0; groups.len()], vec![None; groups.len()]);
@@ -80,7 +80,7 @@ impl Replica {
         let kept = intake.sizes.iter().zip(&intake.refusals).filter(|(_, refusal)| refusal.is_none());
         if kept.map(|(size, _)| size).sum::<u64>() > self.config.max_resident_bytes {
             let advice = "narrow the query, or raise the store's limit on resident rows";
-            return Err(StoreError::Refused(format!(
+            return Err(StoreError::Invalid(format!(
                 "this needs more rows than the store can hold: {advice}"
             ))
             .into());
@@ -95,7 +95,7 @@ impl Replica {
             let Some(group) = intake.group_of(row) else { continue };
             intake.sizes[group] += stored_bytes(Some(row));
             if intake.sizes[group] > limit && intake.refusals[group].is_none() {
-                intake.refusals[group] = Some(StoreError::Refused(format!(
+                intake.refusals[group] = Some(StoreError::Invalid(format!(
                     "this would read over {limit} bytes of {} at once: narrow the query with an equality \
                      on a selective column, or raise the store's limit on the size of a group",
                     intake.table.name
@@ -119,7 +119,7 @@ impl Replica {
         self.overlay(intake, after, Position(u64::MAX))?;
         let stamp = Stamp::of(&self.coverage().catalog, intake.id);
         if stamp.is_none_or(|stamp| stamp != intake.stamp || visible_through < stamp.rewritten_at) {
-            return Err(unavailable("the table was rewritten while it was read").into());
+            return Err(StoreError::Unavailable(Outage::Stale).into());
         }
         let mut groups = Vec::new();
         for (index, group) in intake.groups.iter().enumerate() {
@@ -137,7 +137,7 @@ impl Replica {
     fn overlay(&self, intake: &mut Intake, after: Position, through: Position) -> Result<(), Failure> {
         let groups = intake.groups.clone();
         let check = || {
-            let outrun = |_| unavailable("the rows that were read are older than this node's history");
+            let outrun = |_| StoreError::Unavailable(Outage::Stale);
             self.check_history(&groups, after).map_err(outrun)
         };
         let query = Query { catalog: &check()?.catalog, groups: &groups, after, through, cursor: None };

@@ -21,7 +21,7 @@ use parking_lot::{Mutex, RwLock};
 pub use read::Answer;
 use serde::{Deserialize, Serialize};
 use sv_model::{Catalog, Epoch, Group, Incarnation, Mark, Position};
-use sv_ports::{Place, Shard, ShardSet, StoreError};
+use sv_ports::{Outage, Place, Shard, ShardSet, StoreError};
 pub use transfer::{Inventory, Wanted};
 
 use crate::Config;
@@ -55,10 +55,6 @@ pub enum Failure {
     Disk(#[from] DiskError),
     #[error(transparent)]
     Request(#[from] StoreError),
-}
-
-pub fn unavailable(reason: impl ToString) -> StoreError {
-    StoreError::Unavailable(reason.to_string())
 }
 
 /// What the history is known to be complete for.
@@ -113,7 +109,7 @@ impl Replica {
 
     /// What was learnt from a node in another incarnation of the source may be of a history that a restore undid.
     pub fn check_incarnation(&self, incarnation: Incarnation) -> Result<(), StoreError> {
-        if self.incarnation() == incarnation { Ok(()) } else { Err(unavailable("the source has restarted")) }
+        if self.incarnation() == incarnation { Ok(()) } else { Err(Outage::Stale.into()) }
     }
 
     /// Changes at or before this position may be gone.
@@ -133,7 +129,7 @@ impl Replica {
             // An arrangement that is missing here can only begin later.
             let start = coverage.catalog.arrangements.get(&group.arrangement).map(|(_, start)| *start);
             match coverage.range(Shard::of(group)) {
-                None => return Err(unavailable("this store node does not keep the shard")),
+                None => return Err(Outage::NotResident.into()),
                 Some(_) if after < floor || start.is_none_or(|start| after < start) => {
                     return Err(StoreError::TooOld);
                 }

@@ -5,12 +5,12 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use sv_model::{Group, Key, Position, Row};
-use sv_ports::{Cursor, Item, Page, Read, Want};
+use sv_ports::{Cursor, Item, Outage, Page, Read, StoreError, Want};
 
 use super::resident::stored_bytes;
 use super::space::{self, Space};
 use super::undo::Rollback;
-use super::{Failure, Replica, unavailable};
+use super::{Failure, Replica};
 use crate::history::Query;
 
 /// Whatever is asked for, a page must fit in memory.
@@ -133,7 +133,7 @@ impl Replica {
                     return Ok(Answer::Missing(Vec::new()));
                 }
                 if at.max(read.heard) < *self.migrated_at.lock() {
-                    return Err(unavailable("the reader has yet to hear of a migration").into());
+                    return Err(StoreError::Unavailable(Outage::Stale).into());
                 }
             }
         }

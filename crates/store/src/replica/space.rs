@@ -26,7 +26,7 @@ fn first_key(space: Space) -> Vec<u8> {
 pub fn row_key(space: Space, primary_key: &Key) -> Result<Vec<u8>, StoreError> {
     let key = [ROWS, &space.to_be_bytes(), primary_key.encoded()].concat();
     if key.len() + size_of::<u64>() > MAX_KEY_BYTES {
-        return Err(StoreError::Refused(format!("a row's primary key is over {MAX_KEY_BYTES} bytes")));
+        return Err(StoreError::Invalid(format!("a row's primary key is over {MAX_KEY_BYTES} bytes")));
     }
     Ok(key)
 }

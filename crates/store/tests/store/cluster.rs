@@ -227,7 +227,7 @@ impl Cluster {
         let mut items = Vec::new();
         for index in nodes.iter().cycle() {
             let page = self.call(*index, async |node| node.read(read.clone()).await).await;
-            let page = page.unwrap_or(Err(StoreError::Unavailable("down".into())))?;
+            let page = page.unwrap_or(Err(StoreError::Unavailable(Outage::Peer("down".into()))))?;
             let size =
                 |item: &Item| item.old.iter().chain(&item.new).map(|row| row.encoded().len()).sum::<usize>();
             assert!(page.items.iter().rev().skip(1).map(size).sum::<usize>() <= read.limit_bytes);

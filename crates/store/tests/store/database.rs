@@ -363,7 +363,7 @@ impl Log for Database {
     fn before(&self, (_, to, _): sv_ports::Place) -> BoxStream<'static, Result<Batch, LogError>> {
         let mut state = self.state.lock();
         let Some(oldest) = state.salvage_from else {
-            return stream::iter([Err(LogError::Unavailable("down".into()))]).boxed();
+            return stream::iter([Err(LogError::Unavailable(Outage::Log("down".into())))]).boxed();
         };
         let wanted = Position(to.position.0.saturating_sub(state.random.random_range(1..100)));
         let start = state.at(wanted).transaction.position.max(oldest).max(state.replay_from);
@@ -389,7 +389,7 @@ impl Ingest for Database {
             let mut state = self.state.lock();
             state.fills.push(request.keys.clone());
             if state.bad_key.as_ref().is_some_and(|bad| request.keys.contains(bad)) {
-                return Err(IngestError::Refused("bad key".into()));
+                return Err(IngestError::Invalid("bad key".into()));
             }
             let (rows, visible_through) = state.snapshot(&request);
             (rows, visible_through, state.fill_delay, state.hostile && state.random.random_bool(0.05))

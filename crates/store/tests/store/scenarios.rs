@@ -74,13 +74,13 @@ async fn a_refused_group_harms_no_other_on_its_flight() {
     cluster.settle(0).await;
     let reads = join_all((0..3).map(async |a| cluster.check_rows(0, &by_a(a..a + 1)).await)).await;
     assert!(
-        matches!(reads[..], [Err(StoreError::Refused(_)), Ok(1), Err(StoreError::Refused(_))]),
+        matches!(reads[..], [Err(StoreError::Invalid(_)), Ok(1), Err(StoreError::Invalid(_))]),
         "{reads:?}"
     );
     let crowd = join_all((0..5).map(async |_| cluster.check_rows(0, &by_a(2..3)).await)).await;
-    assert!(crowd.iter().all(|read| matches!(read, Err(StoreError::Refused(_)))));
+    assert!(crowd.iter().all(|read| matches!(read, Err(StoreError::Invalid(_)))));
     let before = cluster.source_reads();
-    assert!(matches!(cluster.check_rows(0, &by_a(0..1)).await, Err(StoreError::Refused(_))));
+    assert!(matches!(cluster.check_rows(0, &by_a(0..1)).await, Err(StoreError::Invalid(_))));
     assert_eq!(cluster.source_reads(), before);
 }
 
@@ -89,7 +89,7 @@ async fn a_primary_key_too_long_for_the_disk_is_refused_not_skipped() {
     let (cluster, _) = alone(Config::default()).await;
     assert_eq!(cluster.check_rows(0, &by_a(1..2)).await, Ok(0));
     cluster.database.write([((TABLES[0], 1), Some(Row::new([Some(&[b'x'; 70_000][..]), Some(b"1")])))]);
-    assert!(matches!(cluster.check_rows(0, &by_a(1..2)).await, Err(StoreError::Refused(_))));
+    assert!(matches!(cluster.check_rows(0, &by_a(1..2)).await, Err(StoreError::Invalid(_))));
     assert_eq!(cluster.check_changes(0, &by_a(1..2), START).await, Ok(1));
 }
 
@@ -104,7 +104,7 @@ async fn cold_groups_are_evicted_and_hot_ones_stay() {
         assert!(cluster.status(0).resident_bytes <= 15_000);
     }
     assert_eq!(cluster.source_reads(), 9);
-    assert!(matches!(cluster.check_rows(0, &by_a(1..7)).await, Err(StoreError::Refused(_))));
+    assert!(matches!(cluster.check_rows(0, &by_a(1..7)).await, Err(StoreError::Invalid(_))));
 }
 
 #[tokio::test(start_paused = true)]

@@ -54,7 +54,7 @@ impl SourceSession for Generated {
 
     async fn join(&self, name: TableName) -> Result<(), IngestError> {
         let table =
-            describe(&self.0.load.world, &name).ok_or(IngestError::Refused(format!("there is no {name}")))?;
+            describe(&self.0.load.world, &name).ok_or(IngestError::Invalid(format!("there is no {name}")))?;
         self.emit(Some(CatalogEvent::Joined(table))).await
     }
 
@@ -91,7 +91,7 @@ impl SourceSession for Generated {
         let indexed =
             columns.enumerate().find_map(|(place, column)| Some((place, column.filter(|it| it.indexed)?)));
         let (place, column) =
-            indexed.ok_or(IngestError::Refused("the producer reads by index only".into()))?;
+            indexed.ok_or(IngestError::Invalid("the producer reads by index only".into()))?;
         let number = |key: &Key| u32::try_from(parse_number(key.cells().nth(place)??)?).ok();
         let numbers: HashSet<_> = keys.iter().filter_map(number).collect();
         let (records, watermark) = self.0.read(&table.name.name, &column.name, numbers.into_iter().collect());

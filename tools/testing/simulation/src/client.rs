@@ -79,12 +79,12 @@ impl Client {
         let work = stream::once(async move {
             match there.roles().and_then(|roles| roles.serve.clone()) {
                 Some(serve) => answer(serve, shape, offset, count),
-                None => stream::iter([Err(Refusal::Unavailable("starting".into()))]).boxed(),
+                None => stream::iter([Err(Refusal::Unavailable("starting"))]).boxed(),
             }
         });
         let mut responses = call(&self.world, (Place::Clients, process), PATIENCE, work.flatten());
         while let Some(response) = responses.next().await {
-            match response.map_err(Refusal::Unavailable).flatten() {
+            match response.map_err(|_| Refusal::Unavailable("the connection was lost")).flatten() {
                 Ok(response) => self.take(response)?,
                 Err(refusal) => {
                     self.world

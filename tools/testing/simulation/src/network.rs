@@ -13,7 +13,7 @@ use rand::prelude::*;
 use sv_cluster::wire::{Announcement, Request};
 use sv_cluster::{Replies, Transport, Unreachable};
 use sv_log::{Answerer, Freshness, Network, Records, Stored};
-use sv_ports::{LogError, Priority, Register};
+use sv_ports::{LogError, Outage, Priority, Register};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -91,7 +91,9 @@ impl Port {
             hop(Place::Nats, self.place).await;
             reply
         };
-        timeout(JETSTREAM_PATIENCE, exchange).await.map_err(|_| LogError::Unavailable("no answer".into()))?
+        timeout(JETSTREAM_PATIENCE, exchange)
+            .await
+            .map_err(|_| LogError::Unavailable(Outage::Log("no answer".into())))?
     }
 }
 

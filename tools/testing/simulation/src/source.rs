@@ -10,6 +10,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rand::Rng;
 use sv_model::{Arrangement, Catalog, Epoch, Incarnation, Key, Position, Row, Table, TableName, Xid};
+use sv_ports::Outage;
 use sv_ports::*;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,7 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const KEEPALIVE: Duration = Duration::from_millis(250);
 
 fn lost<T>(_: T) -> IngestError {
-    IngestError::Unavailable("the connection to the database was lost".into())
+    Outage::Source("the connection to the database was lost".into()).into()
 }
 
 impl Port {
