@@ -17,7 +17,7 @@ services:
     build: .
     environment:
       SHAREDVIEW_DATABASE_URL: postgres://postgres:${POSTGRES_PASSWORD:-password}@postgres/app
-      SHAREDVIEW_SECRET: ${SHAREDVIEW_SECRET:?choose a secret}
+      SHAREDVIEW_SECRET: ${SHAREDVIEW_SECRET:?choose a secret of 16 bytes or more}
     ports: ["127.0.0.1:3000:3000"]
     volumes: ["sharedview:/var/lib/sharedview"]
     ulimits:

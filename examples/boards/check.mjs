@@ -6,11 +6,12 @@ import { setTimeout as sleep } from "node:timers/promises"
 import pg from "pg"
 import { chromium } from "playwright-core"
 
-const { DATABASE_URL, PORT, STATUS_URL, CHROMIUM = "/usr/bin/chromium", SCREENSHOT } = process.env
+const { DATABASE_URL, PORT, STATUS_URL, STATUS_PASSWORD, CHROMIUM = "/usr/bin/chromium", SCREENSHOT } = process.env
 const database = new pg.Client(DATABASE_URL)
 await database.connect()
 const browser = await chromium.launch({ executablePath: CHROMIUM })
-const page = await browser.newPage({ viewport: { width: 1280, height: 720 } })
+const httpCredentials = { username: "demo", password: STATUS_PASSWORD }
+const page = await browser.newPage({ viewport: { width: 1280, height: 720 }, httpCredentials })
 const [errors, firstSyncs] = [[], []]
 page.on("pageerror", (error) => errors.push(error))
 page.on("request", (request) => request.url().includes("offset=-1") && firstSyncs.push(request.url()))

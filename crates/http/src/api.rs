@@ -14,7 +14,7 @@ use sv_serve::Serve;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::access::Grant;
+use crate::access::{Grant, basic_password};
 use crate::body::Body;
 use crate::handle::Handle;
 use crate::problem::Problem;
@@ -108,12 +108,15 @@ impl Api {
             (&Method::OPTIONS, _) => preflight(request.headers()),
             (&Method::GET | &Method::HEAD, "/v1/health") => self.health(),
             (&Method::GET | &Method::HEAD, "/metrics") => self.metrics(),
-            (&Method::GET | &Method::HEAD, "/status") => self.status(request.uri())?,
+            (&Method::GET | &Method::HEAD, "/status") => self.status(request.headers()),
             (_, path) if path != "/v1/shape" && name.is_none() => {
                 return Err(Problem::other(
                     StatusCode::NOT_FOUND,
                     "try GET /v1/shape, /v1/health, /metrics or /status",
                 ));
+            }
+            (_, "/v1/shape") if self.config.named_shapes_only => {
+                return Err(Problem::other(StatusCode::NOT_FOUND, "this node has only named shapes"));
             }
             _ if crowded => return Err(Problem::Unavailable("this node has too many connections")),
             (&Method::GET | &Method::HEAD | &Method::POST, _) => {
@@ -135,7 +138,7 @@ impl Api {
                 (shape, Some(grant))
             }
             None => {
-                self.access.check_secret(&parameters)?;
+                self.access.check_secret(parameters.secret.as_deref())?;
                 (parameters.shape()?, None)
             }
         };
@@ -166,7 +169,7 @@ impl Api {
 
     async fn delete(&self, uri: &Uri) -> Result<Response, Problem> {
         let mut parameters = Parameters::parse(uri.query().unwrap_or_default())?;
-        self.access.check_secret(&parameters)?;
+        self.access.check_secret(parameters.secret.as_deref())?;
         if !self.config.allow_delete {
             return Ok(not_allowed("deleting shapes is off: start the engine with --allow-shape-deletion"));
         }
@@ -203,9 +206,16 @@ impl Api {
         document("text/plain; version=0.0.4", self.node.metrics())
     }
 
-    fn status(&self, uri: &Uri) -> Result<Response, Problem> {
-        self.access.check_secret(&Parameters::parse(uri.query().unwrap_or_default())?)?;
-        Ok(document("text/html; charset=utf-8", include_str!("status.html").to_owned()))
+    /// The secret is a password here, since a URL would leave it in the browser's history.
+    fn status(&self, headers: &header::HeaderMap) -> Response {
+        if self.access.check_secret(basic_password(headers.get(header::AUTHORIZATION)).as_deref()).is_ok() {
+            return document("text/html; charset=utf-8", include_str!("status.html").to_owned());
+        }
+        let advice = "sign in with any name, and the engine's secret as the password";
+        let mut response = Problem::other(StatusCode::UNAUTHORIZED, advice).into_response();
+        let challenge = HeaderValue::from_static(r#"Basic realm="sharedview", charset="UTF-8""#);
+        response.headers_mut().insert(header::WWW_AUTHENTICATE, challenge);
+        response
     }
 }
 

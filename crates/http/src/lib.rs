@@ -54,6 +54,8 @@ pub struct Config {
     pub cache_max_age: Duration,
     pub compress: bool,
     pub allow_delete: bool,
+    /// Whether `/v1/shape` is switched off.
+    pub named_shapes_only: bool,
 }
 
 impl Default for Config {
@@ -68,6 +70,7 @@ impl Default for Config {
             cache_max_age: Duration::from_secs(60),
             compress: true,
             allow_delete: false,
+            named_shapes_only: false,
         }
     }
 }

@@ -1,8 +1,11 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use crate::Policy;
+
 #[derive(Clone, Debug)]
 pub struct Config {
+    pub policy: Policy,
     /// How long the store keeps history. An arrangement unused for longer is abandoned.
     pub retention: Duration,
     /// The least time between batches. Every node wakes, and writes to its sockets, once for each.
@@ -29,6 +32,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Config {
         Config {
+            policy: Policy::ALLOW_ALL,
             retention: Duration::from_secs(24 * 3600),
             batch_interval: Duration::from_millis(10),
             batch_bytes: 1 << 20,

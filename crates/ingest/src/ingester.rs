@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use crate::election::{Contender, NAME_TAKEN};
 use crate::term::Term;
-use crate::{Config, fills};
+use crate::{Config, Policy, fills};
 
 /// How long a request waits for an ingester that is about to lead.
 const START_PATIENCE: Duration = Duration::from_secs(2);
@@ -37,15 +37,17 @@ pub enum Role {
 /// Leads or stands by until it is dropped.
 pub struct Ingester {
     role: watch::Receiver<Role>,
+    policy: Policy,
     _contender: JoinSet<()>,
 }
 
 impl Ingester {
     pub fn start(config: Config, source: Arc<dyn Source>, log: Arc<dyn LogWriter>) -> Arc<Ingester> {
         let (sender, role) = watch::channel(Role::Starting);
+        let policy = config.policy.clone();
         let mut contender = JoinSet::new();
         contender.spawn(Contender::new(config, source, log, sender).run());
-        Arc::new(Ingester { role, _contender: contender })
+        Arc::new(Ingester { role, policy, _contender: contender })
     }
 
     pub fn status(&self) -> Status {
@@ -87,15 +89,22 @@ impl Ingester {
 #[async_trait]
 impl Ingest for Ingester {
     async fn join(&self, table: TableName) -> Result<Position, IngestError> {
+        self.policy.check_name(&table)?;
         self.term().await?.join(table).await
     }
 
     async fn arrange(&self, arrangements: Vec<Arrangement>) -> Result<Position, IngestError> {
-        self.term().await?.arrange(arrangements).await
+        let term = self.term().await?;
+        let catalog = term.catalog();
+        arrangements.iter().try_for_each(|wanted| self.policy.check_table(&catalog, wanted.table))?;
+        term.arrange(arrangements).await
     }
 
     async fn delete_shape(&self, table: TableId, query: Option<u64>) -> Result<Position, IngestError> {
-        self.term().await?.delete_shape(table, query).await
+        self.policy.check_shape_deletion()?;
+        let term = self.term().await?;
+        self.policy.check_table(&term.catalog(), table)?;
+        term.delete_shape(table, query).await
     }
 
     async fn head(&self) -> Result<Position, IngestError> {
@@ -103,6 +112,8 @@ impl Ingest for Ingester {
     }
 
     async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError> {
-        fills::fill(self.term().await?, request)
+        let term = self.term().await?;
+        self.policy.check_table(&term.catalog(), request.arrangement.table)?;
+        fills::fill(term, request)
     }
 }

@@ -17,8 +17,10 @@ mod incarnations;
 mod ingester;
 mod leader;
 mod netting;
+mod policy;
 mod spill;
 mod term;
 
 pub use config::Config;
 pub use ingester::{Ingester, Status};
+pub use policy::Policy;

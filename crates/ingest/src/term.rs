@@ -255,9 +255,12 @@ impl Term {
         let (mut usage, catalog) = (self.usage.lock(), self.catalog());
         let Usage { last_used, abandoning } = &mut *usage;
         last_used.retain(|id, _| catalog.arrangements.contains_key(id) && !abandoning.contains(id));
-        for id in catalog.arrangements.keys() {
+        for (id, (arrangement, _)) in &catalog.arrangements {
+            // The store would otherwise go on answering for a table that was allowed under earlier flags.
+            let is_forbidden = self.config.policy.check_table(&catalog, arrangement.table).is_err();
             // Users renew only now and then, so the last use may be well after the last renewal.
-            if last_used.entry(*id).or_insert_with(Instant::now).elapsed() > self.config.retention * 5 / 4 {
+            let idle = last_used.entry(*id).or_insert_with(Instant::now).elapsed();
+            if is_forbidden || idle > self.config.retention * 5 / 4 {
                 last_used.remove(id);
                 abandoning.insert(*id);
             }

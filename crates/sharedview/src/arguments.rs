@@ -1,11 +1,15 @@
 //! The command line. `docs/configuration.md` lists the same flags, and a test keeps the two in step.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::builder::{BoolishValueParser, NonEmptyStringValueParser};
+use anyhow::Context;
+use clap::builder::BoolishValueParser;
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use humantime::parse_duration;
+use sv_model::TableName;
+use sv_query::{Query, Shape};
 
 use crate::cluster::{ClusterArguments, StatusArguments};
 
@@ -103,21 +107,24 @@ pub struct SourceArguments {
 #[derive(Args)]
 #[command(next_help_heading = "Access")]
 pub struct AccessArguments {
-    /// What requests to /v1/shape must send as `secret`.
-    #[arg(long, env = "SHAREDVIEW_SECRET", hide_env_values = true, value_parser = NonEmptyStringValueParser::new())]
+    /// What requests to /v1/shape must send as `secret`. At least 16 bytes.
+    #[arg(long, env = "SHAREDVIEW_SECRET", hide_env_values = true)]
     pub secret: Option<String>,
     /// Let anyone who can connect sync any table.
     #[arg(long, env = "SHAREDVIEW_INSECURE", value_parser = BoolishValueParser::new())]
     pub insecure: bool,
-    /// Refuse every table but these, in subqueries too.
+    /// Refuse every table but these, in subqueries too. Give it to ingest nodes as well as serve nodes.
     #[arg(long, env = "SHAREDVIEW_ALLOW_TABLE", value_name = "TABLE,...", value_delimiter = ',')]
     pub allow_table: Vec<String>,
-    /// Answer DELETE /v1/shape, which makes a shape's clients refetch.
+    /// Answer DELETE /v1/shape, which makes a shape's clients refetch. Ingest nodes need it too.
     #[arg(long, env = "SHAREDVIEW_ALLOW_SHAPE_DELETION", value_parser = BoolishValueParser::new())]
     pub allow_shape_deletion: bool,
     /// A TOML file of named shapes, which are open to the holders of tokens.
     #[arg(long, env = "SHAREDVIEW_SHAPES", value_name = "FILE", requires = "keys")]
     pub shapes: Option<PathBuf>,
+    /// Switch /v1/shape off, so that not even the secret opens a shape that is not in --shapes.
+    #[arg(long, env = "SHAREDVIEW_NAMED_SHAPES_ONLY", value_parser = BoolishValueParser::new())]
+    pub named_shapes_only: bool,
     /// The key that signs tokens, for HS256, HS384 or HS512.
     #[arg(long, env = "SHAREDVIEW_JWT_SECRET", value_name = "SECRET", hide_env_values = true)]
     #[arg(group = "keys", requires = "shapes")]
@@ -131,6 +138,28 @@ pub struct AccessArguments {
     /// The `aud` that tokens must have. Without it, tokens that have one are refused.
     #[arg(long, env = "SHAREDVIEW_JWT_AUDIENCE", value_name = "AUDIENCE")]
     pub jwt_audience: Option<String>,
+}
+
+impl AccessArguments {
+    /// The tables in `--allow-table`, read just as a request's table is, or `None` if all are allowed.
+    pub fn allowed_tables(&self) -> anyhow::Result<Option<BTreeSet<TableName>>> {
+        let mut tables = BTreeSet::new();
+        for name in &self.allow_table {
+            let query = Query::parse(&Shape { table: name.clone(), ..Shape::default() });
+            tables.extend(query.with_context(|| format!("cannot read --allow-table {name}"))?.tables());
+        }
+        Ok(Some(tables).filter(|tables| !tables.is_empty()))
+    }
+}
+
+/// Refuses a secret that is short enough to guess. Clap does not do this, since its errors quote the value.
+pub fn check_secret_length(flag: &str, secret: &str) -> anyhow::Result<()> {
+    const MIN_BYTES: usize = 16;
+    anyhow::ensure!(
+        secret.len() >= MIN_BYTES,
+        "{flag} needs {MIN_BYTES} bytes or more: make one with `openssl rand -hex 16`"
+    );
+    Ok(())
 }
 
 #[derive(Args)]

@@ -67,6 +67,10 @@ pub fn start_ingest(arguments: &ServeArguments, log: Arc<dyn LogWriter>) -> Resu
     let spill_directory = arguments.data_dir.join("spill");
     std::fs::create_dir_all(&spill_directory).context("cannot write to --data-dir")?;
     let config = sv_ingest::Config {
+        policy: sv_ingest::Policy {
+            tables: arguments.access.allowed_tables()?,
+            allows_shape_deletion: arguments.access.allow_shape_deletion,
+        },
         retention: arguments.limits.retention,
         batch_interval: arguments.limits.batch_interval,
         spill_directory,

@@ -4,13 +4,13 @@ use std::net::ToSocketAddrs;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use metrics_exporter_prometheus::PrometheusHandle;
 use sv_http::{Access, Keys, Server, Tls, Tokens};
 use sv_ports::Ingest;
 use sv_serve::Serve;
 
-use crate::arguments::{AccessArguments, ServeArguments};
+use crate::arguments::{AccessArguments, ServeArguments, check_secret_length};
 use crate::cluster::{self, Membership};
 use crate::roles::Roles;
 use crate::{process, telemetry};
@@ -70,6 +70,7 @@ fn http_config(ServeArguments { http, limits, access, .. }: &ServeArguments) -> 
         cache_max_age: http.cache_max_age.min(limits.retention / 2),
         compress: !http.no_compression,
         allow_delete: access.allow_shape_deletion,
+        named_shapes_only: access.named_shapes_only,
     })
 }
 
@@ -80,12 +81,19 @@ fn access(arguments: &AccessArguments) -> Result<Access> {
         (None, true) if arguments.shapes.is_some() => {
             bail!("--shapes needs --secret, or tokens would guard nothing")
         }
-        (secret, _) => Access::new(secret.as_deref()),
+        (None, true) => Access::new(None),
+        (Some(secret), false) => {
+            check_secret_length("--secret", secret)?;
+            Access::new(Some(secret))
+        }
     };
-    if !arguments.allow_table.is_empty() {
-        access = access.only_tables(&arguments.allow_table).context("cannot read --allow-table")?;
+    if let Some(tables) = arguments.allowed_tables()? {
+        access = access.only_tables(tables);
     }
-    let Some(path) = &arguments.shapes else { return Ok(access) };
+    let Some(path) = &arguments.shapes else {
+        ensure!(!arguments.named_shapes_only, "--named-shapes-only needs --shapes");
+        return Ok(access);
+    };
     let keys = match &arguments.jwks_url {
         Some(url) => Keys::jwks(url)?,
         None => Keys::secret(arguments.jwt_secret.as_deref().unwrap_or_default())?,

@@ -6,10 +6,13 @@ mod quota;
 mod tables;
 mod tokens;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use hyper::StatusCode;
-use hyper::header::{AUTHORIZATION, HeaderMap};
+use hyper::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use sv_model::TableName;
 use sv_query::Shape;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
@@ -62,8 +65,8 @@ impl Access {
     }
 
     /// Refuses every other table, in subqueries too.
-    pub fn only_tables(self, tables: &[String]) -> Result<Access, AccessError> {
-        Ok(Access { tables: Some(AllowedTables::new(tables)?), ..self })
+    pub fn only_tables(self, tables: BTreeSet<TableName>) -> Access {
+        Access { tables: Some(AllowedTables::new(tables)), ..self }
     }
 
     /// Opens the shapes in a TOML file to the holders of tokens.
@@ -78,9 +81,8 @@ impl Access {
         Ok(Access { named: Some(Named { tokens, shapes, quotas: Quotas::new(file.limits) }), ..self })
     }
 
-    pub(crate) fn check_secret(&self, parameters: &Parameters) -> Result<(), Problem> {
-        let given = || parameters.secret.as_ref().map(|secret| blake3::hash(secret.as_bytes()));
-        if self.secret.is_some() && self.secret != given() {
+    pub(crate) fn check_secret(&self, given: Option<&str>) -> Result<(), Problem> {
+        if self.secret.is_some() && self.secret != given.map(|secret| blake3::hash(secret.as_bytes())) {
             return Err(Problem::other(StatusCode::UNAUTHORIZED, "send the engine's secret as `secret`"));
         }
         Ok(())
@@ -100,14 +102,25 @@ impl Access {
     ) -> Result<(Shape, Grant), Problem> {
         let not_found = || Problem::other(StatusCode::NOT_FOUND, "no shape has that name");
         let Named { tokens, shapes, quotas } = self.named.as_ref().ok_or_else(not_found)?;
-        let bearer = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
-        let Some((_, token)) = bearer.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) else {
+        let Some(token) = credentials(headers.get(AUTHORIZATION), "bearer") else {
             return Err(Problem::other(StatusCode::UNAUTHORIZED, "send `Authorization: Bearer <token>`"));
         };
-        let token = tokens.verify(token.trim()).await?;
+        let token = tokens.verify(token).await?;
         let named = shapes.get(name).ok_or_else(not_found)?;
         let shape = named.shape(&token.claims, parameters)?;
         let places = [quotas.enter(&token.user, &shape)?, named.enter()?];
         Ok((shape, Grant { expiry: token.expiry, _places: places }))
     }
+}
+
+/// What follows the scheme in an `Authorization` header, if it is that scheme.
+fn credentials<'a>(authorization: Option<&'a HeaderValue>, scheme: &str) -> Option<&'a str> {
+    let (given, credentials) = authorization?.to_str().ok()?.split_once(' ')?;
+    given.eq_ignore_ascii_case(scheme).then_some(credentials.trim())
+}
+
+/// The password of HTTP basic authentication. The user's name is ignored.
+pub fn basic_password(authorization: Option<&HeaderValue>) -> Option<String> {
+    let pair = String::from_utf8(BASE64_STANDARD.decode(credentials(authorization, "basic")?).ok()?).ok()?;
+    Some(pair.split_once(':')?.1.to_owned())
 }

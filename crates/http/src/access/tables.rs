@@ -7,7 +7,6 @@ use parking_lot::RwLock;
 use sv_model::TableName;
 use sv_query::{Query, Shape};
 
-use super::AccessError;
 use crate::problem::Problem;
 
 /// At the bound the memory is emptied, and fills again.
@@ -20,14 +19,8 @@ pub struct AllowedTables {
 }
 
 impl AllowedTables {
-    /// Names are read just as a request's are.
-    pub fn new(names: &[String]) -> Result<AllowedTables, AccessError> {
-        let mut tables = BTreeSet::new();
-        for name in names {
-            let query = Query::parse(&Shape { table: name.clone(), ..Shape::default() });
-            tables.extend(query.map_err(|error| AccessError(format!("{name}: {error}")))?.tables());
-        }
-        Ok(AllowedTables { tables, passed: RwLock::default() })
+    pub fn new(tables: BTreeSet<TableName>) -> AllowedTables {
+        AllowedTables { tables, passed: RwLock::default() }
     }
 
     pub fn check(&self, shape: &Shape) -> Result<(), Problem> {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, ValueEnum};
 use humantime::parse_duration;
 use sv_jetstream::{Nats, Options};
@@ -31,9 +30,8 @@ pub struct ClusterArguments {
     /// Where other nodes should call [default: --peer-listen, with a wildcard made this host's address].
     #[arg(long, env = "SHAREDVIEW_PEER_ADVERTISE", value_name = "HOST:PORT", requires = "peer_listen")]
     pub peer_advertise: Option<String>,
-    /// What nodes prove to each other that they know [default: --secret].
+    /// What nodes prove to each other that they know. At least 16 bytes, and not the same as --secret.
     #[arg(long, env = "SHAREDVIEW_PEER_SECRET", value_name = "SECRET", hide_env_values = true)]
-    #[arg(value_parser = NonEmptyStringValueParser::new())]
     pub peer_secret: Option<String>,
     /// A PEM certificate chain for the advertised host. With it, nodes speak only TLS to each other.
     #[arg(long, env = "SHAREDVIEW_PEER_TLS_CERTIFICATE", value_name = "FILE")]

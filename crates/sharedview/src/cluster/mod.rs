@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use sv_cluster::net::{self, Channel, Credentials, Dialer, Tls};
 use sv_cluster::wire::Secret;
 use sv_cluster::{Cluster, HotGroups, Ingester, Node, Roster};
@@ -20,7 +20,7 @@ pub use arguments::ClusterArguments;
 use arguments::Role;
 pub use status::{StatusArguments, print_status};
 
-use crate::arguments::ServeArguments;
+use crate::arguments::{ServeArguments, check_secret_length};
 use crate::roles::{Roles, log_config, start_ingest, start_serve, start_store};
 
 /// How long the other roles wait for ingest to find out whether the log is that of this node's database.
@@ -103,14 +103,36 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Membership)> {
     Ok((roles, Membership { node, roster, handover_timeout: flags.handover_timeout, _tasks: tasks }))
 }
 
-fn credentials(ServeArguments { cluster, access, data_dir, .. }: &ServeArguments) -> Result<Credentials> {
-    let secret = cluster.peer_secret.as_deref().or(access.secret.as_deref());
+/// A proxy knows `--secret`, so that alone must never admit a peer.
+fn peer_secret(ServeArguments { cluster, access, source, .. }: &ServeArguments) -> Result<Secret> {
+    match (&cluster.peer_secret, &access.secret, &source.database_url) {
+        (Some(peer_secret), secret, _) => {
+            check_secret_length("--peer-secret", peer_secret)?;
+            ensure!(secret.as_ref() != Some(peer_secret), "--peer-secret must differ from --secret");
+            Ok(Secret::new(peer_secret))
+        }
+        // The node was started with --insecure.
+        (None, None, _) => Ok(Secret::new("")),
+        // Whoever knows the URL can read the database already, and gains no rows by being a peer.
+        (None, Some(secret), Some(url)) => {
+            tracing::warn!(
+                "with no --peer-secret, only nodes with the very same --secret and --database-url are peers, \
+                 and the peer port is only as safe as that URL is hard to guess"
+            );
+            Ok(Secret::new(&format!("{secret}\0{url}")))
+        }
+        (None, Some(_), None) => bail!("give every node the same --peer-secret, which no proxy should know"),
+    }
+}
+
+fn credentials(arguments @ ServeArguments { cluster, data_dir, .. }: &ServeArguments) -> Result<Credentials> {
+    let secret = peer_secret(arguments)?;
     let tls = match (&cluster.peer_tls_certificate, &cluster.peer_tls_key, &cluster.peer_tls_ca) {
         (Some(certificate), Some(key), Some(authority)) => Some(Tls::load(certificate, key, authority)?),
         _ => None,
     };
     let id = node_id(data_dir).context("cannot write to --data-dir")?;
-    Ok(Credentials { id, secret: Secret::new(secret.unwrap_or_default()), tls })
+    Ok(Credentials { id, secret, tls })
 }
 
 /// It stays with the disk, so that a node that restarts is given the shards that it already has.

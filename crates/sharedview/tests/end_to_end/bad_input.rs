@@ -115,9 +115,11 @@ async fn it_needs_a_secret_or_to_be_told_that_it_has_none() -> Result<()> {
     assert!(std::fs::read_to_string(folder.join("log"))?.contains("--insecure"));
 
     postgres.execute(TEAMS).await?;
-    let options = EngineOptions::default().flag("--database-url", postgres.url()).flag("--secret", "hunter2");
+    let options = EngineOptions::default()
+        .flag("--database-url", postgres.url())
+        .flag("--secret", "hunter2-sixteen-bytes");
     let engine = Engine::start_with(options).await?;
-    for (secret, status) in [("", 401), ("&secret=hunter", 401), ("&secret=hunter2", 200)] {
+    for (secret, status) in [("", 401), ("&secret=hunter", 401), ("&secret=hunter2-sixteen-bytes", 200)] {
         assert_eq!(engine.get(&format!("/v1/shape?table=tasks&offset=-1{secret}")).await?.0, status);
     }
     assert!(!engine.log().contains("hunter2") && !engine.log().contains(":password@"));

@@ -1,4 +1,6 @@
-//! Somebody with a good token for user 1, or with none, wants user 2's rows.
+//! Somebody with a good token for user 1, or with none, wants user 2's rows, or to keep them from user 2.
+
+mod secrets;
 
 use std::sync::{Arc, Mutex};
 

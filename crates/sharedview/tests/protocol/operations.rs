@@ -1,6 +1,7 @@
 //! What an operator uses: metrics, the status page, and the commands that work on a database.
 
 use anyhow::ensure;
+use base64::prelude::{BASE64_STANDARD, Engine as _};
 use sv_testbed::{Engine, Postgres, PostgresOptions, eventually};
 
 use crate::client::{Client, PATIENCE};
@@ -18,11 +19,14 @@ async fn left_behind(postgres: &Postgres) -> i64 {
 
 #[tokio::test]
 async fn the_status_page_needs_the_secret_and_the_documented_metrics_exist() {
-    let world = World::new(TASKS, &["--secret", "s"]).await;
-    for (path, status) in [("/status", 401), ("/status?secret=t", 401), ("/status?secret=s", 200)] {
-        assert_eq!(world.client.get(path).await.status, status, "{path}");
+    let world = World::new(TASKS, &["--secret", "sixteen:bytes:long"]).await;
+    let asked = world.client.get("/status?secret=sixteen:bytes:long").await;
+    assert!(asked.status == 401 && asked.header("www-authenticate").starts_with("Basic"), "{asked:?}");
+    for (pair, status) in [("me:", 401), ("me:sixteen", 401), ("me:sixteen:bytes:long", 200)] {
+        let client = world.client.with("authorization", format!("Basic {}", BASE64_STANDARD.encode(pair)));
+        assert_eq!(client.get("/status").await.status, status, "{pair}");
     }
-    let shape = "table=tasks&secret=s";
+    let shape = "table=tasks&secret=sixteen:bytes:long";
     let mut page = world.shape(&format!("{shape}&offset=-1")).await;
     // The first poll may find the change in the store, which is a catch-up and not a delivery.
     for title in ["caught up", "delivered"] {

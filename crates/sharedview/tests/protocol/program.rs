@@ -8,6 +8,8 @@ use sv_testbed::{Engine, Postgres, PostgresOptions, eventually};
 use crate::client::PATIENCE;
 use crate::{TASKS, World, options};
 
+const SECRET: &str = "sixteen-bytes-long";
+
 /// Whether it succeeded, and all that it printed.
 pub fn run(arguments: &[&str]) -> (bool, String) {
     let folder = tempfile::tempdir().unwrap();
@@ -25,8 +27,8 @@ async fn it_says_why_it_will_not_start() {
         (&["serve", "--secret", ""], "--secret"),
         (&["serve", "--insecure"], "--database-url"),
         (&["serve", "--insecure", "--shapes", "file", "--jwt-secret", "key"], "--shapes needs --secret"),
-        (&["serve", "--secret", "s", "--shapes", "file", "--jwt-secret", "short"], "32 bytes"),
-        (&["serve", "--secret", "s", "--shapes", "file", "--jwks-url", "http://example.com"], "https"),
+        (&["serve", "--secret", SECRET, "--shapes", "file", "--jwt-secret", "short"], "32 bytes"),
+        (&["serve", "--secret", SECRET, "--shapes", "file", "--jwks-url", "http://example.com"], "https"),
         (&["serve", "--insecure", "--data-dir", taken.to_str().unwrap()], "another sharedview"),
     ] {
         let (succeeded, said) = run(arguments);

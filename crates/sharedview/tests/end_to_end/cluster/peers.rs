@@ -56,8 +56,10 @@ async fn nodes_with_every_role_join_over_tls_and_one_with_another_secret_does_no
         );
     }
 
-    let stranger =
-        cluster.spawn_with("serve", engine.flag("--secret", SECRET).flag("--peer-secret", "guess"))?;
+    let stranger = cluster.spawn_with(
+        "serve",
+        engine.flag("--secret", SECRET).flag("--peer-secret", "a-guess-at-the-peer-secret"),
+    )?;
     let told = || async {
         ensure!(stranger.log().contains("another peer secret"));
         Ok(())

@@ -45,7 +45,7 @@ async fn run(Options { app, port, check }: Options) -> Result<()> {
     let usual = TcpListener::bind("127.0.0.1:3000").is_ok().then_some(3000);
     let port = port.or(usual).map_or_else(free_port, Ok)?;
     drop(TcpListener::bind(("127.0.0.1", port)).with_context(|| format!("cannot listen on port {port}"))?);
-    let status_url = format!("{}/status?secret={secret}", engine.url());
+    let status_url = format!("{}/status", engine.url());
     let node = |script: &str| {
         let mut node = Command::new("node");
         node.arg(app.join(script)).env("PORT", port.to_string()).env("DATABASE_URL", postgres.url());
@@ -57,11 +57,15 @@ async fn run(Options { app, port, check }: Options) -> Result<()> {
     let mut server = Process::spawn(&mut node("server.mjs"), &scratch.join("log"))?;
     eventually("the app", Duration::from_secs(30), || http_get(port, "/")).await.with_context(log)?;
     if check {
-        ensure!(node("check.mjs").status()?.success(), "the check failed\n{}", log());
+        ensure!(
+            node("check.mjs").env("STATUS_PASSWORD", &secret).status()?.success(),
+            "the check failed\n{}",
+            log()
+        );
         return Ok(());
     }
 
-    println!("\nDatabase  {}\nStatus    {status_url}", postgres.url());
+    println!("\nDatabase  {}\nStatus    {status_url}  (any name, password {secret})", postgres.url());
     println!("Rows      curl '{}/v1/shape?table=cards&offset=-1&secret={secret}'", engine.url());
     println!("\nOpen http://127.0.0.1:{port}  (Ctrl-C stops everything)");
     while server.exit_status().is_none() {
