@@ -157,11 +157,11 @@ DECLARE
 BEGIN
   RETURN (SELECT json_build_object(
     'id', root::int8, 'name', json_build_object('schema', nspname, 'name', relname),
-    'generation', 0, 'deleted_shapes', '{}'::json,
+    'schema_version', 0, 'deleted_shapes', '{}'::json,
     'primary_key', ARRAY(SELECT attnum - 1 FROM pg_constraint, unnest(conkey) WITH ORDINALITY k(attnum, place)
       WHERE conrelid = root AND contype = 'p' ORDER BY place),
     'columns', ARRAY(SELECT json_build_object(
-        'slot', attnum - 1, 'name', attname, 'generation', 0,
+        'slot', attnum - 1, 'name', attname, 'schema_version', 0,
         -- From Postgres 18 the constraint can be NOT VALID, and the column still hold nulls.
         'not_null', attnotnull AND NOT EXISTS (SELECT FROM pg_constraint
           WHERE conrelid = root AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated),
