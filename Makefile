@@ -53,7 +53,15 @@ bench:
 plots:
 	cargo bench --locked -q -p sv-serve --bench subscriptions -- scaling > docs/images/scaling.tsv
 	cargo bench --locked -q -p sharedview --bench storm >> docs/images/scaling.tsv
-	node tools/benchmarks/plots.mjs
+	node tools/benchmarks/plots.mjs docs/images/scaling.tsv
+
+# Looks for cliffs in one process (docs/sweep.md): make bench-sweep ARGS='--quick --scenario churn --engine PATH'
+# The plots of the `sizes` scenario are left in $(RELEASE)/sweep-*.svg.
+.PHONY: bench-sweep
+bench-sweep:
+	cargo build --release --locked -p sharedview -p sv-sweep
+	$(RELEASE)/sweep --points $(RELEASE)/sweep.tsv $(if $(JSON),--json $(JSON)) $(ARGS); status=$$?; \
+		node tools/benchmarks/plots.mjs $(RELEASE)/sweep.tsv sweep-; exit $$status
 
 # A whole cluster in a simulated world (docs/simulation.md): make simulate SEED=10000 SEEDS=500
 .PHONY: simulate planted fuzz

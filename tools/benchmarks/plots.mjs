@@ -1,14 +1,20 @@
-// Draws the points in docs/images/scaling.tsv (plot, series, x, y) as an SVG for each plot, beside it.
-// `make plots` measures them first.
+// Reads a file of measurements (plot, series, x, y, separated by tabs), and draws an SVG of each plot beside it.
+// `make plots` and `make bench-sweep` write such files: node plots.mjs FILE [PREFIX OF THE IMAGES' NAMES]
 import { readFileSync, writeFileSync } from 'node:fs'
+import { dirname, join } from 'node:path'
 
-const FOLDER = new URL('../../docs/images/', import.meta.url)
+const [file, prefix = ''] = process.argv.slice(2)
+const SIZE = 'rows or values in the transaction'
 const PLOTS = {
   write: { title: 'CPU for a write that concerns no subscription, ns', across: 'subscriptions on the node' },
   memory: { title: 'Heap beyond the big shared views, MiB', across: 'subscriptions on the node' },
   storm: { title: 'A storm on 30,000 subscriptions: commit to last row, ms', across: 'rows delivered' },
+  'time-owner': { title: 'Each user sees their own tasks: commit to last client, ms', across: SIZE },
+  'cpu-owner': { title: 'Each user sees their own tasks: CPU, ms', across: SIZE },
+  'time-team': { title: 'Every user sees all tasks: commit to last client, ms', across: SIZE },
+  'cpu-team': { title: 'Every user sees all tasks: CPU, ms', across: SIZE },
 }
-const COLOURS = ['#0072b2', '#d55e00', '#009e73']
+const COLOURS = ['#0072b2', '#d55e00', '#009e73', '#cc79a7', '#e69f00', '#000000']
 const [LEFT, TOP, WIDTH, HEIGHT] = [60, 40, 400, 220]
 
 const text = (x, y, attributes, words) => `<text x='${x.toFixed()}' y='${y.toFixed()}' ${attributes}>${words}</text>`
@@ -53,8 +59,9 @@ function draw({ title, across }, points) {
   ].join('\n')
 }
 
-const lines = readFileSync(new URL('scaling.tsv', FOLDER), 'utf8').split('\n').map((line) => line.split('\t'))
+const lines = readFileSync(file, 'utf8').split('\n').map((line) => line.split('\t'))
 const points = lines.map(([plot, series, x, y]) => ({ plot, series, x: Number(x), y: Number(y) }))
 for (const [name, plot] of Object.entries(PLOTS)) {
-  writeFileSync(new URL(`${name}.svg`, FOLDER), draw(plot, points.filter((point) => point.plot === name)))
+  const measured = points.filter((point) => point.plot === name)
+  if (measured.length > 0) writeFileSync(join(dirname(file), `${prefix}${name}.svg`), draw(plot, measured))
 }

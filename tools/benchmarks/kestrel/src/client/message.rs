@@ -16,27 +16,38 @@ pub struct Message {
     pub malformed: bool,
 }
 
-#[derive(Default)]
 pub struct Splitter {
+    /// The schema of the `tasks` table that every row's key must name.
+    schema: &'static str,
     unfinished: Vec<u8>,
 }
 
+impl Default for Splitter {
+    fn default() -> Self {
+        Splitter::in_schema("public")
+    }
+}
+
 impl Splitter {
+    pub fn in_schema(schema: &'static str) -> Self {
+        Splitter { schema, unfinished: Vec::new() }
+    }
+
     pub fn feed(&mut self, bytes: &[u8], take: impl FnMut(Message)) {
         if self.unfinished.is_empty() {
-            self.unfinished = split(bytes, take).to_vec();
+            self.unfinished = split(bytes, self.schema, take).to_vec();
         } else {
             self.unfinished.extend(bytes);
-            self.unfinished = split(&self.unfinished, take).to_vec();
+            self.unfinished = split(&self.unfinished, self.schema, take).to_vec();
         }
     }
 }
 
 /// Returns the start of a message that is not all there. What lies between messages is punctuation.
-fn split(mut bytes: &[u8], mut take: impl FnMut(Message)) -> &[u8] {
+fn split<'a>(mut bytes: &'a [u8], schema: &str, mut take: impl FnMut(Message)) -> &'a [u8] {
     while let Some(start) = bytes.iter().position(|byte| *byte == b'{') {
         let mut reader = Reader(&bytes[start..]);
-        let Some(message) = reader.message() else { return &bytes[start..] };
+        let Some(message) = reader.message(schema) else { return &bytes[start..] };
         take(message);
         bytes = reader.0;
     }
@@ -47,7 +58,7 @@ fn split(mut bytes: &[u8], mut take: impl FnMut(Message)) -> &[u8] {
 struct Reader<'a>(&'a [u8]);
 
 impl<'a> Reader<'a> {
-    fn message(&mut self) -> Option<Message> {
+    fn message(&mut self, schema: &str) -> Option<Message> {
         let mut message = Message::default();
         let (mut key, mut id, mut updated_at): (&[u8], &[u8], &[u8]) = Default::default();
         self.object(|reader, name| match name {
@@ -69,8 +80,10 @@ impl<'a> Reader<'a> {
             }),
             _ => reader.value().map(drop),
         })?;
-        let keyed =
-            key.strip_prefix(br#"\"public\".\"tasks\"/\""#).and_then(|key| key.strip_suffix(br#"\""#));
+        let keyed = [br#"\""#, schema.as_bytes(), br#"\".\"tasks\"/\""#]
+            .into_iter()
+            .try_fold(key, |rest, prefix| rest.strip_prefix(prefix))
+            .and_then(|key| key.strip_suffix(br#"\""#));
         message.malformed |= message.operation.is_some() && keyed != Some(id);
         if message.operation == Some(Operation::Update) {
             message.due = parse_time(updated_at);

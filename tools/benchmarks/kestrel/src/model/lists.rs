@@ -52,9 +52,14 @@ impl<'a> Edited<'a> {
         self.changed.get(&key).map_or_else(|| self.original.get(key), Vec::as_slice)
     }
 
+    /// Adds a value that the list lacks, or removes one that it has. Lists can be long, and what is removed
+    /// was usually added recently, so the search starts at the end.
     pub fn set(&mut self, key: u32, value: u32, present: bool) {
         let list = self.changed.entry(key).or_insert_with(|| self.original.get(key).to_vec());
-        list.retain(|other| *other != value);
-        list.extend(present.then_some(value));
+        if present {
+            list.push(value);
+        } else {
+            list.remove(list.iter().rposition(|other| *other == value).expect("the value is in the list"));
+        }
     }
 }

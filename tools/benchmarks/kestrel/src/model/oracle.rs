@@ -88,7 +88,8 @@ struct Stream {
     rows: Option<Digest>,
 }
 
-struct Replay<'a> {
+/// The database as the log is replayed, and what each watched subscription should have been sent so far.
+pub struct Replay<'a> {
     state: State<'a>,
     streams: HashMap<Subscription, Stream>,
     /// The subscribed users who have ever been in each team.
@@ -104,7 +105,7 @@ struct Candidate {
 }
 
 impl<'a> Replay<'a> {
-    fn new(state: State<'a>) -> Self {
+    pub fn new(state: State<'a>) -> Self {
         Replay {
             state,
             streams: HashMap::default(),
@@ -113,7 +114,8 @@ impl<'a> Replay<'a> {
         }
     }
 
-    fn judge(mut self, commits: &[Commit], claims: Vec<&Claim>) -> Verdict {
+    /// Checks claims against the whole log, of which nothing may have been replayed yet.
+    pub fn judge(mut self, commits: &[Commit], claims: Vec<&Claim>) -> Verdict {
         claims.iter().for_each(|claim| self.watch(claim.subscription));
         let ends = |(index, claim): (usize, &&Claim)| [(claim.from, false, index), (claim.to, true, index)];
         let mut stops: Vec<_> = claims.iter().enumerate().flat_map(ends).collect();
@@ -141,7 +143,13 @@ impl<'a> Replay<'a> {
         self.verdict
     }
 
-    fn watch(&mut self, subscription: Subscription) {
+    /// The position of the last replayed commit that changed a watched subscription's rows, or zero.
+    pub fn last_change(&self, subscription: Subscription) -> u64 {
+        self.streams[&subscription].last_change
+    }
+
+    /// Starts to track a subscription. Call it before the first commit.
+    pub fn watch(&mut self, subscription: Subscription) {
         if let (None, Subscription::Visible(user)) =
             (self.streams.insert(subscription, Stream::default()), subscription)
         {
@@ -177,7 +185,7 @@ impl<'a> Replay<'a> {
         }
     }
 
-    fn commit(&mut self, commit: &Commit) {
+    pub fn commit(&mut self, commit: &Commit) {
         let mut candidates: Vec<_> =
             commit.changes.iter().flat_map(|change| self.candidates(*change)).collect();
         for candidate in &mut candidates {

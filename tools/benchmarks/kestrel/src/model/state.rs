@@ -121,6 +121,7 @@ impl<'a> State<'a> {
                 self.written.insert(task.id, Some(task));
             }
             Change::Remove(id) => _ = self.written.insert(id, None),
+            Change::Set(link, holds) if self.holds(link) == holds => {}
             Change::Set(Link::Member { team, user }, present) => {
                 self.members_of_team.set(team, user, present);
                 self.teams_of_user.set(user, team, present);

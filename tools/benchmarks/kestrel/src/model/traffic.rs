@@ -34,6 +34,14 @@ pub enum Write {
     Insert(Task),
     Delete(u32),
     Set(Link, bool),
+    /// Like [`Write::Edit`], for tasks that are not neighbours.
+    EditMany(Vec<u32>),
+    /// Gives projects to a team, or takes them away.
+    ShareMany {
+        team: u32,
+        projects: Vec<u32>,
+        given: bool,
+    },
 }
 
 impl Write {
@@ -50,6 +58,10 @@ impl Write {
             Write::Delete(id) => task(id).map(|_| Change::Remove(id)).collect(),
             Write::Set(link, value) if state.holds(link) == value => vec![],
             Write::Set(link, value) => vec![Change::Set(link, value)],
+            Write::EditMany(ref ids) => ids.iter().copied().flat_map(task).map(Change::Put).collect(),
+            Write::ShareMany { team, ref projects, given } => (projects.iter())
+                .flat_map(|&project| Write::Set(Link::Shared { team, project }, given).changes(due, state))
+                .collect(),
         }
     }
 }

@@ -68,8 +68,13 @@ struct Team {
 }
 
 impl World {
+    /// A database with no rows, for a benchmark that gives the oracle all of its data as commits.
+    pub fn empty() -> World {
+        World { first_task: vec![0], ..World::default() }
+    }
+
     pub fn new(profile: &Profile, seed: u64) -> World {
-        let mut world = World { seed, first_task: vec![0], ..World::default() };
+        let mut world = World { seed, ..World::empty() };
         let mut random = Random::new(seed, 1);
         let pool = profile.viewed(100_000).max(profile.subscribed(100_000));
         let mut users = 0..0;

@@ -1,7 +1,6 @@
 //! Copies the world into Postgres.
 
 use std::fmt::Write;
-use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -10,9 +9,10 @@ use futures::future::try_join_all;
 use futures::{SinkExt, StreamExt};
 use sv_testbed::connect;
 
+use crate::model::task::Task;
 use crate::model::world::World;
 
-const TABLES: &str = "
+pub const TABLES: &str = "
     CREATE TABLE tasks (id int8 NOT NULL, project_id int4 NOT NULL, assignee_id int4 NOT NULL,
         label_id int4 NOT NULL, title text NOT NULL, status text NOT NULL, priority int2 NOT NULL,
         updated_at timestamptz NOT NULL) WITH (fillfactor = 90);
@@ -20,7 +20,7 @@ const TABLES: &str = "
     CREATE TABLE team_projects (team_id int4, project_id int4, PRIMARY KEY (team_id, project_id));
     CREATE TABLE team_members (team_id int4, user_id int4, PRIMARY KEY (team_id, user_id))";
 
-const INDEXES: [&str; 7] = [
+pub const INDEXES: [&str; 7] = [
     "CREATE UNIQUE INDEX tasks_pkey ON tasks (id)",
     "CREATE INDEX ON tasks (project_id)",
     "CREATE INDEX ON tasks (assignee_id)",
@@ -42,7 +42,7 @@ pub async fn load(url: &str, world: &Arc<World>) -> Result<()> {
         let world = world.clone();
         let parts = firsts.map(move |first| {
             let world = world.clone();
-            move || print_tasks(&world, first..first + PROJECTS_AT_A_TIME)
+            move || print_tasks(world.tasks_in(first..first + PROJECTS_AT_A_TIME))
         });
         copy(url, "tasks", parts)
     });
@@ -68,7 +68,8 @@ pub async fn load(url: &str, world: &Arc<World>) -> Result<()> {
     Ok(client.batch_execute("ALTER TABLE tasks ADD PRIMARY KEY USING INDEX tasks_pkey").await?)
 }
 
-async fn copy<F>(url: &str, table: &str, parts: impl Iterator<Item = F>) -> Result<()>
+/// Runs one `COPY`. Each part is a function that prints some rows, and runs on a thread of its own.
+pub async fn copy<F>(url: &str, table: &str, parts: impl Iterator<Item = F>) -> Result<()>
 where
     F: FnOnce() -> Vec<u8> + Send + 'static,
 {
@@ -82,9 +83,10 @@ where
     Ok(())
 }
 
-fn print_tasks(world: &World, projects: Range<u32>) -> Vec<u8> {
+/// Prints tasks in the text format of `COPY`.
+pub fn print_tasks(tasks: impl IntoIterator<Item = Task>) -> Vec<u8> {
     let mut text = Vec::new();
-    for task in world.tasks_in(projects) {
+    for task in tasks {
         task.print(|_, cell| {
             text.extend(cell);
             text.push(b'\t');

@@ -36,11 +36,12 @@ pub async fn read_recording(client: &Client) -> Result<Vec<Commit>> {
     }
 }
 
-/// Reads pgoutput.
+/// Turns the messages of pgoutput, version 1, into commits.
 #[derive(Default)]
-struct Decoder {
+pub struct Decoder {
     tables: HashMap<u32, String>,
-    commits: Vec<Commit>,
+    /// The last one is unfinished until its commit message has been decoded.
+    pub commits: Vec<Commit>,
 }
 
 fn take<const N: usize>(bytes: &mut &[u8]) -> Result<[u8; N]> {
@@ -61,7 +62,7 @@ fn tuple<'a>(bytes: &mut &'a [u8]) -> Result<Vec<&'a [u8]>> {
 }
 
 impl Decoder {
-    fn message(&mut self, mut bytes: &[u8]) -> Result<()> {
+    pub fn message(&mut self, mut bytes: &[u8]) -> Result<()> {
         let bytes = &mut bytes;
         match take(bytes)? {
             [b'B'] => {

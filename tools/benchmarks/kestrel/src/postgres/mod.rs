@@ -1,9 +1,9 @@
 //! Postgres as the source: loading it, writing to it, and reading back what it did.
 
-mod load;
-mod log;
+pub mod load;
+pub mod log;
 mod reads;
-mod writer;
+pub mod writer;
 
 use std::io::Write;
 use std::net::SocketAddr;

@@ -21,7 +21,7 @@ use crate::run::Load;
 const RUN: usize = 4;
 const PIPELINE: usize = 256;
 
-const STATEMENTS: [&str; 11] = [
+const STATEMENTS: [&str; 14] = [
     "UPDATE tasks SET updated_at = $1, title = $2, status = $3, priority = $4 WHERE id = $5",
     "UPDATE tasks SET updated_at = $1, title = $2, status = $3, priority = $4 WHERE id >= $5 AND id < $6",
     "UPDATE tasks SET updated_at = $1, title = $2, status = $3, priority = $4, assignee_id = $6 WHERE id = $5",
@@ -33,6 +33,9 @@ const STATEMENTS: [&str; 11] = [
     "INSERT INTO team_projects VALUES ($1, $2) ON CONFLICT DO NOTHING",
     "DELETE FROM team_projects WHERE team_id = $1 AND project_id = $2",
     "UPDATE projects SET archived = $2 WHERE id = $1",
+    "UPDATE tasks SET updated_at = $1, title = $2, status = $3, priority = $4 WHERE id = ANY($5::int4[])",
+    "INSERT INTO team_projects SELECT $1, unnest($2::int4[]) ON CONFLICT DO NOTHING",
+    "DELETE FROM team_projects WHERE team_id = $1 AND project_id = ANY($2::int4[])",
 ];
 
 /// Returns how long after it was due each write was confirmed.
@@ -82,10 +85,12 @@ impl Writer {
         Ok(lateness)
     }
 
-    async fn commit(&self, due: i64, write: Write) -> Result<i64> {
+    /// Commits one write, with `due` as the `updated_at` of the tasks that it edits, and returns `due`.
+    pub async fn commit(&self, due: i64, write: Write) -> Result<i64> {
         type Value = Box<dyn ToSql + Send + Sync>;
         let int4 = |number: u32| Box::new(number as i32) as Value;
         let int8 = |number: u32| Box::new(i64::from(number)) as Value;
+        let array = |ids: Vec<u32>| Box::new(Vec::from_iter(ids.into_iter().map(|id| id as i32))) as Value;
         let stamped = |rest: Vec<Value>| {
             let (title, status, priority) = content(due);
             let time = UNIX_EPOCH + Duration::from_micros(due as u64);
@@ -108,6 +113,10 @@ impl Writer {
                 (if set { 8 } else { 9 }, vec![int4(team), int4(project)])
             }
             Write::Set(Link::Archived { project }, set) => (10, vec![int4(project), Box::new(set)]),
+            Write::EditMany(ids) => (11, stamped(vec![array(ids)])),
+            Write::ShareMany { team, projects, given } => {
+                (if given { 12 } else { 13 }, vec![int4(team), array(projects)])
+            }
         };
         self.client.execute_raw(&self.statements[statement], values).await?;
         Ok(due)

@@ -1,0 +1,142 @@
+//! The database that a scenario starts with: Kestrel's tables, and one team of 50,000 projects.
+//!
+//! Every subscribed user is in that team, so all their subqueries share one view.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use kestrel::model::crowd::Subscription;
+use kestrel::model::profile::SECOND;
+use kestrel::model::random::mix;
+use kestrel::model::task::Task;
+use kestrel::model::traffic::Write;
+use kestrel::model::world::LARGE_TEAM;
+use kestrel::postgres::load::{INDEXES, TABLES, copy, print_tasks};
+use sv_testbed::Postgres;
+
+use crate::options::Query;
+
+pub const TEAM: u32 = LARGE_TEAM;
+const TEAM_PROJECTS: u32 = 50_000;
+/// Projects and users from here on have nothing to do with the team.
+const OUTSIDERS: u32 = 1_000_000;
+/// The projects that a scenario gives to the team are numbered from here.
+const SPARE_PROJECTS: u32 = 2_000_000;
+const CREATED_AT: i64 = 1_767_225_600 * SECOND;
+
+/// The bystander follows the one row of a table in this schema, which is also called `tasks`.
+pub const BYSTANDER_SCHEMA: &str = "bystander";
+/// The oracle knows only one `tasks`. The bystander's row shares no number with any other, and its user has
+/// a team of their own with its project, so the oracle expects of [`BYSTANDER`] just what the real query gives.
+pub const BYSTANDER_ID: u32 = 1_000_000_000;
+pub const BYSTANDER: Subscription = Subscription::Assigned(BYSTANDER_ID);
+
+pub struct Data {
+    pub query: Query,
+    /// The subscribed users are numbered from zero.
+    pub users: u32,
+    /// Tasks that somebody sees from the start. With [`Query::Owner`] they are dealt to the users in turn.
+    pub visible: Range<u32>,
+    /// Tasks that have nothing to do with the team or its users.
+    pub unrelated: Range<u32>,
+    /// A task's id is its index.
+    tasks: Vec<Task>,
+    next_spare_project: u32,
+}
+
+impl Data {
+    /// Each user's first sync has `rows` rows.
+    pub fn new(query: Query, users: u32, rows: u32) -> Data {
+        let (visible, unrelated, tasks) = Default::default();
+        let mut data = Data { query, users, visible, unrelated, tasks, next_spare_project: SPARE_PROJECTS };
+        data.visible = data.add_visible_tasks(if query == Query::Owner { users * rows } else { rows });
+        data.unrelated = data.add_tasks(20_000, |index| (OUTSIDERS + index / 10, OUTSIDERS + index % 2_000));
+        data
+    }
+
+    pub fn subscription(&self, user: u32) -> Subscription {
+        match self.query {
+            Query::Owner => Subscription::Assigned(user),
+            Query::Team => Subscription::Visible(user),
+        }
+    }
+
+    /// `place` gives the project and the assignee of each.
+    fn add_tasks(&mut self, count: u32, place: impl Fn(u32) -> (u32, u32)) -> Range<u32> {
+        let first = self.tasks.len() as u32;
+        self.tasks.extend((0..count).map(|index| {
+            let (project, assignee) = place(index);
+            Task { id: first + index, project, assignee, label: index % 100, updated_at: CREATED_AT }
+        }));
+        first..first + count
+    }
+
+    pub fn add_visible_tasks(&mut self, count: u32) -> Range<u32> {
+        let users = self.users;
+        self.add_tasks(count, |index| (team_project(index), index % users))
+    }
+
+    /// Tasks that nobody sees, though each passes as much of the filter as it can. With [`Query::Owner`],
+    /// half have a subscribed assignee and the other half are in one of the team's projects.
+    pub fn add_unseen_tasks(&mut self, count: u32) -> Range<u32> {
+        let (query, users) = (self.query, self.users);
+        self.add_tasks(count, |index| match (query, index % 2) {
+            (Query::Owner, 0) => (team_project(index), OUTSIDERS + index % 2_000),
+            _ => (OUTSIDERS + index / 10, index / 2 % users),
+        })
+    }
+
+    /// Projects with no tasks that the team does not have. They need no rows, so any number can be asked for.
+    pub fn empty_projects(&mut self, count: u32) -> Range<u32> {
+        self.next_spare_project += count;
+        self.next_spare_project - count..self.next_spare_project
+    }
+
+    /// Projects that the team does not have. One in `every` has a task, which is assigned to a subscribed user.
+    pub fn add_projects_with_tasks(&mut self, count: u32, every: u32) -> Range<u32> {
+        let (projects, users) = (self.empty_projects(count), self.users);
+        self.add_tasks(count.div_ceil(every), |index| (projects.start + index * every, index % users));
+        projects
+    }
+
+    /// One transaction that reaches at least so many users, or all of them.
+    pub fn write_reaching(&self, users: u32) -> Write {
+        let tasks = if self.query == Query::Owner { self.users } else { 1 };
+        Write::EditMany((0..tasks).step_by((tasks / users).max(1) as usize).collect())
+    }
+
+    pub async fn create_tables(postgres: &Postgres) -> Result<()> {
+        let bystander = format!("CREATE TABLE {BYSTANDER_SCHEMA}.tasks (LIKE tasks, PRIMARY KEY (id))");
+        postgres.execute(&format!("{TABLES}; CREATE SCHEMA {BYSTANDER_SCHEMA}; {bystander}")).await
+    }
+
+    /// The oracle learns of these rows as it does of later ones, from Postgres's log.
+    pub async fn load(&self, postgres: &Postgres) -> Result<()> {
+        let id = BYSTANDER_ID;
+        let pairs = |count| {
+            let of_team = (0..count).map(|number| format!("{TEAM}\t{number}\n"));
+            of_team.chain([format!("{id}\t{id}\n")]).collect::<String>().into_bytes()
+        };
+        let bystander = Task { id, project: id, assignee: id, label: 0, updated_at: CREATED_AT };
+        for (table, text) in [
+            ("team_projects", pairs(TEAM_PROJECTS)),
+            ("team_members", pairs(self.users)),
+            ("tasks", print_tasks(self.tasks.iter().copied())),
+            (&format!("{BYSTANDER_SCHEMA}.tasks"), print_tasks([bystander])),
+        ] {
+            copy(&postgres.url(), table, std::iter::once(|| text)).await?;
+        }
+        postgres.execute(&INDEXES.join(";")).await?;
+        postgres.execute("ALTER TABLE tasks ADD PRIMARY KEY USING INDEX tasks_pkey").await?;
+        postgres.execute("VACUUM ANALYZE").await
+    }
+}
+
+fn team_project(index: u32) -> u32 {
+    (mix(index.into()) % u64::from(TEAM_PROJECTS)) as u32
+}
+
+/// One transaction that gives projects to the team, or takes them away.
+pub fn share(projects: Range<u32>, given: bool) -> Write {
+    Write::ShareMany { team: TEAM, projects: projects.collect(), given }
+}

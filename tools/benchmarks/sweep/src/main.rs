@@ -1,0 +1,31 @@
+//! Looks for cliffs: loads whose cost jumps when a transaction or the number of subscribers grows a little.
+//!
+//! It runs any `sharedview` binary as one process on a real Postgres, follows it with real HTTP clients, and
+//! checks all that they receive with Kestrel's oracle. `docs/sweep.md` describes the scenarios.
+
+mod clients;
+mod data;
+mod options;
+mod reader;
+mod report;
+mod rig;
+mod scenarios;
+mod traffic;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+
+use self::options::Options;
+use self::report::Report;
+
+fn main() -> Result<ExitCode> {
+    let options = Options::parse();
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(6).enable_all().build()?;
+    let mut report = Report::default();
+    for scenario in &options.scenario {
+        runtime.block_on(scenarios::run(*scenario, &options, &mut report))?;
+    }
+    report.finish(&options)
+}

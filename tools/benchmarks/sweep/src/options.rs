@@ -1,0 +1,128 @@
+//! The command line. A list that is left out takes the default of the scenario that uses it.
+
+use std::path::PathBuf;
+
+use clap::ValueEnum;
+use kestrel::model::profile::SECOND;
+
+/// Sweeps one engine process over transaction sizes and subscriber counts, and checks every answer.
+///
+/// It exits with 0 if every target is met, 2 if one is missed, and 1 if an answer was wrong or it could not run.
+#[derive(clap::Parser)]
+pub struct Options {
+    /// The default is the `sharedview` beside this program.
+    #[arg(long, value_name = "PATH")]
+    pub engine: Option<PathBuf>,
+    /// One more argument for the engine.
+    #[arg(long, allow_hyphen_values = true)]
+    pub engine_argument: Vec<String>,
+    #[arg(long, value_enum, value_delimiter = ',', default_values_t = Scenario::value_variants().to_vec())]
+    pub scenario: Vec<Scenario>,
+    /// A few seconds for each point, fewer sizes, and a stall of 5 s.
+    #[arg(long)]
+    pub quick: bool,
+    #[arg(long, value_delimiter = ',')]
+    pub subscriptions: Vec<u32>,
+    /// The rows or values in a transaction.
+    #[arg(long, value_delimiter = ',')]
+    pub sizes: Vec<u32>,
+    #[arg(long, value_enum, value_delimiter = ',')]
+    pub query: Vec<Query>,
+    /// For `churn`: which values enter the view.
+    #[arg(long, value_enum, value_delimiter = ',', default_values_t = Values::value_variants().to_vec())]
+    pub values: Vec<Values>,
+    /// For `sizes`: what the large transaction holds.
+    #[arg(long, value_enum, value_delimiter = ',', default_values_t = Kind::value_variants().to_vec())]
+    pub kind: Vec<Kind>,
+    /// For `recovery` and `behind`: who stalls.
+    #[arg(long, value_enum, value_delimiter = ',', default_values_t = Stall::value_variants().to_vec())]
+    pub stall: Vec<Stall>,
+    /// How long each point of `churn` and `trickle` lasts. The default is 20, or 3 with --quick.
+    #[arg(long)]
+    seconds: Option<u32>,
+    /// How many seconds clients have to become current after the last write. The default is 30, or 10 with --quick.
+    #[arg(long)]
+    patience: Option<u32>,
+    /// How many seconds all the first syncs before a scenario may take.
+    #[arg(long, default_value_t = 120)]
+    pub sync_patience: u32,
+    /// Where to write every row and target.
+    #[arg(long, value_name = "FILE")]
+    pub json: Option<PathBuf>,
+    /// Where to write the measurements of `sizes`, for `plots.mjs` to draw.
+    #[arg(long, value_name = "FILE")]
+    pub points: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub enum Scenario {
+    /// 20,000 values a second enter or leave the shared view, and no row has any of them.
+    Churn,
+    /// The same, with only two transactions a second.
+    Trickle,
+    /// One transaction of 1 to 100,000 rows or values, beside a bystander on another table.
+    Sizes,
+    /// The CPU for a first sync of 10 rows under the shared view.
+    FirstSync,
+    /// Subscriptions miss a large change to the shared view, and must catch up.
+    Behind,
+    /// The engine or its clients stall for 30 s at full load, and must catch up while the load goes on.
+    Recovery,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub enum Query {
+    /// `assignee_id = $1 AND` the nested subquery: each user sees their own tasks in the team's projects.
+    Owner,
+    /// The nested subquery alone: every user sees every task in the team's projects.
+    Team,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub enum Values {
+    /// The same values enter and leave again and again.
+    Recurring,
+    /// The engine has never seen a value before it enters.
+    New,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub enum Kind {
+    /// Edits of tasks that nobody sees, and of one that somebody does.
+    UnseenRows,
+    /// Edits of tasks that somebody sees.
+    SeenRows,
+    /// The team gains projects with no tasks, and then loses them.
+    EmptyProjects,
+    /// The team gains projects with one task each, and then loses them.
+    FullProjects,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub enum Stall {
+    /// The engine's process is paused with SIGSTOP.
+    Engine,
+    /// Every client disconnects, and later resumes from its offset.
+    Clients,
+}
+
+/// How a choice is spelt on the command line.
+pub fn name(choice: impl ValueEnum) -> String {
+    choice.to_possible_value().expect("no choice is hidden").get_name().to_owned()
+}
+
+/// The list that was given, or the scenario's default if none was.
+pub fn or_default<T: Clone>(given: &[T], default: &[T]) -> Vec<T> {
+    if given.is_empty() { default } else { given }.to_vec()
+}
+
+impl Options {
+    pub fn seconds(&self) -> u32 {
+        self.seconds.unwrap_or(if self.quick { 3 } else { 20 })
+    }
+
+    /// In microseconds, like every other time.
+    pub fn patience(&self) -> i64 {
+        i64::from(self.patience.unwrap_or(if self.quick { 10 } else { 30 })) * SECOND
+    }
+}

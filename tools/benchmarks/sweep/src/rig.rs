@@ -1,0 +1,313 @@
+//! One Postgres, one engine, its clients and the oracle: all that a scenario needs.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use kestrel::histogram::Histogram;
+use kestrel::model::crowd::Subscription;
+use kestrel::model::oracle::Replay;
+use kestrel::model::profile::SECOND;
+use kestrel::model::state::{Change, Commit, Index, State};
+use kestrel::model::traffic::Write;
+use kestrel::model::world::World;
+use kestrel::postgres::writer::Writer;
+use kestrel::{now, sleep_until};
+use nix::time::{ClockId, clock_getcpuclockid};
+use nix::unistd::Pid;
+use sv_testbed::{Engine, EngineOptions, Postgres, PostgresOptions};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+use crate::clients::{Clients, Events};
+use crate::data::{BYSTANDER, BYSTANDER_ID, BYSTANDER_SCHEMA, Data};
+use crate::options::Options;
+use crate::reader::Reader;
+use crate::report::Report;
+use crate::traffic::repeat;
+
+pub const FIRST_SYNCS_AT_ONCE: u32 = 64;
+const BYSTANDER_PERIOD: i64 = 10_000;
+const BYSTANDER_EDIT: Write = Write::Edit(BYSTANDER_ID..BYSTANDER_ID + 1);
+/// The engine counts as idle once it has used less than a quarter of a core for this long.
+const IDLE_SAMPLE: i64 = 40_000;
+
+static EMPTY_WORLD: LazyLock<World> = LazyLock::new(World::empty);
+static EMPTY_INDEX: LazyLock<Index> = LazyLock::new(|| Index::new(&EMPTY_WORLD));
+
+/// Fields are dropped in order, so the clients go first and Postgres last.
+pub struct Rig {
+    pub data: Data,
+    pub clients: Clients,
+    pub writer: Writer,
+    bystanders_writer: Arc<Writer>,
+    background: JoinSet<Result<()>>,
+    reader: Reader,
+    /// Every commit so far, and when the bare reader had it.
+    commits: Vec<Commit>,
+    read_at: Vec<i64>,
+    /// It has replayed all of `commits`, and so knows what each client should have by now.
+    replay: Replay<'static>,
+    patience: i64,
+    cpu_clock: ClockId,
+    pub engine: Engine,
+    pub postgres: Postgres,
+}
+
+/// The start of a measurement.
+pub struct Start {
+    commits: usize,
+    cpu: Duration,
+}
+
+/// What happened between a [`Start`] and the moment when everybody was current, or time ran out.
+pub struct Measurement<'a> {
+    /// These exclude the bystander's.
+    pub commits: Vec<&'a Commit>,
+    pub deliveries: Vec<Delivery>,
+    pub bystanders_deliveries: Vec<Delivery>,
+    pub cpu_seconds: f64,
+    pub peak_mib: f64,
+    /// How many clients still lacked something when time ran out. If any did, times are lower bounds.
+    pub behind: usize,
+    pub refetches: u64,
+    /// The last time that a client finished a first sync or a resume, or zero.
+    pub caught_up_at: i64,
+}
+
+/// One transaction to one client. If it never arrived, `received_at` is when time ran out.
+pub struct Delivery {
+    pub committed_at: i64,
+    pub read_at: i64,
+    pub received_at: i64,
+}
+
+impl Measurement<'_> {
+    pub fn latencies(&self) -> Histogram {
+        let mut histogram = Histogram::default();
+        self.deliveries.iter().for_each(|one| histogram.record(one.received_at - one.committed_at));
+        histogram
+    }
+
+    /// When the last client had everything.
+    pub fn finished_at(&self) -> i64 {
+        self.deliveries.iter().map(|one| one.received_at).fold(self.caught_up_at, i64::max)
+    }
+}
+
+impl Rig {
+    /// Loads the data and starts the engine. Only the bystander has subscribed.
+    pub async fn start(data: Data, options: &Options) -> Result<Rig> {
+        let settings =
+            PostgresOptions { initdb_arguments: vec!["--auth=trust".into()], ..Default::default() }
+                .set("shared_buffers", "1GB")
+                .set("max_wal_size", "8GB")
+                .set("checkpoint_timeout", "1h")
+                .set("full_page_writes", "off")
+                .set("wal_sender_timeout", 0);
+        let postgres = Postgres::start_with(settings).await?;
+        Data::create_tables(&postgres).await?;
+        let reader = Reader::start(&postgres).await?;
+        data.load(&postgres).await?;
+
+        let (binary, arguments) = (options.engine.clone(), options.engine_argument.clone());
+        let engine = EngineOptions { binary, arguments, ..Default::default() };
+        let engine = Engine::start_with(engine.flag("--database-url", postgres.url())).await?;
+        let mut replay = Replay::new(State::new(&EMPTY_WORLD, &EMPTY_INDEX));
+        (0..data.users).for_each(|user| replay.watch(data.subscription(user)));
+        replay.watch(BYSTANDER);
+        let in_schema = format!("{}?options=-csearch_path%3D{BYSTANDER_SCHEMA},public", postgres.url());
+        let mut rig = Rig {
+            data,
+            clients: Clients::new(engine.port()),
+            writer: Writer::connect(&postgres.url()).await?,
+            bystanders_writer: Arc::new(Writer::connect(&in_schema).await?),
+            background: JoinSet::new(),
+            reader,
+            commits: Vec::new(),
+            read_at: Vec::new(),
+            replay,
+            patience: options.patience(),
+            cpu_clock: clock_getcpuclockid(Pid::from_raw(engine.pid().context("no engine")? as i32))?,
+            engine,
+            postgres,
+        };
+        ensure!(rig.subscribe([BYSTANDER], 1, 60 * SECOND).await, "the bystander could not sync");
+        rig.read_log().await?;
+        Ok(rig)
+    }
+
+    /// Like [`Rig::start`], with every user subscribed. If they cannot all sync in time, that is a missed
+    /// target, and there is no rig.
+    pub async fn start_subscribed(data: Data, options: &Options, report: &mut Report) -> Result<Option<Rig>> {
+        let mut rig = Rig::start(data, options).await?;
+        let everybody: Vec<_> = (0..rig.data.users).map(|user| rig.data.subscription(user)).collect();
+        let (began, patience) = (now(), i64::from(options.sync_patience) * SECOND);
+        let in_time = rig.subscribe(everybody, FIRST_SYNCS_AT_ONCE, patience).await;
+        let synced = rig.clients.all().iter().filter(|client| client.has_reached(0)).count() - 1;
+        let summary =
+            format!("{synced} of {} synced in {:.1} s", rig.data.users, (now() - began) as f64 / 1e6);
+        if in_time {
+            eprintln!("{summary}");
+            rig.wait_until_idle().await?;
+            return Ok(Some(rig));
+        }
+        report.target(summary, false);
+        rig.finish(report).await.map(|()| None)
+    }
+
+    /// Starts a client for each subscription, and returns whether all had synced within `patience`.
+    pub async fn subscribe(
+        &mut self,
+        subscriptions: impl IntoIterator<Item = Subscription>,
+        at_once: u32,
+        patience: i64,
+    ) -> bool {
+        let permits = Arc::new(Semaphore::new(at_once as usize));
+        let sync_all = async {
+            for subscription in subscriptions {
+                self.clients.add(subscription, permits.clone().acquire_owned().await?);
+            }
+            permits.acquire_many(at_once).await.map(drop)
+        };
+        tokio::time::timeout(Duration::from_micros(patience as u64), sync_all).await.is_ok()
+    }
+
+    /// From now on the bystander's row is edited 100 times a second.
+    pub fn keep_bystander_busy(&mut self) {
+        self.background.spawn(repeat(self.bystanders_writer.clone(), BYSTANDER_EDIT, BYSTANDER_PERIOD));
+    }
+
+    pub fn begin(&mut self) -> Result<Start> {
+        self.take_events();
+        Ok(Start { commits: self.commits.len(), cpu: self.cpu()? })
+    }
+
+    /// Call it after the last write. It waits until every client has everything and the engine is idle.
+    pub async fn measure(&mut self, start: Start) -> Result<Measurement<'_>> {
+        let deadline = now() + self.patience;
+        let mut behind = self.wait_for_clients(deadline).await?;
+        if behind.is_empty() {
+            self.wait_until_idle().await?;
+        }
+        let cpu_seconds = (self.cpu()? - start.cpu).as_secs_f64();
+        if behind.is_empty() {
+            // The bystander may have been held up by work that the engine did after the last delivery.
+            behind = self.wait_for_clients(now() + self.patience).await?;
+        }
+        let events = self.take_events();
+        self.read_log().await?;
+
+        let (mut deliveries, mut bystanders_deliveries) = (Vec::new(), Vec::new());
+        for (position, received_at) in
+            events.receipts.into_iter().chain(behind.iter().map(|at| (*at, deadline)))
+        {
+            let index = self.commits.partition_point(|commit| commit.position < position);
+            // A change at a position where nothing was committed is for the oracle to report.
+            let Some(commit) = self.commits.get(index).filter(|_| index >= start.commits) else { continue };
+            let delivery = Delivery { committed_at: commit.at, read_at: self.read_at[index], received_at };
+            if is_bystanders(commit) { &mut bystanders_deliveries } else { &mut deliveries }.push(delivery);
+        }
+        Ok(Measurement {
+            commits: self.commits[start.commits..].iter().filter(|commit| !is_bystanders(commit)).collect(),
+            deliveries,
+            bystanders_deliveries,
+            cpu_seconds,
+            peak_mib: self.engine.peak_memory_bytes()? as f64 / f64::from(1 << 20),
+            behind: behind.len(),
+            refetches: events.refetches,
+            caught_up_at: if behind.is_empty() { events.caught_up_at } else { deadline },
+        })
+    }
+
+    /// Holds all that the clients received against Postgres's log.
+    pub async fn finish(mut self, report: &mut Report) -> Result<()> {
+        self.background.shutdown().await;
+        self.wait_for_clients(now() + SECOND).await?;
+        self.clients.disconnect().await;
+        self.take_events();
+        let (mut claims, mut flaws) = (Vec::new(), Vec::new());
+        for client in self.clients.all() {
+            // A client that is still behind has been reported as late. What it did receive must be right.
+            let (more, broken) =
+                client.claims(client.has_reached(self.replay.last_change(client.subscription)));
+            claims.extend(more);
+            flaws.extend(broken.iter().map(|rule| format!("{:?}: {rule}", client.subscription)));
+        }
+        let replay = Replay::new(State::new(&EMPTY_WORLD, &EMPTY_INDEX));
+        let verdict = replay.judge(&self.commits, claims.iter().collect());
+        flaws.extend(verdict.flaws.iter().map(|(flaw, text)| format!("{flaw:?}: {text}")));
+        let rows = claims.iter().map(|claim| claim.rows.count + claim.changes.count).sum();
+        report.checked(self.clients.all().len(), rows, flaws);
+        Ok(())
+    }
+
+    fn take_events(&self) -> Events {
+        let events = std::mem::take(&mut *self.clients.events.lock());
+        for (failure, count) in events.failures.iter().take(5) {
+            eprintln!("{count} requests failed and were retried: {failure}");
+        }
+        events
+    }
+
+    /// The engine's user and system time.
+    fn cpu(&mut self) -> Result<Duration> {
+        if let Some(status) = self.engine.exit_status() {
+            bail!("the engine ended, {status}:\n{}", self.engine.log());
+        }
+        Ok(self.cpu_clock.now()?.into())
+    }
+
+    /// Replays all that has been committed. An edit of the bystander's row marks the end of it in the log.
+    async fn read_log(&mut self) -> Result<()> {
+        let marked_at = self.bystanders_writer.commit(now(), BYSTANDER_EDIT).await?;
+        let is_marker = |commit: &Commit| {
+            is_bystanders(commit)
+                && matches!(commit.changes[0], Change::Put(row) if row.updated_at >= marked_at)
+        };
+        let mut has_marker = false;
+        while !has_marker {
+            ensure!(now() < marked_at + 300 * SECOND, "the bare reader is stuck");
+            sleep_until(now() + 1_000).await;
+            for (commit, read_at) in self.reader.take()? {
+                has_marker |= is_marker(&commit);
+                self.replay.commit(&commit);
+                self.commits.push(commit);
+                self.read_at.push(read_at);
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until every client has all that has been committed. For each that has not by the deadline, it
+    /// returns the position of the last change that it should have.
+    async fn wait_for_clients(&mut self, deadline: i64) -> Result<Vec<u64>> {
+        self.read_log().await?;
+        let clients = self.clients.all().iter().cloned();
+        let mut behind: Vec<_> =
+            clients.map(|one| (self.replay.last_change(one.subscription), one)).collect();
+        loop {
+            behind.retain(|(position, client)| !client.has_reached(*position));
+            if behind.is_empty() || now() > deadline {
+                return Ok(behind.into_iter().map(|(position, _)| position).collect());
+            }
+            self.cpu()?;
+            sleep_until(now() + 5_000).await;
+        }
+    }
+
+    pub async fn wait_until_idle(&mut self) -> Result<()> {
+        let deadline = now() + self.patience;
+        loop {
+            let before = self.cpu()?;
+            sleep_until(now() + IDLE_SAMPLE).await;
+            if ((self.cpu()? - before).as_micros() as i64) < IDLE_SAMPLE / 4 || now() > deadline {
+                return Ok(());
+            }
+        }
+    }
+}
+
+fn is_bystanders(commit: &Commit) -> bool {
+    matches!(commit.changes[..], [Change::Put(task)] if task.id == BYSTANDER_ID)
+}

@@ -1,0 +1,20 @@
+//! Each scenario adds rows to the report, and says whether the engine met its targets.
+
+mod catch_up;
+mod churn;
+mod first_sync;
+mod sizes;
+
+use anyhow::Result;
+
+use crate::options::{Options, Scenario};
+use crate::report::Report;
+
+pub async fn run(scenario: Scenario, options: &Options, report: &mut Report) -> Result<()> {
+    match scenario {
+        Scenario::Churn | Scenario::Trickle => churn::run(scenario, options, report).await,
+        Scenario::Sizes => sizes::run(options, report).await,
+        Scenario::FirstSync => first_sync::run(options, report).await,
+        Scenario::Behind | Scenario::Recovery => catch_up::run(scenario, options, report).await,
+    }
+}
