@@ -63,6 +63,11 @@ impl Leased {
         self.blocked.is_some()
     }
 
+    /// Chooses whether closing the socket resets the connection, or sends what is queued and ends it cleanly.
+    pub fn reset_on_close(&self, reset: bool) -> io::Result<()> {
+        socket2::SockRef::from(&self.stream).set_linger(reset.then_some(Duration::ZERO))
+    }
+
     fn watch(&mut self, cx: &mut Context<'_>, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         if written.is_ready() {
             self.blocked = None;
@@ -70,7 +75,7 @@ impl Leased {
         }
         ready!(self.blocked.get_or_insert_with(|| Box::pin(sleep(self.lease))).as_mut().poll(cx));
         // A reset frees what the kernel has queued.
-        _ = socket2::SockRef::from(&self.stream).set_linger(Some(Duration::ZERO));
+        _ = self.reset_on_close(true);
         Poll::Ready(Err(note(io::ErrorKind::TimedOut.into())))
     }
 }

@@ -1,5 +1,8 @@
 //! HTTP/1.1. Hyper reads every request, but a live one is answered on the bare socket: it may wait for
 //! hours, and hyper would keep 20 KiB of buffers for it. `journal/fan-out.md` has the measurements.
+//!
+//! HTTP/1.0, which nginx speaks by default, is answered on the bare socket too. It has no chunks, so only the
+//! way in which the connection closes tells a whole response from one that was cut short.
 
 use std::convert::Infallible;
 use std::future::{pending, poll_fn};
@@ -13,14 +16,14 @@ use futures::{FutureExt, StreamExt};
 use hyper::header::CONNECTION;
 use hyper::server::conn::http1::Builder;
 use hyper::service::service_fn;
-use hyper::{Method, Version};
+use hyper::{Method, StatusCode, Version};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{BUFFER_BYTES, Transport, draining, patiently};
 use crate::api::{Api, Asked, Request, Routed};
-use crate::body::Body;
+use crate::body::{Body, Pieces};
 use crate::reply::Response;
 
 pub async fn speak<T: Transport>(api: &Arc<Api>, mut transport: T, crowded: bool) -> io::Result<()> {
@@ -54,7 +57,7 @@ async fn until_live<T: Transport>(
         .keep_alive(!crowded)
         .serve_connection(TokioIo::new(transport), service);
     let mut draining = pin!(draining(api).fuse());
-    let (asked, close) = poll_fn(|cx| {
+    let Handover { asked, close, version } = poll_fn(|cx| {
         if draining.poll_unpin(cx).is_ready() {
             Pin::new(&mut connection).graceful_shutdown();
         }
@@ -65,24 +68,34 @@ async fn until_live<T: Transport>(
     })
     .await?;
     let parts = connection.into_parts();
-    let bare = Bare { transport: parts.io.into_inner(), last: close || !parts.read_buf.is_empty() };
+    let last = close || version == Version::HTTP_10 || !parts.read_buf.is_empty();
+    let bare = Bare { transport: parts.io.into_inner(), version, last };
     // If it is blocked, the client pipelines, and hyper still had part of an earlier response.
     (!bare.transport.socket().is_blocked()).then_some((bare, asked))
 }
 
-/// A live request, and whether its client wants the connection closed afterwards.
-type Slot = Arc<Mutex<Option<(Box<Asked>, bool)>>>;
+/// A request that hyper has read, and that is to be answered on the bare socket.
+struct Handover {
+    asked: Box<Asked>,
+    /// Whether its client wants the connection closed afterwards.
+    close: bool,
+    version: Version,
+}
+
+type Slot = Arc<Mutex<Option<Handover>>>;
 
 async fn respond(api: Arc<Api>, request: Request, crowded: bool, live: Slot) -> Result<Response, Infallible> {
-    let plain = request.version() == Version::HTTP_11
-        && request.method() == Method::GET
-        && hyper::body::Body::is_end_stream(request.body());
+    let version = request.version();
+    let is_plain = request.method() == Method::GET && hyper::body::Body::is_end_stream(request.body());
+    let lacks_chunks = version == Version::HTTP_10 && request.method() != Method::HEAD;
     let close = request
         .headers()
         .get(CONNECTION)
         .is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"close"));
     match api.route(request, crowded).await {
-        Routed::Asked(asked) if plain && asked.is_live() => *live.lock() = Some((asked, close)),
+        Routed::Asked(asked) if lacks_chunks || is_plain && asked.is_live() => {
+            *live.lock() = Some(Handover { asked, close, version });
+        }
         Routed::Asked(asked) => return Ok(Box::pin(api.answer(asked)).await),
         Routed::Answered(response) => return Ok(response),
     }
@@ -92,6 +105,7 @@ async fn respond(api: Arc<Api>, request: Request, crowded: bool, live: Slot) -> 
 /// A connection that hyper has let go of.
 struct Bare<T> {
     transport: T,
+    version: Version,
     /// Whether it closes after this response. A client that has sent more must then send it again.
     last: bool,
 }
@@ -115,8 +129,15 @@ impl<T: Transport> Bare<T> {
     /// One write for a whole body, or for each piece. After an error the last chunk is never sent, which
     /// is how HTTP/1.1 aborts a response.
     async fn send(&mut self, response: Response) -> io::Result<()> {
+        let status = response.status();
         let (mut head, body) = head(response, self.last)?;
         let mut pieces = match body {
+            _ if status == StatusCode::NOT_MODIFIED => {
+                return self.write([&head, &b"\r\n"[..]].concat()).await;
+            }
+            Body::Pieces(pieces) if self.version == Version::HTTP_10 => {
+                return Box::pin(self.send_until_close(head, pieces)).await;
+            }
             Body::Pieces(pieces) => pieces,
             Body::Whole(body) => {
                 write!(head, "content-length: {}\r\n\r\n", body.len())?;
@@ -130,6 +151,17 @@ impl<T: Transport> Bare<T> {
             self.write(chunk(piece.map_err(io::Error::other)?)?).await?;
         }
         self.write(b"0\r\n\r\n".into()).await
+    }
+
+    /// Until the body is complete, closing the socket resets the connection, even if the process is killed.
+    async fn send_until_close(&mut self, mut head: Vec<u8>, mut pieces: Pieces) -> io::Result<()> {
+        self.transport.socket().reset_on_close(true)?;
+        head.extend_from_slice(b"\r\n");
+        self.write(head).await?;
+        while let Some(piece) = self.unless_closed(pieces.next()).await? {
+            self.write(piece.map_err(io::Error::other)?.into()).await?;
+        }
+        self.transport.socket().reset_on_close(false)
     }
 
     async fn write(&mut self, bytes: Vec<u8>) -> io::Result<()> {

@@ -8,7 +8,9 @@ use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
+use hyper::Method;
 use hyper::server::conn::http2::Builder;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -16,7 +18,7 @@ use tokio::time::sleep;
 
 use super::{BUFFER_BYTES, Transport, draining};
 use crate::api::{Api, Request, Routed};
-use crate::body::Pieces;
+use crate::body::{Body, Pieces};
 use crate::reply::Response;
 use crate::socket::stalled;
 
@@ -53,12 +55,14 @@ pub async fn speak(api: &Arc<Api>, transport: impl Transport, crowded: bool) {
 }
 
 async fn respond(api: Arc<Api>, request: Request, crowded: bool) -> Result<Response, Infallible> {
+    let is_head = request.method() == Method::HEAD;
     let response = match Box::pin(api.route(request, crowded)).await {
         Routed::Asked(asked) => Box::pin(api.answer(asked)).await,
         Routed::Answered(response) => response,
     };
     note(Turn::Client);
-    Ok(response.map(|body| body.map_pieces(noting_turns)))
+    // Hyper leaves out the body of a HEAD only on HTTP/1.
+    Ok(response.map(|body| if is_head { Body::default() } else { body.map_pieces(noting_turns) }))
 }
 
 /// Whom a stream is waiting for.
@@ -77,9 +81,21 @@ fn note(turn: Turn) {
     TURN.with(|latest| latest.set(Some(turn)));
 }
 
+/// Hyper asks for a piece only when the client has taken the one before, which is the only sign that the client
+/// is reading. So a large row is handed over in parts, or a slow client would be taken for a stalled one.
 fn noting_turns(mut pieces: Pieces) -> Pieces {
+    let mut rest = Bytes::new();
     Box::pin(stream::poll_fn(move |cx| {
-        let piece = pieces.poll_next_unpin(cx);
+        let piece = match rest.is_empty() {
+            true => pieces.poll_next_unpin(cx),
+            false => Poll::Ready(Some(Ok(std::mem::take(&mut rest)))),
+        };
+        let piece = piece.map_ok(|mut piece| {
+            if piece.len() > BUFFER_BYTES {
+                rest = piece.split_off(BUFFER_BYTES);
+            }
+            piece
+        });
         note(if piece.is_ready() { Turn::Client } else { Turn::Engine });
         piece
     }))

@@ -160,3 +160,53 @@ async fn one_connection_goes_live_and_back_and_pipelining_loses_nothing_silently
     }
     assert_eq!(socket.read(&mut [0]).await.unwrap(), 0);
 }
+
+/// nginx speaks HTTP/1.0 to its upstream unless it is told otherwise, and caches whatever ends cleanly.
+#[tokio::test]
+async fn on_http_1_0_a_response_that_is_cut_short_ends_in_a_reset() {
+    let mut world = World::new(TASKS, &[]).await;
+    let first = world.client.get(&format!("{PATH}&offset=-1")).await;
+    world.sql(&many_tasks(3..=50_000)).await;
+    let address = ("127.0.0.1", world.engine.port());
+    let ask = async |live: &str| {
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        let request = format!("GET {PATH}&{}{live} HTTP/1.0\r\n\r\n", first.place());
+        socket.write_all(request.as_bytes()).await.unwrap();
+        timeout(PATIENCE, socket.read_u8()).await.unwrap().unwrap();
+        socket
+    };
+    let mut whole = String::new();
+    ask("&live=true").await.read_to_string(&mut whole).await.unwrap();
+    let messages: Vec<_> = serde_json::from_str(whole.split_once("\r\n\r\n").unwrap().1).unwrap();
+    assert!(ids(&messages).into_iter().eq(3..=50_000));
+
+    let unfinished = [ask("&live=true").await, ask("").await];
+    world.engine.kill();
+    for mut socket in unfinished {
+        let end = timeout(PATIENCE, socket.read_to_end(&mut Vec::new())).await.unwrap();
+        assert_eq!(end.map_err(|error| error.kind()), Err(std::io::ErrorKind::ConnectionReset));
+    }
+}
+
+#[tokio::test]
+async fn on_http_2_head_has_no_body_and_a_large_row_may_take_longer_than_a_lease() {
+    let world = World::new(TASKS, &["--lease", "3s"]).await;
+    let client = Client { http2: true, ..world.client.clone() };
+    let path = format!("{PATH}&offset=-1");
+    for (path, status) in [("/v1/health", 200), (&path, 200), ("/nowhere", 404)] {
+        let page = client.request("HEAD", path, "").await;
+        assert_eq!((page.status, page.text()), (status, ""));
+    }
+
+    let first = client.get(&path).await;
+    world.sql("UPDATE tasks SET title = repeat('x', 20000000) WHERE id = 1").await;
+    let mut body = client.open("GET", &format!("{PATH}&{}&live=true", first.place()), "").await.into_body();
+    let mut bytes = 0;
+    while let Some(frame) = timeout(PATIENCE, body.frame()).await.unwrap() {
+        let length = frame.unwrap().into_data().unwrap().len();
+        bytes += length;
+        // At most 4 MB a second.
+        tokio::time::sleep(std::time::Duration::from_nanos(250 * length as u64)).await;
+    }
+    assert!(bytes > 20_000_000);
+}
