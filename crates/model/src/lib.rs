@@ -5,6 +5,7 @@ mod catalog;
 mod key;
 mod lineage;
 mod position;
+mod read;
 mod row;
 
 pub use batch::{Batch, Change, Checkpoint, DecodeError, Transaction};
@@ -14,4 +15,5 @@ pub use catalog::{
 pub use key::{Group, Key, KeyForm, KeySpec};
 pub use lineage::{Incarnation, Lineage};
 pub use position::{Epoch, Mark, Position, Xid};
+pub use read::{Cursor, Item, Page, Priority, Want};
 pub use row::{Cell, Cells, Row, Slot};

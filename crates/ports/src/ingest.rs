@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
-use sv_model::{Arrangement, Epoch, Incarnation, Key, Position, Row, TableId, TableName};
+use sv_model::{Arrangement, Epoch, Incarnation, Key, Position, Priority, Row, TableId, TableName};
 
 use crate::Outage;
 
@@ -17,15 +17,6 @@ pub enum IngestError {
     /// Ask another ingester.
     #[error("this ingester does not lead")]
     NotLeader,
-}
-
-/// Who is waiting for a read. Moves have connections reserved for them, since they hold up live clients.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Priority {
-    Move,
-    FirstSync,
-    /// Clients that come from another node, or from long ago. They come in waves, which must not hold up the others.
-    Resume,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ mod source;
 mod store;
 pub mod watch;
 
-pub use ingest::{Fill, FillPart, FillRequest, Ingest, IngestError, Priority};
+pub use ingest::{Fill, FillPart, FillRequest, Ingest, IngestError};
 pub use log::{
     Anchor, Conflict, Log, LogError, LogEvent, LogWriter, Place, Publisher, Register, Saved, Tail,
 };
@@ -24,4 +24,5 @@ pub use outage::Outage;
 pub use reading::SharedReading;
 pub use shard::{CopyStatus, NoPeers, NodeId, Peers, SHARDS, Shard, ShardSet, StoreCopy, group_hash};
 pub use source::{Birth, CatalogEvent, Opened, Past, Rewritten, Source, SourceEvent, SourceSession};
-pub use store::{Cursor, Item, Page, Read, Store, StoreError, Want};
+pub use store::{Read, Store, StoreError};
+pub use sv_model::{Cursor, Item, Page, Priority, Want};

@@ -2,39 +2,9 @@
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use sv_model::{Epoch, Group, Incarnation, Key, Lineage, Position, Row, Xid};
+use sv_model::{Cursor, Epoch, Group, Incarnation, Lineage, Page, Position, Priority, Want};
 
-use crate::{Outage, Priority};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Want {
-    /// The rows at a position. Groups that are not held are filled first.
-    Rows { at: Position },
-    /// The same, less the rows that the transaction at exactly that position wrote: those that it can
-    /// only have moved.
-    Untouched { at: Position },
-    /// Every change in `(after, through]` whose old or new row is in the group. It needs no fill.
-    Changes { after: Position, through: Position },
-}
-
-impl Want {
-    /// The answer is made from the state at the first position, and the changes from there to the second.
-    pub fn span(self) -> (Position, Position) {
-        match self {
-            Want::Rows { at } => (at, at),
-            Want::Untouched { at } => (at.before(), at),
-            Want::Changes { after, through } => (after, through),
-        }
-    }
-}
-
-/// An item's place in the one order that all answers have.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Cursor {
-    pub position: Position,
-    pub group: Group,
-    pub primary_key: Key,
-}
+use crate::Outage;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
@@ -59,27 +29,6 @@ impl Read {
     pub fn is_within(&self, lineage: &Lineage) -> bool {
         lineage.includes(self.incarnation, self.heard.max(self.want.span().1))
     }
-}
-
-/// A change, or a row as its `new` with the position that was asked for and an `xid` of zero. A change
-/// that takes a row from one group to another is an item of both, with both rows each time.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Item {
-    pub position: Position,
-    /// An index into [`Read::groups`].
-    pub group: u32,
-    pub xid: Xid,
-    pub old: Option<Row>,
-    pub new: Option<Row>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Page {
-    /// In [`Cursor`] order.
-    pub items: Vec<Item>,
-    /// Set if the answer may go on. The page then holds everything up to and including this cursor, which
-    /// is later than the one in the request.
-    pub more: Option<Cursor>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

@@ -102,6 +102,14 @@ impl Select {
         Context { row, subscription: None }.is(&self.fixed, true) == Ok(true)
     }
 
+    /// How many operators and operands the filter has, as a measure of what it costs to evaluate.
+    pub fn size(&self) -> usize {
+        fn size(expr: &Expr) -> usize {
+            1 + expr.arguments.iter().map(size).sum::<usize>()
+        }
+        size(&self.fixed) + size(&self.varying)
+    }
+
     /// Whether the whole filter is true.
     pub fn matches(&self, row: &Row, params: &Params, views: &dyn Subqueries) -> Result<bool, EvalError> {
         Ok(self.admits(row)
