@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::access::{Grant, basic_password};
 use crate::body::Body;
-use crate::handle::Handle;
+use crate::handle;
 use crate::problem::Problem;
 use crate::reply::{self, Response, Wishes};
 use crate::request::{Mode, NO_SUBSETS, Parameters, Place};
@@ -178,7 +178,7 @@ impl Api {
         let not_found = || Problem::other(StatusCode::NOT_FOUND, "there is no such shape");
         let epoch = serve.status().epoch.ok_or_else(not_found)?;
         let (table, query) = if let Some(handle) = &parameters.handle {
-            let handle = Handle::parse(handle).filter(|handle| handle.identity.epoch == epoch);
+            let handle = handle::parse(handle).filter(|handle| handle.identity.epoch == epoch);
             handle.map(|handle| (handle.table, Some(handle.identity.query))).ok_or_else(not_found)?
         } else {
             let shape = parameters.shape()?;

@@ -5,9 +5,9 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use rand::prelude::*;
 use sv_model::{Epoch, Position, TableId};
-use sv_serve::Identity;
+use sv_serve::{Handle, Identity};
 
-use crate::handle::Handle;
+use crate::handle;
 use crate::offset::{Offset, Page, checksum};
 use crate::request::{Mode, Parameters};
 
@@ -65,9 +65,9 @@ fn damaged(text: &str, random: &mut StdRng) -> String {
 fn fuzz_handles() {
     fuzz(|random| {
         let (given, current) = (handle(random), handle(random));
-        assert_eq!(Handle::parse(&given.to_string()), Some(given));
-        let text = damaged(&given.to_string(), random);
-        assert!(Handle::parse(&text).is_none_or(|read| read.to_string() == text), "{text}");
+        assert_eq!(handle::parse(&handle::text(given)), Some(given));
+        let text = damaged(&handle::text(given), random);
+        assert!(handle::parse(&text).is_none_or(|read| handle::text(read) == text), "{text}");
         for current in [current, Handle { salt: 0, ..given }] {
             let expired = Handle { salt: handle(random).salt, ..given };
             let next = current.after([Some(given), Some(expired)]);
@@ -113,7 +113,7 @@ fn fuzz_query_strings() {
     ];
     let (mut accepted, mut refused) = (0, 0);
     fuzz(|random| {
-        let mut query = format!("table=t&offset={}&handle={}", offset(random), handle(random));
+        let mut query = format!("table=t&offset={}&handle={}", offset(random), handle::text(handle(random)));
         for _ in 0..random.random_range(0..4) {
             query = format!("{query}&{}", EXTRAS.choose(random).unwrap());
         }

@@ -5,6 +5,7 @@ use std::fmt;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use sv_model::Position;
+use sv_serve::Received;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Offset {
@@ -62,10 +63,12 @@ impl Offset {
         Some(Offset::Within(position, postcard::from_bytes(page).ok()?))
     }
 
-    pub fn position(&self) -> Option<Position> {
+    pub fn received(&self) -> Received {
         match self {
-            Offset::Within(position, _) | Offset::Through(position) => Some(*position),
-            Offset::Start | Offset::Now | Offset::Foreign => None,
+            Offset::Start | Offset::Now => Received::Nothing,
+            Offset::Within(at, page) => Received::Pages { at: *at, query: page.query },
+            Offset::Through(position) => Received::Through(*position),
+            Offset::Foreign => Received::Foreign,
         }
     }
 }

@@ -5,10 +5,10 @@ use hyper::header::{CONTENT_TYPE, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE};
 use serde_json::json;
 use sv_ports::IngestError;
 use sv_query::QueryError;
-use sv_serve::Refusal;
+use sv_serve::{Handle, Refusal, Rejection};
 
 use crate::body::Body;
-use crate::handle::Handle;
+use crate::handle;
 use crate::reply::{self, Response};
 
 #[derive(Debug, PartialEq)]
@@ -60,7 +60,7 @@ fn must_refetch(reason: &'static str, handle: Option<Handle>) -> Response {
     let headers = response.headers_mut();
     headers.insert(CONTENT_TYPE, reply::JSON);
     headers.insert(reply::REFETCH_REASON, reply::value(reason));
-    headers.extend(handle.map(|handle| (reply::HANDLE, reply::value(handle))));
+    headers.extend(handle.map(|handle| (reply::HANDLE, reply::value(handle::text(handle)))));
     response
 }
 
@@ -76,6 +76,15 @@ impl From<Refusal> for Problem {
             Refusal::Invalid(error) => error.into(),
             Refusal::Refetch(reason) => Problem::Refetch(reason, None),
             Refusal::Unavailable(message) => Problem::Unavailable(message),
+        }
+    }
+}
+
+impl From<Rejection> for Problem {
+    fn from(Rejection { refusal, next_handle }: Rejection) -> Problem {
+        match refusal {
+            Refusal::Refetch(reason) => Problem::Refetch(reason, next_handle),
+            refusal => refusal.into(),
         }
     }
 }

@@ -10,10 +10,11 @@ use std::time::SystemTime;
 use hyper::StatusCode;
 use hyper::header::{self, HeaderMap, HeaderName, HeaderValue};
 use sv_query::Plan;
+use sv_serve::Handle;
 
 use crate::Config;
 use crate::body::Body;
-use crate::handle::Handle;
+use crate::handle;
 use crate::offset::Offset;
 use crate::request::{Mode, Place};
 use crate::schema::schema;
@@ -89,7 +90,7 @@ impl Reply {
     pub fn into_response(mut self, place: &Place, wishes: &Wishes, config: &Config) -> Response {
         let mut headers = HeaderMap::with_capacity(12);
         let mut status = StatusCode::OK;
-        headers.insert(HANDLE, value(self.handle));
+        headers.insert(HANDLE, value(handle::text(self.handle)));
         headers.insert(OFFSET, value(&self.offset));
         headers.insert(header::CACHE_CONTROL, self.cache_control(place, wishes, config));
         headers.insert(header::CONTENT_TYPE, JSON);
@@ -136,7 +137,8 @@ impl Reply {
 
     /// The same stretch of the same stream always holds the same messages.
     fn tag(&self, place: &Place) -> String {
-        let stretch = format!("{} {} {} {}", self.handle, place.offset, self.offset, self.up_to_date);
+        let stretch =
+            format!("{} {} {} {}", handle::text(self.handle), place.offset, self.offset, self.up_to_date);
         format!("\"{}\"", &blake3::hash(stretch.as_bytes()).to_hex()[..32])
     }
 

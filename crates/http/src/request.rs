@@ -4,8 +4,9 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use sv_query::{Replica, Shape};
+use sv_serve::Handle;
 
-use crate::handle::Handle;
+use crate::handle;
 use crate::offset::Offset;
 use crate::problem::Problem;
 
@@ -163,8 +164,8 @@ impl<'a> Parameters<'a> {
         }
         Ok(Place {
             offset,
-            handle: self.handle.as_deref().and_then(Handle::parse),
-            expired_handle: self.expired_handle.as_deref().and_then(Handle::parse),
+            handle: self.handle.as_deref().and_then(handle::parse),
+            expired_handle: self.expired_handle.as_deref().and_then(handle::parse),
             mode,
             cursor: self.cursor.as_deref().and_then(|cursor| cursor.parse().ok()).unwrap_or(0),
         })

@@ -1,4 +1,4 @@
-//! Answers a request for a shape: judges the handle, then sends a page of rows or the changes since.
+//! Answers a request for a shape: once it is admitted, sends a page of rows or the changes since.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use hyper::StatusCode;
 use sv_model::Position;
 use sv_ports::Cursor;
 use sv_query::Shape;
-use sv_serve::{Chunk, Feed, Refusal, Serve, Snapshot, Subscription};
+use sv_serve::{Chunk, Feed, Handle, Refusal, Resumption, Serve, Snapshot, Subscription, admit};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -17,7 +17,6 @@ use crate::Config;
 use crate::body::Body;
 use crate::events::{events, jittered};
 use crate::framer::{Format, Framer};
-use crate::handle::Handle;
 use crate::offset::{Offset, Page};
 use crate::problem::Problem;
 use crate::reply::Reply;
@@ -53,95 +52,26 @@ impl Shapes {
         place: &Place,
         expiry: Option<Instant>,
     ) -> Result<Reply, Problem> {
-        // Boxed, as are the other rare paths, since a long poll keeps this future while it is idle.
-        let answer = loop {
-            let (subscription, handle) = match Box::pin(self.admit(shape, place)).await {
-                Ok(admitted) => admitted,
-                Err(problem) => break Err(problem),
-            };
-            match self.continue_from(&subscription, handle, place, expiry).await {
-                // A subscription ends with its incarnation, and the client needs only a new handle.
-                Err(Problem::Unavailable(_))
-                    if subscription.incarnation() != self.serve.catalog().lineage.current() => {}
-                answer => break answer,
-            }
-        };
-        match answer {
-            // It waited for the store or the source, so it may hold what came after the token's end.
-            _ if expiry.is_some_and(|expiry| expiry + EXPIRY_GRACE < Instant::now()) => {
-                Err(Problem::other(StatusCode::UNAUTHORIZED, "the token has expired"))
-            }
-            Err(Problem::Refetch(reason, _)) => Err(Box::pin(self.refetch(shape, place, reason)).await),
-            answer => answer,
+        let Place { handle, expired_handle, .. } = *place;
+        let client = Resumption { received: place.offset.received(), handle, expired_handle };
+        let respond = |subscription, handle| self.continue_from(subscription, handle, place, expiry);
+        let answer = admit(&self.serve, shape, &client, respond).await;
+        // It waited for the store or the source, so it may hold what came after the token's end.
+        if expiry.is_some_and(|expiry| expiry + EXPIRY_GRACE < Instant::now()) {
+            return Err(Problem::other(StatusCode::UNAUTHORIZED, "the token has expired"));
         }
+        Ok(answer?)
     }
 
-    /// Finds the subscription, and the handle under which the client may go on.
-    async fn admit(&self, shape: &Shape, place: &Place) -> Result<(Subscription, Handle), Problem> {
-        self.serve.health()?;
-        if matches!(place.offset, Offset::Start | Offset::Now) {
-            return self.admit_afresh(shape, place).await;
-        }
-        let handle = place.handle.ok_or(Refusal::Refetch("unknown_handle"))?;
-        let position = place.offset.position().ok_or_else(|| foreign_offset("engine"))?;
-        self.serve
-            .retrace(handle.identity.epoch, handle.incarnation, position.max(handle.identity.since))
-            .await?;
-        let subscription = self.serve.subscribe(shape).await?;
-        let identity = subscription.identity();
-        let reason = match &place.offset {
-            _ if identity.query != handle.identity.query => "other_query",
-            _ if !subscription.continues(handle.incarnation, position) => "restored",
-            _ if identity != handle.identity => "shape_changed",
-            _ if position < identity.since => "too_old",
-            Offset::Within(_, page) if page.query != identity.query => return Err(foreign_offset("query")),
-            // The next page is at the same position, so it is the same in any incarnation, and stays good in a cache.
-            Offset::Within(..) => {
-                return Ok((subscription, handle.renewed(handle.incarnation, place.expired_handle)));
-            }
-            _ => {
-                let handle = handle.renewed(subscription.incarnation(), place.expired_handle);
-                return Ok((subscription, handle));
-            }
-        };
-        Err(Refusal::Refetch(reason).into())
-    }
-
-    /// A client with no rows can take any handle, and keeps the one that a 409 gave it if that still holds.
-    async fn admit_afresh(&self, shape: &Shape, place: &Place) -> Result<(Subscription, Handle), Problem> {
-        if let Some(Handle { identity, .. }) = place.handle
-            && let Err(behind @ Refusal::Unavailable(_)) =
-                self.serve.reach(identity.epoch, identity.since).await
-        {
-            return Err(behind.into());
-        }
-        let subscription = self.serve.subscribe(shape).await?;
-        let current = Handle::of(&subscription);
-        let given = place.handle.filter(|given| given.identity == current.identity);
-        let given = given.filter(|given| Some(*given) != place.expired_handle);
-        let given = given.map(|given| given.renewed(current.incarnation, place.expired_handle));
-        Ok((subscription, given.unwrap_or(current.after([place.expired_handle]))))
-    }
-
-    /// The shape is looked up again, since it may have changed while the request waited.
-    async fn refetch(&self, shape: &Shape, place: &Place, reason: &'static str) -> Problem {
-        match self.serve.subscribe(shape).await {
-            Ok(subscription) => {
-                let handle = Handle::of(&subscription).after([place.handle, place.expired_handle]);
-                Problem::Refetch(reason, Some(handle))
-            }
-            Err(Refusal::Refetch(_)) => Problem::Unavailable("the shape is changing"),
-            Err(refusal) => refusal.into(),
-        }
-    }
-
+    /// The rare paths are boxed, because an idle long poll keeps this future in memory.
     async fn continue_from(
         &self,
-        subscription: &Subscription,
+        subscription: Subscription,
         handle: Handle,
         place: &Place,
         expiry: Option<Instant>,
-    ) -> Result<Reply, Problem> {
+    ) -> Result<Reply, Refusal> {
+        let subscription = &subscription;
         let (offset, up_to_date, body) = match &place.offset {
             Offset::Through(after) => self.changes(subscription, *after, place.mode, expiry).await?,
             Offset::Start => {
@@ -154,7 +84,7 @@ impl Shapes {
                 let after = self.seal.open(&page.after).ok_or(Refusal::Refetch("unknown_handle"))?;
                 Box::pin(self.page(subscription, *at, Some(after), None)).await?
             }
-            Offset::Foreign => return Err(foreign_offset("engine")),
+            Offset::Foreign => unreachable!("an offset of another engine is never admitted"),
             Offset::Now => {
                 let head = subscription.head();
                 let body = Framer::new(subscription.plan(), Format::Array).finish(Some(head));
@@ -237,10 +167,6 @@ impl Shapes {
 
 /// The next offset, whether it is up to date, and the messages that lead there.
 type Progress = Result<(Offset, bool, Body), Refusal>;
-
-fn foreign_offset(owner: &str) -> Problem {
-    Problem::invalid("offset", format!("it belongs to another {owner}: start again from -1"))
-}
 
 /// Waits for a chunk that is worth a response, and gives the position at which that response will end.
 /// Clients take a run of empty answers at one offset for a broken cache, so none is given early. The

@@ -8,6 +8,7 @@
 //! Both end in the same decision, and leave their events in the subscription's short `tail`. A client is
 //! a [`Feed`]: a position, and nothing else. `hearing` decides whether it would be better off on another node.
 
+mod admission;
 mod catch_up;
 mod delays;
 mod event;
@@ -31,6 +32,7 @@ mod upkeep;
 
 use std::time::Duration;
 
+pub use admission::{Handle, Received, Rejection, Resumption, admit};
 pub use event::{Candidate, Chunk, Event};
 pub use feed::Feed;
 pub use first_sync::SyncPage;

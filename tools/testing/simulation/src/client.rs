@@ -10,13 +10,14 @@ use parking_lot::Mutex;
 use rand::prelude::*;
 use sv_model::{Epoch, Incarnation, Position};
 use sv_query::Shape;
-use sv_serve::{Event, Operation, Refusal};
+use sv_serve::{Event, Handle, Operation, Refusal, Rejection};
 use tokio::time::sleep;
 
 use crate::database::Timeline;
-use crate::front::{Offset, Response, answer};
+use crate::front::{Offset, Refetched, Response, answer};
 use crate::process::call;
 use crate::query::{Query, Rows};
+use crate::transcripts::Transcripts;
 use crate::world::{Place, World};
 
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -32,6 +33,7 @@ pub struct Audience {
     /// History up to here may be gone from every copy.
     pub forgotten: Position,
     ended_epochs: BTreeSet<(u32, u64)>,
+    transcripts: Transcripts,
     /// Where each client is, once its first sync is over.
     pub places: Vec<Option<(Epoch, Position, Incarnation, Rows)>>,
 }
@@ -44,6 +46,7 @@ pub struct Client {
     pub shape: Arc<Shape>,
     pub random: StdRng,
     pub offset: Option<Offset>,
+    pub refetched: Refetched,
     pub rows: Rows,
 }
 
@@ -76,20 +79,21 @@ impl Client {
         let process = self.world.process(place).expect("it has been booted");
         let (shape, offset, there) = (self.shape.clone(), self.offset.clone(), process.clone());
         let count = *[1, 1, 3, 12].choose(&mut self.random).expect("there are four");
+        let refetched = self.refetched;
         let work = stream::once(async move {
             match there.roles().and_then(|roles| roles.serve.clone()) {
-                Some(serve) => answer(serve, shape, offset, count),
-                None => stream::iter([Err(Refusal::Unavailable("starting"))]).boxed(),
+                Some(serve) => answer(serve, shape, offset, refetched, count),
+                None => stream::iter([Err(Refusal::Unavailable("starting").into())]).boxed(),
             }
         });
         let mut responses = call(&self.world, (Place::Clients, process), PATIENCE, work.flatten());
         while let Some(response) = responses.next().await {
-            match response.map_err(|_| Refusal::Unavailable("the connection was lost")).flatten() {
+            match response.map_err(|_| Refusal::Unavailable("the connection was lost").into()).flatten() {
                 Ok(response) => self.take(response)?,
-                Err(refusal) => {
+                Err(Rejection { refusal, next_handle }) => {
                     self.world
                         .trace(format_args!("client {} is refused by {place:?}: {refusal}", self.number));
-                    self.refused(refusal)?;
+                    self.refused(refusal, next_handle)?;
                     sleep(Duration::from_millis(self.random.random_range(50..500))).await;
                     break;
                 }
@@ -101,13 +105,17 @@ impl Client {
 
     fn report(&self) {
         let whole = self.offset.as_ref().filter(|offset| offset.after.is_none());
-        self.audience.lock().places[self.number] =
-            whole.map(|offset| (offset.handle.epoch, offset.position, offset.incarnation, self.rows.clone()));
+        self.audience.lock().places[self.number] = whole.map(|offset| {
+            (offset.handle.identity.epoch, offset.position, offset.handle.incarnation, self.rows.clone())
+        });
     }
 
-    fn take(&mut self, (incarnation, response): (Incarnation, Response)) -> Result<(), String> {
+    fn take(&mut self, (handle, response): (Handle, Response)) -> Result<(), String> {
+        if Some(handle) == self.refetched.expired_handle {
+            return Err(format!("Protocol: the expired handle {handle:?} was issued again"));
+        }
         match response {
-            Response::Rows(handle, position, page) => {
+            Response::Rows(position, page) => {
                 self.world.trace(format_args!(
                     "client {} gets {} rows at {position}",
                     self.number,
@@ -118,8 +126,11 @@ impl Client {
                         return Err(format!("Duplicate: row {id} came twice in a first sync"));
                     }
                 }
+                let ids = page.rows.iter().map(|row| self.query.read(row).0).collect();
+                let after = self.offset.as_ref().and_then(|offset| offset.after.clone());
+                self.audience.lock().transcripts.page(handle, position, after, ids)?;
                 let whole = page.more.is_none();
-                self.offset = Some(Offset { handle, incarnation, position, after: page.more });
+                self.offset = Some(Offset { handle, position, after: page.more });
                 if whole { self.advance(&[], position) } else { Ok(()) }
             }
             Response::Changes(events, through) => {
@@ -128,10 +139,23 @@ impl Client {
                     self.number,
                     events.len()
                 ));
-                self.offset.as_mut().expect("changes follow an offset").incarnation = incarnation;
-                self.advance(&events, through)
+                self.offset.as_mut().expect("changes follow an offset").handle = handle;
+                self.advance(&events, through)?;
+                self.compare(handle, &events)
             }
         }
+    }
+
+    fn compare(&self, handle: Handle, events: &[Event]) -> Result<(), String> {
+        let message = |Event { operation, candidate }: &Event| {
+            let row = candidate.after.as_ref().or(candidate.before.as_ref()).expect("it has been applied");
+            (*operation, self.query.read(row).0)
+        };
+        for transaction in events.chunk_by(|a, b| a.candidate.position == b.candidate.position) {
+            let (at, messages) = (transaction[0].candidate.position, transaction.iter().map(message));
+            self.audience.lock().transcripts.transaction(handle, at, messages.collect())?;
+        }
+        Ok(())
     }
 
     /// A client cannot know which timeline it is on, but all of a response must be true of one of them.
@@ -196,7 +220,7 @@ impl Client {
         if held == before { Ok(id) } else { Err(format!("WrongOldValue: {event:?} while it has {held:?}")) }
     }
 
-    fn refused(&mut self, refusal: Refusal) -> Result<(), String> {
+    fn refused(&mut self, refusal: Refusal, next_handle: Option<Handle>) -> Result<(), String> {
         let reason = match refusal {
             Refusal::Unavailable(_) => return Ok(()),
             Refusal::Invalid(error) => {
@@ -209,6 +233,11 @@ impl Client {
             return Err(format!("NeedlessRefetch: {reason}"));
         }
         counter!("simulation_refetches", "reason" => reason).increment(self.offset.is_some().into());
+        let expired_handle = self.offset.as_ref().map(|offset| offset.handle);
+        if next_handle.is_some() && next_handle == expired_handle {
+            return Err(format!("Protocol: a refetch names the handle that it ends: {next_handle:?}"));
+        }
+        self.refetched = Refetched { expired_handle, next_handle };
         (self.offset, self.rows) = Default::default();
         self.report();
         Ok(())
@@ -226,7 +255,7 @@ impl Client {
             return true;
         }
         // Each break pays for the end of one epoch, and no more.
-        audience.ended_epochs.insert((handle.epoch.number, handle.epoch.nonce));
+        audience.ended_epochs.insert((handle.identity.epoch.number, handle.identity.epoch.nonce));
         reason != "retention" && audience.ended_epochs.len() <= audience.breaks + database.breaks
     }
 }

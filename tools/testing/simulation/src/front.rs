@@ -1,71 +1,89 @@
-//! A request, answered by the same calls and rules as in `crates/http/src/shapes.rs`.
+//! Stands in for the HTTP layer: a request is admitted by the real rules, and answered without encoding.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
-use sv_model::{Incarnation, Position};
+use sv_model::Position;
 use sv_ports::Cursor;
 use sv_query::Shape;
-use sv_serve::{Event, Feed, Identity, Refusal, Serve, Subscription, SyncPage};
+use sv_serve::{
+    Event, Feed, Handle, Received, Refusal, Rejection, Resumption, Serve, Subscription, SyncPage, admit,
+};
 use tokio::time::{Instant, timeout_at};
 
 const HEARTBEAT: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Debug)]
 pub struct Offset {
-    pub handle: Identity,
-    pub incarnation: Incarnation,
+    pub handle: Handle,
     pub position: Position,
     /// Set within a first sync.
     pub after: Option<Cursor>,
 }
 
+/// What a client remembers of its last refetch.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Refetched {
+    pub expired_handle: Option<Handle>,
+    pub next_handle: Option<Handle>,
+}
+
 pub enum Response {
-    Rows(Identity, Position, SyncPage),
+    Rows(Position, SyncPage),
     /// Whole transactions, through a position.
     Changes(Vec<Event>, Position),
 }
+
+type Responses<E> = BoxStream<'static, Result<(Handle, Response), E>>;
 
 /// A long poll has one response, and server-sent events have several.
 pub fn answer(
     serve: Serve,
     shape: Arc<Shape>,
     offset: Option<Offset>,
+    refetched: Refetched,
     responses: usize,
-) -> BoxStream<'static, Result<(Incarnation, Response), Refusal>> {
+) -> Responses<Rejection> {
+    let received = match &offset {
+        None => Received::Nothing,
+        Some(Offset { position, after: None, .. }) => Received::Through(*position),
+        Some(Offset { position, handle, .. }) => {
+            Received::Pages { at: *position, query: handle.identity.query }
+        }
+    };
+    let handle = offset.as_ref().map(|offset| offset.handle).or(refetched.next_handle);
+    let client = Resumption { received, handle, expired_handle: refetched.expired_handle };
     let start = async move {
-        let subscription = admit(&serve, &shape, offset.as_ref()).await?;
-        let incarnation = subscription.incarnation();
-        let (incarnation, at, after) = match offset {
-            Some(Offset { position, after: None, .. }) => {
-                let next =
-                    move |mut feed| async move { Ok(Some(((incarnation, news(&mut feed).await?), feed))) };
-                return Ok(stream::try_unfold(subscription.follow(position), next).take(responses).boxed());
-            }
-            Some(Offset { incarnation, position, after, .. }) => (incarnation, position, after),
-            None => (incarnation, subscription.head(), None),
-        };
-        let page = subscription.first_sync(at, after).await?;
-        Ok::<_, Refusal>(
-            stream::iter([Ok((incarnation, Response::Rows(subscription.identity(), at, page)))]).boxed(),
-        )
+        let respond = |subscription, handle| respond(&serve, subscription, handle, offset.clone());
+        Ok(admit(&serve, &shape, &client, respond).await?.take(responses).err_into())
     };
     start.boxed().try_flatten_stream().into_stream().boxed()
 }
 
-async fn admit(serve: &Serve, shape: &Shape, offset: Option<&Offset>) -> Result<Subscription, Refusal> {
-    let Some(Offset { handle, incarnation, position, .. }) = offset else {
-        return serve.subscribe(shape).await;
+/// As over HTTP, the first response is ready before the request counts as answered.
+async fn respond(
+    serve: &Serve,
+    subscription: Subscription,
+    handle: Handle,
+    offset: Option<Offset>,
+) -> Result<Responses<Refusal>, Refusal> {
+    let (at, after) = match offset {
+        Some(Offset { position, after: None, .. }) => {
+            let mut feed = subscription.follow(position);
+            let first = (handle, news(&mut feed).await?);
+            let next = move |mut feed| async move { Ok(Some(((handle, news(&mut feed).await?), feed))) };
+            return Ok(stream::iter([Ok(first)]).chain(stream::try_unfold(feed, next)).boxed());
+        }
+        Some(Offset { position, after, .. }) => (position, after),
+        None => {
+            serve.between_transactions().await?;
+            (subscription.head(), None)
+        }
     };
-    serve.retrace(handle.epoch, *incarnation, handle.since.max(*position)).await?;
-    let subscription = serve.subscribe(shape).await?;
-    match subscription.identity() == *handle && *position >= handle.since {
-        true if !subscription.continues(*incarnation, *position) => Err(Refusal::Refetch("restored")),
-        true => Ok(subscription),
-        false => Err(Refusal::Refetch("shape_changed")),
-    }
+    let page = subscription.first_sync(at, after).await?;
+    Ok(stream::iter([Ok((handle, Response::Rows(at, page)))]).boxed())
 }
 
 async fn news(feed: &mut Feed) -> Result<Response, Refusal> {

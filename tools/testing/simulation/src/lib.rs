@@ -11,8 +11,9 @@
 //! short_log  the log, as store nodes see it
 //! network    NATS and the peers' connections
 //! database   the source's history, and its failures       source   the same, as ingest sees it
-//! front      requests, answered as the HTTP layer does    client   the checks
+//! front      requests, in place of the HTTP layer         client   the checks
 //! predicate  random queries, and the oracle for them      faults   what goes wrong
+//! transcripts  what each handle and offset gave, which must never vary
 //! ```
 
 mod client;
@@ -30,6 +31,7 @@ mod round;
 mod run;
 mod short_log;
 mod source;
+mod transcripts;
 mod world;
 
 pub use round::{Round, round};

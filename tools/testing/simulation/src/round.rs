@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 use crate::run;
 
 /// Each with the counter that shows it.
-const RARE_PATHS: [(&str, &str); 19] = [
+const RARE_PATHS: [(&str, &str); 20] = [
+    ("a transaction of several messages delivered twice", "simulation_transactions_compared"),
     ("a lease cut", "sharedview_evictions_total lease"),
     ("a group evicted from the store", "sharedview_store_evictions_total"),
     ("a fill racing a write", "simulation_fills_raced"),

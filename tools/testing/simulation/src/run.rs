@@ -120,8 +120,8 @@ impl Run {
             self.audience.lock().places.push(None);
             let (world, audience, shape) =
                 (self.world.clone(), self.audience.clone(), query.shape(number).into());
-            let (random, offset, rows) = (world.dice(), None, Default::default());
-            let client = Client { world, audience, number, query, shape, random, offset, rows };
+            let (random, (offset, refetched, rows)) = (world.dice(), Default::default());
+            let client = Client { world, audience, number, query, shape, random, offset, refetched, rows };
             let arrival = (8 * SECOND).mul_f64(self.random.random::<f64>().powi(3));
             self.clients.process.handle.spawn(async move {
                 tokio::time::sleep(arrival).await;

@@ -1,0 +1,184 @@
+//! Decides whether a client may continue from the handle and offset that it brought, must refetch, or is
+//! refused. The HTTP layer and the simulation both answer every request through [`admit`].
+
+use sv_model::{Incarnation, Position, TableId};
+use sv_query::{QueryError, Shape};
+
+use crate::{Identity, Refusal, Serve, Subscription};
+
+/// Says which rows a client holds. Any node can judge a handle, since it refers to no stored state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Handle {
+    pub identity: Identity,
+    /// The history in which the client's offset is a position. It is here, and not in the offset, because
+    /// clients of server-sent events write their own offsets.
+    pub incarnation: Incarnation,
+    /// Lets a shape be deleted by its handle alone.
+    pub table: TableId,
+    /// Nodes ignore it. A client that is told to refetch will not accept the same handle again, and a new
+    /// salt gives it another without disturbing anyone else.
+    pub salt: u32,
+}
+
+impl Handle {
+    fn of(subscription: &Subscription) -> Handle {
+        let (identity, incarnation) = (subscription.identity(), subscription.incarnation());
+        Handle { identity, incarnation, table: subscription.plan().table.id, salt: 0 }
+    }
+
+    /// The handle under which a client continues. It is the same one unless a new incarnation has begun, or
+    /// the client reports it as `expired`, which a refetch of another stream in the same program can cause.
+    pub fn renewed(self, incarnation: Incarnation, expired: Option<Handle>) -> Handle {
+        if incarnation == self.incarnation && expired != Some(self) {
+            self
+        } else {
+            Handle { incarnation, ..self }.after([expired])
+        }
+    }
+
+    /// This handle, salted to follow any of the same identity that the client has given up. Salts count
+    /// up, so that clients with the same past share a cache and none goes round in a circle.
+    pub fn after<const N: usize>(self, spent: [Option<Handle>; N]) -> Handle {
+        let same = spent.iter().flatten().filter(|spent| spent.identity == self.identity);
+        let mut next = Handle { salt: same.map(|spent| spent.salt).max().unwrap_or(self.salt), ..self };
+        while spent.contains(&Some(next)) {
+            next.salt = next.salt.wrapping_add(1);
+        }
+        next
+    }
+}
+
+/// What a client's offset says that it has received.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Received {
+    Nothing,
+    /// Some pages of a first sync. Their cursor belongs to the query with this hash, and would silently skip
+    /// rows of any other.
+    Pages {
+        at: Position,
+        query: u64,
+    },
+    /// The first sync, and every change through this position.
+    Through(Position),
+    /// The offset was issued by another sync engine.
+    Foreign,
+}
+
+/// Where a client says that it is. None of it is trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Resumption {
+    pub received: Received,
+    /// `None` if the client sent no handle, or one that this engine did not issue.
+    pub handle: Option<Handle>,
+    /// A handle that the client has given up, and must not be given again.
+    pub expired_handle: Option<Handle>,
+}
+
+/// Why a request gets no rows.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Rejection {
+    pub refusal: Refusal,
+    /// The handle to start again with. It is set exactly when the refusal is a [`Refusal::Refetch`].
+    pub next_handle: Option<Handle>,
+}
+
+impl From<Refusal> for Rejection {
+    fn from(refusal: Refusal) -> Rejection {
+        Rejection { refusal, next_handle: None }
+    }
+}
+
+/// Finds the client's subscription and the handle under which it may continue, and has `respond` answer
+/// from them. A subscription ends with the source's incarnation. If that happens while `respond` waits, the
+/// client is admitted again, since it usually needs nothing but a new handle.
+pub async fn admit<T, Response: Future<Output = Result<T, Refusal>>>(
+    serve: &Serve,
+    shape: &Shape,
+    client: &Resumption,
+    respond: impl Fn(Subscription, Handle) -> Response,
+) -> Result<T, Rejection> {
+    // The rare paths are boxed, because an idle long poll keeps this future in memory.
+    let refusal = loop {
+        let (subscription, handle) = match Box::pin(judge(serve, shape, client)).await {
+            Ok(admitted) => admitted,
+            Err(refusal) => break refusal,
+        };
+        let incarnation = subscription.incarnation();
+        match respond(subscription, handle).await {
+            Ok(response) => return Ok(response),
+            Err(Refusal::Unavailable(_)) if incarnation != serve.catalog().lineage.current() => {}
+            Err(refusal) => break refusal,
+        }
+    };
+    match refusal {
+        Refusal::Refetch(_) => Err(Box::pin(with_next_handle(serve, shape, client, refusal)).await),
+        _ => Err(refusal.into()),
+    }
+}
+
+async fn judge(serve: &Serve, shape: &Shape, client: &Resumption) -> Result<(Subscription, Handle), Refusal> {
+    serve.health()?;
+    let (handle, position) = match (client.received, client.handle) {
+        (Received::Nothing, _) => return start_afresh(serve, shape, client).await,
+        (_, None) => return Err(Refusal::Refetch("unknown_handle")),
+        (Received::Foreign, _) => return Err(foreign_offset("engine")),
+        (Received::Pages { at: position, .. } | Received::Through(position), Some(handle)) => {
+            (handle, position)
+        }
+    };
+    serve.retrace(handle.identity.epoch, handle.incarnation, position.max(handle.identity.since)).await?;
+    let subscription = serve.subscribe(shape).await?;
+    let identity = subscription.identity();
+    let incarnation = match client.received {
+        _ if identity.query != handle.identity.query => Err(Refusal::Refetch("other_query")),
+        _ if !subscription.continues(handle.incarnation, position) => Err(Refusal::Refetch("restored")),
+        _ if identity != handle.identity => Err(Refusal::Refetch("shape_changed")),
+        _ if position < identity.since => Err(Refusal::Refetch("too_old")),
+        Received::Pages { query, .. } if query != identity.query => Err(foreign_offset("query")),
+        // The next page is at the same position. It is therefore the same in every incarnation that includes
+        // that position, and keeping the handle keeps the page valid in caches.
+        Received::Pages { .. } => Ok(handle.incarnation),
+        _ => Ok(subscription.incarnation()),
+    }?;
+    Ok((subscription, handle.renewed(incarnation, client.expired_handle)))
+}
+
+/// A client with no rows can take any handle. It keeps the one that came with a refetch if that is still
+/// valid, so this node must first be as far along the log as the node that issued it.
+async fn start_afresh(
+    serve: &Serve,
+    shape: &Shape,
+    client: &Resumption,
+) -> Result<(Subscription, Handle), Refusal> {
+    if let Some(Handle { identity, .. }) = client.handle
+        && let Err(behind @ Refusal::Unavailable(_)) = serve.reach(identity.epoch, identity.since).await
+    {
+        return Err(behind);
+    }
+    let subscription = serve.subscribe(shape).await?;
+    let (current, expired) = (Handle::of(&subscription), client.expired_handle);
+    let handle = match client.handle {
+        Some(given) if given.identity == current.identity && Some(given) != expired => {
+            given.renewed(current.incarnation, expired)
+        }
+        _ => current.after([expired]),
+    };
+    Ok((subscription, handle))
+}
+
+/// The shape is looked up again, since it may have changed while the request waited.
+async fn with_next_handle(serve: &Serve, shape: &Shape, client: &Resumption, refetch: Refusal) -> Rejection {
+    match serve.subscribe(shape).await {
+        Ok(subscription) => {
+            let next = Handle::of(&subscription).after([client.handle, client.expired_handle]);
+            Rejection { refusal: refetch, next_handle: Some(next) }
+        }
+        Err(Refusal::Refetch(_)) => Refusal::Unavailable("the shape is changing").into(),
+        Err(refusal) => refusal.into(),
+    }
+}
+
+fn foreign_offset(owner: &str) -> Refusal {
+    let message = format!("it belongs to another {owner}: start again from -1");
+    Refusal::Invalid(QueryError { parameter: "offset", message })
+}
