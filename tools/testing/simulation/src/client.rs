@@ -1,6 +1,6 @@
 //! A client, which sends each request to any node and checks all that it is told.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +34,10 @@ pub struct Audience {
     pub forgotten: Position,
     ended_epochs: BTreeSet<(u32, u64)>,
     transcripts: Transcripts,
+    /// Where each client's latest first sync ended. The run ends by catching up from there once more.
+    pub origins: BTreeMap<usize, (Offset, Rows)>,
+    /// The clients that have yet to finish that.
+    pub repeating: BTreeSet<usize>,
     /// Where each client is, once its first sync is over.
     pub places: Vec<Option<(Epoch, Position, Incarnation, Rows)>>,
 }
@@ -54,11 +58,9 @@ impl Client {
     pub async fn run(mut self) {
         let mut saved = None;
         loop {
-            if let Err(violation) = self.request().await {
-                let (number, shape, offset) = (self.number, &self.shape, &self.offset);
-                return self
-                    .world
-                    .violate(format!("{violation}; client {number} of {shape:?} at {offset:?}"));
+            let responses = *[1, 1, 3, 12].choose(&mut self.random).expect("there are four");
+            if let Err(violation) = self.request(responses).await {
+                return self.complain(violation);
             }
             if self.audience.lock().attentive {
                 continue;
@@ -74,11 +76,25 @@ impl Client {
         }
     }
 
-    async fn request(&mut self) -> Result<(), String> {
+    /// Catches up on a stretch that was delivered before, most of it live, so that the two can be compared.
+    pub async fn repeat(mut self, through: Position) {
+        while self.offset.as_ref().is_some_and(|offset| offset.position < through) {
+            if let Err(violation) = self.request(1).await {
+                return self.complain(violation);
+            }
+        }
+        self.audience.lock().repeating.remove(&self.number);
+    }
+
+    fn complain(&self, violation: String) {
+        let (number, shape, offset) = (self.number, &self.shape, &self.offset);
+        self.world.violate(format!("{violation}; client {number} of {shape:?} at {offset:?}"));
+    }
+
+    async fn request(&mut self, count: usize) -> Result<(), String> {
         let place = *self.audience.lock().balancer.choose(&mut self.random).expect("some node serves");
         let process = self.world.process(place).expect("it has been booted");
         let (shape, offset, there) = (self.shape.clone(), self.offset.clone(), process.clone());
-        let count = *[1, 1, 3, 12].choose(&mut self.random).expect("there are four");
         let refetched = self.refetched;
         let work = stream::once(async move {
             match there.roles().and_then(|roles| roles.serve.clone()) {
@@ -130,8 +146,12 @@ impl Client {
                 let after = self.offset.as_ref().and_then(|offset| offset.after.clone());
                 self.audience.lock().transcripts.page(handle, position, after, ids)?;
                 let whole = page.more.is_none();
-                self.offset = Some(Offset { handle, position, after: page.more });
-                if whole { self.advance(&[], position) } else { Ok(()) }
+                let offset = self.offset.insert(Offset { handle, position, after: page.more }).clone();
+                if !whole {
+                    return Ok(());
+                }
+                self.audience.lock().origins.insert(self.number, (offset, self.rows.clone()));
+                self.advance(&[], position)
             }
             Response::Changes(events, through) => {
                 self.world.trace(format_args!(

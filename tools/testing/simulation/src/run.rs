@@ -112,16 +112,22 @@ impl Run {
         self.start_clients();
         self.storm()?;
         self.recover()?;
-        self.calm()
+        self.calm()?;
+        self.repeat()
+    }
+
+    fn client(&self, number: usize) -> Client {
+        let (world, audience, query) =
+            (self.world.clone(), self.audience.clone(), self.queries[number].clone());
+        let (shape, random) = (query.shape(number).into(), world.dice());
+        let (offset, refetched, rows) = Default::default();
+        Client { world, audience, number, query, shape, random, offset, refetched, rows }
     }
 
     fn start_clients(&mut self) {
-        for (number, query) in self.queries.iter().cloned().enumerate() {
+        for number in 0..self.queries.len() {
             self.audience.lock().places.push(None);
-            let (world, audience, shape) =
-                (self.world.clone(), self.audience.clone(), query.shape(number).into());
-            let (random, (offset, refetched, rows)) = (world.dice(), Default::default());
-            let client = Client { world, audience, number, query, shape, random, offset, refetched, rows };
+            let client = self.client(number);
             let arrival = (8 * SECOND).mul_f64(self.random.random::<f64>().powi(3));
             self.clients.process.handle.spawn(async move {
                 tokio::time::sleep(arrival).await;
@@ -237,6 +243,27 @@ impl Run {
             })?;
         }
         Some(())
+    }
+
+    /// Every client's stream is read again from its first sync, and must be the same.
+    fn repeat(&mut self) -> Option<()> {
+        let through = self.world.database.lock().timeline().last().anchor.position;
+        if self.retention.is_some() {
+            self.audience.lock().forgotten = Position(u64::MAX);
+        }
+        let origins = self.audience.lock().origins.clone();
+        for (number, (offset, rows)) in origins {
+            self.audience.lock().repeating.insert(number);
+            let client = Client { offset: Some(offset), rows, ..self.client(number) };
+            self.clients.process.handle.spawn(client.repeat(through));
+        }
+        self.within(RECOVERY, 0.005, "NoRecovery", |run| {
+            run.audience
+                .lock()
+                .repeating
+                .first()
+                .map(|number| format!("client {number} cannot catch up again"))
+        })
     }
 
     /// Runs until there is no complaint.
