@@ -28,6 +28,7 @@ pub(crate) fn narrow(read: &Read, groups: &[u32]) -> Read {
 pub(crate) fn merge(read: &Read, parts: Vec<Part>) -> Result<Page, StoreError> {
     let misfit = || StoreError::Unavailable(Outage::Peer("a store node's page does not fit the read".into()));
     let more = parts.iter().filter_map(|part| part.page.more.as_ref()).min().cloned();
+    let filled_bytes = parts.iter().fold(0, |sum, part| part.page.filled_bytes.saturating_add(sum));
     let mut items = Vec::with_capacity(parts.iter().map(|part| part.page.items.len()).sum());
     for Part { groups, page } in parts {
         let end = more.as_ref().filter(|_| page.more != more).map(|end| (end.position, &end.group));
@@ -42,5 +43,5 @@ pub(crate) fn merge(read: &Read, parts: Vec<Part>) -> Result<Page, StoreError> {
         }
     }
     items.sort_by_key(|item| (item.position, item.group));
-    Ok(Page { items, more })
+    Ok(Page { items, more, filled_bytes })
 }

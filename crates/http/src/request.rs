@@ -142,7 +142,8 @@ impl<'a> Parameters<'a> {
             (columns, allowed) => columns.or(allowed),
         };
         let params = std::mem::take(&mut self.params);
-        Ok(Shape { table, filter: given(&mut self.filter), params, columns, replica: self.replica()? })
+        let (filter, replica) = (given(&mut self.filter), self.replica()?);
+        Ok(Shape { table, filter, params, columns, replica, ..Shape::default() })
     }
 
     pub fn place(&self) -> Result<Place, Problem> {

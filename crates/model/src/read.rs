@@ -53,6 +53,8 @@ pub struct Page {
     /// Set if the answer may go on. The page then holds everything up to and including this cursor, which
     /// is later than the one in the request.
     pub more: Option<Cursor>,
+    /// The size of the groups that had to be filled for this read. It is for accounting, and no part of the answer.
+    pub filled_bytes: u64,
 }
 
 /// Who is waiting for a read. Moves have connections reserved for them, since they hold up live clients.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use serde::Serialize;
 use sv_model::{Key, KeySpec, Slot, Table};
 
-use crate::SelectId;
 use crate::function::Function;
 use crate::value::Ty;
+use crate::{Origin, SelectId};
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Expr {
@@ -54,7 +54,7 @@ pub enum Op {
     Call(Function),
     /// A [`Op::Member`] that is not yet part of a plan.
     #[serde(skip)]
-    List(Ty, Vec<Key>),
+    List(Ty, Vec<Key>, Origin),
     /// An [`Op::In`] that is not yet part of a plan.
     #[serde(skip)]
     Subquery(Box<Subquery>),
@@ -69,6 +69,8 @@ pub struct Subquery {
     pub left: Option<KeySpec>,
     pub types: Vec<Ty>,
     pub listed: usize,
+    /// That of all the parameters in the SQL that it came from.
+    pub origin: Origin,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -128,7 +130,10 @@ impl Expr {
             let same =
                 candidates.iter_mut().find(|other| is_list(other) && other.arguments == term.arguments);
             match (same.map(|same| &mut same.op), &mut term.op) {
-                (Some(Op::List(ty, keys)), Op::List(other, more)) if ty == other => keys.append(more),
+                (Some(Op::List(ty, keys, origin)), Op::List(other, more, theirs)) if ty == other => {
+                    keys.append(more);
+                    *origin = *theirs.max(origin);
+                }
                 _ => merged.push(term),
             }
         }

@@ -19,7 +19,7 @@ mod value;
 
 pub use params::Params;
 pub use plan::{AccessPath, Index, Keys, Plan, Select, SelectId, Subqueries, Term};
-pub use query::{Query, QueryError, Replica, Shape};
+pub use query::{Origin, Query, QueryError, Replica, Shape};
 
 /// An error that Postgres would raise too, such as a division by zero, or a row that we cannot judge exactly.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]

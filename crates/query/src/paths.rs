@@ -2,12 +2,13 @@
 //! that can change, so that every node makes the same one for every subscriber.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use sv_model::{Column, Key, KeySpec, Table, TypeKind};
 
 use crate::expr::{Expr, Op};
-use crate::{Keys, Select, SelectId};
+use crate::{Keys, Origin, Select, SelectId};
 
 /// An OR that needs more is a scan.
 const MAX_PATHS: usize = 16;
@@ -23,6 +24,22 @@ struct Access {
     cost: Cost,
     /// Whether it reaches no other rows.
     is_exact: bool,
+    origin: Origin,
+}
+
+impl Access {
+    /// Lower is better. A claim comes before any cost: if the client chose the keys, it could make the source
+    /// read other users' rows, and learn from the time that this takes what they hold.
+    fn rank(&self) -> (bool, Cost) {
+        (!self.origin.is_claim(), self.cost)
+    }
+}
+
+/// Who decides the keys in each list of constants, and the values of each subquery.
+#[derive(Default)]
+pub struct Origins {
+    pub constants: BTreeMap<usize, Origin>,
+    pub selects: BTreeMap<SelectId, Origin>,
 }
 
 enum Source {
@@ -49,21 +66,31 @@ pub struct Chooser<'a> {
     pub tables: &'a [Arc<Table>],
     /// A path may add one.
     pub constants: &'a mut Vec<Vec<Key>>,
+    /// Without them, cost alone decides. A select whose path comes from a claim is added.
+    pub origins: Option<&'a mut Origins>,
 }
 
 impl Chooser<'_> {
     /// The paths for a filter whose conjuncts are these, and whether they leave nothing of `varying` to test.
-    pub fn choose(&mut self, fixed: &[Expr], varying: &[Expr]) -> (Vec<(KeySpec, Keys)>, bool) {
+    pub fn choose(
+        &mut self,
+        select: SelectId,
+        fixed: &[Expr],
+        varying: &[Expr],
+    ) -> (Vec<(KeySpec, Keys)>, bool) {
         let is_false = |term: &Expr| matches!(term.op, Op::Literal(..));
         let access = varying
             .iter()
             .chain(fixed)
             .enumerate()
             .filter_map(|(place, term)| Some((place, self.access(term)?)));
-        let Some((place, access)) = access.min_by_key(|(_, access)| access.cost) else {
+        let Some((place, access)) = access.min_by_key(|(_, access)| access.rank()) else {
             let keys = if fixed.iter().any(is_false) { Vec::new() } else { vec![Key::default()] };
             return (vec![(KeySpec::default(), self.constant(keys))], varying.is_empty());
         };
+        if let Some(origins) = self.origins.as_mut().filter(|_| access.origin.is_claim()) {
+            origins.selects.insert(select, access.origin);
+        }
         let keyed = varying.is_empty() || (varying.len() == 1 && place == 0 && access.is_exact);
         let mut paths: Vec<(KeySpec, Keys)> = Vec::new();
         let mut constants: Vec<(KeySpec, Vec<Source>)> = Vec::new();
@@ -113,14 +140,19 @@ impl Chooser<'_> {
                     .arguments
                     .iter()
                     .filter_map(|term| self.access(term))
-                    .min_by_key(|it| it.cost)?;
+                    .min_by_key(Access::rank)?;
                 return Some(Access { is_exact: false, ..best });
             }
             Op::Or => return self.union(&condition.arguments),
             _ => return None,
         };
         let cost = self.cost(&by, matches!(source, Source::Keys(Keys::Values(_))));
-        Some(Access { ways: vec![(by, source)], cost, is_exact: true })
+        let origin = self.origins.as_ref().and_then(|origins| match &source {
+            Source::Keys(Keys::Constant(constant)) => origins.constants.get(constant).copied(),
+            Source::Keys(Keys::Values(select)) => origins.selects.get(select).copied(),
+            Source::Truth(_) => None,
+        });
+        Some(Access { ways: vec![(by, source)], cost, is_exact: true, origin: origin.unwrap_or_default() })
     }
 
     /// Whether a subquery reads the whole of a table with so many values that it is less work to scan this
@@ -140,13 +172,14 @@ impl Chooser<'_> {
         let sides = sides.map(|side| self.access(side)).collect::<Option<Vec<_>>>()?;
         let (cost, is_exact) =
             (sides.iter().map(|side| side.cost).max()?, sides.iter().all(|side| side.is_exact));
+        let origin = sides.iter().map(|side| side.origin).max()?;
         let ways: Vec<_> = sides.into_iter().flat_map(|side| side.ways).collect();
         let path = |(by, source): &(KeySpec, Source)| match source {
             Source::Keys(Keys::Values(select)) => (by.clone(), Some(*select)),
             _ => (by.clone(), None),
         };
         let paths = ways.iter().map(path).collect::<std::collections::BTreeSet<_>>().len();
-        (paths <= MAX_PATHS).then_some(Access { ways, cost, is_exact })
+        (paths <= MAX_PATHS).then_some(Access { ways, cost, is_exact, origin })
     }
 
     fn cost(&self, by: &KeySpec, is_subquery: bool) -> Cost {

@@ -8,7 +8,7 @@ use sv_model::{Column, Key, KeySpec, Position, Slot, Table};
 
 use crate::expr::{Expr, Op};
 use crate::parse::Checked;
-use crate::paths::Chooser;
+use crate::paths::{Chooser, Origins};
 use crate::value::Ty;
 use crate::{AccessPath, Index, Params, Plan, Query, Replica, Select, SelectId, Term, digest};
 
@@ -25,9 +25,10 @@ pub fn plan(
     replica: Replica,
     filter: Expr,
 ) -> Checked<(Plan, Params)> {
-    let mut planner = Planner::default();
+    let mut planner =
+        Planner { origins: query.has_client_params().then(Origins::default), ..Planner::default() };
     planner.select(&table, filter, KeySpec::default(), None);
-    let Planner { selects, tables, constants, nodes } = planner;
+    let Planner { selects, tables, constants, nodes, .. } = planner;
     let params = Params::new(constants);
     if selects.len() > MAX_SELECTS || nodes > MAX_NODES || params.bytes() > MAX_PARAMS_BYTES {
         return Err("the filter is too large: use fewer terms and subqueries, or shorter lists".into());
@@ -85,6 +86,8 @@ struct Planner {
     tables: Vec<Arc<Table>>,
     constants: Vec<Vec<Key>>,
     nodes: usize,
+    /// Kept only if the client chose a parameter, since no other plan depends on them.
+    origins: Option<Origins>,
 }
 
 impl Planner {
@@ -112,9 +115,9 @@ impl Planner {
         self.lift(&mut filter, id, true);
         let (fixed, varying): (Vec<_>, Vec<_>) =
             Expr::all([filter]).split(&Op::And).into_iter().partition(is_fixed);
-        let (paths, keyed) =
-            Chooser { table, selects: &self.selects, tables: &self.tables, constants: &mut self.constants }
-                .choose(&fixed, &varying);
+        let Planner { selects, tables, constants, origins, .. } = self;
+        let (paths, keyed) = Chooser { table, selects, tables, constants, origins: origins.as_mut() }
+            .choose(id, &fixed, &varying);
 
         let select = &mut self.selects[id];
         (select.keyed, select.fixed, select.varying) = (keyed, Expr::all(fixed), Expr::all(varying));
@@ -142,7 +145,10 @@ impl Planner {
                 self.constants.push(vec![Key::new([Some(text.as_bytes())])]);
                 Op::Constant(ty, self.constants.len() - 1)
             }
-            Op::List(ty, keys) => {
+            Op::List(ty, keys, origin) => {
+                if let Some(origins) = &mut self.origins {
+                    origins.constants.insert(self.constants.len(), origin);
+                }
                 self.constants.push(keys);
                 Op::Member(ty, self.constants.len() - 1)
             }
@@ -150,6 +156,9 @@ impl Planner {
                 let index = subquery.left.map(|by| Index::new(self.selects[select].table, by));
                 let term = Term { parent: select, index, positive };
                 let select = self.select(&subquery.table, subquery.filter, subquery.output, Some(term));
+                if let Some(origins) = &mut self.origins {
+                    origins.selects.entry(select).or_insert(subquery.origin);
+                }
                 Op::In { select, types: subquery.types, listed: subquery.listed }
             }
             other => other,

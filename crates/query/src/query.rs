@@ -15,9 +15,31 @@ pub struct Shape {
     pub filter: Option<String>,
     /// The values of `$1`, `$2` and so on.
     pub params: BTreeMap<u32, String>,
+    /// Who chose each of those values. One that is missing here counts as part of the filter's text.
+    pub origins: BTreeMap<u32, Origin>,
     /// The comma list as it was sent.
     pub columns: Option<String>,
     pub replica: Replica,
+}
+
+/// Who chose a constant. One that is computed from several has the last of their origins in this order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Origin {
+    /// Whoever wrote the filter.
+    #[default]
+    Author,
+    /// A token's claim that is one value. It is refused where an array is wanted, so `"{a,b}"` is never a list.
+    Claim,
+    /// A token's claim that is a list. It is refused where anything but an array is wanted.
+    ClaimList,
+    /// A client that is not trusted. It should not decide which rows are read, if a claim can.
+    Client,
+}
+
+impl Origin {
+    pub(crate) fn is_claim(self) -> bool {
+        matches!(self, Origin::Claim | Origin::ClaimList)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -57,6 +79,7 @@ struct Parsed {
     columns: Option<BTreeSet<String>>,
     replica: Replica,
     hash: u64,
+    has_client_params: bool,
 }
 
 impl Query {
@@ -68,8 +91,16 @@ impl Query {
         let digest = crate::digest(&(&table, text, &shape.params, &columns, shape.replica == Replica::Full));
         let hash = u64::from_le_bytes(*digest.first_chunk().expect("16 bytes"));
         let mut tables = vec![table];
-        let filter = parse::filter(text.unwrap_or("true"), &shape.params, &mut tables)?;
-        Ok(Query(Arc::new(Parsed { tables, filter, columns, replica: shape.replica, hash })))
+        let filter = parse::filter(text.unwrap_or("true"), shape, &mut tables)?;
+        let has_client_params = shape.origins.values().any(|origin| *origin == Origin::Client);
+        Ok(Query(Arc::new(Parsed {
+            tables,
+            filter,
+            columns,
+            replica: shape.replica,
+            hash,
+            has_client_params,
+        })))
     }
 
     /// Every table that it names, the outer one first. They must join before it can be planned.
@@ -81,6 +112,10 @@ impl Query {
     /// in every build, since handles carry it.
     pub fn hash(&self) -> u64 {
         self.0.hash
+    }
+
+    pub(crate) fn has_client_params(&self) -> bool {
+        self.0.has_client_params
     }
 
     pub(crate) fn lists_columns(&self) -> bool {

@@ -87,7 +87,7 @@ impl Subscription {
             Some(Within { groups, after, .. }) => (groups, Some(after)),
             None => (page.held.read(|reader| Ok(cover.reach(reader)))?, None),
         };
-        let Page { items, more } =
+        let Page { items, more, .. } =
             page.read(&groups, Want::Changes { after: from, through: to }, after).await?;
         let through = more.as_ref().map_or(to, |more| more.position.before());
         if let Some(after) = more.filter(|_| through == from) {
@@ -166,7 +166,7 @@ impl CatchUp<'_> {
         let has_room = |rolled: &Rolled<'_>| rolled.bytes < self.subscription.node.config.page_bytes;
         let Some(mut rolled) = rolling.take().filter(has_room) else { return Ok(None) };
         let Some(lacking) = rolled.lacks(moved) else { return Ok(None) };
-        let Page { items, more: None } = self.read(&lacking, Want::Rows { at }, None).await? else {
+        let Page { items, more: None, .. } = self.read(&lacking, Want::Rows { at }, None).await? else {
             return Ok(None);
         };
         rolled.add(&lacking, items);
@@ -186,7 +186,7 @@ impl CatchUp<'_> {
         if !plan.has_own_groups() {
             return Ok(None);
         }
-        let Page { items, more: None } = self.read(own, Want::Rows { at }, None).await? else {
+        let Page { items, more: None, .. } = self.read(own, Want::Rows { at }, None).await? else {
             return Ok(None);
         };
         let rows = items.iter().chain(changes).flat_map(|item| item.old.iter().chain(&item.new));
@@ -201,7 +201,7 @@ impl CatchUp<'_> {
         groups: Reach,
         after: Option<Cursor>,
     ) -> Result<Option<Within>, Stop> {
-        let Page { items, more } = self.read(&groups, Want::Untouched { at }, after).await?;
+        let Page { items, more, .. } = self.read(&groups, Want::Untouched { at }, after).await?;
         self.decide(&groups, &items, Some(xid)).await?;
         Ok(more.map(|after| Within { moved_by: Some(xid), groups, after }))
     }

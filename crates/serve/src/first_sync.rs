@@ -40,6 +40,7 @@ impl Subscription {
             let end = reach.len().min(start + WINDOW);
             let (epoch, groups) = (self.shared.identity.epoch, &reach[start..end]);
             let page = node.read(epoch, groups, Want::Rows { at }, after, Priority::FirstSync).await?;
+            self.shared.count_fills(&page);
             let take = |reader: Reader<'_>, item: &Item| {
                 let group = start + item.group as usize;
                 if let Some(row) = &item.new

@@ -99,7 +99,7 @@ impl Subscription {
                         return Ok((held, cover));
                     }
                     Some(Err(missing)) => {
-                        Some(state.load(node, position, state.priority(shared, position), missing))
+                        Some(state.load(self, position, state.priority(shared, position), missing))
                     }
                     None => None,
                 }

@@ -9,10 +9,11 @@ use sv_engine::{Missing, ViewId};
 use sv_model::{Epoch, Group, Position};
 use sv_ports::{Item, Priority, Want};
 
-use crate::Refusal;
 use crate::held::Stop;
 use crate::node::Node;
 use crate::state::State;
+use crate::subscription::Shared as Asker;
+use crate::{Refusal, Subscription};
 
 /// Rows are loaded this many at a time, since the follower may be waiting for the lock.
 const SLICE: usize = 256;
@@ -24,6 +25,8 @@ pub(crate) type Loading = Shared<BoxFuture<'static, Result<(), Stop>>>;
 /// Views that need the same read. Those of different families may be of the same group.
 struct Load {
     node: Arc<Node>,
+    /// The subscription that first needed them, which is charged for their fills.
+    asker: Arc<Asker>,
     epoch: Epoch,
     priority: Priority,
     views: BTreeMap<Group, Vec<ViewId>>,
@@ -33,7 +36,7 @@ impl State {
     /// Starts the reads that are not under way already. The future ends when all of them have.
     pub fn load(
         &mut self,
-        node: &Arc<Node>,
+        Subscription { node, shared }: &Subscription,
         from: Position,
         priority: Priority,
         missing: Vec<(Missing, Group, ViewId)>,
@@ -56,8 +59,10 @@ impl State {
         for (need, views) in loads {
             let ids: Vec<ViewId> = views.values().flatten().copied().collect();
             // A task of its own, so that it outlives the client that happened to ask first.
-            let task =
-                tokio::spawn(Load { node: node.clone(), epoch: self.epoch, priority, views }.run(need, from));
+            let task = tokio::spawn(
+                Load { node: node.clone(), asker: shared.clone(), epoch: self.epoch, priority, views }
+                    .run(need, from),
+            );
             let loading = task
                 .map(|done| {
                     done.unwrap_or_else(|_| Err(Refusal::unavailable("this node is shutting down").into()))
@@ -165,6 +170,7 @@ impl Load {
         let (mut after, mut bytes) = (None, self.node.config.page_bytes);
         loop {
             let page = self.node.read_up_to(bytes, self.epoch, &groups, want, after, priority).await?;
+            self.asker.count_fills(&page);
             for items in page.items.chunks(SLICE) {
                 take(
                     &mut items

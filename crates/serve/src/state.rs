@@ -95,7 +95,7 @@ impl State {
             if self.routing.add(plan_id, &params, id) {
                 self.to_renew.extend(plan.plan.arrangements());
             }
-            let (tail, changed, catching_up, resuming, used) = Default::default();
+            let (tail, changed, catching_up, resuming, used, source_bytes) = Default::default();
             let lineage = self.catalog.lineage.clone();
             let shared = Arc::new(Shared {
                 id,
@@ -109,6 +109,7 @@ impl State {
                 catching_up,
                 resuming,
                 used,
+                source_bytes,
             });
             Entry { name, plan: plan_id, shared, live: None, idle_since: None }
         });

@@ -1,7 +1,7 @@
 //! A subscription: a shared plan, its parameters, and a position.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use sv_engine::{SharedPlan, SubscriptionId};
@@ -51,6 +51,13 @@ pub(crate) struct Shared {
     pub resuming: CatchingUp,
     /// Set by each request, so that upkeep notices clients who come and go between its visits.
     pub used: AtomicBool,
+    pub source_bytes: AtomicU64,
+}
+
+impl Shared {
+    pub fn count_fills(&self, page: &sv_ports::Page) {
+        self.source_bytes.fetch_add(page.filled_bytes, Ordering::Relaxed);
+    }
 }
 
 /// A client's reference to a subscription, which all clients of one query share.
@@ -85,6 +92,11 @@ impl Subscription {
         // Another epoch's position must never be paired with this handle.
         let same_epoch = progress.filter(|(epoch, _)| *epoch == self.shared.identity.epoch);
         same_epoch.map_or(Position::default(), |(_, mark)| mark.frontier()).max(self.shared.identity.since)
+    }
+
+    /// How much the source has read for this subscription's first syncs and views, since the last call.
+    pub fn take_source_bytes(&self) -> u64 {
+        self.shared.source_bytes.swap(0, Ordering::Relaxed)
     }
 
     /// The changes after a position.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::Value;
-use sv_query::{Query, QueryError, Replica, Shape};
+use sv_query::{Origin, Query, QueryError, Replica, Shape};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::quota::{Limits, too_many};
@@ -56,7 +56,7 @@ impl NamedShape {
     pub fn new(definition: Definition) -> Result<NamedShape, QueryError> {
         let requests = definition.max_requests.map_or(Semaphore::MAX_PERMITS, |most| most as usize);
         let named = NamedShape { definition, requests: Arc::new(Semaphore::new(requests)) };
-        Query::parse(&named.with(vec![String::new(); named.definition.params.len()], Replica::Default))?;
+        Query::parse(&named.with(vec![Default::default(); named.definition.params.len()], Replica::Default))?;
         Ok(named)
     }
 
@@ -78,15 +78,23 @@ impl NamedShape {
         }
         let values = self.definition.params.iter().map(|param| match param {
             Param::Claim(name) => claim(claims, name).and_then(literal).ok_or_else(|| forbidden(name)),
-            Param::Request(name) => parameters.other(name),
+            Param::Request(name) => Ok((parameters.other(name)?, Origin::Client)),
         });
         Ok(self.with(values.collect::<Result<_, _>>()?, parameters.replica()?))
     }
 
-    fn with(&self, values: Vec<String>, replica: Replica) -> Shape {
+    fn with(&self, values: Vec<(String, Origin)>, replica: Replica) -> Shape {
         let Definition { table, filter, columns, .. } = &self.definition;
-        let params = (1..).zip(values).collect();
-        Shape { table: table.clone(), filter: filter.clone(), params, columns: columns.clone(), replica }
+        let (params, origins) =
+            (1..).zip(values).map(|(number, (value, origin))| ((number, value), (number, origin))).unzip();
+        Shape {
+            table: table.clone(),
+            filter: filter.clone(),
+            params,
+            origins,
+            columns: columns.clone(),
+            replica,
+        }
     }
 }
 
@@ -96,7 +104,7 @@ fn claim<'a>(claims: &'a Value, name: &str) -> Option<&'a Value> {
 }
 
 /// A claim as Postgres would read it. A list becomes an array, for `= ANY($1)`.
-fn literal(claim: &Value) -> Option<String> {
+fn literal(claim: &Value) -> Option<(String, Origin)> {
     let scalar = |value: &Value| match value {
         Value::String(text) => Some(text.clone()),
         // A float may be a large id that has been rounded to somebody else's.
@@ -104,7 +112,8 @@ fn literal(claim: &Value) -> Option<String> {
         Value::Bool(flag) => Some(flag.to_string()),
         _ => None,
     };
-    let Value::Array(items) = claim else { return scalar(claim) };
+    let Value::Array(items) = claim else { return Some((scalar(claim)?, Origin::Claim)) };
     let quoted = |item| Some(format!("\"{}\"", scalar(item)?.replace('\\', "\\\\").replace('"', "\\\"")));
-    Some(format!("{{{}}}", items.iter().map(quoted).collect::<Option<Vec<_>>>()?.join(",")))
+    let items = items.iter().map(quoted).collect::<Option<Vec<_>>>()?.join(",");
+    Some((format!("{{{items}}}"), Origin::ClaimList))
 }

@@ -5,6 +5,7 @@ use sv_model::Key;
 use super::collation::Derivation;
 use super::typed::common_type;
 use super::{Binder, Typed, calls};
+use crate::Origin;
 use crate::expr::{Comparison, Expr, Op};
 use crate::function::Function;
 use crate::parse::{Checked, Node};
@@ -60,12 +61,12 @@ impl<'a> Binder<'a> {
         }
         self.check_comparable(&ty, &Derivation::among([&left, &right]), false)?;
         let (operand, constant) = if left.literal().is_some() { (right, left) } else { (left, right) };
-        let constant = constant.cast(&ty)?;
+        let (origin, constant) = (constant.origin, constant.cast(&ty)?);
         let equal = match (&ty, constant.literal()) {
             // There are only two such plans, and as a constant it would stop views being shared.
             (Ty::Bool, Some(Some("t"))) => operand.expr,
             (Ty::Bool, Some(Some(_))) => operand.expr.negated(),
-            _ => constant.with_value(|value| list(operand, &ty, &[value]))??,
+            _ => constant.with_value(|value| list(operand, &ty, &[value], origin))??,
         };
         Ok(if comparison == Comparison::Equal { equal } else { equal.negated() })
     }
@@ -113,9 +114,10 @@ impl<'a> Binder<'a> {
             && fixed.len() > 1
             && !ty.is_array()
         {
+            let origin = fixed.iter().map(|item| item.origin).max().unwrap_or_default();
             fixed = fixed.into_iter().map(|item| item.cast(&ty)).collect::<Checked<_>>()?;
             if ty != Ty::Jsonb {
-                let array = calls::make_array(std::mem::take(&mut fixed), ty)?;
+                let array = Typed { origin, ..calls::make_array(std::mem::take(&mut fixed), ty)? };
                 terms.push(self.quantified(Comparison::Equal, false, operand, array)?);
             }
         }
@@ -132,6 +134,7 @@ impl<'a> Binder<'a> {
         }
         let ty = operand_type(&left.ty, array.ty.element())?;
         self.check_comparable(&ty.clone().array(), &Derivation::among([&left, &array]), comparison.orders())?;
+        let origin = array.origin;
         let array = if array.literal().is_some() {
             array.cast(&ty.clone().array())
         } else {
@@ -149,10 +152,10 @@ impl<'a> Binder<'a> {
         let member = array.with_value(|array| match array {
             // Even NULL is plainly not in an empty array. The list stays, so that the path reads nothing.
             Value::Array(array) if array.items.is_empty() => {
-                Ok(Expr::all([list(left, &ty, &[])?, Expr::boolean(false)]))
+                Ok(Expr::all([list(left, &ty, &[], origin)?, Expr::boolean(false)]))
             }
-            Value::Array(array) => list(left, &ty, &array.items),
-            null => list(left, &ty, &[null]),
+            Value::Array(array) => list(left, &ty, &array.items, origin),
+            null => list(left, &ty, &[null], origin),
         })??;
         Ok(if all { member.negated() } else { member })
     }
@@ -160,7 +163,7 @@ impl<'a> Binder<'a> {
 
 /// `operand IN (values)`, compared as `ty`. Where widening the operand loses nothing, the values are
 /// narrowed instead, so that a column stays plain and its keys are valid for it.
-fn list(operand: Typed, ty: &Ty, values: &[Value<'_>]) -> Checked<Expr> {
+fn list(operand: Typed, ty: &Ty, values: &[Value<'_>], origin: Origin) -> Checked<Expr> {
     let narrows = (operand.ty.is_integer() && ty.is_exact()) || operand.ty.is_instant();
     let operand = if narrows { operand } else { operand.cast(ty)? };
     let own = match &operand.expr.op {
@@ -175,5 +178,5 @@ fn list(operand: Typed, ty: &Ty, values: &[Value<'_>]) -> Checked<Expr> {
         cast::apply(narrow.clone(), &own, ty).ok()?.compare(value).is_eq().then(|| narrow.key(&own))
     };
     let keys = values.iter().filter_map(key).collect();
-    Ok(Expr::new(Op::List(own, keys), [operand.expr]))
+    Ok(Expr::new(Op::List(own, keys, origin), [operand.expr]))
 }

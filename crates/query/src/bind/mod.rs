@@ -11,6 +11,7 @@ use std::sync::Arc;
 use sv_model::{Column, Table, TypeKind};
 use typed::Typed;
 
+use crate::Origin;
 use crate::expr::{Comparison, Expr, Op};
 use crate::parse::{Checked, Node};
 use crate::value::{Ty, Value};
@@ -23,8 +24,14 @@ const NODE_WEIGHT: usize = 100;
 /// `tables` are all that the query names, the outer one first.
 pub fn filter(node: &Node, tables: &[Arc<Table>]) -> Checked<Expr> {
     let outer = Relation { table: &tables[0], alias: None };
-    Binder { tables, relations: vec![outer], scopes: std::iter::once(0..1).collect(), weight: 0 }
-        .condition(node)
+    Binder {
+        tables,
+        relations: vec![outer],
+        scopes: std::iter::once(0..1).collect(),
+        weight: 0,
+        origin: Origin::Author,
+    }
+    .condition(node)
 }
 
 /// One mention of a table.
@@ -56,6 +63,8 @@ struct Binder<'a> {
     /// The relations of each enclosing select, the innermost last.
     scopes: Vec<std::ops::Range<usize>>,
     weight: usize,
+    /// That of the parameters seen so far under the node that is being bound.
+    origin: Origin,
 }
 
 impl<'a> Binder<'a> {
@@ -67,12 +76,25 @@ impl<'a> Binder<'a> {
         nodes.iter().map(|node| self.bind(node)).collect()
     }
 
+    /// The result has the origin of the parameters under the node, even if they were folded into one constant.
     fn bind(&mut self, node: &'a Node) -> Checked<Typed> {
+        let siblings = std::mem::take(&mut self.origin);
+        let typed = self.bind_node(node)?;
+        let origin = self.origin;
+        self.origin = origin.max(siblings);
+        Ok(Typed { origin, ..typed })
+    }
+
+    fn bind_node(&mut self, node: &'a Node) -> Checked<Typed> {
         let typed = match node {
             Node::Column(names) => self.column(names)?,
             Node::Number(digits) => number(digits)?,
             Node::Untyped(text) => {
                 Typed::new(Expr::new(Op::Literal(Ty::Unknown, text.clone()), []), Ty::Unknown)
+            }
+            Node::Param(text, origin) => {
+                self.origin = *origin;
+                Typed::new(Expr::new(Op::Literal(Ty::Unknown, Some(text.clone())), []), Ty::Unknown)
             }
             Node::Bool(value) => Typed::boolean(Expr::boolean(*value)),
             Node::And(terms) | Node::Or(terms) => {

@@ -138,8 +138,15 @@ impl<'a> Binder<'a> {
         }
         let table = self.relations[relation].table.clone();
         let (output, left) = (KeySpec::default(), (!pairs.is_empty()).then(KeySpec::default));
-        let mut subquery =
-            Subquery { table, filter: Expr::all(filter), output, left, types: Vec::new(), listed };
+        let mut subquery = Subquery {
+            table,
+            filter: Expr::all(filter),
+            output,
+            left,
+            types: Vec::new(),
+            listed,
+            origin: self.origin,
+        };
         let arguments =
             pairs.into_iter().map(|pair| add_column(&mut subquery, pair)).collect::<Checked<Vec<_>>>()?;
         Ok(Expr::new(Op::Subquery(Box::new(subquery)), arguments))

@@ -3,6 +3,7 @@
 use sv_model::{Column, Row, TypeKind};
 
 use super::collation::Derivation;
+use crate::Origin;
 use crate::eval::Context;
 use crate::expr::{Expr, Op};
 use crate::function::Function;
@@ -14,11 +15,12 @@ pub struct Typed {
     pub expr: Expr,
     pub ty: Ty,
     pub collation: Derivation,
+    pub origin: Origin,
 }
 
 impl Typed {
     pub fn new(expr: Expr, ty: Ty) -> Typed {
-        Typed { expr, ty, collation: Derivation::default() }
+        Typed { expr, ty, collation: Derivation::default(), origin: Origin::Author }
     }
 
     pub fn boolean(expr: Expr) -> Typed {
@@ -46,6 +48,7 @@ impl Typed {
             expr: Expr::new(Op::Column { relation, slot: column.slot, ty: ty.clone() }, []),
             ty,
             collation,
+            origin: Origin::Author,
         };
         // The source looks a key up in the column's own collation, whatever `COLLATE` the filter has.
         Ok(if column.collation.deterministic { typed } else { typed.computed() })
@@ -105,6 +108,11 @@ impl Typed {
     pub fn cast(self, to: &Ty) -> Checked<Typed> {
         let from = self.ty.clone();
         if let (Ty::Unknown, Some(text)) = (&from, self.literal()) {
+            match (self.origin, to.is_array()) {
+                (Origin::Claim, true) => return Err(format!("a claim must be a list to be used as {to}")),
+                (Origin::ClaimList, false) => return Err(format!("a claim that is a list cannot be {to}")),
+                _ => {}
+            }
             let value = text.map_or(Ok(Value::Null), |text| {
                 let shown: String = text.chars().take(100).collect();
                 Value::input(to, text).map_err(|error| format!("'{shown}' is not a valid {to}: {error}"))

@@ -176,7 +176,9 @@ impl Reader<'_> {
             }
             Expr::Interval(interval) if interval.leading_field.is_none() => {
                 match self.node(*interval.value)? {
-                    text @ Node::Untyped(_) => Node::Cast(Box::new(text), "interval".into()),
+                    text @ (Node::Untyped(_) | Node::Param(..)) => {
+                        Node::Cast(Box::new(text), "interval".into())
+                    }
                     _ => return Err("write an interval as in INTERVAL '1 day'".into()),
                 }
             }

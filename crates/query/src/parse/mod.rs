@@ -14,7 +14,7 @@ use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 use sv_model::TableName;
 
-use crate::QueryError;
+use crate::{Origin, QueryError, Shape};
 
 /// Of the filter, and again of its parameters, counted at each use.
 const MAX_BYTES: usize = 256 << 10;
@@ -29,8 +29,10 @@ pub enum Node {
     /// A name, after up to two qualifiers.
     Column(Vec<String>),
     Number(String),
-    /// A quoted constant, a parameter's value, or NULL.
+    /// A quoted constant, or NULL.
     Untyped(Option<String>),
+    /// A parameter's value, which has no type either.
+    Param(String, Origin),
     Bool(bool),
     And(Vec<Node>),
     Or(Vec<Node>),
@@ -70,10 +72,11 @@ pub fn columns(text: &str) -> Checked<BTreeSet<String>> {
 /// Adds the tables that the filter names to `tables`.
 pub fn filter(
     text: &str,
-    params: &BTreeMap<u32, String>,
+    Shape { params, origins, .. }: &Shape,
     tables: &mut Vec<TableName>,
 ) -> Result<Node, QueryError> {
-    let mut reader = Reader { params, tables, param_bytes: 0, mentions: 0, depth: 0, at_fault: "where" };
+    let mut reader =
+        Reader { params, origins, tables, param_bytes: 0, mentions: 0, depth: 0, at_fault: "where" };
     let node = syntax(text).and_then(|expr| reader.node(expr));
     node.map_err(QueryError::about(reader.at_fault))
 }
@@ -81,6 +84,7 @@ pub fn filter(
 /// Turns the parser's tree into ours.
 struct Reader<'a> {
     params: &'a BTreeMap<u32, String>,
+    origins: &'a BTreeMap<u32, Origin>,
     tables: &'a mut Vec<TableName>,
     param_bytes: usize,
     mentions: usize,
@@ -100,7 +104,12 @@ impl Reader<'_> {
             Some(_) if self.param_bytes > MAX_BYTES => {
                 format!("the parameters must be under {MAX_BYTES} bytes")
             }
-            Some(value) => return Ok(Node::Untyped(Some(value.clone()))),
+            Some(value) => {
+                return Ok(Node::Param(
+                    value.clone(),
+                    self.origins.get(&number).copied().unwrap_or_default(),
+                ));
+            }
         };
         self.at_fault = "params";
         Err(problem)

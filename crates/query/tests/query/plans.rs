@@ -1,7 +1,7 @@
 //! Which paths are chosen, what is shared, and what a migration disturbs.
 
 use sv_model::{Catalog, Position, TypeKind};
-use sv_query::{Keys, Params, Plan, Query, Shape};
+use sv_query::{Keys, Origin, Params, Plan, Query, Shape};
 
 use crate::schema::{self, altered, kestrel, shape};
 
@@ -15,7 +15,11 @@ fn plan(catalog: &Catalog, filter: &str) -> (Plan, Params) {
 
 /// Each select's paths, with `!` if it is keyed.
 fn routes(catalog: &Catalog, filter: &str) -> String {
-    let (plan, params) = plan(catalog, filter);
+    routes_of(catalog, &shape("tasks", filter, &["7", "8"]))
+}
+
+fn routes_of(catalog: &Catalog, shape: &Shape) -> String {
+    let (plan, params) = schema::plan(catalog, shape).unwrap();
     let selects = plan.selects.iter().map(|select| {
         let paths = select.paths.iter().map(|path| {
             let column = |(slot, _): &(u16, _)| &*catalog.tables[&select.table].column(*slot).unwrap().name;
@@ -57,6 +61,30 @@ fn filters_take_their_most_selective_path() {
     }
     let (never, params) = plan(&kestrel(), "1 = 0");
     assert!(matches!(never.selects[0].paths[0].keys, Keys::Constant(it) if params.keys(it).is_empty()));
+}
+
+#[test]
+fn a_path_from_a_claim_is_taken_before_one_that_the_client_chose() {
+    let visible = "project_id=#1; team_id=#2!; user_id=7!";
+    let joined = "project_id IN (SELECT project_id FROM team_projects p \
+                  JOIN team_members m ON m.team_id = p.team_id WHERE user_id = $1)";
+    let nested = "project_id IN (SELECT project_id FROM team_projects WHERE id = $2 AND team_id = $1)";
+    for (filter, expected) in [
+        (&*format!("{VISIBLE} AND label_id = $2"), visible),
+        (&format!("id IN ($2, 3) AND {VISIBLE}"), visible),
+        (&format!("id = $2::int + $1::int AND {joined}"), visible),
+        (&format!("{nested} AND id = $2"), "project_id=#1; team_id=7"),
+        ("(id, assignee_id) = ($2, $1)", "assignee_id=7"),
+        ("id = ANY(ARRAY[$2]::int[]) AND (assignee_id = $1 OR done)", "assignee_id=7 | done=t"),
+        ("(id = $2 AND assignee_id = $1) OR (id = $2 AND label_id = $1)", "assignee_id=7 | label_id=7"),
+        ("(label_id = $1 OR label_id = $2) AND assignee_id = $1", "assignee_id=7"),
+        // With no path from a claim, cost decides.
+        ("assignee_id + 0 = $1 AND label_id = 3 AND id = $2", "id=8"),
+    ] {
+        let origins = [(1, Origin::Claim), (2, Origin::Client)].into();
+        let named = Shape { origins, ..shape("tasks", filter, &["7", "8"]) };
+        assert_eq!(routes_of(&kestrel(), &named), expected, "{filter}");
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Somebody with a good token for user 1, or with none, wants user 2's rows, or to keep them from user 2.
 
 mod secrets;
+mod tokens;
 
 use std::sync::{Arc, Mutex};
 
@@ -48,11 +49,15 @@ const SHAPES: &str = r#"
 "#;
 
 async fn world(flags: &[&str]) -> World {
+    world_with(SHAPES, "CREATE TABLE salaries (id int PRIMARY KEY)", flags).await.0
+}
+
+/// The file of shapes must be kept if the engine is to restart.
+async fn world_with(shapes: &str, more_sql: &str, flags: &[&str]) -> (World, tempfile::NamedTempFile) {
     let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, SHAPES).unwrap();
+    std::fs::write(&file, shapes).unwrap();
     let shapes = ["--secret", SECRET, "--shapes", file.path().to_str().unwrap()];
-    World::new(&format!("{TASKS}; CREATE TABLE salaries (id int PRIMARY KEY)"), &[&shapes, flags].concat())
-        .await
+    (World::new(&format!("{TASKS}; {more_sql}"), &[&shapes, flags].concat()).await, file)
 }
 
 /// Those of user 1 for the next hour, with some changed. A null takes one away.

@@ -232,19 +232,21 @@ impl Session {
         may_fill: bool,
     ) -> Result<Page, StoreError> {
         let deadline = Instant::now() + self.context.config.fill_timeout;
+        let mut filled_bytes = 0;
         for attempt in 0..MAX_ATTEMPTS {
             let shared = read.clone();
             match self.work_in(lane, move |replica| replica.read(&shared, lane >= Lane::Scan)).await? {
-                Answer::Page(page) => return Ok(page),
+                Answer::Page(page) => return Ok(Page { filled_bytes, ..page }),
                 Answer::Missing(groups) if may_fill || groups.is_empty() => {
                     let lane = |group: &Group| Lane::of(read.priority, group.is_whole_table());
-                    let filled = self.flights.fill(groups, lane, attempt > 0);
+                    let filled = self.flights.fill(groups.clone(), lane, attempt > 0);
                     let late = |_| {
                         StoreError::Unavailable(Outage::Source(
                             "the rows are still being read from the database".into(),
                         ))
                     };
                     tokio::time::timeout_at(deadline, filled).await.map_err(late)??;
+                    filled_bytes += self.replica.resident_bytes_of(&groups);
                 }
                 Answer::Missing(_) => break,
                 Answer::Slow => lane = Lane::Scan,

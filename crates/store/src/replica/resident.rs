@@ -109,6 +109,12 @@ impl Replica {
         self.resident.read().get(group).is_some()
     }
 
+    /// The size of those of the groups that are resident.
+    pub fn resident_bytes_of(&self, groups: &[Group]) -> u64 {
+        let resident = self.resident.read();
+        groups.iter().filter_map(|group| resident.get(group)).map(|entry| entry.bytes.load(Relaxed)).sum()
+    }
+
     /// The rows in the spaces must be current at the mark.
     pub(super) fn hold_groups(
         &self,
