@@ -2,9 +2,10 @@
 //! a subquery, and the client may have no right to see either.
 
 use std::num::NonZeroU32;
+use std::sync::Arc;
 
-use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use ring::pbkdf2::{self, PBKDF2_HMAC_SHA256};
+use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::pbkdf2::{self, PBKDF2_HMAC_SHA256};
 use sv_ports::Cursor;
 
 /// Whoever has an offset can test guesses at the secret, so each must cost more than a request would.
@@ -12,7 +13,7 @@ const ROUNDS: NonZeroU32 = NonZeroU32::new(100_000).unwrap();
 
 #[derive(Clone)]
 pub struct Seal {
-    cipher: LessSafeKey,
+    cipher: Arc<LessSafeKey>,
     nonce_key: [u8; 32],
 }
 
@@ -22,7 +23,7 @@ impl Seal {
         let (purpose, output) = (b"sharedview page offsets", keys.as_flattened_mut());
         pbkdf2::derive(PBKDF2_HMAC_SHA256, ROUNDS, purpose, secret.as_bytes(), output);
         let cipher = UnboundKey::new(&CHACHA20_POLY1305, &keys[0]).expect("32 bytes");
-        Seal { cipher: LessSafeKey::new(cipher), nonce_key: keys[1] }
+        Seal { cipher: Arc::new(LessSafeKey::new(cipher)), nonce_key: keys[1] }
     }
 
     /// The nonce comes from the cursor, so every node gives one page the same offset, and caches can share it.

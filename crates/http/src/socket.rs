@@ -123,9 +123,8 @@ impl AsyncWrite for Leased {
     }
 }
 
-#[allow(deprecated, reason = "the other provider is a large C build, for post-quantum key exchange")]
 pub fn crypto() -> Arc<crypto::CryptoProvider> {
-    Arc::new(crypto::ring::default_provider())
+    Arc::new(crypto::aws_lc_rs::default_provider())
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -49,11 +49,7 @@ impl Tls {
         if roots.add_parsable_certificates(certificates(authority)?).0 == 0 {
             return Err(Error::other(format!("{} holds no certificate", authority.display())));
         }
-        #[allow(
-            deprecated,
-            reason = "ring is what the NATS client uses, and one provider is enough to build"
-        )]
-        let provider = Arc::new(crypto::ring::default_provider());
+        let provider = Arc::new(crypto::aws_lc_rs::default_provider());
         let server =
             ServerConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions();
         let server = server.map_err(Error::other)?.with_no_client_auth();

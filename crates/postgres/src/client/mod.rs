@@ -6,6 +6,7 @@ mod address;
 mod buffer;
 mod paced;
 mod reader;
+pub mod settings;
 mod startup;
 mod tls;
 mod window;

@@ -7,41 +7,11 @@ use postgres_protocol::message::frontend;
 use tokio::net::UnixStream;
 
 use super::paced::Paced;
-use super::{Address, Connection, Reader, Socket, answered};
+use super::{Address, Connection, Reader, Socket, answered, settings};
 use crate::error::{Error, Result, code};
 
 /// See `journal/walsender.md`.
 const STREAM_REST: Duration = Duration::from_millis(1);
-
-/// These outrank whatever the role or the database sets.
-const SETTINGS: &[(&str, &str)] = &[
-    ("application_name", "sharedview"),
-    // The stream and reads must print every value alike, and as clients expect it.
-    ("client_encoding", "UTF8"),
-    ("bytea_output", "hex"),
-    ("DateStyle", "ISO, DMY"),
-    ("TimeZone", "UTC"),
-    ("extra_float_digits", "1"),
-    ("IntervalStyle", "iso_8601"),
-    ("search_path", "pg_catalog, pg_temp"),
-    ("standard_conforming_strings", "on"),
-    // A read that a policy would filter fails instead.
-    ("row_security", "off"),
-    // Otherwise a GIN index gives a random part of the rows.
-    ("gin_fuzzy_search_limit", "0"),
-    // Our commits are flushed at once, so that they are streamed at once, and wait for no standby.
-    ("synchronous_commit", "local"),
-    ("default_transaction_isolation", "read committed"),
-    ("default_transaction_read_only", "off"),
-    ("statement_timeout", "0"),
-    ("lock_timeout", "2s"),
-    ("jit", "off"),
-    // An ingester that is paused or cut off must not keep the slot, or a lock, for long.
-    ("wal_sender_timeout", "15s"),
-    ("tcp_user_timeout", "60s"),
-    ("tcp_keepalives_idle", "30s"),
-    ("idle_in_transaction_session_timeout", "10s"),
-];
 
 impl Connection {
     pub async fn open(address: &Address) -> Result<Connection> {
@@ -62,10 +32,11 @@ impl Connection {
             let (mut connection, binding) = open_socket(address, rest).await?;
             let login = [("user", &*address.user), ("database", &*address.database)];
             let options = address.options.as_deref().map(|options| ("options", options));
-            let parameters = SETTINGS.iter().copied().chain(login).chain(options).chain(extra);
+            let parameters = settings::AT_STARTUP.iter().copied().chain(login).chain(options).chain(extra);
             frontend::startup_message(parameters, &mut connection.output)?;
             connection.authenticate(address, binding).await?;
             connection.finish().await?;
+            connection.script(&settings::statement()).await?;
             Ok(connection)
         };
         answered(open).await.map_err(|error: Error| {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ring::digest;
+use aws_lc_rs::digest;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::{
@@ -11,45 +11,65 @@ use rustls::crypto::{
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
 use rustls::server::ParsedCertificate;
-use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
+use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::TlsConnector;
+use x509_parser::certificate::X509Certificate;
+use x509_parser::parse_x509_certificate;
+use x509_parser::signature_algorithm::SignatureAlgorithm;
 
 use super::Socket;
 use super::paced::Paced;
 use crate::error::{Error, Result};
 
 pub struct Tls {
+    /// Whether a server that offers no TLS is refused.
     required: bool,
-    connector: TlsConnector,
+    /// A file of trusted certificates, or `system`. Without any, the server is not authenticated.
+    roots: Option<String>,
+    check_name: bool,
 }
 
 impl Tls {
+    /// Returns `None` for `sslmode=disable`.
     pub fn new(mode: Option<&str>, roots: Option<&str>) -> Result<Option<Tls>> {
         let mode = mode.unwrap_or(if roots == Some("system") { "verify-full" } else { "prefer" });
         // Anybody can get a certificate from the system's authorities, so it proves nothing but its name.
         let check_name = mode == "verify-full" || roots.unwrap_or("system") == "system";
         let roots = match mode {
             "disable" => return Ok(None),
-            "allow" | "prefer" | "require" => roots.map(load_roots).transpose()?,
-            "verify-ca" | "verify-full" => Some(load_roots(roots.unwrap_or("system"))?),
+            "allow" | "prefer" | "require" => roots,
+            "verify-ca" | "verify-full" => roots.or(Some("system")),
             _ => {
                 return Err(Error::Misconfigured(format!(
                     "sslmode={mode} is not one of disable, allow, prefer, require, verify-ca and verify-full"
                 )));
             }
         };
-        #[allow(deprecated, reason = "the other provider needs a long C build")]
-        let provider = rustls::crypto::ring::default_provider();
-        let algorithms = provider.signature_verification_algorithms;
-        let verifier = Verifier { roots, check_name, algorithms };
+        // An unreadable file is reported at startup, and not only at the first connection.
+        roots.map(load_roots).transpose()?;
+        Ok(Some(Tls {
+            required: !matches!(mode, "allow" | "prefer"),
+            roots: roots.map(str::to_owned),
+            check_name,
+        }))
+    }
+
+    /// The roots are read again for each connection, as in libpq, so that replacing them needs no restart.
+    fn connector(&self) -> Result<TlsConnector> {
+        let provider = rustls::crypto::aws_lc_rs::default_provider();
+        let verifier = Verifier {
+            roots: self.roots.as_deref().map(load_roots).transpose()?,
+            check_name: self.check_name,
+            algorithms: provider.signature_verification_algorithms,
+        };
         let config = ClientConfig::builder_with_provider(Arc::new(provider))
             .with_safe_default_protocol_versions()
-            .expect("ring supports the default versions")
+            .expect("the provider supports the default versions")
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(verifier))
             .with_no_client_auth();
-        Ok(Some(Tls { required: !matches!(mode, "allow" | "prefer"), connector: Arc::new(config).into() }))
+        Ok(Arc::new(config).into())
     }
 
     /// Also returns the data that binds a SCRAM exchange to this channel, if it is encrypted.
@@ -75,7 +95,7 @@ impl Tls {
         let name = ServerName::try_from(host.to_owned())
             .or_else(|_| "unnamed.invalid".try_into())
             .expect("a valid name");
-        let socket = self.connector.connect(name, socket).await.map_err(|error| {
+        let socket = self.connector()?.connect(name, socket).await.map_err(|error| {
             match error.get_ref().and_then(|inner| inner.downcast_ref()) {
                 Some(rustls::Error::InvalidCertificate(why)) => Error::Misconfigured(format!(
                     "Postgres's certificate is not trusted ({why}): check the host, sslmode and sslrootcert"
@@ -83,41 +103,33 @@ impl Tls {
                 _ => error.into(),
             }
         })?;
-        let binding = socket.get_ref().1.peer_certificates().and_then(<[_]>::first).map(end_point);
+        let binding = socket.get_ref().1.peer_certificates().and_then(<[_]>::first).and_then(channel_binding);
         Ok((Box::new(socket), binding))
     }
 }
 
-/// RFC 5929: the certificate, hashed as its signature is, and with SHA-256 at the least.
-fn end_point(certificate: &CertificateDer<'_>) -> Vec<u8> {
-    const RSA: &[u8] = b"\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x01";
-    const ECDSA: &[u8] = b"\x06\x08\x2a\x86\x48\xce\x3d\x04\x03";
-    // The signature's algorithm follows only the version and a serial number of 20 bytes at most.
-    let head = &certificate[..certificate.len().min(56)];
-    let has = |family: &[u8], last: u8| {
-        head.windows(family.len() + 1).any(|oid| oid.split_last() == Some((&last, family)))
-    };
-    let algorithm = if has(RSA, 13) || has(ECDSA, 4) {
-        &digest::SHA512
-    } else if has(RSA, 12) || has(ECDSA, 3) {
-        &digest::SHA384
-    } else {
-        &digest::SHA256
-    };
-    digest::digest(algorithm, certificate).as_ref().to_vec()
+/// rustls parses only X.509 version 3, and older versions of OpenSSL make version 1 by default.
+fn parse<'a>(certificate: &'a CertificateDer<'_>) -> Result<X509Certificate<'a>, CertificateError> {
+    let (_, parsed) = parse_x509_certificate(certificate).map_err(|_| CertificateError::BadEncoding)?;
+    Ok(parsed)
 }
 
-/// Older versions of OpenSSL sign X.509 version 1 certificates by default, which rustls parses only as roots.
-fn public_key(certificate: &CertificateDer<'_>) -> Result<SubjectPublicKeyInfoDer<'static>, rustls::Error> {
-    let mut store = RootCertStore::empty();
-    store.add(certificate.clone())?;
-    let contents = &store.roots[0].subject_public_key_info;
-    let sequence = match (contents.len() as u16).to_be_bytes() {
-        [0, short @ ..0x80] => vec![0x30, short],
-        [0, low] => vec![0x30, 0x81, low],
-        [high, low] => vec![0x30, 0x82, high, low],
+/// The `tls-server-end-point` of RFC 5929: the certificate, hashed with the hash function of its own signature, or
+/// with SHA-256 if that is weaker.
+fn channel_binding(certificate: &CertificateDer<'_>) -> Option<Vec<u8>> {
+    let signature = parse(certificate).ok()?.signature_algorithm;
+    let oid = match SignatureAlgorithm::try_from(&signature) {
+        Ok(SignatureAlgorithm::RSASSA_PSS(parameters)) => parameters.hash_algorithm_oid().to_id_string(),
+        _ => signature.algorithm.to_id_string(),
     };
-    Ok([&sequence, contents.as_ref()].concat().into())
+    // For each hash function: its own OID, and those of RSA and of ECDSA with it.
+    let hash = match &*oid {
+        "2.16.840.1.101.3.4.2.4" | "1.2.840.113549.1.1.14" | "1.2.840.10045.4.3.1" => &digest::SHA224,
+        "2.16.840.1.101.3.4.2.2" | "1.2.840.113549.1.1.12" | "1.2.840.10045.4.3.3" => &digest::SHA384,
+        "2.16.840.1.101.3.4.2.3" | "1.2.840.113549.1.1.13" | "1.2.840.10045.4.3.4" => &digest::SHA512,
+        _ => &digest::SHA256,
+    };
+    Some(digest::digest(hash, certificate).as_ref().to_vec())
 }
 
 fn load_roots(path: &str) -> Result<Vec<CertificateDer<'static>>> {
@@ -175,7 +187,8 @@ impl ServerCertVerifier for Verifier {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        verify_tls13_signature_with_raw_key(message, &public_key(certificate)?, signature, &self.algorithms)
+        let key = SubjectPublicKeyInfoDer::from(parse(certificate)?.tbs_certificate.subject_pki.raw);
+        verify_tls13_signature_with_raw_key(message, &key, signature, &self.algorithms)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {

@@ -115,8 +115,7 @@ async fn tls_with_either_version_of_http() {
     for protocol in ["h2", "http/1.1"] {
         let mut roots = RootCertStore::empty();
         roots.add(made.cert.der().clone()).unwrap();
-        #[allow(deprecated, reason = "it is the provider that the engine has")]
-        let config = ClientConfig::builder_with_provider(Arc::new(crypto::ring::default_provider()));
+        let config = ClientConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()));
         let mut config = config
             .with_safe_default_protocol_versions()
             .unwrap()

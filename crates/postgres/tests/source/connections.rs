@@ -1,0 +1,90 @@
+//! What an operator can do to the engine's connections: settings, limits, credentials and certificates.
+
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use sv_model::Catalog;
+use sv_ports::Source;
+use sv_postgres::{Config, PostgresSource};
+use sv_testbed::{Postgres, PostgresOptions};
+use tokio::time::sleep;
+
+use crate::follower::{Follower, refusal, url_as};
+
+on_each_version!(
+    no_setting_of_the_role_breaks_a_session,
+    channel_binding_works_with_every_signature_algorithm,
+    a_replaced_root_certificate_is_used_without_a_restart,
+);
+
+/// Gives the role the least usual value of every setting that a user may change, so that the settings of a future
+/// release are tried too. Timeouts become 300 ms.
+const HOSTILE_SETTINGS: &str = "DO $$ DECLARE s record; BEGIN
+    FOR s IN SELECT name, CASE
+        WHEN name LIKE '%timeout' THEN '300'
+        WHEN vartype = 'bool' THEN (NOT setting::bool)::text
+        WHEN vartype = 'enum' THEN (SELECT e FROM unnest(enumvals) e WHERE e <> setting LIMIT 1)
+        WHEN name LIKE 'plpgsql.extra%' THEN 'all'
+        ELSE min_val END AS value
+      FROM pg_settings WHERE context = 'user' AND name NOT LIKE 'debug_print%' AND name NOT LIKE 'trace%'
+    LOOP
+      CONTINUE WHEN s.value IS NULL;
+      BEGIN
+        EXECUTE format('ALTER ROLE sync SET %s = %L', s.name, s.value);
+      EXCEPTION WHEN OTHERS THEN RAISE NOTICE 'Postgres refuses % = %', s.name, s.value;
+      END;
+    END LOOP; END $$";
+
+async fn no_setting_of_the_role_breaks_a_session(options: PostgresOptions) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let schema = "CREATE ROLE sync LOGIN SUPERUSER PASSWORD 'password';
+        CREATE TABLE t (id int PRIMARY KEY, tags text[], note text); INSERT INTO t VALUES (1, '{NULL}', 'a')";
+    postgres.execute(&format!("{schema}; {HOSTILE_SETTINGS}")).await?;
+    let mut follower = Follower::open(&url_as(&postgres, "sync"), Catalog::default()).await?;
+    follower.join("t").await?;
+    // The invalid key raises an error, which the session must survive.
+    assert_eq!(follower.read("t", &[0], &["1", "x"]).await?.shown(), ["1|{NULL}|a"]);
+    assert_eq!(follower.read("t", &[1], &["{NULL}"]).await?.shown(), ["1|{NULL}|a"]);
+
+    // The walsender decodes a transaction inside one of its own, which lasts for as long as it is not read.
+    postgres
+        .execute("INSERT INTO t SELECT n, NULL, repeat('x', 1000) FROM generate_series(2, 40001) n")
+        .await?;
+    sleep(Duration::from_millis(1500)).await;
+    assert_eq!(follower.news().await?.len(), 40_000);
+    assert!(!postgres.log().contains("terminating connection"), "{}", postgres.log());
+    Ok(())
+}
+
+fn openssl(postgres: &Postgres, arguments: &str) -> Result<()> {
+    let folder = postgres.root_certificate().with_file_name("");
+    let output =
+        Command::new("sh").args(["-c", &format!("openssl {arguments}")]).current_dir(folder).output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}
+
+async fn channel_binding_works_with_every_signature_algorithm(options: PostgresOptions) -> Result<()> {
+    let mut postgres = Postgres::start_with(PostgresOptions { tls: true, ..options }).await?;
+    for algorithm in ["-sha512", "-sha224", "-sha384 -sigopt rsa_padding_mode:pss"] {
+        openssl(&postgres, &format!("req -x509 -key server.key -subj /CN=x {algorithm} -out server.crt"))?;
+        postgres.restart().await?;
+        let url = postgres.url() + "?sslmode=require&channel_binding=require";
+        PostgresSource::new(Config::new(url))?.open(false).await?;
+    }
+    Ok(())
+}
+
+async fn a_replaced_root_certificate_is_used_without_a_restart(options: PostgresOptions) -> Result<()> {
+    let mut postgres = Postgres::start_with(PostgresOptions { tls: true, ..options }).await?;
+    let root = postgres.root_certificate();
+    let url = format!("{}?sslmode=verify-ca&sslrootcert={}", postgres.url(), root.display());
+    let source = PostgresSource::new(Config::new(url))?;
+    openssl(&postgres, "req -x509 -key server.key -subj /CN=rotated -out server.crt")?;
+    postgres.restart().await?;
+    assert!(refusal(source.open(false).await).contains("not trusted"));
+    std::fs::copy(root.with_file_name("server.crt"), &root)?;
+    source.open(false).await?;
+    Ok(())
+}
