@@ -37,7 +37,9 @@ async fn main() {
         ids.shuffle(&mut random);
         for ids in ids.chunks(rows_at_once as usize) {
             last =
-                database.commit(ids.iter().map(|id| SourceEvent::Change(workload::update(&mut random, *id))));
+                database.commit(ids.iter().map(|id| {
+                    SourceEvent::Change(workload::update(&mut random, *id), sv_model::Position::MAX)
+                }));
         }
         // Sharing a row allocates the first time, and that is the source's memory.
         drop(database.state().log.clone());

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use sv_model::{Arrangement, Catalog, Column, Position, Table, TableId, TypeKind};
+use sv_model::{Arrangement, Catalog, Column, Position, Slot, Table, TableId, TypeKind};
 use sv_ports::{CatalogEvent, Rewritten};
 
 /// Each costs the store a write for every change to the table.
@@ -11,20 +11,19 @@ pub const MAX_ARRANGEMENTS_PER_TABLE: usize = 64;
 /// One more deletion makes every shape on the table refetch, which clears the list.
 const MAX_DELETED_SHAPES: usize = 1024;
 
-/// `written` says whether the transaction has already changed rows of a table.
-pub fn fold(
-    catalog: &mut Catalog,
-    catalog_event: CatalogEvent,
-    at: Position,
-    written: impl Fn(TableId) -> bool,
-) {
+/// Applies an event of the transaction that commits at `at`.
+pub fn fold(catalog: &mut Catalog, catalog_event: CatalogEvent, at: Position) {
     match catalog_event {
-        CatalogEvent::Joined(table) if !catalog.tables.contains_key(&table.id) => {
-            put(catalog, restarted(table, at))
+        CatalogEvent::Joined(mut table) if !catalog.tables.contains_key(&table.id) => {
+            restart(&mut table, at);
+            put(catalog, table);
         }
-        CatalogEvent::Joined(table) => alter(catalog, table, &Rewritten::Columns(Vec::new()), at, written),
-        CatalogEvent::Altered(table, rewritten) => alter(catalog, table, &rewritten, at, written),
-        CatalogEvent::Truncated(id) | CatalogEvent::ShapeDeleted(id, None) => restart(catalog, id, at),
+        CatalogEvent::Joined(table) => alter(catalog, table, &Rewritten::Columns(Vec::new()), at),
+        CatalogEvent::Altered(table, rewritten) => alter(catalog, table, &rewritten, at),
+        CatalogEvent::Truncated(id) | CatalogEvent::ShapeDeleted(id, None) => {
+            let Some(table) = catalog.tables.get_mut(&id).map(Arc::make_mut) else { return };
+            restart(table, at);
+        }
         CatalogEvent::Left(id) => _ = catalog.tables.remove(&id),
         CatalogEvent::Arranged(arrangements) => {
             arrangements.into_iter().for_each(|new| arrange(catalog, new, at))
@@ -34,10 +33,35 @@ pub fn fold(
             let Some(table) = catalog.tables.get_mut(&id).map(Arc::make_mut) else { return };
             table.deleted_shapes.insert(query, at);
             if table.deleted_shapes.len() > MAX_DELETED_SHAPES {
-                restart(catalog, id, at);
+                restart(table, at);
             }
         }
     }
+    update_arrangements(catalog);
+}
+
+/// The columns whose text cannot be trusted in a change that was written at `written_at` and commits at `at`.
+///
+/// Postgres decodes a change with the catalog as it was when the change was written, or with whatever newer
+/// entries its cache holds. So if a column's type has changed in between, the text may be the old or the new.
+pub fn stale_columns(table: &Table, written_at: Position, at: Position) -> impl Iterator<Item = Slot> {
+    let is_stale = move |column: &&Column| written_at < column.altered_at && column.schema_version != at;
+    table.columns.iter().filter(is_stale).map(|column| column.slot)
+}
+
+/// Starts a new schema version for [stale](stale_columns) columns, so that whoever uses them reads them again.
+///
+/// It leaves `altered_at` alone. Otherwise each late writer would make the writers that overlap it late too,
+/// and on a busy table that would never end.
+pub fn invalidate(catalog: &mut Catalog, id: TableId, slots: &[Slot], at: Position) {
+    if let Some(table) = catalog.tables.get_mut(&id) {
+        restart_columns(Arc::make_mut(table), slots, at);
+    }
+    update_arrangements(catalog);
+}
+
+/// Drops the arrangements that have lost a column, and restarts those whose keys have changed.
+fn update_arrangements(catalog: &mut Catalog) {
     let Catalog { tables, arrangements, .. } = catalog;
     arrangements.retain(|_, (arrangement, start)| {
         let earliest = tables.get(&arrangement.table).and_then(|table| earliest_start(table, arrangement));
@@ -69,48 +93,45 @@ fn put(catalog: &mut Catalog, table: Table) {
     catalog.tables.insert(table.id, Arc::new(table));
 }
 
-fn restart(catalog: &mut Catalog, id: TableId, at: Position) {
-    if let Some(table) = catalog.tables.get_mut(&id) {
-        *table = Arc::new(restarted(Table::clone(table), at));
-    }
-}
-
-fn restarted(mut table: Table, at: Position) -> Table {
+/// Starts a new schema version for the whole table, so that every shape that reads it refetches.
+fn restart(table: &mut Table, at: Position) {
     table.schema_version = at;
     table.deleted_shapes.clear();
     table.columns.iter_mut().for_each(|column| column.schema_version = at);
-    table
 }
 
-fn alter(
-    catalog: &mut Catalog,
-    mut table: Table,
-    rewritten: &Rewritten,
-    at: Position,
-    written: impl Fn(TableId) -> bool,
-) {
+fn restart_columns(table: &mut Table, slots: &[Slot], at: Position) {
+    // Rows are told apart by the text of their primary key.
+    if slots.iter().any(|slot| table.primary_key.contains(slot)) {
+        return restart(table, at);
+    }
+    let columns = table.columns.iter_mut().filter(|column| slots.contains(&column.slot));
+    columns.for_each(|column| column.schema_version = at);
+}
+
+fn alter(catalog: &mut Catalog, mut table: Table, rewritten: &Rewritten, at: Position) {
     let Some(old) = catalog.tables.get(&table.id) else { return };
-    let slots = match rewritten {
-        Rewritten::Columns(slots) if table.name == old.name && table.primary_key == old.primary_key => slots,
-        _ => return put(catalog, restarted(table, at)),
-    };
+    (table.schema_version, table.deleted_shapes) = (old.schema_version, old.deleted_shapes.clone());
     let mut changed = Vec::new();
     for column in &mut table.columns {
         let before = old.column(column.slot);
-        column.schema_version = before.map_or(old.schema_version, |before| before.schema_version);
-        if let Some(before) = before {
-            (column.indexed, column.distinct) = (before.indexed, before.distinct);
+        match before {
+            Some(before) => column.inherit(before),
+            None => column.schema_version = old.schema_version,
         }
-        if slots.contains(&column.slot) || before.is_some_and(|before| !means_the_same(before, column)) {
-            column.schema_version = at;
+        if matches!(rewritten, Rewritten::Columns(slots) if slots.contains(&column.slot))
+            || before.is_some_and(|before| !means_the_same(before, column))
+        {
+            column.altered_at = at;
             changed.push(column.slot);
         }
     }
-    (table.schema_version, table.deleted_shapes) = (old.schema_version, old.deleted_shapes.clone());
-    // Rows that were streamed before the rewrite would not match their own later changes.
-    let stale_rows = !changed.is_empty() && written(table.id);
-    let new_keys = changed.iter().any(|slot| table.primary_key.contains(slot));
-    put(catalog, if stale_rows || new_keys { restarted(table, at) } else { table });
+    if *rewritten == Rewritten::Everything || table.name != old.name || table.primary_key != old.primary_key {
+        restart(&mut table, at);
+    } else {
+        restart_columns(&mut table, &changed, at);
+    }
+    put(catalog, table);
 }
 
 /// Whether the values that a column had still print and compare as they did.

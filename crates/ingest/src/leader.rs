@@ -146,7 +146,9 @@ impl Leader {
             }
             match event {
                 SourceEvent::Begin(anchor) => self.begin(anchor),
-                SourceEvent::Change(change) if self.open.is_some() => self.netting.change(change)?,
+                SourceEvent::Change(change, written_at) if self.open.is_some() => {
+                    self.netting.change(change, written_at)?
+                }
                 SourceEvent::CatalogEvent(catalog_event) if self.open.is_some() => {
                     self.netting.catalog_event(catalog_event)
                 }
@@ -155,7 +157,7 @@ impl Leader {
                     self.cutter
                         .progress(self.births.first().map_or(position, |next| position.min(next.after)));
                 }
-                SourceEvent::Change(_) | SourceEvent::CatalogEvent(_) | SourceEvent::Progress(_) => {}
+                SourceEvent::Change(..) | SourceEvent::CatalogEvent(_) | SourceEvent::Progress(_) => {}
             }
         }
         // A source that always has more must not keep the pulse from being sent.

@@ -5,13 +5,13 @@
 //! transaction itself put there cancels out, and any other was there before it began.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::BinaryHeap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use sv_model::{Catalog, Change, Incarnation, Key, Position, Row, Table, TableId};
+use sv_model::{Catalog, Change, Incarnation, Key, Position, Row, Slot, Table, TableId};
 use sv_ports::CatalogEvent;
 
 use crate::catalog_events;
@@ -50,7 +50,6 @@ pub struct Netting {
     /// Most transactions are this one change, and need no sorting and no keys.
     only: Option<Change>,
     steps: Vec<Step>,
-    written: BTreeSet<TableId>,
     resident_bytes: usize,
     total_bytes: u64,
     spill: Spill,
@@ -66,7 +65,6 @@ impl Netting {
             position: Position::default(),
             only: None,
             steps: Vec::new(),
-            written: BTreeSet::new(),
             resident_bytes: 0,
             total_bytes: 0,
             spill: Spill::default(),
@@ -81,23 +79,34 @@ impl Netting {
 
     /// The open transaction is the first of `incarnation`, and the incarnation before ended at `last`.
     pub fn begin_incarnation(&mut self, last: Position, incarnation: Incarnation) {
-        self.before.get_or_insert_with(|| self.catalog.clone());
-        let lineage = &mut Arc::make_mut(&mut self.catalog).lineage;
+        let lineage = &mut self.catalog_mut().lineage;
         *lineage = Arc::new(lineage.followed_by(last, incarnation));
     }
 
     pub fn catalog_event(&mut self, catalog_event: CatalogEvent) {
+        let position = self.position;
+        catalog_events::fold(self.catalog_mut(), catalog_event, position);
+    }
+
+    fn catalog_mut(&mut self) -> &mut Catalog {
         if let Some(only) = self.only.take() {
             self.push(only);
         }
         self.before.get_or_insert_with(|| self.catalog.clone());
-        let written = |table| self.written.contains(&table);
-        catalog_events::fold(Arc::make_mut(&mut self.catalog), catalog_event, self.position, written);
+        Arc::make_mut(&mut self.catalog)
     }
 
-    pub fn change(&mut self, change: Change) -> io::Result<()> {
-        let Some(table) = followed(&self.catalog, change.table, self.position) else { return Ok(()) };
-        if self.total_bytes == 0 && self.only.is_none() && !moves_key(table, &change) {
+    pub fn change(&mut self, change: Change, written_at: Position) -> io::Result<()> {
+        let position = self.position;
+        let Some(table) = followed(&self.catalog, change.table, position) else { return Ok(()) };
+        let stale: Vec<Slot> = catalog_events::stale_columns(table, written_at, position).collect();
+        if !stale.is_empty() {
+            tracing::info!(table = %table.name, "a write was open across a change to a type, so clients will refetch");
+            catalog_events::invalidate(self.catalog_mut(), change.table, &stale, position);
+            return self.change(change, written_at);
+        }
+        let is_first = self.total_bytes == 0 && self.only.is_none() && self.before.is_none();
+        if is_first && !moves_key(table, &change) {
             self.only = Some(change);
             return Ok(());
         }
@@ -119,7 +128,6 @@ impl Netting {
 
     fn push(&mut self, Change { table: id, old, new }: Change) {
         let Some(table) = followed(&self.catalog, id, self.position) else { return };
-        self.written.insert(id);
         let [old_key, new_key] = [&old, &new].map(|row| row.as_ref().map(|row| table.primary_key_of(row)));
         let halves = if old_key == new_key {
             [(old_key, old, new), (None, None, None)]
@@ -147,7 +155,6 @@ impl Netting {
             return Ok(Netted { catalog, changes: Changes::One(self.only.take().filter(differs)) });
         }
         (self.resident_bytes, self.total_bytes) = (0, 0);
-        self.written.clear();
         let mut steps = std::mem::take(&mut self.steps);
         steps.sort_by(|a, b| a.order().cmp(&b.order()));
         let mut steps: Items<Step> = Box::new(steps.into_iter().map(Ok));
@@ -174,6 +181,18 @@ fn moves_key(table: &Table, change: &Change) -> bool {
 /// Columns can be added and dropped between two images of one row, so only those that remain count.
 fn same_row(table: &Table, a: &Row, b: &Row) -> bool {
     a.agrees_with(b, table.columns.iter().map(|column| column.slot))
+}
+
+/// Empties the columns whose schema version starts at `position`. Whoever uses one refetches from there, so
+/// nobody reads these cells. They may be from before a rewrite, and two ingesters may have been sent different text.
+fn without_rewritten(change: Change, table: &Table, position: Position) -> Change {
+    if table.rewritten_at() != position {
+        return change;
+    }
+    let kept = table.columns.iter().filter(|column| column.schema_version != position);
+    let kept: Vec<Slot> = kept.map(|column| column.slot).collect();
+    let [old, new] = [change.old, change.new].map(|row| row.map(|row| row.keep(&kept)));
+    Change { table: change.table, old, new }
 }
 
 pub enum Changes {
@@ -204,10 +223,12 @@ impl Sorted {
         while let Some(Step { key, change: first }) = self.steps.next().transpose()? {
             let id = first.table;
             let Some(table) = followed(&self.catalog, id, self.position) else { continue };
+            let first = without_rewritten(first, table, self.position);
             let (mut old, mut new, mut others) = (first.old, first.new, Vec::new());
             let same_key =
                 |step: &io::Result<Step>| step.as_ref().map_or(true, |it| it.order() == (id, &key));
             while let Some(Step { change, .. }) = self.steps.next_if(same_key).transpose()? {
+                let change = without_rewritten(change, table, self.position);
                 others.extend(new.take());
                 if let Some(taken) = change.old {
                     match others.iter().rposition(|put| same_row(table, put, &taken)) {

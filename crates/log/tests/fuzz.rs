@@ -59,6 +59,7 @@ fn sample_batch() -> Batch {
         not_null: true,
         collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
         schema_version: Position(1),
+        altered_at: Position::default(),
         unavailable: None,
         indexed: true,
         distinct: Some(3),

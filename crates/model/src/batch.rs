@@ -45,7 +45,8 @@ pub struct Transaction {
     /// When the source committed it, in microseconds since 1970. It never affects an answer.
     pub committed_at: i64,
     /// The whole new catalog, if the transaction changed it. It comes with the first part, and applies
-    /// before the changes. A table whose schema version is this position has no changes here.
+    /// before the changes. A table whose schema version is this position has no changes here, and
+    /// a column whose schema version is this position is NULL in them.
     pub catalog: Option<Arc<Catalog>>,
     /// At most one for each primary key, in an order that depends on the source's log alone.
     /// Most transactions have only one, and every node decodes them all.

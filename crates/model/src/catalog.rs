@@ -81,6 +81,11 @@ pub struct Column {
     /// Where this column's values last changed without the log saying how, as in `ALTER TYPE … USING`.
     /// Queries that do not use the column are not disturbed.
     pub schema_version: Position,
+    /// Where a migration last changed this column's values. A command such as `ALTER TYPE … RENAME VALUE` does
+    /// not wait for the table's writers, so a change that was written before this position can still commit
+    /// after it, and Postgres may then stream the column's old text.
+    #[serde(default)]
+    pub altered_at: Position,
     /// Why the source does not give the column, such as that it is not streamed.
     pub unavailable: Option<String>,
     /// Whether an index of the source starts with this column. Like `distinct`, it is a hint for the
@@ -91,6 +96,12 @@ pub struct Column {
 }
 
 impl Column {
+    /// Takes from an earlier definition of the column all that the engine decides, and Postgres does not.
+    pub fn inherit(&mut self, earlier: &Column) {
+        (self.schema_version, self.altered_at) = (earlier.schema_version, earlier.altered_at);
+        (self.indexed, self.distinct) = (earlier.indexed, earlier.distinct);
+    }
+
     /// Why it can be neither synced nor filtered on.
     pub fn refusal(&self) -> Option<&str> {
         let names = "it prints the names of other objects, which can change unseen";

@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 pub struct Position(pub u64);
 
 impl Position {
+    /// Later than any commit.
+    pub const MAX: Position = Position(u64::MAX);
+
     /// The state that the transaction at this position started from.
     pub fn before(self) -> Position {
         Position(self.0.saturating_sub(1))

@@ -40,8 +40,9 @@ pub enum Rewritten {
 pub enum SourceEvent {
     /// Every transaction that the source streams is reported, even one that holds only a watermark.
     Begin(Anchor),
-    /// As it happened, with whole rows: not netted, and an update may change the primary key.
-    Change(Change),
+    /// As it happened, with whole rows: not netted, and an update may change the primary key. The position is
+    /// where in the log it was written, which can be long before its transaction commits.
+    Change(Change, Position),
     CatalogEvent(CatalogEvent),
     Commit,
     /// Nothing more will come at or before this position. Sent between transactions, and at least twice

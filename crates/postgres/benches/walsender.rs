@@ -139,7 +139,7 @@ async fn consume(url: &str, opened: &mut Opened, commits: u32) -> Result<(String
         for event in events {
             match event {
                 SourceEvent::Begin(anchor) => committed_at = anchor.committed_at,
-                SourceEvent::Change(_) => batch.push(committed_at),
+                SourceEvent::Change(..) => batch.push(committed_at),
                 _ => {}
             }
         }

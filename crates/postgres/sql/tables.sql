@@ -96,13 +96,15 @@ BEGIN
   LOCK @name@.settings IN SHARE MODE NOWAIT;
 END $$;
 
--- The last step of a join. False if the table was disturbed since the first.
-CREATE OR REPLACE FUNCTION @name@.announce(root oid) RETURNS bool LANGUAGE plpgsql AS $$
+-- The last step of a join. False if the table was disturbed since the first. `type_versions` were read before its
+-- writers were listed. If they have changed, a writer that nobody waited for may hold values that print the old way.
+CREATE OR REPLACE FUNCTION @name@.announce(root oid, type_versions text) RETURNS bool LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM @name@.hold_still(root);
   PERFORM @name@.keep_evidence();
   PERFORM @name@.forget_departed();
   IF NOT @name@.is_intact(root) OR @name@.has_departed(root) THEN RETURN false; END IF;
+  IF concat(@name@.type_versions(root)) <> type_versions THEN RETURN false; END IF;
   -- Only from here on do the triggers see every migration, so only from here on does the gate watch the table.
   -- This waits for any that is open.
   UPDATE @name@.followed SET stamp = stamp WHERE member = announce.root AND premises IS NULL;

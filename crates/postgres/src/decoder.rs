@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use sv_model::{Catalog, Cell, Change, Column, Row, Slot, Table, TableId, TypeKind};
+use sv_model::{Catalog, Cell, Change, Column, Position, Row, Slot, Table, TableId, TypeKind};
 use sv_ports::{Anchor, CatalogEvent, SourceEvent};
 
 use crate::error::Result;
@@ -99,7 +99,8 @@ impl Decoder {
         self.transaction
     }
 
-    pub fn decode(&mut self, output: Output<'_>, events: &mut Vec<SourceEvent>) -> Result<()> {
+    /// `lsn` is the place in the log of the record that the message came from.
+    pub fn decode(&mut self, output: Output<'_>, lsn: Position, events: &mut Vec<SourceEvent>) -> Result<()> {
         if matches!(output, Output::Other) {
             return Ok(());
         }
@@ -126,7 +127,7 @@ impl Decoder {
             Output::Change(table, change) if table == self.channel.table => {
                 self.channel.read(change)?.into_iter().for_each(|message| self.message(message, events));
             }
-            Output::Change(table, change) => self.change(table, change, is_unprepared, events)?,
+            Output::Change(table, change) => self.change(table, change, lsn, is_unprepared, events)?,
             Output::Truncate(tables) => {
                 tables.into_iter().for_each(|table| self.state(CatalogEvent::Truncated(table), events));
             }
@@ -139,6 +140,7 @@ impl Decoder {
         &mut self,
         table: TableId,
         change: RawChange<'_>,
+        written_at: Position,
         is_unprepared: bool,
         events: &mut Vec<SourceEvent>,
     ) -> Result<()> {
@@ -147,7 +149,7 @@ impl Decoder {
         };
         if let (Some(layout), Some(tuples), false) = (&relation.layout, &change.tuples()?, is_unprepared) {
             let [old, new] = tuples.each_ref().map(|tuple| tuple.as_ref().map(|cells| layout.row(cells)));
-            events.push(SourceEvent::Change(Change { table, old, new }));
+            events.push(SourceEvent::Change(Change { table, old, new }, written_at));
         } else if !self.unreadable.contains(&table) {
             // The definition stays: this may be a replay from before it, where leaving is only garbage.
             self.unreadable.push(table);

@@ -151,7 +151,7 @@ impl Queue {
         for event in &events {
             match event {
                 SourceEvent::Begin(_) => self.is_written = false,
-                SourceEvent::Change(_) => self.is_written = true,
+                SourceEvent::Change(..) => self.is_written = true,
                 SourceEvent::Commit if !self.is_written => self.haste = Haste::Awaited,
                 SourceEvent::Commit => self.haste = self.haste.max(Haste::Changes),
                 _ => {}

@@ -1,7 +1,7 @@
 //! What our SQL functions write into the log, and what a new definition means for rows already read.
 
 use serde::Deserialize;
-use sv_model::{Column, Position, Slot, Table, TableId, TypeKind};
+use sv_model::{Column, Slot, Table, TableId, TypeKind};
 use sv_ports::{CatalogEvent, Rewritten};
 
 use crate::error::{Error, Result};
@@ -63,11 +63,10 @@ impl Migration {
                     None => self.defaulted.contains(&column.slot),
                 }
         };
-        let slots: Vec<Slot> =
-            self.table.columns.iter().filter(is_rewritten).map(|column| column.slot).collect();
-        let rekeyed = self.table.primary_key != before.primary_key
-            || slots.iter().any(|slot| before.primary_key.contains(slot));
-        if self.repartitioned || rekeyed { Rewritten::Everything } else { Rewritten::Columns(slots) }
+        if self.repartitioned || self.table.primary_key != before.primary_key {
+            return Rewritten::Everything;
+        }
+        Rewritten::Columns(self.table.columns.iter().filter(is_rewritten).map(|column| column.slot).collect())
     }
 }
 
@@ -87,9 +86,8 @@ pub fn inherit(table: &mut Table, before: &Table) {
     table.schema_version = before.schema_version;
     table.deleted_shapes.clone_from(&before.deleted_shapes);
     for column in &mut table.columns {
-        (column.schema_version, column.indexed, column.distinct) = match before.column(column.slot) {
-            Some(before) => (before.schema_version, before.indexed, before.distinct),
-            None => (Position::default(), column.indexed, column.distinct),
-        };
+        if let Some(before) = before.column(column.slot) {
+            column.inherit(before);
+        }
     }
 }

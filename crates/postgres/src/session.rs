@@ -101,6 +101,8 @@ impl Shared {
         let parameters = [&*table.schema, &*table.name, &format!("{patience}ms")];
         let oid: u32 = self.call(Lane::Ordinary, "SELECT @name@.publish($1, $2, $3)", &parameters).await?;
         let oid = [&*oid.to_string()];
+        let types = "SELECT to_json(concat(@name@.type_versions($1)))";
+        let types: String = self.call(Lane::Ordinary, types, &oid).await?;
         // Waiting by looking, rather than by locking, holds nobody up and needs no privilege.
         let writers = || self.call::<Vec<String>>(Lane::Ordinary, "SELECT to_json(@name@.writers($1))", &oid);
         let mut earlier = writers().await?;
@@ -111,7 +113,7 @@ impl Shared {
             let now = writers().await?;
             earlier.retain(|writer| now.contains(writer));
         }
-        self.call(Lane::Ordinary, "SELECT to_json(@name@.announce($1))", &oid).await
+        self.call(Lane::Ordinary, "SELECT to_json(@name@.announce($1, $2))", &[oid[0], &types]).await
     }
 
     async fn join(&self, table: &TableName) -> Result<()> {

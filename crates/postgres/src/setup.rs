@@ -11,7 +11,7 @@ use crate::config::{Config, Target};
 use crate::error::{Error, Result, code};
 
 /// Raise it whenever a script changes, and they are run again.
-const VERSION: u32 = 9;
+const VERSION: u32 = 10;
 const SCRIPTS: [&str; 7] = [
     include_str!("../sql/schema.sql"),
     include_str!("../sql/catalog_events.sql"),

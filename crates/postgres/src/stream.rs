@@ -125,14 +125,14 @@ impl Stream<'_> {
             }
             match body.u8()? {
                 b'w' => {
-                    let _positions = body.bytes(16)?;
+                    let (lsn, _end_of_log) = (Position(body.u64()?), body.u64()?);
                     self.sent_micros = Some(body.u64()? as i64);
                     let output = Output::parse(body)?;
                     if let (Output::Commit, Some(begun)) = (&output, decoder.transaction()) {
                         commits.push((begun.position, begun.xid));
                         self.position = begun.position;
                     }
-                    decoder.decode(output, &mut events)?;
+                    decoder.decode(output, lsn, &mut events)?;
                 }
                 b'k' => {
                     // It names where the next record starts, and that record may be a commit.

@@ -118,8 +118,35 @@ async fn the_table_restarts_when_its_rows_lose_their_identity() {
         assert_eq!(restarts(catalog_event).await, ["table"]);
     }
     let rewrite = || SourceEvent::CatalogEvent(altered(&[1], |_| {}));
-    assert_eq!(restarts_of(tasks(), vec![write("", "1 a"), rewrite()]).await, ["table"]);
+    assert_eq!(restarts_of(tasks(), vec![write("", "1 a"), rewrite()]).await, ["c1", "by c1"]);
     assert_eq!(restarts_of(tasks(), vec![rewrite(), write("", "1 a")]).await, ["c1", "by c1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_from_before_a_migration_restarts_the_column_again_but_those_that_overlap_it_do_not() {
+    let (world, _leader, reader) = World::running(config()).await;
+    let written_at = |position| [SourceEvent::Change(change("1 a x", "1 b y"), position)];
+    let versions =
+        || reader.seen().catalog.tables[&TASKS].columns.iter().map(|it| it.schema_version).collect();
+    let joined = reader.seen().catalog.tables[&TASKS].schema_version;
+    let migrated = world.database.commit([SourceEvent::CatalogEvent(altered(&[2], |_| {}))]);
+    world
+        .database
+        .commit([SourceEvent::CatalogEvent(altered(&[], |table| table.columns[2].not_null = true))]);
+
+    let late = world.database.commit(written_at(migrated.before()));
+    assert_eq!(reader.transaction(late).await.changes[..], [change("1 a", "1 b")]);
+    let overlapping = world.database.commit(written_at(late.before()));
+    assert_eq!(reader.transaction(overlapping).await.changes[..], [change("1 a x", "1 b y")]);
+    assert_eq!(versions(), vec![joined, joined, late]);
+
+    // If the column is in the primary key, the rows cannot even be told apart.
+    let migrated = world.database.commit([SourceEvent::CatalogEvent(altered(&[0], |_| {}))]);
+    let late = world.database.commit(written_at(migrated.before()));
+    assert_eq!(reader.transaction(late).await.changes[..], []);
+    reader.transaction(world.database.commit(written_at(late.before()))).await;
+    let versions: Vec<_> = versions();
+    assert_eq!(versions, [late; 3]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -30,6 +30,7 @@ pub fn column(slot: Slot) -> Column {
         not_null: false,
         collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
         schema_version: Position(0),
+        altered_at: Position::default(),
         unavailable: None,
         indexed: false,
         distinct: None,
@@ -62,8 +63,9 @@ pub fn change(old: &str, new: &str) -> Change {
     Change { table: TASKS, old, new }
 }
 
+/// A change that is written after every earlier transaction has committed.
 pub fn write(old: &str, new: &str) -> SourceEvent {
-    SourceEvent::Change(change(old, new))
+    SourceEvent::Change(change(old, new), Position::MAX)
 }
 
 #[derive(Clone, Default)]

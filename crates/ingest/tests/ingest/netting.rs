@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use rand::prelude::*;
-use sv_model::Change;
+use sv_model::{Change, Position};
 use sv_ports::{CatalogEvent, Rewritten, SourceEvent};
 
 use crate::database::*;
@@ -42,7 +42,8 @@ async fn a_table_has_no_changes_where_its_schema_version_starts() {
 
 #[tokio::test(start_paused = true)]
 async fn tables_that_have_not_joined_are_dropped() {
-    let other = SourceEvent::Change(Change { table: sv_model::TableId(9), ..change("", "1 a") });
+    let other =
+        SourceEvent::Change(Change { table: sv_model::TableId(9), ..change("", "1 a") }, Position::MAX);
     assert_eq!(net([other, write("", "2 a")]).await, [change("", "2 a")]);
 }
 
@@ -52,6 +53,18 @@ async fn a_row_is_recognised_across_a_dropped_column() {
     narrower.columns.pop();
     let drop = SourceEvent::CatalogEvent(CatalogEvent::Altered(narrower, Rewritten::Columns(vec![])));
     assert_eq!(net([write("", "1 a x"), drop, write("1 a", "1 b")]).await, [change("", "1 b")]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_is_recognised_across_a_rewritten_column() {
+    let rewrite = SourceEvent::CatalogEvent(CatalogEvent::Altered(tasks(), Rewritten::Columns(vec![2])));
+    let before =
+        [write("", "1 a x"), write("2 a x", "2 b x"), write("3 a x", "3 a y"), write("4 a x", "5 a x")];
+    let after = [write("1 a X", ""), write("2 b X", "2 c X"), write("5 b X", "4 b X")];
+    assert_eq!(
+        net(before.into_iter().chain([rewrite]).chain(after)).await,
+        [change("2 a", "2 c"), change("4 a", "4 b"), change("5 b", "5 a")]
+    );
 }
 
 /// Rows by primary key.

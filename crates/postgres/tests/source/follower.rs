@@ -193,7 +193,7 @@ impl Follower {
                     assert!(position >= self.position && self.begun.is_none());
                     self.position = position;
                 }
-                SourceEvent::Change(change) => {
+                SourceEvent::Change(change, _) => {
                     self.news.push(show_change(&change));
                     self.changes.push((self.begun.unwrap(), change));
                 }

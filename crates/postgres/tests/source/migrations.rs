@@ -115,7 +115,7 @@ async fn migrations_that_change_values_name_the_columns(options: PostgresOptions
         ("BEGIN ISOLATION LEVEL SERIALIZABLE; ALTER TABLE t ALTER c TYPE int USING 0; END", "Columns([7])"),
         ("SET sharedview.quiet = on; ALTER TABLE t ALTER c TYPE int USING 1", "Columns([7])"),
         (replica, "Columns([7])"),
-        ("ALTER TABLE t ALTER id TYPE int USING id + 1", "Everything"),
+        ("ALTER TABLE t ALTER id TYPE int USING id + 1", "Columns([0])"),
         ("ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a, id)", "Everything"),
     ] {
         assert_eq!(migrate(&postgres, &mut follower, sql).await?, [news], "{sql}");

@@ -28,6 +28,7 @@ pub fn table(id: u32, name: &str, columns: &[&str]) -> Table {
             not_null: false,
             collation: libc("C.UTF-8"),
             schema_version: Position(1),
+            altered_at: Position::default(),
             unavailable: None,
             indexed: false,
             distinct: None,

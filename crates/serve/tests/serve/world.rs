@@ -66,6 +66,7 @@ fn table(id: u32, name: &str, columns: &[&str]) -> Table {
         not_null: slot == 0,
         collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
         schema_version: Position(1),
+        altered_at: Position::default(),
         unavailable: None,
         indexed: true,
         distinct: None,

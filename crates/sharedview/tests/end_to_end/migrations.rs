@@ -41,6 +41,31 @@ async fn a_migration_that_changes_nothing_a_query_reads_or_returns_keeps_its_han
     Ok(())
 }
 
+#[tokio::test]
+async fn a_write_before_a_rewrite_in_one_transaction_reaches_the_shapes_that_list_other_columns() -> Result<()>
+{
+    let mut scene = Scene::start(TEAMS).await?;
+    scene.follow(&visible_to(1).columns(&["id", "title"])).await?;
+    let source = scene.postgres.connect().await?;
+    for (team, sql) in [
+        (2, "ALTER TABLE tasks ADD unread int DEFAULT 5"),
+        (3, "ALTER TABLE tasks ALTER priority TYPE text USING 'rewritten'"),
+    ] {
+        let before = "UPDATE tasks SET title = title || '.'; INSERT INTO tasks VALUES (1, 1, 'passing', 1)";
+        source
+            .batch_execute(&format!("BEGIN; {before}; INSERT INTO team_members VALUES ({team}, 1)"))
+            .await?;
+        migrate(&source, sql).await?;
+        let after = "UPDATE tasks SET title = title || '!' WHERE id % 2 = 0; DELETE FROM tasks WHERE id = 1";
+        source.batch_execute(&format!("{after}; COMMIT")).await?;
+        scene.commit_for_all(TOUCH).await?;
+    }
+    scene.follow(&visible_to(1)).await?;
+    scene.commit_for_all(TOUCH).await?;
+    assert_eq!(scene.judge().await?.refetches, 0);
+    Ok(())
+}
+
 /// The two queries share a plan until the new column takes over the name that one of them left unqualified.
 #[tokio::test]
 async fn a_new_column_that_captures_an_outer_name_refetches_only_the_queries_that_use_it() -> Result<()> {

@@ -63,6 +63,7 @@ fn table(id: TableId) -> Arc<Table> {
         not_null: false,
         collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
         schema_version: START,
+        altered_at: Position::default(),
         unavailable: None,
         indexed: true,
         distinct: None,

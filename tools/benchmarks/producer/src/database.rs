@@ -161,6 +161,7 @@ impl Database {
 
     fn change(&self, records: [Option<Record>; 2]) -> Option<SourceEvent> {
         let [old, new] = records.map(|record| Some(record?.row(&self.load.world)));
-        Some(SourceEvent::Change(sv_model::Change { table: records[0].or(records[1])?.table(), old, new }))
+        let change = sv_model::Change { table: records[0].or(records[1])?.table(), old, new };
+        Some(SourceEvent::Change(change, Position::MAX))
     }
 }

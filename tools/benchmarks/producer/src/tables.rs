@@ -112,6 +112,7 @@ pub fn describe(world: &World, name: &TableName) -> Option<Table> {
             not_null: true,
             collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
             schema_version: Position(0),
+            altered_at: Position::default(),
             unavailable: None,
             indexed: name.ends_with("id"),
             distinct: Some(distinct.into()),

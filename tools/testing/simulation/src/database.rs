@@ -94,7 +94,10 @@ pub fn row(values: &Values) -> Row {
 }
 
 fn written(commit: &Commit) -> impl Iterator<Item = &Change> {
-    commit.events.iter().filter_map(|event| if let SourceEvent::Change(it) = event { Some(it) } else { None })
+    commit
+        .events
+        .iter()
+        .filter_map(|event| if let SourceEvent::Change(it, _) = event { Some(it) } else { None })
 }
 
 impl Database {
@@ -208,7 +211,7 @@ impl Database {
                     old: old.as_ref().map(row),
                     new: new.as_ref().map(row),
                 };
-                events.push(SourceEvent::Change(change));
+                events.push(SourceEvent::Change(change, Position::MAX));
                 rows.retain(|row| Some(row) != old.as_ref());
                 rows.extend(new);
             }
@@ -284,6 +287,7 @@ pub fn describe(table: usize, state: &State) -> Table {
         not_null: true,
         collation,
         schema_version,
+        altered_at: schema_version,
         unavailable,
         indexed: true,
         distinct,
