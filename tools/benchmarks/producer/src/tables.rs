@@ -90,7 +90,7 @@ pub fn describe(world: &World, name: &TableName) -> Option<Table> {
         2 => (&["team_id", "project_id"], vec![0, 1]),
         _ => (&["team_id", "user_id"], vec![0, 1]),
     };
-    let teams = world.owner(world.project_count() - 1);
+    let teams = world.owner(world.projects.cold.end - 1);
     let column = |(slot, name): (u16, &&str)| {
         let (type_name, oid, distinct) = match *name {
             "id" if id == 0 => ("int8", 20, world.task_count()),

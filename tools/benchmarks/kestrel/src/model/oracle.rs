@@ -227,7 +227,8 @@ impl<'a> Replay<'a> {
         }
     }
 
-    /// Changes are taken one by one, since the load never mixes a link with anything else in a transaction.
+    /// Changes are taken one by one. That is right as long as no two changes in a transaction concern the same
+    /// task, and no load mixes links with tasks or changes two links of one project.
     fn candidates(&mut self, change: Change) -> Vec<Candidate> {
         let (old, new) = match change {
             Change::Put(task) => (self.state.task(task.id), Some(task)),

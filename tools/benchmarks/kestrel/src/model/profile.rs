@@ -10,9 +10,19 @@ pub enum Size {
     Fleet,
 }
 
+/// Which parts of the rough mix are added to the load. With none, it is the standard mix.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Mix {
+    /// A tenth of the commits change what subqueries return, and the large team often gains or loses 2,000 projects.
+    pub dependencies: bool,
+    /// Every 10 s one transaction edits 5,000 tasks.
+    pub batches: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Profile {
     pub size: Size,
+    pub mix: Mix,
     pub subscriptions: u32,
     pub clients: u32,
     pub rows: u64,
@@ -34,6 +44,7 @@ impl Profile {
     pub fn of(size: Size) -> Profile {
         let fleet = Profile {
             size,
+            mix: Mix::default(),
             subscriptions: 400_000,
             clients: 1_500_000,
             rows: 300_000_000,
@@ -56,7 +67,6 @@ impl Profile {
                 ..fleet
             },
             Size::Smoke => Profile {
-                size,
                 subscriptions: 400,
                 clients: 1_500,
                 rows: 300_000,
@@ -66,6 +76,7 @@ impl Profile {
                 seconds: 24,
                 engine_cores: None,
                 engine_gib: None,
+                ..fleet
             },
         }
     }

@@ -1,6 +1,7 @@
 //! The writes, and when each is due. The schedule never waits for anything.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::iter::Cycle;
 use std::ops::Range;
 
 use serde::Serialize;
@@ -18,6 +19,11 @@ pub const SKEW: f64 = 0.67;
 pub const WARM_UP: i64 = 3 * SECOND;
 /// Links are put back, and new tasks deleted, after this long, so that the data stays as described.
 const UNDONE_AFTER: i64 = 5 * SECOND;
+/// The share of commits that change a membership or a project, in the standard mix and with `dependencies`.
+const LINK_SHARE: f64 = 0.01;
+pub const ROUGH_LINK_SHARE: f64 = 0.1;
+/// The most tasks that a transaction edits without being a storm.
+const MOST_ORDINARY_EDITS: u32 = 50;
 
 #[derive(Clone, Debug)]
 pub enum Write {
@@ -45,6 +51,11 @@ pub enum Write {
 }
 
 impl Write {
+    /// Whether it takes Postgres long enough to hold up other writes on the same connection.
+    pub fn is_large(&self) -> bool {
+        matches!(self, Write::EditMany(_) | Write::ShareMany { .. })
+    }
+
     /// What it does to a state, for a source that is not Postgres. `due` becomes `updated_at`.
     pub fn changes(&self, due: i64, state: &State) -> Vec<Change> {
         let task = |id: u32| state.task(id).map(|task| Task { updated_at: due, ..task }).into_iter();
@@ -66,10 +77,17 @@ impl Write {
     }
 }
 
+/// A transaction that is timed by its last client, and not among the ordinary changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
 pub enum Storm {
+    /// A user joins or leaves the giant team.
     Member(u32),
+    /// The giant team gains or loses a project.
     Project(u32),
+    /// The large team gains or loses the block of projects that begins with this one.
+    Block(u32),
+    /// Tasks from all over the table are edited.
+    Batch,
 }
 
 impl Storm {
@@ -77,8 +95,33 @@ impl Storm {
         match commit.changes[..] {
             [Change::Set(Link::Member { team: GIANT_TEAM, user }, _)] => Some(Storm::Member(user)),
             [Change::Set(Link::Shared { team: GIANT_TEAM, project }, _)] => Some(Storm::Project(project)),
+            [Change::Set(Link::Shared { team: LARGE_TEAM, .. }, _), _, ..] => {
+                let project = |change: &Change| match change {
+                    Change::Set(Link::Shared { project, .. }, _) => Some(*project),
+                    _ => None,
+                };
+                commit.changes.iter().filter_map(project).min().map(Storm::Block)
+            }
+            [Change::Put(_), ..] if commit.changes.len() > MOST_ORDINARY_EDITS as usize => Some(Storm::Batch),
             _ => None,
         }
+    }
+
+    /// Which storm is due in a second of the measured run. Each gives a group that nobody has read, and the
+    /// next of its kind takes that group back, so the second value says whether this one gives.
+    pub fn due(second: u32, profile: &Profile, world: &World) -> Option<(Storm, bool)> {
+        let turn = |count: usize, period: u32| (second / period / 2) as usize % count;
+        let among = |range: &Range<u32>, period| range.start + turn(range.len(), period) as u32;
+        let blocks = &world.projects.blocks;
+        let (storm, period) = match (second % 10, second % 60) {
+            (1, _) => (Storm::Member(among(&world.users.movers, 10)), 10),
+            (4, _) => (Storm::Project(among(&world.projects.one_task, 10)), 10),
+            (_, 7) => (Storm::Project(among(&world.projects.hundred_tasks, 60)), 60),
+            (6, _) if profile.mix.dependencies => (Storm::Block(blocks[turn(blocks.len(), 10)].start), 10),
+            (9, _) if profile.mix.batches => (Storm::Batch, 10),
+            _ => return None,
+        };
+        Some((storm, (second / period).is_multiple_of(2)))
     }
 }
 
@@ -96,6 +139,11 @@ pub struct Traffic<'a> {
     appointments: VecDeque<(i64, Write)>,
     inserted: VecDeque<(i64, u32, u32)>,
     flipped: VecDeque<(i64, Link, bool)>,
+    /// Like `flipped`, for the links of projects with no tasks.
+    flipped_empty: VecDeque<(i64, Link, bool)>,
+    /// The projects with no tasks are used in turn, so most values that enter a view are new to the engine.
+    empty: Cycle<Range<u32>>,
+    empty_in_organisation: Cycle<Range<u32>>,
 }
 
 impl<'a> Traffic<'a> {
@@ -112,6 +160,9 @@ impl<'a> Traffic<'a> {
             appointments: VecDeque::new(),
             inserted: VecDeque::new(),
             flipped: VecDeque::new(),
+            flipped_empty: VecDeque::new(),
+            empty: world.projects.empty.clone().cycle(),
+            empty_in_organisation: world.projects.empty_in_organisation.clone().cycle(),
         }
     }
 
@@ -123,21 +174,24 @@ impl<'a> Traffic<'a> {
         self.appointments.push_back((due + SECOND / 2, Write::Edit(task.id..task.id + 1)));
 
         let Ok(second) = u32::try_from((due - self.start - WARM_UP).div_euclid(SECOND)) else { return };
-        // Each is given, and next time taken away: so half of the storms are on unread groups.
-        let turn = |among: &Range<u32>, period: u32| {
-            (among.start + second / period / 2 % among.len() as u32, (second / period).is_multiple_of(2))
-        };
-        let share = |(project, given)| Write::Set(Link::Shared { team: GIANT_TEAM, project }, given);
-        let storm = match (second % 10, second % 60) {
-            (1, _) => {
-                let (user, joins) = turn(&world.users.movers, 10);
-                Write::Set(Link::Member { team: GIANT_TEAM, user }, joins)
+        let Some((storm, gives)) = Storm::due(second, self.profile, world) else { return };
+        let write = match storm {
+            Storm::Member(user) => Write::Set(Link::Member { team: GIANT_TEAM, user }, gives),
+            Storm::Project(project) => Write::Set(Link::Shared { team: GIANT_TEAM, project }, gives),
+            Storm::Block(first) => {
+                Write::ShareMany { team: LARGE_TEAM, projects: world.block(first).collect(), given: gives }
             }
-            (4, _) => share(turn(&world.projects.one_task, 10)),
-            (_, 7) => share(turn(&world.projects.hundred_tasks, 60)),
-            _ => return,
+            Storm::Batch => {
+                // A small profile edits enough tasks for the batch to reach somebody.
+                let (count, all) = (self.profile.viewed(5_000).max(200) as usize, 0..world.task_count());
+                let mut ids = BTreeSet::new();
+                while ids.len() < count {
+                    ids.insert(self.random.within(&all));
+                }
+                Write::EditMany(ids.into_iter().collect())
+            }
         };
-        self.appointments.push_back((due + SECOND * 3 / 4, storm));
+        self.appointments.push_back((due + SECOND * 3 / 4, write));
     }
 
     fn task_among(&mut self, projects: &Range<u32>) -> Task {
@@ -197,7 +251,7 @@ impl<'a> Traffic<'a> {
             }
             80..100 => Write::Move { id: task.id, project: self.task(concerned).project },
             100..105 => {
-                let count = self.random.within(&(10..51));
+                let count = self.random.within(&(10..MOST_ORDINARY_EDITS + 1));
                 let end = (task.id + count).min(self.world.task_ids(task.project).end);
                 Write::Edit(end - count..end)
             }
@@ -205,17 +259,63 @@ impl<'a> Traffic<'a> {
         }
     }
 
-    fn write_link(&mut self, due: i64, concerned: bool) -> Write {
+    /// Puts a link back if one is due, and otherwise flips one that `draw` offers.
+    fn write_link(&mut self, due: i64, draw: impl Fn(&mut Self) -> (Link, bool)) -> Write {
         if let Some((_, link, value)) = self.flipped.pop_front_if(|(undo_at, ..)| *undo_at <= due) {
             return Write::Set(link, value);
         }
         loop {
-            let (link, holds) = self.link(concerned);
+            let (link, holds) = draw(self);
             if !self.flipped.iter().any(|(_, other, _)| *other == link) {
                 self.flipped.push_back((due + UNDONE_AFTER, link, holds));
                 return Write::Set(link, !holds);
             }
         }
+    }
+
+    /// One of the commits that `dependencies` adds. Five in nine are on the two big views, which makes half of
+    /// all the changes to links, and nine in ten are about a project with no tasks.
+    fn write_dependency(&mut self, due: i64, concerned: bool) -> Write {
+        let on_big_view = self.random.chance(5.0 / 9.0);
+        match (self.random.chance(0.9), on_big_view) {
+            (true, _) => self.write_empty_link(due, on_big_view, concerned),
+            (false, true) => self.write_link(due, Self::link_on_big_view),
+            (false, false) => self.write_link(due, |traffic| traffic.link(concerned)),
+        }
+    }
+
+    fn write_empty_link(&mut self, due: i64, on_big_view: bool, concerned: bool) -> Write {
+        // Only every other write may put a link back, so that new values arrive at a steady rate.
+        if self.random.chance(0.5)
+            && let Some((_, link, value)) = self.flipped_empty.pop_front_if(|(undo_at, ..)| *undo_at <= due)
+        {
+            return Write::Set(link, value);
+        }
+        let next = |projects: &mut Cycle<Range<u32>>| projects.next().expect("the mix has empty projects");
+        let projects = &self.world.projects;
+        let (link, holds) = if !on_big_view {
+            let owned = self.random.within(if concerned { &projects.viewers } else { &projects.cold });
+            (Link::Shared { team: self.world.owner(owned), project: next(&mut self.empty) }, false)
+        } else if self.random.chance(0.5) {
+            (Link::Shared { team: LARGE_TEAM, project: next(&mut self.empty) }, false)
+        } else {
+            (Link::Archived { project: next(&mut self.empty_in_organisation) }, true)
+        };
+        self.flipped_empty.push_back((due + UNDONE_AFTER, link, holds));
+        Write::Set(link, !holds)
+    }
+
+    /// A link that puts a project with tasks in one of the two big views, and whether it held at the start.
+    fn link_on_big_view(&mut self) -> (Link, bool) {
+        let projects = &self.world.projects;
+        if self.random.chance(0.5) {
+            return (
+                Link::Shared { team: LARGE_TEAM, project: self.random.within(&projects.large_team) },
+                true,
+            );
+        }
+        let project = self.random.within(&projects.organisation);
+        (Link::Archived { project }, self.world.archived(project))
     }
 
     /// A link, and whether it held at the start.
@@ -259,7 +359,11 @@ impl Iterator for Traffic<'_> {
             return Some((due, write));
         }
         let concerned = self.random.chance(self.profile.concerned);
-        let is_link = self.random.chance(0.01);
-        Some((due, if is_link { self.write_link(due, concerned) } else { self.write_task(due, concerned) }))
+        let write = match self.random.unit() {
+            ..LINK_SHARE => self.write_link(due, |traffic| traffic.link(concerned)),
+            ..ROUGH_LINK_SHARE if self.profile.mix.dependencies => self.write_dependency(due, concerned),
+            _ => self.write_task(due, concerned),
+        };
+        Some((due, write))
     }
 }

@@ -43,6 +43,13 @@ pub struct Projects {
     pub movers: Range<u32>,
     pub viewers: Range<u32>,
     pub cold: Range<u32>,
+    /// The blocks of projects that the large team is given in one transaction. Few in a block have tasks.
+    /// This and the two below are empty unless the mix has `dependencies`.
+    pub blocks: Vec<Range<u32>>,
+    /// Projects with no tasks, which teams are given for a few seconds.
+    pub empty: Range<u32>,
+    /// Archived projects of [`ORGANISATION`] with no tasks, which are opened for a few seconds.
+    pub empty_in_organisation: Range<u32>,
 }
 
 #[derive(Default)]
@@ -93,6 +100,10 @@ impl World {
 
         world.add_special_projects(profile, &mut random);
         let members = world.add_teams(profile, &mut random);
+        // These come last, so that the rest of the world is the same in every mix.
+        if profile.mix.dependencies {
+            world.add_projects_for_dependencies(profile, &mut random);
+        }
         let teams = members.len() as u32;
         let memberships =
             || (0..).zip(&members).flat_map(|(team, users)| users.iter().map(move |u| (team, *u)));
@@ -123,6 +134,20 @@ impl World {
         self.projects.large_team = self.add_projects(LARGE_TEAM, sizes(50_000));
         // One in eleven is archived, which leaves 50,000 in the view.
         self.projects.organisation = self.add_projects(ORGANISATION_TEAM, sizes(55_000));
+    }
+
+    /// There are enough that a run of three minutes uses none of them twice.
+    fn add_projects_for_dependencies(&mut self, profile: &Profile, random: &mut Random) {
+        // A small profile keeps a few with tasks, so that every such storm reaches somebody.
+        let (count, with_tasks) = (profile.viewed(2_000).max(4), profile.viewed(20).max(4));
+        for _ in 0..RESERVED {
+            let size = |index| if index % (count / with_tasks) == 0 { project_size(random) } else { 0 };
+            let block = self.add_projects(RESERVE_TEAM, (0..count).map(size));
+            self.projects.blocks.push(block);
+        }
+        let empty = |count| std::iter::repeat_n(0, profile.viewed(count) as usize);
+        self.projects.empty = self.add_projects(RESERVE_TEAM, empty(160_000));
+        self.projects.empty_in_organisation = self.add_projects(RESERVE_TEAM, empty(60_000));
     }
 
     /// Returns every team's members.
@@ -180,12 +205,18 @@ impl World {
         self.first_task[self.owners.len()]
     }
 
+    /// The one of [`Projects::blocks`] that begins with a project.
+    pub fn block(&self, first: u32) -> Range<u32> {
+        first..first + self.projects.blocks[0].len() as u32
+    }
+
     pub fn owner(&self, project: u32) -> u32 {
         self.owners[project as usize]
     }
 
     pub fn organisation(&self, project: u32) -> u32 {
-        if self.projects.organisation.contains(&project) {
+        let Projects { organisation, empty_in_organisation, .. } = &self.projects;
+        if organisation.contains(&project) || empty_in_organisation.contains(&project) {
             ORGANISATION
         } else {
             2 + self.owner(project) / 20
@@ -193,7 +224,7 @@ impl World {
     }
 
     pub fn archived(&self, project: u32) -> bool {
-        project % 11 == 10
+        project % 11 == 10 || self.projects.empty_in_organisation.contains(&project)
     }
 
     pub fn task_ids(&self, project: u32) -> Range<u32> {
@@ -224,6 +255,8 @@ impl World {
                 label = self.subscribed_labels[id as usize % self.subscribed_labels.len()];
                 self.users.movers.start + project - self.projects.movers.start
             }
+            // The only later projects with tasks are those in the blocks.
+            RESERVE_TEAM if project >= self.projects.cold.end => among(&self.users.large_team),
             RESERVE_TEAM => among(&self.users.cold),
             team => {
                 let members = self.members_of_team.get(team);

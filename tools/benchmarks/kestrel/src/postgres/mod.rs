@@ -87,7 +87,7 @@ impl Database {
         }
         log::start_recording(&server.connect().await?).await?;
         let url = server.url();
-        let writers = try_join_all((0..connections).map(|_| Writer::connect(&url))).await?;
+        let writers = try_join_all((0..=connections).map(|_| Writer::connect(&url))).await?;
         Ok(Database {
             server,
             options: options.clone(),

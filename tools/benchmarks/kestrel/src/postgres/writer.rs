@@ -38,7 +38,7 @@ const STATEMENTS: [&str; 14] = [
     "DELETE FROM team_projects WHERE team_id = $1 AND project_id = ANY($2::int4[])",
 ];
 
-/// Returns how long after it was due each write was confirmed.
+/// Returns how long after it was due each write was confirmed. The first writer is kept for large transactions.
 pub async fn write(writers: Vec<Arc<Writer>>, load: Arc<Load>, from: i64, until: i64) -> Result<Histogram> {
     let (lanes, tasks): (Vec<_>, Vec<_>) = (writers.into_iter())
         .map(|writer| {
@@ -52,7 +52,8 @@ pub async fn write(writers: Vec<Arc<Writer>>, load: Arc<Load>, from: i64, until:
             while due > now() {
                 std::thread::sleep(Duration::from_millis(1));
             }
-            if lanes[count / RUN % lanes.len()].unbounded_send((due, write)).is_err() {
+            let lane = if write.is_large() { 0 } else { 1 + count / RUN % (lanes.len() - 1) };
+            if lanes[lane].unbounded_send((due, write)).is_err() {
                 return;
             }
         }

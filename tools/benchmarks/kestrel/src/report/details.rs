@@ -23,6 +23,7 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
     json!({
         "setting": {
             "source": if results.source_connections.is_some() { "postgres" } else { "log producer" },
+            "mix": results.load.profile.mix,
             "folder": std::env::temp_dir(),
             "tls": options.postgres.tls,
             "postgres_settings": options.postgres.postgres_setting,

@@ -8,6 +8,8 @@ use crate::client::records::Count;
 use crate::histogram::Histogram;
 use crate::model::oracle::Flaw;
 use crate::model::profile::SECOND;
+use crate::model::state::Change;
+use crate::model::traffic::{ROUGH_LINK_SHARE, Storm};
 use crate::run::faults::Fault;
 
 const GIB: f64 = (1u64 << 30) as f64;
@@ -59,7 +61,9 @@ pub fn achieved(results: &Results, storms: &[StormReport]) -> Vec<Achieved> {
     let (profile, samples) = (&results.load.profile, results.measured());
     let seconds = f64::from(profile.seconds);
     let during = results.start..results.start + i64::from(profile.seconds) * SECOND;
-    let commits = results.history.commits.iter().filter(|commit| during.contains(&commit.at)).count();
+    let commits = results.history.commits.iter().filter(|commit| during.contains(&commit.at));
+    let links = commits.clone().filter(|commit| matches!(commit.changes[..], [Change::Set(..)])).count();
+    let commits = commits.count();
     let connected = |sample: &Sample| sample.progress.current + sample.progress.get(Count::Stalled);
     let clients = samples[1..].iter().map(connected).sum::<u64>() as f64 / (samples.len() - 1) as f64;
     let end = &samples[samples.len() - 1].progress;
@@ -68,8 +72,8 @@ pub fn achieved(results: &Results, storms: &[StormReport]) -> Vec<Achieved> {
     let member_storms = storms.iter().filter(|storm| storm.kind == MEMBER);
     let moved = member_storms.map(|storm| storm.subscriptions).min().unwrap_or(0);
     let storms_due =
-        (0..profile.seconds).filter(|second| [1, 4].contains(&(second % 10)) || second % 60 == 7);
-    vec![
+        (0..profile.seconds).filter_map(|second| Storm::due(second, profile, &results.load.world));
+    let mut load = vec![
         ("seconds", (samples.len() - 1) as f64, seconds),
         ("rows", results.load.world.row_count() as f64, profile.rows as f64),
         ("subscriptions", results.subscriptions as f64, profile.subscriptions.into()),
@@ -85,7 +89,12 @@ pub fn achieved(results: &Results, storms: &[StormReport]) -> Vec<Achieved> {
             storms_due.count() as f64,
         ),
         ("subscriptions_per_member_storm", moved as f64, profile.subscribed(3_000).into()),
-    ]
+    ];
+    if profile.mix.dependencies {
+        let asked = f64::from(profile.commits_per_second) * ROUGH_LINK_SHARE;
+        load.push(("dependency_commits_per_second", links as f64 / seconds, asked));
+    }
+    load
 }
 
 pub fn gates(results: &Results, storms: &[StormReport], load: &[Achieved]) -> Vec<Gate> {

@@ -105,6 +105,7 @@ impl Results {
             };
             let json = json!({
                 "profile": self.options.profile,
+                "mix": self.load.profile.mix,
                 "seed": self.load.world.seed,
                 "experiment": self.options.is_experiment(),
                 "achieved": column(|row| row.1),

@@ -6,14 +6,14 @@ use serde::Serialize;
 use super::Results;
 use crate::model::profile::SECOND;
 use crate::model::traffic::Storm;
-use crate::model::world::GIANT_TEAM;
+use crate::model::world::{GIANT_TEAM, LARGE_TEAM};
 use crate::source::{KeyKind, SourceRead};
 
 #[derive(Serialize)]
 pub struct StormReport {
     pub second: f64,
     pub kind: &'static str,
-    /// Whether an earlier storm moved the same group.
+    /// Whether an earlier storm moved the same group. A batch moves nothing, so it counts as held.
     pub held: bool,
     pub subscriptions: usize,
     pub clients: u64,
@@ -41,8 +41,10 @@ pub fn storms(results: &Results) -> Vec<StormReport> {
                     "1 task"
                 }
                 Storm::Project(_) => "100 tasks",
+                Storm::Block(_) => "many projects",
+                Storm::Batch => "batch",
             },
-            held: !moved.insert(storm),
+            held: !moved.insert(storm) || storm == Storm::Batch,
             subscriptions: results.verdict.storm_subscriptions.get(&commit.position).copied().unwrap_or(0),
             clients: timings.count(),
             last_client_ms,
@@ -53,18 +55,23 @@ pub fn storms(results: &Results) -> Vec<StormReport> {
 }
 
 /// New clients and ordinary moves read the source all the time. A read is put down to a storm if it is a
-/// scan, or names what the storm moved, the giant team, one of its subscribed members, or a subscribed label.
+/// scan, or names what the storm moved, the team concerned, one of its subscribed members, or a subscribed label.
 fn concerns(results: &Results, storm: Storm, read: &SourceRead) -> bool {
     let world = &results.load.world;
-    let names = |key: &u32| match KeyKind::of(&read.table, &read.column) {
-        KeyKind::Project => storm == Storm::Project(*key) || world.projects.giant_team.contains(key),
-        KeyKind::User => {
+    let names = |key: &u32| match (storm, KeyKind::of(&read.table, &read.column)) {
+        (_, KeyKind::Other) => true,
+        (Storm::Batch, _) => false,
+        (Storm::Block(first), KeyKind::Project) => world.block(first).contains(key),
+        (Storm::Block(_), KeyKind::User) => world.users.large_team.contains(key),
+        (Storm::Block(_), KeyKind::Team) => *key == LARGE_TEAM,
+        (Storm::Block(_), KeyKind::Label) => false,
+        (_, KeyKind::Project) => storm == Storm::Project(*key) || world.projects.giant_team.contains(key),
+        (_, KeyKind::User) => {
             storm == Storm::Member(*key)
                 || world.users.viewers.contains(key) && world.teams_of_user.get(*key).contains(&GIANT_TEAM)
         }
-        KeyKind::Team => *key == GIANT_TEAM,
-        KeyKind::Label => world.subscribed_labels.binary_search(key).is_ok(),
-        KeyKind::Other => true,
+        (_, KeyKind::Team) => *key == GIANT_TEAM,
+        (_, KeyKind::Label) => world.subscribed_labels.binary_search(key).is_ok(),
     };
     read.keys.is_empty() || read.keys.iter().any(names)
 }

@@ -4,12 +4,15 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 use super::faults::Fault;
-use crate::model::profile::{Profile, Size};
+use crate::model::profile::{Mix, Profile, Size};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     #[arg(long, value_enum, default_value = "smoke")]
     pub profile: Size,
+    /// What to add to the profile's load. Parts can be named together.
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "standard")]
+    pub mix: Vec<MixName>,
     /// The default is a fresh one.
     #[arg(long)]
     pub seed: Option<u64>,
@@ -41,6 +44,18 @@ pub struct Options {
     pub hosts: Hosts,
     #[command(flatten, next_help_heading = "Experiments, which the results are marked with")]
     pub changes: Changes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum MixName {
+    /// Nothing.
+    Standard,
+    /// All of the parts below.
+    Rough,
+    /// A tenth of the commits change a membership or a project, and the large team gains or loses 2,000 projects every 10 s.
+    Dependencies,
+    /// Every 10 s one transaction edits 5,000 tasks.
+    Batches,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -124,8 +139,15 @@ impl Options {
         }
     }
 
+    /// The profile and the mix that were named, before any experiment.
+    fn named_profile(&self) -> Profile {
+        let has = |part| self.mix.contains(&part) || self.mix.contains(&MixName::Rough);
+        let mix = Mix { dependencies: has(MixName::Dependencies), batches: has(MixName::Batches) };
+        Profile { mix, ..Profile::of(self.profile) }
+    }
+
     pub fn profile(&self) -> Profile {
-        let (standard, changes) = (Profile::of(self.profile), &self.changes);
+        let (standard, changes) = (self.named_profile(), &self.changes);
         let for_faults = Some(self.faults().len() as u32 * Fault::SECONDS).filter(|seconds| *seconds > 0);
         Profile {
             subscriptions: changes.subscriptions.unwrap_or(standard.subscriptions),
@@ -141,6 +163,6 @@ impl Options {
 
     /// Whether the run is anything other than its profile.
     pub fn is_experiment(&self) -> bool {
-        self.profile() != Profile::of(self.profile) || !self.changes.faults.is_empty()
+        self.profile() != self.named_profile() || !self.changes.faults.is_empty()
     }
 }

@@ -8,10 +8,11 @@ use kestrel::model::crowd::Subscription;
 use kestrel::model::oracle::{Flaw, judge};
 use kestrel::model::state::{Commit, Index, State};
 use kestrel::model::task::{COLUMNS, Task};
+use kestrel::model::traffic::Storm;
 use kestrel::run::Load;
 use serde_json::{Map, Value, json};
 
-use crate::{play, smoke};
+use crate::{play, rough, smoke};
 
 fn row(task: &Task) -> Map<String, Value> {
     let mut row = Map::new();
@@ -86,11 +87,32 @@ fn check(load: &Load, commits: &[Commit], clients: &[(Subscription, &[Value])]) 
 
 #[test]
 fn the_oracle_agrees_with_evaluating_every_query_after_every_commit() {
-    let mut load = smoke(4);
-    (load.profile.commits_per_second, load.profile.concerned) = (150, 1.0);
+    let load = smoke(4);
     let all = &load.crowd.subscriptions;
-    let subscriptions: Vec<_> = all.iter().step_by(20).chain(&all[all.len() - 2..]).copied().collect();
-    let (commits, streams) = streams(&load, &subscriptions, 18);
+    let subscriptions = all.iter().step_by(20).chain(&all[all.len() - 2..]).copied().collect();
+    compare_with_evaluation(load, subscriptions, 18);
+}
+
+#[test]
+fn the_oracle_agrees_on_the_rough_mix_too() {
+    let load = rough(4);
+    let block = load.world.tasks_in(load.world.projects.blocks[0].clone());
+    let gain_rows = block.map(|task| Subscription::Assigned(task.assignee)).take(3);
+    let subscriptions = load.crowd.subscriptions.iter().step_by(30).copied().chain(gain_rows).collect();
+    let (commits, streams) = compare_with_evaluation(load, subscriptions, 20);
+    let is_rough = |commit: &&Commit| matches!(Storm::of(commit), Some(Storm::Block(_) | Storm::Batch));
+    let is_delivered =
+        |commit: &&Commit| streams.iter().flatten().any(|one| *one == up_to_date(commit.position));
+    assert_eq!(commits.iter().filter(is_rough).filter(is_delivered).count(), 3);
+}
+
+fn compare_with_evaluation(
+    mut load: Load,
+    subscriptions: Vec<Subscription>,
+    seconds: i64,
+) -> (Vec<Commit>, Vec<Vec<Value>>) {
+    (load.profile.commits_per_second, load.profile.concerned) = (150, 1.0);
+    let (commits, streams) = streams(&load, &subscriptions, seconds);
     let clients: Vec<_> = subscriptions.iter().copied().zip(streams.iter().map(Vec::as_slice)).collect();
     assert_eq!(check(&load, &commits, &clients), (vec![], 0));
     for operation in ["insert", "update", "delete"] {
@@ -100,6 +122,7 @@ fn the_oracle_agrees_with_evaluating_every_query_after_every_commit() {
                 > 50
         );
     }
+    (commits, streams)
 }
 
 #[test]

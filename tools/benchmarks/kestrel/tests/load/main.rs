@@ -3,7 +3,7 @@
 mod checks;
 mod shape;
 
-use kestrel::model::profile::{Profile, SECOND, Size};
+use kestrel::model::profile::{Mix, Profile, SECOND, Size};
 use kestrel::model::state::{Commit, Index, State};
 use kestrel::model::traffic::Traffic;
 use kestrel::run::Load;
@@ -12,6 +12,10 @@ const START: i64 = 1_800_000_000 * SECOND;
 
 fn smoke(seed: u64) -> Load {
     Load::new(Profile::of(Size::Smoke), seed)
+}
+
+fn rough(seed: u64) -> Load {
+    Load::new(Profile { mix: Mix { dependencies: true, batches: true }, ..Profile::of(Size::Smoke) }, seed)
 }
 
 /// Commits some seconds of the load, and shows `watch` the state after each commit.

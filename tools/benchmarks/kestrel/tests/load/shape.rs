@@ -1,13 +1,14 @@
 //! The data and the traffic match `docs/kestrel.md`.
 
 use kestrel::model::crowd::{Habit, Subscription};
-use kestrel::model::profile::{Profile, Size};
-use kestrel::model::state::{Change, Index, State};
-use kestrel::model::traffic::Storm;
+use kestrel::model::profile::{Mix, Profile, Size};
+use kestrel::model::random::mix;
+use kestrel::model::state::{Change, Index, Link, State};
+use kestrel::model::traffic::{Storm, Traffic, Write};
 use kestrel::model::world::{GIANT_TEAM, LARGE_TEAM, ORGANISATION};
 use kestrel::run::Load;
 
-use crate::{play, smoke};
+use crate::{play, rough, smoke};
 
 #[test]
 fn the_machine_profile_has_a_tenth_of_the_crowd_and_whole_views() {
@@ -50,4 +51,59 @@ fn writes_have_the_stated_mix() {
     assert!((0.009..0.012).contains(&share(links)), "{links}");
     assert!(commits.iter().all(|commit| !commit.changes.is_empty()));
     assert_eq!(commits.iter().filter_map(Storm::of).count(), 12 + 12 + 2);
+}
+
+#[test]
+fn the_rough_mix_adds_what_it_says() {
+    let load = rough(3);
+    let commits = play(&load, 123, |_, _| {});
+    let share = |counts: &dyn Fn(Link) -> bool| {
+        let links = commits
+            .iter()
+            .filter(|commit| matches!(commit.changes[..], [Change::Set(link, _)] if counts(link)));
+        links.count() as f64 / commits.len() as f64
+    };
+    let on_big_view = share(&|link| match link {
+        Link::Shared { team, .. } => team == LARGE_TEAM,
+        Link::Archived { project } => load.world.organisation(project) == ORGANISATION,
+        Link::Member { .. } => false,
+    });
+    let without_tasks = share(&|link| match link {
+        Link::Shared { project, .. } | Link::Archived { project } => load.world.task_ids(project).is_empty(),
+        Link::Member { .. } => false,
+    });
+    for (share, expected) in [(share(&|_| true), 0.1), (on_big_view, 0.05), (without_tasks, 0.081)] {
+        assert!((share - expected).abs() < 0.004, "{share} for {expected}");
+    }
+    assert!(commits.iter().all(|commit| !commit.changes.is_empty()));
+}
+
+#[test]
+fn each_part_of_the_rough_mix_brings_its_own_storm_at_full_size() {
+    let sizes_of_storms = |mix| {
+        let load = Load::new(Profile { mix, views: 1.0, ..Profile::of(Size::Smoke) }, 1);
+        let with_tasks = |block: &std::ops::Range<u32>| {
+            block.clone().filter(|id| !load.world.task_ids(*id).is_empty()).count()
+        };
+        assert!(load.world.projects.blocks.iter().all(|block| with_tasks(block) == 20));
+        let traffic = Traffic::new(&load.profile, &load.world, &load.crowd, 0);
+        let size = |(_, write)| match write {
+            Write::ShareMany { projects, given, .. } => Some((projects.len(), given)),
+            Write::EditMany(ids) => Some((ids.len(), true)),
+            _ => None,
+        };
+        traffic.take(23 * 500).filter_map(size).collect::<Vec<_>>()
+    };
+    assert_eq!(sizes_of_storms(Mix { dependencies: true, batches: false }), [(2_000, true), (2_000, false)]);
+    assert_eq!(sizes_of_storms(Mix { dependencies: false, batches: true }), [(5_000, true), (5_000, true)]);
+}
+
+/// Results are compared across versions, so the standard mix must never change. The digest is from `6afde86`.
+#[test]
+fn the_standard_mix_is_the_same_as_ever() {
+    let load = smoke(6);
+    let tasks: Vec<_> = load.world.tasks_in(0..load.world.project_count()).step_by(97).collect();
+    let all =
+        format!("{:?}", (load.world.row_count(), tasks, &load.crowd.clients, play(&load, 70, |_, _| {})));
+    assert_eq!(all.bytes().fold(0, |digest, byte| mix(digest ^ u64::from(byte))), 10_284_721_810_006_929_404);
 }
