@@ -1,19 +1,32 @@
 -- Each problem with the application's tables, and its fix. It must work before our schema exists.
 SELECT coalesce(json_agg(json_build_array(
-    format(problem, c.oid::regclass),
-    format(fix, c.oid::regclass, current_user, relnamespace::regnamespace)) ORDER BY nspname, relname, step), '[]')
+    format(problem, c.oid::regclass, partial),
+    format(fix, c.oid::regclass, current_user, relnamespace::regnamespace, partial)) ORDER BY nspname, relname, step), '[]')
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
   LATERAL (SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p') AS has_key,
-    pg_has_role(relowner, 'USAGE') AS owns) t,
+    pg_has_role(relowner, 'USAGE') AS owns,
+    -- As `partial_publications` in schema.sql.
+    (SELECT min(pubname::text) FROM pg_publication p, LATERAL (
+        SELECT prattrs FROM pg_publication_rel WHERE prpubid = p.oid AND c.oid IN (prrelid, pg_partition_root(prrelid))
+        UNION ALL SELECT NULL WHERE puballtables
+        UNION ALL SELECT NULL FROM pg_publication_namespace WHERE pnpubid = p.oid AND (pnnspid = n.oid OR c.relkind = 'p'
+          AND EXISTS (SELECT FROM pg_class part WHERE part.relnamespace = pnnspid AND pg_partition_root(part.oid) = c.oid))
+      ) published
+      WHERE pubname <> '@name@' AND (pubupdate OR pubdelete) AND (prattrs IS NOT NULL OR EXISTS (SELECT FROM pg_attribute
+        WHERE attrelid = c.oid AND attgenerated <> '' AND attgenerated::text <> to_jsonb(p) ->> 'pubgencols'))) AS partial,
+    EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v') AS has_virtual) t,
   LATERAL (VALUES
     (1, NOT has_key, '%s has no primary key, so it cannot be synced', '-- ALTER TABLE %s ADD PRIMARY KEY (<columns>);'),
     (2, relpersistence = 'u', '%s is unlogged, so it cannot be synced', '-- ALTER TABLE %s SET LOGGED;'),
     (3, NOT has_schema_privilege(n.oid, 'USAGE') OR NOT has_table_privilege(c.oid, 'SELECT'),
       'the engine may not read %s', 'GRANT USAGE ON SCHEMA %3$s TO %2$I; GRANT SELECT ON %1$s TO %2$I;'),
     (4, row_security_active(c.oid), 'row-level security hides rows of %s from the engine', 'ALTER ROLE %2$I BYPASSRLS;'),
-    (5, has_key AND NOT owns AND relreplident <> 'f',
+    (5, partial IS NOT NULL, '%s cannot be synced while the publication %I leaves out one of its columns',
+      '-- remove the column list from %4$I, or set its publish_generated_columns = stored'),
+    (5, has_virtual, '%s has a virtual generated column, so it cannot be synced', '-- make the column of %s STORED'),
+    (5, has_key AND partial IS NULL AND NOT has_virtual AND NOT owns AND relreplident <> 'f',
       'the engine may not set the replica identity of %s', 'ALTER TABLE %s REPLICA IDENTITY FULL;'),
-    (6, has_key AND relpersistence = 'p'
+    (6, has_key AND partial IS NULL AND NOT has_virtual AND relpersistence = 'p'
         AND NOT (owns AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@' AND NOT pg_has_role(pubowner, 'USAGE')))
         AND NOT EXISTS (SELECT FROM pg_publication p LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid
           WHERE pubname = '@name@' AND (puballtables OR prrelid = c.oid)),

@@ -171,17 +171,35 @@ BEGIN
           THEN 'generated columns are not streamed before Postgres 18' END,
         'indexed', EXISTS (SELECT FROM pg_index
           WHERE indrelid = root AND indkey[0] = attnum AND indisvalid AND indpred IS NULL),
-        'distinct', (SELECT max(CASE WHEN n_distinct > 0 THEN n_distinct
+        'distinct', (SELECT max(CASE WHEN n_distinct > 0 THEN least(n_distinct, 1e18)
             WHEN reltuples > 0 AND n_distinct < 0 THEN -n_distinct * reltuples END)::int8
           FROM pg_stats s WHERE schemaname = nspname AND tablename = relname AND s.attname = a.attname))
       FROM pg_attribute a WHERE attrelid = root AND attnum > 0 AND NOT attisdropped ORDER BY attnum))
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root);
 END $$;
 
+-- The publications that would make the table's writes fail under REPLICA IDENTITY FULL: by a column list, or
+-- from Postgres 18 by not publishing a generated column. doctor.sql asks the same question.
+CREATE OR REPLACE FUNCTION @name@.partial_publications(root oid) RETURNS name[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  members oid[] := @name@.members(root);
+BEGIN
+  RETURN ARRAY(SELECT pubname FROM pg_publication p WHERE (pubupdate OR pubdelete) AND (
+    EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = ANY (members) AND prattrs IS NOT NULL)
+    OR EXISTS (SELECT FROM pg_attribute
+        WHERE attrelid = root AND attgenerated <> '' AND attgenerated::text <> to_jsonb(p) ->> 'pubgencols')
+      AND (puballtables
+        OR EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = ANY (members))
+        OR EXISTS (SELECT FROM pg_publication_namespace JOIN pg_class c ON relnamespace = pnnspid
+          WHERE pnpubid = p.oid AND c.oid = ANY (members)))
+  ) ORDER BY pubname);
+END $$;
+
 -- Why the table cannot be followed, whatever the engine does to it.
 CREATE OR REPLACE FUNCTION @name@.unfit(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
   members oid[] := @name@.members(root);
+  partial name := (array_remove(@name@.partial_publications(root), '@name@'))[1];
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_class WHERE oid = root) THEN RETURN 'the table was dropped'; END IF;
   RETURN (SELECT problem FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, format(CASE
@@ -204,9 +222,12 @@ BEGIN
       WHEN c.oid = root AND (SELECT bool_or(@name@.is_reference(atttypid)) FROM pg_constraint, pg_attribute
           WHERE conrelid = root AND contype = 'p' AND attrelid = root AND attnum = ANY (conkey))
         THEN 'the primary key of %s prints the names of other objects, which can change unseen: make it text or oid'
+      WHEN partial IS NOT NULL
+        THEN 'the publication %4$I leaves out a column of %1$s, so logging whole rows would make its updates fail: '
+          'remove the column list, or set publish_generated_columns = stored'
       WHEN relkind = 'p' AND @name@.watchers() IS NULL
         THEN '%s is partitioned, which needs event triggers: `sharedview doctor` prints the SQL for a superuser'
-      END, c.oid::regclass, pg_partition_root(c.oid), root::regclass) AS problem
+      END, c.oid::regclass, pg_partition_root(c.oid), root::regclass, partial) AS problem
     WHERE c.oid = ANY (members) AND problem IS NOT NULL ORDER BY c.oid <> root LIMIT 1);
 END $$;
 

@@ -120,6 +120,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.fingerprint(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN md5(concat_ws(' ', @name@.stamp(root), @name@.unreadable(root), @name@.type_versions(root),
+    @name@.partial_publications(root),
     (SELECT concat_ws(' ', c.xmin, n.xmin) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root),
     ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = root ORDER BY attnum),
     ARRAY(SELECT oid FROM pg_constraint WHERE conrelid = root AND contype = 'p'),
@@ -132,6 +133,7 @@ CREATE OR REPLACE FUNCTION @name@.recheck(root oid) RETURNS void LANGUAGE plpgsq
 BEGIN
   PERFORM @name@.hold_still(root);
   PERFORM @name@.keep_evidence();
+  PERFORM @name@.keep_writable(root);
   -- A harmless change has given the table subjects that are not remembered.
   UPDATE @name@.followed SET stamp = stamp WHERE member = recheck.root AND premises <> @name@.premises(member);
   IF FOUND THEN PERFORM @name@.remember_premises(recheck.root, false); END IF;

@@ -133,6 +133,7 @@ BEGIN
   IF coalesce(relations, types, schemas) IS NULL AND publication IS NOT TRUE THEN RETURN; END IF;
   IF @name@.is_quiet() THEN RETURN; END IF;
   PERFORM @name@.disown_hidden();
+  PERFORM @name@.keep_all_writable(CASE WHEN publication THEN NULL ELSE coalesce(relations, '{}') END);
   PERFORM @name@.affected(coalesce(relations, '{}'), coalesce(types, '{}'), coalesce(schemas, '{}'), publication);
 EXCEPTION WHEN OTHERS THEN
   PERFORM @name@.lost_track(SQLERRM);

@@ -2,6 +2,7 @@
 //!
 //! - `source` takes the slot, after `setup` has made whatever is missing.
 //! - `stream` reads the slot, `pgoutput` parses it, and `decoder` turns it into changes and catalog events.
+//! - `stuck` decides when the slot can never go on, and must be replaced.
 //! - `message` is how migrations, seen by the triggers in `sql/`, reach the decoder in log order.
 //! - `gate` holds events until the catalog shows no migration that those triggers missed.
 //! - `session` joins tables and commits catalog events, and `read` fills groups, both through `pool`.
@@ -27,6 +28,7 @@ mod session;
 mod setup;
 mod source;
 mod stream;
+mod stuck;
 mod visibility;
 
 pub use config::Config;

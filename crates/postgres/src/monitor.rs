@@ -19,6 +19,7 @@ use crate::setup::{INSTALLATION, Installation};
 use crate::visibility::Snapshot;
 
 const INTERVAL: Duration = Duration::from_secs(1);
+const RETRIES: u32 = 2;
 
 /// The answer to `sql/survey.sql`.
 #[derive(Deserialize)]
@@ -65,10 +66,10 @@ impl Monitor<'_> {
             if !self.connection.is_reusable() {
                 self.connection = Connection::open(&self.session.target.address).await?;
             }
-            match self.round().await {
+            match self.round(failures == RETRIES).await {
                 Ok(()) => failures = 0,
                 // A migration can commit in the middle of a look at the catalog.
-                Err(error @ Error::Server { .. }) if failures < 2 => {
+                Err(error @ Error::Server { .. }) if failures < RETRIES => {
                     tracing::debug!(%error, "checking the source again");
                     failures += 1;
                 }
@@ -78,12 +79,18 @@ impl Monitor<'_> {
         }
     }
 
-    async fn round(&mut self) -> Result<()> {
+    /// On the last try, a table that cannot be checked leaves, so that it does not stop all the others.
+    async fn round(&mut self, is_last_try: bool) -> Result<()> {
         let recheck = self.session.target.sql("SELECT @name@.recheck($1)");
         for (table, fingerprint) in answered(self.survey()).await? {
             match answered(self.connection.execute(&recheck, &[&table.id.0.to_string()])).await {
                 Ok(()) => drop(self.checked.insert(table.id, (table, fingerprint))),
                 Err(error) if error.is_contention() => {}
+                Err(error @ Error::Server { .. }) if is_last_try => {
+                    tracing::warn!(%error, table = %table.name, "cannot check a table, so its clients refetch");
+                    let depart = self.session.target.sql("SELECT @name@.depart($1)");
+                    answered(self.connection.execute(&depart, &[&table.id.0.to_string()])).await?;
+                }
                 Err(error) => return Err(error),
             }
         }

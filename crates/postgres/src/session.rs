@@ -142,7 +142,7 @@ impl SourceSession for Session {
     async fn join(&self, table: TableName) -> Result<(), IngestError> {
         match timeout(JOIN_TIMEOUT, self.0.join(&table)).await {
             // Such as a zero byte.
-            Ok(Err(error)) if error.is(code::DATA_EXCEPTION) => {
+            Ok(Err(error)) if error.is(code::INVALID_BYTES) || error.is(code::UNTRANSLATABLE) => {
                 Err(IngestError::Invalid(format!("the table {table} does not exist")))
             }
             Ok(outcome) => Ok(outcome?),

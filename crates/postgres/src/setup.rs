@@ -11,14 +11,15 @@ use crate::config::{Config, Target};
 use crate::error::{Error, Result, code};
 
 /// Raise it whenever a script changes, and they are run again.
-const VERSION: u32 = 10;
-const SCRIPTS: [&str; 7] = [
+const VERSION: u32 = 11;
+const SCRIPTS: [&str; 8] = [
     include_str!("../sql/schema.sql"),
     include_str!("../sql/catalog_events.sql"),
     include_str!("../sql/incarnations.sql"),
     include_str!("../sql/look.sql"),
     include_str!("../sql/tables.sql"),
     include_str!("../sql/unseen.sql"),
+    include_str!("../sql/identity.sql"),
     include_str!("../sql/triggers.sql"),
 ];
 const WATCH: &str = include_str!("../sql/watch.sql");

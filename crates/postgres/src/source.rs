@@ -14,7 +14,8 @@ use crate::monitor;
 use crate::pool::Pool;
 use crate::session::{Session, Shared, Tenure};
 use crate::setup::{self, Installation, Server, Slot};
-use crate::stream::{self, Stuck};
+use crate::stream;
+use crate::stuck::Stuck;
 
 pub struct PostgresSource {
     config: Config,

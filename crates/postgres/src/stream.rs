@@ -6,7 +6,6 @@ use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use parking_lot::Mutex;
 use sv_model::{Position, Xid};
 use sv_ports::{IngestError, SourceEvent};
 use tokio::sync::mpsc;
@@ -14,11 +13,12 @@ use tokio::time::{Interval, MissedTickBehavior, interval};
 
 use crate::client::Connection;
 use crate::decoder::Decoder;
-use crate::error::{Error, Result, code};
+use crate::error::{Error, Result};
 use crate::gate::{self, Decoded};
 use crate::message::Channel;
 use crate::pgoutput::{Output, POSTGRES_EPOCH_MICROS};
 use crate::session::Shared;
+use crate::stuck::Stuck;
 
 /// Each status asks for a reply, which is how an idle source shows that it is alive.
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
@@ -28,24 +28,6 @@ const MAX_UNANSWERED: u32 = 25;
 const QUEUED_READS: usize = 16;
 /// 16 MB. It is reached only if the monitor is not answered, and reading then stops until it is.
 const MAX_DOUBTS: usize = 1 << 20;
-
-/// Remembers, from one session to the next, that the slot has reached a change that it can never get past: one
-/// that Postgres cannot print, or, before Postgres 18, one from a time when the publication did not exist.
-#[derive(Clone, Default)]
-pub struct Stuck(Arc<Mutex<Option<Position>>>);
-
-impl Stuck {
-    pub fn note(&self, streaming_error: &Error, reached: Position) {
-        if streaming_error.is(code::UNDEFINED_OBJECT) || streaming_error.is_unprintable() {
-            *self.0.lock() = Some(reached);
-        }
-    }
-
-    /// A slot that starts further on has been replaced already, by another ingester.
-    pub fn take(&self, start: Position) -> bool {
-        self.0.lock().take().is_some_and(|reached| start <= reached)
-    }
-}
 
 pub fn spawn(
     connection: Connection,

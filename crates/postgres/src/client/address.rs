@@ -27,33 +27,71 @@ impl Address {
                 "the database URL must look like postgres://user:password@host:5432/database".into(),
             )
         };
-        let url = url::Url::parse(url).map_err(|_| malformed())?;
-        if !matches!(url.scheme(), "postgres" | "postgresql") {
-            return Err(malformed());
-        }
+        let url = Parts::split(url).ok_or_else(malformed)?;
         let decode = |text: &str| percent_decode_str(text).decode_utf8_lossy().into_owned();
-        let pairs = url.query().unwrap_or_default().split('&').filter_map(|pair| pair.split_once('='));
+        let pairs = url.query.split('&').filter_map(|pair| pair.split_once('='));
         let query: HashMap<&str, String> = pairs.map(|(name, value)| (name, decode(value))).collect();
-        let setting = |name: &str, in_url: Option<&str>, variable: &str| {
-            let in_url = in_url.filter(|text| !text.is_empty()).map(decode);
+        let setting = |name: &str, in_url: &str, variable: &str| {
+            let in_url = (!in_url.is_empty()).then(|| decode(in_url));
             query.get(name).cloned().or(in_url).or_else(|| std::env::var(variable).ok())
         };
 
-        let host = url.host_str().map(|host| host.trim_matches(['[', ']']));
-        let host = setting("host", host, "PGHOST").unwrap_or_else(|| "localhost".into());
-        let port = setting("port", url.port().map(|port| port.to_string()).as_deref(), "PGPORT");
-        let user = setting("user", Some(url.username()), "PGUSER").unwrap_or_else(|| "postgres".into());
-        let mode = setting("sslmode", None, "PGSSLMODE");
-        let roots = setting("sslrootcert", None, "PGSSLROOTCERT");
+        let host = setting("host", url.host, "PGHOST").unwrap_or_else(|| "localhost".into());
+        let port = setting("port", url.port, "PGPORT");
+        let user = setting("user", url.user, "PGUSER").unwrap_or_else(|| "postgres".into());
+        let mode = setting("sslmode", "", "PGSSLMODE");
+        let roots = setting("sslrootcert", "", "PGSSLROOTCERT");
         Ok(Address {
             tls: if host.starts_with('/') { None } else { Tls::new(mode.as_deref(), roots.as_deref())? },
             host,
             port: port.map_or(Ok(5432), |port| port.parse()).map_err(|_| malformed())?,
-            password: setting("password", url.password(), "PGPASSWORD").unwrap_or_default(),
-            database: setting("dbname", url.path().strip_prefix('/'), "PGDATABASE").unwrap_or(user.clone()),
+            password: setting("password", url.password, "PGPASSWORD").unwrap_or_default(),
+            database: setting("dbname", url.database, "PGDATABASE").unwrap_or(user.clone()),
             user,
-            options: setting("options", None, "PGOPTIONS"),
-            bind_channel: setting("channel_binding", None, "PGCHANNELBINDING").as_deref() == Some("require"),
+            options: setting("options", "", "PGOPTIONS"),
+            bind_channel: setting("channel_binding", "", "PGCHANNELBINDING").as_deref() == Some("require"),
+        })
+    }
+}
+
+/// A URL's parts, still percent-encoded, and empty where they are left out. A general URL parser will not do: libpq
+/// allows a user with no host, as Cloud SQL's sockets need, and `#` and `?` in a password.
+struct Parts<'a> {
+    user: &'a str,
+    password: &'a str,
+    host: &'a str,
+    port: &'a str,
+    database: &'a str,
+    query: &'a str,
+}
+
+impl<'a> Parts<'a> {
+    fn split(url: &'a str) -> Option<Parts<'a>> {
+        let cut = |text: &'a str, separator: char| text.split_once(separator).unwrap_or((text, ""));
+        let (scheme, rest) = url.trim().split_once("://")?;
+        matches!(scheme, "postgres" | "postgresql").then_some(())?;
+        let (credentials, rest) = match cut(rest, '/').0.find('@') {
+            // Some providers' user names have an `@` of their own.
+            Some(first) => {
+                let last = first + cut(cut(&rest[first..], '/').0, '?').0.rfind('@')?;
+                (&rest[..last], &rest[last + 1..])
+            }
+            None => ("", rest),
+        };
+        let (rest, query) = cut(rest, '?');
+        let ((user, password), (server, database)) = (cut(credentials, ':'), cut(rest, '/'));
+        let (host, port) = match server.strip_prefix('[') {
+            Some(bracketed) => bracketed.split_once(']').map(|(host, port)| (host, cut(port, ':').1))?,
+            None => cut(server, ':'),
+        };
+        // A password with a `/` would otherwise be sent as a database's name, and be quoted in the error.
+        (!database.contains('@') && !host.contains(',')).then_some(Parts {
+            user,
+            password,
+            host,
+            port,
+            database,
+            query,
         })
     }
 }
@@ -72,9 +110,25 @@ mod tests {
     }
 
     #[test]
+    fn what_libpq_accepts_is_accepted() {
+        let parts = |url| {
+            let Address { user, password, host, database, .. } = Address::parse(url).unwrap();
+            [user, password, host, database].join(" ")
+        };
+        assert_eq!(parts("postgres://u:p@/d?host=/cloudsql/a:b:c"), "u p /cloudsql/a:b:c d");
+        assert_eq!(parts("postgres://u:a#b?c:d@h/d"), "u a#b?c:d h d");
+        assert_eq!(parts("postgres://u@server:p@h?password=a@b&dbname=d"), "u@server a@b h d");
+        assert_eq!(parts("postgres://u:p@%2Frun:5432/d"), "u p /run d");
+    }
+
+    #[test]
     fn a_bad_url_is_refused_without_being_shown() {
-        for url in ["mysql://u:hunter2@h/d", "postgres://u:hunter2@h:x/d", "postgres://u:hunter2@h?sslmode=x"]
-        {
+        for url in [
+            "mysql://u:hunter2@h/d",
+            "postgres://u:hunter2@h:x/d",
+            "postgres://u:hunter2@h?sslmode=x",
+            "postgres://u:1/hunter2@h/d",
+        ] {
             assert!(!Address::parse(url).err().unwrap().to_string().contains("hunter2"));
         }
     }

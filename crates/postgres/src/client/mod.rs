@@ -4,6 +4,7 @@
 mod address;
 #[cfg_attr(not(target_os = "linux"), path = "buffer_elsewhere.rs")]
 mod buffer;
+mod dial;
 mod paced;
 mod reader;
 pub mod settings;

@@ -15,11 +15,11 @@ use std::time::Duration;
 
 use socket2::{SockRef, Socket};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpStream, lookup_host};
 use tokio::time::{Instant, Sleep, sleep};
 
-use super::buffer;
 use super::window::Window;
+use super::{buffer, dial};
 
 /// Sets the width of a `Paced` socket's window, from above TLS, where the messages can be read.
 pub struct Steering {
@@ -52,28 +52,14 @@ pub struct Paced {
 impl Paced {
     /// With no rest, it is an ordinary socket.
     pub async fn connect(host: &str, port: u16, rest: Duration) -> io::Result<(Paced, Option<Steering>)> {
-        let mut error = io::Error::from(io::ErrorKind::AddrNotAvailable);
-        for address in lookup_host((host, port)).await? {
-            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-            let is_steered = !rest.is_zero() && buffer::prepare(&SockRef::from(&socket)).is_ok();
-            socket.set_nodelay(true)?;
-            match socket.connect(address).await {
-                Ok(socket) => {
-                    let (origin, wanted) = (Instant::now(), Arc::<AtomicUsize>::default());
-                    let copy = is_steered.then(|| SockRef::from(&socket).try_clone()).transpose()?;
-                    let steering = copy.map(|socket| Steering {
-                        socket,
-                        window: Window::new(),
-                        origin,
-                        wanted: wanted.clone(),
-                    });
-                    let (awake, timer) = (Some(socket), Box::pin(sleep(Duration::ZERO)));
-                    return Ok((Paced { awake, resting: None, rest, timer, wanted }, steering));
-                }
-                Err(failure) => error = failure,
-            }
-        }
-        Err(error)
+        let prepare = |socket: &SockRef<'_>| !rest.is_zero() && buffer::prepare(socket).is_ok();
+        let (socket, is_steered) = dial::any(lookup_host((host, port)).await?, prepare).await?;
+        let (origin, wanted) = (Instant::now(), Arc::<AtomicUsize>::default());
+        let copy = is_steered.then(|| SockRef::from(&socket).try_clone()).transpose()?;
+        let steering =
+            copy.map(|socket| Steering { socket, window: Window::new(), origin, wanted: wanted.clone() });
+        let (awake, timer) = (Some(socket), Box::pin(sleep(Duration::ZERO)));
+        Ok((Paced { awake, resting: None, rest, timer, wanted }, steering))
     }
 
     fn wake(&mut self) -> io::Result<Pin<&mut TcpStream>> {

@@ -12,6 +12,8 @@ use crate::error::{Error, Result, code};
 
 /// See `journal/walsender.md`.
 const STREAM_REST: Duration = Duration::from_millis(1);
+/// The engine gives a statement up by closing its connection. Postgres would run it to its end, holding its locks.
+const STOP_WHEN_ABANDONED: &str = "SET client_connection_check_interval = '1s'";
 
 impl Connection {
     pub async fn open(address: &Address) -> Result<Connection> {
@@ -37,6 +39,11 @@ impl Connection {
             connection.authenticate(address, binding).await?;
             connection.finish().await?;
             connection.script(&settings::statement()).await?;
+            // Postgres on Windows refuses this, and the session is usable without it.
+            match connection.script(STOP_WHEN_ABANDONED).await {
+                Ok(()) | Err(Error::Server { .. }) => {}
+                Err(error) => return Err(error),
+            }
             Ok(connection)
         };
         answered(open).await.map_err(|error: Error| {

@@ -6,7 +6,7 @@ use sv_ports::{IngestError, Source};
 use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Link, Postgres, PostgresOptions, Proxy};
 
-use crate::follower::{Follower, start, until};
+use crate::follower::{Follower, LIMIT, start, until};
 
 on_each_version!(
     the_slot_is_a_lock_that_can_be_broken,
@@ -14,6 +14,7 @@ on_each_version!(
     the_stream_resumes_exactly_after_what_was_acknowledged,
     a_slot_that_cannot_go_on_is_replaced,
     a_slot_is_replaced_once_however_many_have_failed_on_it,
+    a_slot_that_keeps_failing_at_one_place_is_replaced,
     a_restart_keeps_the_history_and_a_failover_does_not,
     a_silent_connection_is_noticed,
     a_stalled_reader_keeps_the_stream_until_evicted,
@@ -136,6 +137,46 @@ async fn a_slot_is_replaced_once_however_many_have_failed_on_it(options: Postgre
     let mut follower = Follower::take(&second, Catalog::default()).await?;
     assert_eq!(follower.opened.start, replaced);
     follower.news().await.map(drop)
+}
+
+async fn a_slot_that_keeps_failing_at_one_place_is_replaced(options: PostgresOptions) -> Result<()> {
+    let schema = "CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE TABLE t (id int PRIMARY KEY, m mood);
+        INSERT INTO t VALUES (1, 'sad')";
+    let (postgres, mut follower) = start(options, schema).await?;
+    let source = PostgresSource::new(Config::new(postgres.url()))?;
+    follower.join("t").await?;
+    let (start, catalog) = (follower.opened.start, follower.catalog.clone());
+
+    // However often the walsender is ended at one place, the slot is sound.
+    for _ in 0..5 {
+        postgres.execute("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots").await?;
+        follower.end().await?;
+        follower = Follower::take(&source, catalog.clone()).await?;
+        assert_eq!(follower.opened.start, start);
+    }
+    drop(follower);
+    let recovered = async || {
+        let attempt = async || {
+            let mut follower = Follower::of(source.open(false).await?, Catalog::default());
+            follower.news().await.map(drop)
+        };
+        sv_testbed::eventually("a slot that works", LIMIT, attempt).await?;
+        until(&postgres, "SELECT NOT active FROM pg_replication_slots").await
+    };
+    recovered().await?;
+
+    // Postgres has no command to remove a label, and this is the recipe that goes round.
+    postgres.execute("DELETE FROM pg_enum WHERE enumlabel = 'sad'").await?;
+    postgres.execute("UPDATE t SET m = 'ok'").await?;
+    recovered().await?;
+
+    // Someone has freed a full disk by deleting WAL that the slot still needs.
+    let client = postgres.connect().await?;
+    let needed =
+        client.query_one("SELECT pg_walfile_name(restart_lsn) FROM pg_replication_slots", &[]).await?;
+    postgres.execute("SELECT pg_switch_wal(); CHECKPOINT").await?;
+    std::fs::remove_file(postgres.data_dir().join("pg_wal").join(needed.get::<_, &str>(0)))?;
+    recovered().await
 }
 
 async fn a_restart_keeps_the_history_and_a_failover_does_not(options: PostgresOptions) -> Result<()> {

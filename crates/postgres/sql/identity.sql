@@ -1,0 +1,42 @@
+-- Under REPLICA IDENTITY FULL, Postgres refuses every update and delete of a table if any publication of it leaves
+-- out a column. The engine chose that identity, so it gives the table up before the application's writes can fail.
+
+-- Makes a table leave if it has `partial_publications`.
+-- If leaving our own publication is not enough, it gets the default identity again.
+CREATE OR REPLACE FUNCTION @name@.keep_writable(root oid) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  statements text[];
+BEGIN
+  IF @name@.partial_publications(root) = '{}' THEN RETURN; END IF;
+  statements := ARRAY(SELECT format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', oid::regclass)
+    FROM pg_class WHERE oid = ANY (@name@.members(root)) AND relreplident = 'f' ORDER BY oid <> root, oid);
+  PERFORM @name@.leave(root);
+  IF statements = '{}' OR @name@.partial_publications(root) = '{}' THEN RETURN; END IF;
+  PERFORM @name@.quietly(statements);
+  RAISE WARNING '@name@ has stopped syncing %, and has set its replica identity to DEFAULT', root::regclass
+    USING DETAIL = 'A publication leaves out one of its columns, so with REPLICA IDENTITY FULL it could not be updated.';
+EXCEPTION WHEN insufficient_privilege THEN
+  NULL;
+END $$;
+
+-- For the event trigger. NULL stands for every table. Those in our publication count even if they are not followed,
+-- since a table stays there after a history has ended, and an administrator may have put it there in advance.
+CREATE OR REPLACE FUNCTION @name@.keep_all_writable(relations oid[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  roots oid[] := ARRAY(SELECT coalesce(pg_partition_root(relation)::oid, relation) FROM unnest(relations) relation);
+  published oid;
+BEGIN
+  FOR published IN SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+        WHERE pubname = '@name@' AND (relations IS NULL OR prrelid = ANY (roots))
+      UNION SELECT c.oid FROM pg_publication, pg_class c
+        WHERE pubname = '@name@' AND puballtables AND relreplident = 'f' AND NOT relispartition
+          AND (relations IS NULL OR c.oid = ANY (roots))
+      ORDER BY 1 LOOP
+    BEGIN
+      PERFORM @name@.keep_writable(published);
+    EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+      -- The monitor tries again.
+      NULL;
+    END;
+  END LOOP;
+END $$;

@@ -1,0 +1,50 @@
+//! Decides that the slot has reached a place that it can never get past. It is then replaced, and every client refetches.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sv_model::Position;
+
+use crate::error::{Error, code};
+
+/// How many sessions in a row must fail at one place, with an error that might have been a passing one.
+const ATTEMPTS: u32 = 3;
+/// The classes of SQLSTATE that describe the server or the session, and not the log: a lost connection, a transaction
+/// that timed out, a deadlock, a lack of memory or disk, a lock or a slot that is in use, and a shutdown or a signal.
+/// A new slot would not cure these, and the old one goes on once they have passed.
+const NOT_THE_LOGS_FAULT: [&str; 6] = ["08", "25", "40", "53", "55", "57"];
+
+/// Remembers, from one session to the next, where the stream has been failing.
+#[derive(Clone, Default)]
+pub struct Stuck(Arc<Mutex<Failures>>);
+
+#[derive(Default)]
+struct Failures {
+    /// The furthest that any of the failed sessions got.
+    reached: Position,
+    count: u32,
+}
+
+impl Stuck {
+    pub fn note(&self, streaming_error: &Error, reached: Position) {
+        if !matches!(streaming_error, Error::Server { .. })
+            || NOT_THE_LOGS_FAULT.iter().any(|class| streaming_error.is(class))
+        {
+            return;
+        }
+        let mut failures = self.0.lock();
+        if reached > failures.reached {
+            *failures = Failures { reached, count: 0 };
+        }
+        // The first is a change from a time when the publication did not exist, which is an error before Postgres 18.
+        let is_certain = streaming_error.is(code::UNDEFINED_OBJECT) || streaming_error.is_unprintable();
+        failures.count = if is_certain { ATTEMPTS } else { failures.count + 1 };
+    }
+
+    /// Whether to replace a slot that starts here. One that starts further on has been replaced already, by
+    /// another ingester.
+    pub fn take(&self, start: Position) -> bool {
+        let mut failures = self.0.lock();
+        failures.count >= ATTEMPTS && start <= std::mem::take(&mut *failures).reached
+    }
+}

@@ -1,0 +1,54 @@
+//! What the engine's own sessions do when the database works against them.
+
+use anyhow::Result;
+use sv_model::{Arrangement, Catalog, Key, KeySpec};
+use sv_ports::Priority;
+use sv_testbed::{Postgres, PostgresOptions};
+
+use crate::follower::{Follower, start, until};
+
+on_each_version!(
+    a_statement_that_the_engine_gave_up_does_not_run_on,
+    a_table_that_cannot_be_described_costs_only_itself,
+);
+
+/// It would keep its lock on the table, and each retry would add another such statement.
+async fn a_statement_that_the_engine_gave_up_does_not_run_on(options: PostgresOptions) -> Result<()> {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY);
+        CREATE FUNCTION slow() RETURNS int LANGUAGE sql IMMUTABLE AS $$ SELECT 1 $$;
+        CREATE INDEX ON t (id) WHERE id > slow()";
+    let (postgres, mut follower) = start(options, schema).await?;
+    follower.join("t").await?;
+    let slow = "CREATE OR REPLACE FUNCTION slow() RETURNS int LANGUAGE sql IMMUTABLE AS $$ SELECT 1 FROM pg_sleep(600) $$";
+    postgres.execute(slow).await?;
+    let table = follower.table("t");
+    let everything = Arrangement { table: table.id, by: KeySpec(Vec::new()) };
+    let _fill = follower.opened.session.read(table, everything, vec![Key::default()], Priority::Move).await?;
+    let running = "FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    until(&postgres, &format!("SELECT count(*) = 1 {running}")).await?;
+    drop(follower);
+    until(&postgres, &format!("SELECT count(*) = 0 {running}")).await
+}
+
+async fn a_table_that_cannot_be_described_costs_only_itself(options: PostgresOptions) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let schema = "CREATE TABLE good (id int PRIMARY KEY); CREATE TABLE bad (id int PRIMARY KEY);
+        INSERT INTO good VALUES (1); ALTER TABLE good ALTER id SET (n_distinct = 1e30); ANALYZE good";
+    postgres.execute(schema).await?;
+    let mut follower = Follower::open(&postgres.url(), Catalog::default()).await?;
+    follower.join("good").await?;
+    follower.join("bad").await?;
+    let catalog = follower.catalog.clone();
+    drop(follower);
+    let sabotage = "ALTER FUNCTION sharedview.describe RENAME TO sound;
+        CREATE FUNCTION sharedview.describe(root oid) RETURNS json LANGUAGE sql AS $$
+          SELECT sharedview.sound(root) WHERE 1 / (root <> 'public.bad'::regclass)::int = 1 $$";
+    postgres.execute(sabotage).await?;
+    let mut follower = Follower::open(&postgres.url(), catalog).await?;
+    while !follower.next_news().await?.contains(&"left".into()) {}
+    postgres.execute("INSERT INTO good VALUES (2)").await?;
+    assert_eq!(follower.news().await?, ["> 2"]);
+    let error = follower.join("bad").await.unwrap_err().to_string();
+    assert!(error.contains("division by zero"), "{error}");
+    Ok(())
+}
