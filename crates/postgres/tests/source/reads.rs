@@ -133,7 +133,10 @@ async fn a_read_by_stale_names_fails(options: PostgresOptions) -> Result<()> {
         let stale = follower.table("t");
         postgres.execute(sql).await?;
         let outcome = follower.read_keys(stale, KeySpec::default(), vec![Key::default()]).await;
-        assert!(outcome.err().unwrap().to_string().contains("changed while"));
+        assert_eq!(
+            outcome.err().unwrap().downcast_ref::<sv_ports::IngestError>(),
+            Some(&sv_ports::Outage::Stale.into())
+        );
         follower.news().await?;
     }
     Ok(())
