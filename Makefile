@@ -1,4 +1,4 @@
-# It needs Rust, a C compiler, Node, and Go or pip. Postgres, NATS, the clients, and HAProxy and nginx (with apt, unless
+# It needs Rust, a C compiler, Node, and pip. Postgres, NATS, the clients, and HAProxy and nginx (with apt, unless
 # they are installed) are fetched by the first test that needs them, into a cache: see tools/testing/testbed/src/install.rs.
 .PHONY: test lint doc
 test: lint

@@ -25,8 +25,9 @@ UPDATE @name@.settings SET channel = CASE WHEN version NOT BETWEEN 1 AND 4 THEN 
 UPDATE @name@.judged SET versions = NULL;
 UPDATE @name@.settings SET version = @version@;
 
--- With no history, the message counts in any.
-CREATE OR REPLACE FUNCTION @name@.emit_in(history text, message json) RETURNS void LANGUAGE plpgsql AS $$
+-- With no history, the message counts in any. A scan would make SERIALIZABLE transactions conflict.
+CREATE OR REPLACE FUNCTION @name@.emit_in(history text, message json) RETURNS void LANGUAGE plpgsql
+SET enable_seqscan = off AS $$
 DECLARE
   place tid;
 BEGIN
@@ -46,6 +47,7 @@ $$;
 CREATE OR REPLACE FUNCTION @name@.depart(leaving oid, kept oid[] DEFAULT NULL) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   INSERT INTO @name@.lapses VALUES (leaving, kept);
+  PERFORM set_config('@name@.departed', concat_ws(' ', current_setting('@name@.departed', true), leaving), true);
   PERFORM @name@.emit_in(NULL, CASE WHEN kept IS NULL
     THEN json_build_object('Fact', json_build_object('Left', leaving::int8))
     ELSE json_build_object('Only', kept::int8[]) END);

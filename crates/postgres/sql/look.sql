@@ -14,7 +14,8 @@ RETURNS SETOF record LANGUAGE sql STABLE AS $$
   UNION ALL SELECT xmin, xmax FROM pg_enum WHERE enumtypid = ANY (types)
   UNION ALL SELECT xmin, xmax FROM pg_namespace WHERE oid = ANY (schemas)
   UNION ALL SELECT xmin, '0' FROM @name@.followed WHERE member = root
-  UNION ALL SELECT xmin, '0' FROM @name@.lapses
+  -- triggers.sql says why a SERIALIZABLE transaction must not read this table.
+  UNION ALL SELECT xmin, '0' FROM @name@.lapses WHERE current_setting('transaction_isolation') <> 'serializable'
 $$;
 
 -- `gate::Look`. `changing` are the transactions that this snapshot does not see, and that may be migrations.

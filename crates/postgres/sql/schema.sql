@@ -11,6 +11,8 @@ END $$;
 CREATE TABLE IF NOT EXISTS @name@.settings (secret text NOT NULL, version int NOT NULL);
 INSERT INTO @name@.settings SELECT gen_random_uuid()::text || gen_random_uuid(), 0
   WHERE NOT EXISTS (SELECT FROM @name@.settings);
+-- The event triggers ignore the rest of this transaction, in which their functions are half replaced. See `quietly`.
+DO $$ BEGIN PERFORM set_config('@name@.quiet', md5(secret || pg_current_xact_id()), true) FROM @name@.settings; END $$;
 -- What the publication of catalog events was when the history began.
 ALTER TABLE @name@.settings ADD IF NOT EXISTS channel text;
 
@@ -204,7 +206,7 @@ BEGIN
   IF NOT EXISTS (SELECT FROM pg_class WHERE oid = root) THEN RETURN 'the table was dropped'; END IF;
   RETURN (SELECT problem FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, format(CASE
       WHEN c.oid < 16384 OR nspname = 'information_schema' OR nspname LIKE 'pg\_%'
-          OR nspname LIKE 'sharedview%' AND relname IN ('settings', 'followed', 'facts', 'lapses', 'judged', 'lives')
+          OR nspname LIKE 'sharedview%' AND relname IN ('settings', 'followed', 'facts', 'lapses', 'judged', 'lives', 'detaching')
         THEN '%s is a system table, which cannot be synced'
       WHEN relkind NOT IN ('r', 'p') THEN '%s is not an ordinary table: sync the tables that it reads instead'
       WHEN relpersistence <> 'p' THEN '%1$s is unlogged, so its changes are never streamed. Fix: ALTER TABLE %1$s SET LOGGED'

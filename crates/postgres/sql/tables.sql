@@ -50,7 +50,8 @@ BEGIN
   IF @name@.is_detaching(joining) THEN
     RAISE object_in_use USING MESSAGE = format('%s cannot join until DETACH PARTITION ends, or is finalized', joining::regclass);
   END IF;
-  PERFORM pg_advisory_xact_lock('@name@.followed'::regclass::oid::int, joining::int);
+  -- Joins of one table take turns. Any role can take an advisory lock, so the key is one that it cannot guess.
+  PERFORM pg_advisory_xact_lock(hashtextextended(secret, joining::int8)) FROM @name@.settings;
   PERFORM @name@.keep_evidence();
   IF @name@.is_intact(joining) THEN RETURN to_json(joining::int8); END IF;
 

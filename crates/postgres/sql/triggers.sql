@@ -1,13 +1,33 @@
--- What the triggers do. They run inside the application's own transactions, with the rights of whoever
+-- The event triggers' functions. They run inside the application's own transactions, with the rights of whoever
 -- installed them, so they trust no search path, wait for no lock for long, and let no error out.
+--
+-- Any role can fire them and can make them fail, so only a command that really changed something has an effect.
+--
+-- They must not make SERIALIZABLE transactions conflict either. Postgres cancels one of two that each write what
+-- the other has read. So at that level they append to `lapses` and `facts` but do not read them, and of the
+-- transactions that overlap only one writes to `followed`.
+
+-- Raises an error if this transaction is SERIALIZABLE and overlaps another that has written to `followed`.
+CREATE OR REPLACE FUNCTION @name@.claim_followed() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT @name@.is_serializable() THEN RETURN; END IF;
+  -- This mode conflicts with itself, but not with reading or writing rows.
+  LOCK @name@.followed IN SHARE UPDATE EXCLUSIVE MODE NOWAIT;
+  IF EXISTS (SELECT FROM @name@.followed WHERE @name@.is_replaced(xmax)) THEN RAISE serialization_failure; END IF;
+END $$;
 
 -- Stops following a table. Left in the publication, it could make the application's updates fail.
 CREATE OR REPLACE FUNCTION @name@.leave(leaving oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM @name@.depart(leaving);
   BEGIN
+    PERFORM @name@.claim_followed();
     DELETE FROM @name@.followed WHERE member IN (
       SELECT member FROM @name@.followed WHERE root = leaving FOR UPDATE SKIP LOCKED);
+  EXCEPTION WHEN OTHERS THEN
+    NULL;
+  END;
+  BEGIN
     PERFORM @name@.quietly(ARRAY(SELECT format('ALTER PUBLICATION @name@ DROP TABLE %s', leaving::regclass)
       FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = '@name@' AND prrelid = leaving));
   EXCEPTION WHEN OTHERS THEN
@@ -38,6 +58,7 @@ DECLARE
   repartitioned bool;
   novelties text[];
 BEGIN
+  PERFORM @name@.claim_followed();
   -- Migrations of a table and of its types share no other lock, and each would describe it without the other.
   -- The write is also how an older snapshot learns that it is stale.
   UPDATE @name@.followed SET stamp = stamp WHERE member = migrated.root;
@@ -101,6 +122,22 @@ BEGIN
   END LOOP;
 END $$;
 
+-- Whether this transaction has written a catalog row of the type, schema or publication. Postgres also reports
+-- `ALTER ... OWNER TO` the present owner, which writes nothing and which any role may run on any of them.
+CREATE OR REPLACE FUNCTION @name@.has_altered(class regclass, object oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM (
+      SELECT xmin FROM pg_namespace WHERE class = 'pg_namespace'::regclass AND oid = object
+      UNION ALL SELECT xmin FROM pg_publication WHERE class = 'pg_publication'::regclass AND oid = object
+      UNION ALL SELECT xmin FROM pg_type WHERE class = 'pg_type'::regclass AND oid = object
+      UNION ALL SELECT xmin FROM pg_enum WHERE class = 'pg_type'::regclass AND enumtypid = object
+      UNION ALL SELECT xmin FROM pg_constraint WHERE class = 'pg_type'::regclass AND contypid = object
+      UNION ALL SELECT a.xmin FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid
+        WHERE class = 'pg_type'::regclass AND t.oid = object
+    ) written(writer) WHERE @name@.transaction_status(writer) = 'in progress');
+END $$;
+
+-- Runs after a command, and after it has dropped objects.
 CREATE OR REPLACE FUNCTION @name@.on_command() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on
 SET lock_timeout = '1s' SET jit = off SET plan_cache_mode = force_generic_plan AS $$
@@ -110,33 +147,45 @@ DECLARE
   schemas oid[];
   publication bool;
 BEGIN
-  IF TG_EVENT = 'sql_drop' THEN
-    SELECT array_agg(CASE WHEN object_type IN ('trigger', 'table constraint')
-          THEN to_regclass(format('%I.%I', address_names[1], address_names[2]))::oid ELSE objid END)
-        FILTER (WHERE object_type IN ('table', 'table column', 'composite type column', 'trigger', 'table constraint')),
-        bool_or(object_type LIKE 'publication%')
-      INTO relations, publication FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary;
-  ELSE
+  -- Outside the block below, so that a failure there does not undo it.
+  IF TG_EVENT <> 'sql_drop' THEN
     PERFORM set_config('@name@.depth', left(current_setting('@name@.depth', true), -1), true);
-    SELECT array_agg(CASE WHEN object_type = 'trigger' THEN (SELECT tgrelid FROM pg_trigger WHERE oid = objid) ELSE objid END)
-        FILTER (WHERE classid = 'pg_class'::regclass AND object_type NOT IN ('index', 'sequence') OR object_type = 'trigger'),
-        array_agg(objid) FILTER (WHERE classid = 'pg_type'::regclass AND command_tag LIKE 'ALTER%'),
-        array_agg(objid) FILTER (WHERE classid = 'pg_namespace'::regclass AND command_tag LIKE 'ALTER%'),
-        bool_or(object_type LIKE 'publication%')
-      INTO relations, types, schemas, publication FROM pg_event_trigger_ddl_commands()
-      WHERE schema_name IS DISTINCT FROM 'pg_temp' AND command_tag <> 'COMMENT';
-    -- These name no table, and can put a column's row back as it was, which would look like a migration undone.
-    IF TG_TAG IN ('REVOKE', 'DROP OWNED') AND @name@.is_misled() THEN
-      relations := ARRAY(SELECT root FROM @name@.followed, @name@.novelties(root, premises) WHERE premises IS NOT NULL);
-    END IF;
   END IF;
-  IF coalesce(relations, types, schemas) IS NULL AND publication IS NOT TRUE THEN RETURN; END IF;
-  IF @name@.is_quiet() THEN RETURN; END IF;
-  PERFORM @name@.disown_hidden();
-  PERFORM @name@.keep_all_writable(CASE WHEN publication THEN NULL ELSE coalesce(relations, '{}') END);
-  PERFORM @name@.affected(coalesce(relations, '{}'), coalesce(types, '{}'), coalesce(schemas, '{}'), publication);
-EXCEPTION WHEN OTHERS THEN
-  PERFORM @name@.lost_track(SQLERRM);
+  BEGIN
+    IF TG_EVENT = 'sql_drop' THEN
+      SELECT array_agg(CASE WHEN object_type IN ('trigger', 'table constraint')
+            THEN to_regclass(format('%I.%I', address_names[1], address_names[2]))::oid ELSE objid END)
+          FILTER (WHERE object_type IN ('table', 'table column', 'composite type column', 'trigger', 'table constraint')),
+          bool_or(object_type LIKE 'publication%')
+        INTO relations, publication FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary;
+    ELSE
+      SELECT array_agg(CASE WHEN object_type = 'trigger' THEN (SELECT tgrelid FROM pg_trigger WHERE oid = objid) ELSE objid END)
+          FILTER (WHERE classid = 'pg_class'::regclass AND object_type NOT IN ('index', 'sequence') OR object_type = 'trigger'),
+          array_agg(objid) FILTER (WHERE classid = 'pg_type'::regclass AND command_tag LIKE 'ALTER%'),
+          array_agg(objid) FILTER (WHERE classid = 'pg_namespace'::regclass AND command_tag LIKE 'ALTER%'),
+          bool_or(object_type LIKE 'publication%')
+        INTO relations, types, schemas, publication FROM pg_event_trigger_ddl_commands()
+        WHERE schema_name IS DISTINCT FROM 'pg_temp' AND command_tag <> 'COMMENT' AND CASE
+          WHEN object_type IN ('type', 'schema', 'publication') THEN @name@.has_altered(classid, objid)
+          -- A new table matters only as a partition or a child.
+          WHEN command_tag = 'CREATE TABLE' THEN EXISTS (SELECT FROM pg_inherits WHERE inhrelid = objid)
+          ELSE true END;
+      -- These name no table, and can put a column's row back as it was, which would look like a migration undone.
+      IF TG_TAG IN ('REVOKE', 'DROP OWNED') AND @name@.is_misled() THEN
+        relations := ARRAY(SELECT root FROM @name@.followed, @name@.novelties(root, premises) WHERE premises IS NOT NULL);
+      END IF;
+    END IF;
+    -- A trigger on a temporary table is not reported as temporary.
+    relations := (SELECT array_agg(relation) FROM unnest(relations) relation WHERE relation IS NOT NULL
+      AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND relpersistence = 't'));
+    IF coalesce(relations, types, schemas) IS NULL AND publication IS NOT TRUE THEN RETURN; END IF;
+    IF @name@.is_quiet() THEN RETURN; END IF;
+    PERFORM @name@.disown_hidden();
+    PERFORM @name@.keep_all_writable(CASE WHEN publication THEN NULL ELSE coalesce(relations, '{}') END);
+    PERFORM @name@.affected(coalesce(relations, '{}'), coalesce(types, '{}'), coalesce(schemas, '{}'), publication);
+  EXCEPTION WHEN OTHERS THEN
+    PERFORM @name@.give_up(NULL, SQLERRM);
+  END;
 END $$;
 
 -- False only if the ALTER TABLE that is running certainly does not use the name. `context` is the call stack
@@ -171,7 +220,7 @@ BEGIN
       AND NOT (is_current AND EXISTS (SELECT FROM pg_stats s
         WHERE schemaname = nspname AND tablename = relname AND s.attname = part.attname))))));
 EXCEPTION WHEN OTHERS THEN
-  PERFORM @name@.lost_track(SQLERRM);
+  PERFORM @name@.give_up(top, SQLERRM);
 END $$;
 
 -- Runs before a command, and is not told what it will touch.
@@ -183,42 +232,81 @@ DECLARE
   depth text := coalesce(current_setting('@name@.depth', true), '');
 BEGIN
   PERFORM set_config('@name@.depth', depth || '.', true);
-  IF @name@.is_quiet() THEN RETURN; END IF;
-  IF depth = '' THEN
-    PERFORM @name@.keep_evidence();
-    PERFORM set_config('@name@.excused', array_to_string(ARRAY(SELECT member FROM @name@.moved()), ' '), true);
-  END IF;
-  -- DETACH PARTITION CONCURRENTLY hides the partition in a first transaction, in which no other trigger fires.
-  -- It cannot run inside a function, so its text is the client's query.
-  IF TG_TAG <> 'ALTER TABLE' OR current_query() COLLATE "C" !~* '\mdetach\M.*\mpartition\M.*\mconcurrently\M' THEN RETURN; END IF;
-  -- See hold_still.
-  LOCK @name@.settings IN ROW EXCLUSIVE MODE;
-  PERFORM @name@.disown_hidden();
-  PERFORM @name@.depart(root) FROM (SELECT DISTINCT root FROM @name@.followed
-    JOIN pg_class c ON c.oid = member WHERE relispartition AND @name@.may_name(relname, '')) named;
-EXCEPTION WHEN OTHERS THEN
-  PERFORM @name@.lost_track(SQLERRM);
+  BEGIN
+    -- This command fails if its transaction has written anything, and it changes no table's values.
+    IF TG_TAG = 'DROP INDEX' AND current_query() COLLATE "C" ~* '\mconcurrently\M' THEN RETURN; END IF;
+    IF @name@.is_quiet() THEN RETURN; END IF;
+    IF depth = '' THEN
+      PERFORM @name@.keep_evidence();
+      PERFORM set_config('@name@.excused', array_to_string(ARRAY(SELECT member FROM @name@.moved()), ' '), true);
+    END IF;
+    -- DETACH PARTITION CONCURRENTLY cannot run inside a function, so its text is the client's query.
+    IF TG_TAG = 'ALTER TABLE' AND current_query() COLLATE "C" ~* '\mdetach\M.*\mconcurrently\M' THEN
+      PERFORM @name@.check_for_detach_at_commit();
+    END IF;
+  EXCEPTION WHEN OTHERS THEN
+    PERFORM @name@.give_up(NULL, SQLERRM);
+  END;
 END $$;
+
+-- DETACH PARTITION CONCURRENTLY hides the partition in a first transaction, at whose end no event trigger fires.
+-- A deferred trigger does, so a row is passed through this table to queue one.
+CREATE TABLE IF NOT EXISTS @name@.detaching ();
+ALTER TABLE @name@.detaching REPLICA IDENTITY FULL;
+
+CREATE OR REPLACE FUNCTION @name@.check_for_detach_at_commit() RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+  place tid;
+BEGIN
+  INSERT INTO @name@.detaching DEFAULT VALUES RETURNING ctid INTO place;
+  DELETE FROM @name@.detaching WHERE ctid = place;
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.on_detach() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET lock_timeout = '1s' AS $$
+DECLARE
+  root oid;
+BEGIN
+  SELECT pg_partition_root(inhparent) INTO root FROM pg_inherits
+    WHERE CASE WHEN inhdetachpending THEN @name@.transaction_status(xmin) = 'in progress' END;
+  IF FOUND THEN
+    -- See hold_still.
+    LOCK @name@.settings IN ROW EXCLUSIVE MODE;
+    PERFORM @name@.depart(root);
+  END IF;
+  RETURN NULL;
+EXCEPTION WHEN OTHERS THEN
+  PERFORM @name@.give_up(root, SQLERRM);
+  RETURN NULL;
+END $$;
+
+DROP TRIGGER IF EXISTS on_detach ON @name@.detaching;
+CREATE CONSTRAINT TRIGGER on_detach AFTER INSERT ON @name@.detaching INITIALLY DEFERRED
+  FOR EACH ROW EXECUTE FUNCTION @name@.on_detach();
+ALTER TABLE @name@.detaching ENABLE ALWAYS TRIGGER on_detach;
 
 CREATE OR REPLACE FUNCTION @name@.truncated() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+DECLARE
+  root oid := pg_partition_root(TG_RELID);
 BEGIN
-  PERFORM @name@.emit_fact('Truncated', to_json(pg_partition_root(TG_RELID)::oid::int8))
-    WHERE pg_partition_root(TG_RELID) IS NOT NULL;
+  PERFORM @name@.emit_fact('Truncated', to_json(root::int8)) WHERE root IS NOT NULL;
   RETURN NULL;
 EXCEPTION WHEN OTHERS THEN
-  PERFORM @name@.lost_track(SQLERRM);
+  PERFORM @name@.give_up(root, SQLERRM);
   RETURN NULL;
 END $$;
 
--- The last resort: every client refetches, and the application's command still succeeds.
-CREATE OR REPLACE FUNCTION @name@.lost_track(reason text) RETURNS void LANGUAGE plpgsql AS $$
+-- Ends a trigger that has failed, and lets the application's command go on. If the trigger knew its table, that
+-- table leaves. Otherwise the command counts as one that no trigger announced, and the gate finds what it changed.
+CREATE OR REPLACE FUNCTION @name@.give_up(root oid, reason text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   RAISE LOG '@name@ could not follow a command: %', reason;
-  PERFORM @name@.depart(NULL, '{}');
+  IF root IS NOT NULL THEN PERFORM @name@.depart(root); END IF;
 EXCEPTION WHEN OTHERS THEN
   NULL;
 END $$;
+DROP FUNCTION IF EXISTS @name@.lost_track;
 
 REVOKE ALL ON SCHEMA @name@ FROM PUBLIC;
 REVOKE ALL ON ALL TABLES IN SCHEMA @name@ FROM PUBLIC;

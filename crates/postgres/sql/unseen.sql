@@ -1,5 +1,26 @@
 -- Noticing migrations that no trigger saw, by comparing a table with what `followed` remembers of it.
 
+-- The status of the transaction that a row names in `xmin` or `xmax`. A visible row whose writer is `in progress`
+-- was written by this transaction. Postgres forgets the status of old ones, and those have `committed`.
+CREATE OR REPLACE FUNCTION @name@.transaction_status(writer xid) RETURNS text LANGUAGE plpgsql STRICT AS $$
+DECLARE
+  own int8 := pg_current_xact_id()::text::int8;
+BEGIN
+  RETURN coalesce(pg_xact_status(greatest(own + (writer::text::int8 - own)::bit(32)::int, 2)::text::xid8), 'committed');
+EXCEPTION WHEN invalid_parameter_value THEN
+  -- The number has wrapped around since, and seems to be in the future.
+  RETURN 'committed';
+END $$;
+
+-- Whether a row that an old snapshot sees, with this `xmax`, has been updated or deleted since.
+CREATE OR REPLACE FUNCTION @name@.is_replaced(ended xid) RETURNS bool LANGUAGE sql AS $$
+  SELECT CASE WHEN ended = '0' THEN false ELSE @name@.transaction_status(ended) = 'committed' END
+$$;
+
+CREATE OR REPLACE FUNCTION @name@.is_serializable() RETURNS bool LANGUAGE sql STABLE AS $$
+  SELECT current_setting('transaction_isolation') = 'serializable'
+$$;
+
 -- Changes with every rewrite. With event triggers it is the TOAST table if there is one, which a vacuum keeps.
 CREATE OR REPLACE FUNCTION @name@.storage(relation oid) RETURNS oid LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -81,18 +102,29 @@ LANGUAGE sql STABLE AS $$
     WHERE concat_ws(' ', subject, state) NOT IN (SELECT unnest(premises)) AND subject IN (SELECT unnest(premises))
 $$;
 
-CREATE OR REPLACE FUNCTION @name@.has_departed(root oid) RETURNS bool LANGUAGE sql STABLE AS $$
-  SELECT EXISTS (SELECT FROM @name@.lapses WHERE root = leaving OR root <> ALL (kept))
-$$;
+-- Whether a trigger has made the table leave. This transaction's own departures are known without reading `lapses`.
+CREATE OR REPLACE FUNCTION @name@.has_departed(root oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF root::text = ANY (string_to_array(current_setting('@name@.departed', true), ' ')) THEN RETURN true; END IF;
+  RETURN EXISTS (SELECT FROM @name@.lapses WHERE root = leaving OR root <> ALL (kept));
+END $$;
+
+-- Whether a trigger has already noted that the history is misled. A SERIALIZABLE transaction must not look.
+CREATE OR REPLACE FUNCTION @name@.has_evidence() RETURNS bool LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF @name@.is_serializable() THEN RETURN false; END IF;
+  RETURN EXISTS (SELECT FROM @name@.lapses JOIN @name@.settings ON misled = secret);
+END $$;
 
 -- Whether some table's values have changed at a place that the log does not show.
 CREATE OR REPLACE FUNCTION @name@.is_misled() RETURNS bool LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF (@name@.look() ->> 'is_judged')::bool THEN RETURN false; END IF;
   RETURN EXISTS (SELECT FROM @name@.settings WHERE channel IS DISTINCT FROM @name@.channel())
-    OR EXISTS (SELECT FROM @name@.lapses JOIN @name@.settings ON misled = secret)
-    OR EXISTS (SELECT FROM @name@.followed WHERE CASE WHEN premises IS NOT NULL AND NOT @name@.has_departed(root) THEN
-      EXISTS (SELECT FROM @name@.novelties(root, premises)) OR @name@.was_rewritten(root) END);
+    OR @name@.has_evidence()
+    OR EXISTS (SELECT FROM @name@.followed WHERE CASE WHEN premises IS NULL THEN false
+      WHEN EXISTS (SELECT FROM @name@.novelties(root, premises)) OR @name@.was_rewritten(root)
+        THEN NOT @name@.has_departed(root) END);
 END $$;
 
 -- Two ingesters would not agree on where such a table left, so the whole history ends: with another
@@ -107,23 +139,22 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.keep_evidence() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   INSERT INTO @name@.lapses (misled) SELECT secret FROM @name@.settings
-    WHERE @name@.is_misled() AND NOT EXISTS (SELECT FROM @name@.lapses WHERE misled = secret);
+    WHERE @name@.is_misled() AND NOT @name@.has_evidence();
 END $$;
 
 -- Replaces a table's premises, whose row the caller has locked, and returns the novelties. The caller looked earlier,
 -- so those that another transaction has committed since are evidence. So are all, unless it is to announce them.
 CREATE OR REPLACE FUNCTION @name@.remember_premises(joined oid, announces bool) RETURNS text[] LANGUAGE plpgsql AS $$
 DECLARE
-  own int8 := pg_current_xact_id()::text::int8;
   subjects text[];
 BEGIN
   -- One statement, so that what is remembered is what was judged.
   WITH news AS (
       SELECT subject, made FROM @name@.followed, @name@.novelties(member, premises) WHERE member = joined
     ), evidence AS (
-      INSERT INTO @name@.lapses (misled) SELECT secret FROM @name@.settings WHERE NOT @name@.has_departed(joined)
-        AND EXISTS (SELECT FROM news WHERE NOT announces
-          OR pg_xact_status((own + (made::text::int8 - own)::bit(32)::int)::text::xid8) = 'committed')
+      INSERT INTO @name@.lapses (misled) SELECT secret FROM @name@.settings WHERE CASE
+        WHEN EXISTS (SELECT FROM news WHERE NOT announces OR @name@.transaction_status(made) = 'committed')
+        THEN NOT @name@.has_departed(joined) END
     )
   UPDATE @name@.followed SET premises = @name@.premises(member) WHERE member = joined AND premises IS NOT NULL
     RETURNING ARRAY(SELECT subject FROM news) INTO subjects;
@@ -140,9 +171,10 @@ $$;
 -- A command looks for unseen migrations before it has its lock, so it must still notice a rewrite that it waited for.
 CREATE OR REPLACE FUNCTION @name@.keep_evidence_of_rewrite(joined oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  INSERT INTO @name@.lapses (misled) SELECT secret FROM @name@.settings WHERE NOT @name@.has_departed(joined)
-    AND EXISTS (SELECT FROM @name@.moved() WHERE root = joined AND columns <> @name@.column_versions(member)
-      AND member::text <> ALL (string_to_array(current_setting('@name@.excused', true), ' ')));
+  INSERT INTO @name@.lapses (misled) SELECT secret FROM @name@.settings WHERE CASE
+    WHEN EXISTS (SELECT FROM @name@.moved() WHERE root = joined AND columns <> @name@.column_versions(member)
+      AND member::text <> ALL (string_to_array(current_setting('@name@.excused', true), ' ')))
+    THEN NOT @name@.has_departed(joined) END;
 END $$;
 
 -- An old snapshot hides the joins and migrations since it was taken. So the command names the tables that it
@@ -150,7 +182,5 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.disown_hidden() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF current_setting('transaction_isolation') LIKE 'read %' THEN RETURN; END IF;
-  PERFORM @name@.depart(NULL, ARRAY(SELECT root FROM @name@.followed
-    WHERE member = root AND CASE WHEN xmax::text = '0' THEN true
-      ELSE pg_xact_status((pg_current_xact_id()::text::int8 - age(xmax))::text::xid8) <> 'committed' END));
+  PERFORM @name@.depart(NULL, ARRAY(SELECT root FROM @name@.followed WHERE member = root AND NOT @name@.is_replaced(xmax)));
 END $$;

@@ -11,7 +11,7 @@ use crate::config::{Config, Target};
 use crate::error::{Error, Result, code};
 
 /// Raise it whenever a script changes, and they are run again.
-const VERSION: u32 = 11;
+const VERSION: u32 = 12;
 const SCRIPTS: [&str; 8] = [
     include_str!("../sql/schema.sql"),
     include_str!("../sql/catalog_events.sql"),
@@ -144,6 +144,15 @@ impl Server {
 
 /// Makes whatever is missing, apart from the slot. Ingesters that start together take turns.
 pub async fn install(connection: &mut Connection, target: &Target) -> Result<Installation> {
+    // Any role can hold the lock below, so it is taken only if there is work to do.
+    let server = Server::inspect(connection, target).await?;
+    if let Some(found) = server.installation(connection, target).await?
+        && server.has_publication
+        && !found.is_outdated()
+        && found.watchers.is_some()
+    {
+        return Ok(found);
+    }
     connection
         .script(
             &target.sql(

@@ -84,6 +84,8 @@ pub struct Follower {
     pub position: Position,
     /// Every change so far, and its transaction.
     pub changes: Vec<(Anchor, Change)>,
+    /// Where a table last left.
+    pub left_at: Option<Position>,
     begun: Option<Anchor>,
     /// The changes and catalog events since they were last taken, as text.
     news: Vec<String>,
@@ -112,6 +114,7 @@ impl Follower {
             opened,
             catalog,
             changes: Vec::new(),
+            left_at: None,
             begun: None,
             news: Vec::new(),
         }
@@ -215,7 +218,10 @@ impl Follower {
                 format!("{rewritten:?}")
             }),
             CatalogEvent::Truncated(id) => tables.get(&id).map(|_| "truncated".into()),
-            CatalogEvent::Left(id) => tables.remove(&id).map(|_| "left".into()),
+            CatalogEvent::Left(id) => tables.remove(&id).map(|_| {
+                self.left_at = self.begun.map(|begun| begun.position);
+                "left".into()
+            }),
             other => Some(format!("{other:?}")),
         };
         self.news.extend(news);

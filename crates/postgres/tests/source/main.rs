@@ -17,6 +17,7 @@ macro_rules! on_each_version {
     };
 }
 
+mod bystanders;
 mod connections;
 mod covered_up;
 mod follower;

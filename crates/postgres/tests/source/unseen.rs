@@ -180,20 +180,38 @@ async fn a_migration_from_before_the_installation_is_noticed(options: PostgresOp
 }
 
 async fn a_join_cannot_slip_inside_a_concurrent_detach(options: PostgresOptions) -> Result<()> {
-    // Triggers fire in order of name, so this holds the detach just after ours has looked.
+    // Triggers fire in order of name, so these hold the detach just after each of ours: before the command on
+    // lock 1, and at the commit that hides the partition on lock 2.
     let schema = "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id);
         CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (10); INSERT INTO t VALUES (1);
+        CREATE TABLE witness (id int PRIMARY KEY);
+        CREATE FUNCTION pause_commit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM pg_advisory_xact_lock(2); RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER z AFTER INSERT ON witness INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION pause_commit();
         CREATE FUNCTION pause() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
-            IF current_query() ~ 'DETACH' THEN PERFORM pg_advisory_xact_lock(1); END IF; END $$;
+            IF current_query() ~ '^ALTER TABLE t DETACH' THEN PERFORM pg_advisory_xact_lock(1); INSERT INTO witness VALUES (1); END IF;
+        END $$;
         CREATE EVENT TRIGGER z ON ddl_command_start EXECUTE FUNCTION pause()";
     let (postgres, mut follower) = start(options, schema).await?;
     let (holder, session) = (postgres.connect().await?, follower.opened.session.clone());
-    holder.batch_execute("SELECT pg_advisory_lock(1)").await?;
+    follower.join("witness").await?;
+    holder.batch_execute("SELECT pg_advisory_lock(1), pg_advisory_lock(2)").await?;
+    let waits_for = |lock| format!("SELECT bool_or(objid = {lock} AND NOT granted) FROM pg_locks");
     let race = async {
-        until(&postgres, "SELECT bool_or(wait_event = 'advisory') FROM pg_stat_activity").await?;
+        until(&postgres, &waits_for(1)).await?;
+        follower.join("t").await?;
+        holder.batch_execute("SELECT pg_advisory_unlock(1)").await?;
+        until(&postgres, &waits_for(2)).await?;
         _ = tokio::time::timeout(std::time::Duration::from_secs(3), session.join(name("t"))).await;
         assert_eq!(follower.news().await?, [""; 0]);
-        Ok(holder.batch_execute("SELECT pg_advisory_unlock(1)").await?)
+        holder.batch_execute("SELECT pg_advisory_unlock(2)").await?;
+        // The table that joined meanwhile leaves in the very transaction that hides the partition.
+        while follower.catalog.table_named(&name("t")).is_some() {
+            follower.step().await?;
+        }
+        assert_eq!(follower.left_at, Some(follower.changes[0].0.position));
+        Ok(())
     };
     tokio::try_join!(postgres.execute("ALTER TABLE t DETACH PARTITION low CONCURRENTLY"), race)?;
     follower.join("t").await

@@ -1,5 +1,6 @@
 //! Somebody with a good token for user 1, or with none, wants user 2's rows, or to keep them from user 2.
 
+mod database;
 mod secrets;
 mod tokens;
 

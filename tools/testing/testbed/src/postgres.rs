@@ -163,6 +163,23 @@ impl Postgres {
         self.connect().await?.batch_execute(sql).await.with_context(|| sql.to_owned())
     }
 
+    /// Runs a shell script in which `pg_dump`, `pg_restore` and `psql` connect to this server, and returns the
+    /// errors that they printed. Servers before 17 reject one setting of every dump, which is not counted.
+    pub async fn shell(&self, script: &str) -> Result<Vec<String>> {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", script]).current_dir(self.scratch.path());
+        shell.envs([("PGHOST", "127.0.0.1"), ("PGUSER", "postgres"), ("PGPASSWORD", PASSWORD)]);
+        shell.env("PGPORT", self.port.to_string());
+        let output = tokio::task::spawn_blocking(move || {
+            let path = format!("{}:{}", install::postgres_clients()?.display(), std::env::var("PATH")?);
+            anyhow::Ok(shell.env("PATH", path).output()?)
+        });
+        let said = String::from_utf8(output.await??.stderr)?;
+        let is_error = |line: &&str| line.to_lowercase().contains("error:") || line.starts_with("sh:");
+        let errors = said.lines().filter(is_error).filter(|line| !line.contains("transaction_timeout"));
+        Ok(errors.map(str::to_owned).collect())
+    }
+
     /// Changes a setting from the next restart on.
     pub fn set(&mut self, name: &str, value: impl ToString) {
         self.options.settings.push((name.to_owned(), value.to_string()));

@@ -1,0 +1,77 @@
+//! What the engine installs must not fail or hold up the application's commands.
+
+use anyhow::Result;
+use sv_testbed::{PostgresOptions, connect};
+
+use crate::follower::start;
+
+on_each_version!(
+    serializable_commands_do_not_conflict_in_the_triggers,
+    commands_that_must_write_nothing_first_work_in_a_restored_copy,
+);
+
+async fn serializable_commands_do_not_conflict_in_the_triggers(options: PostgresOptions) -> Result<()> {
+    let schema = "CREATE TABLE t0 (id int PRIMARY KEY, a int); CREATE TABLE t1 (LIKE t0 INCLUDING ALL);
+        CREATE TABLE t2 (LIKE t0 INCLUDING ALL)";
+    let (postgres, mut follower) = start(options, schema).await?;
+    let clients = [postgres.connect().await?, postgres.connect().await?, postgres.connect().await?];
+    // Three transactions overlap, and each runs the commands with its own number for `#`. They take turns
+    // at each separator, so either all are open until the end, or each has committed before the next works.
+    for (turn, first_leaves) in [('|', 0), ('\0', 1)] {
+        for (commands, departures) in [
+            ("CREATE TABLE new# (id int PRIMARY KEY)", 0),
+            ("ALTER TABLE new# ADD a int; | ALTER TABLE new# ALTER a TYPE int8; | DROP TABLE new#", 0),
+            ("CREATE TYPE e# AS ENUM (); | ALTER TYPE e# ADD VALUE 'a'; | DROP TYPE e#", 0),
+            ("REVOKE ALL ON t# FROM PUBLIC", 0),
+            // Only the first of several such migrations is described, and the other tables leave. So does the
+            // first, if it has committed where the others' snapshots cannot see it.
+            (
+                "ALTER TABLE t# ADD b int DEFAULT 1; | ALTER TABLE t# ALTER b TYPE int8; | ALTER TABLE t# DROP b",
+                2 + first_leaves,
+            ),
+        ] {
+            for table in ["t0", "t1", "t2"] {
+                follower.join(table).await?;
+            }
+            follower.rechecked(&postgres).await?;
+            let commands = format!("{commands}; | COMMIT");
+            for step in
+                ["BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1"].into_iter().chain(commands.split(turn))
+            {
+                for (number, client) in clients.iter().enumerate() {
+                    client.batch_execute(&step.replace('#', &number.to_string()).replace('|', "")).await?;
+                }
+            }
+            follower.news().await?;
+            assert_eq!(follower.catalog.tables.len(), 3 - departures, "{commands}");
+        }
+    }
+    Ok(())
+}
+
+/// The copy has the triggers, and what they remember of another database's tables.
+async fn commands_that_must_write_nothing_first_work_in_a_restored_copy(
+    options: PostgresOptions,
+) -> Result<()> {
+    let schema =
+        "CREATE TABLE t (id int PRIMARY KEY, a int); CREATE INDEX i ON t (a); CREATE INDEX j ON t (a)";
+    let (postgres, mut follower) = start(options, schema).await?;
+    follower.join("t").await?;
+    assert_eq!(postgres.shell("createdb copy && pg_dump | psql copy").await?, [""; 0]);
+    let url = postgres.url_of("copy");
+    let (first, second) = (connect(&url).await?, connect(&url).await?);
+    for (client, sql) in [
+        (&first, "DROP INDEX CONCURRENTLY i"),
+        (&first, "BEGIN ISOLATION LEVEL SERIALIZABLE; ALTER TABLE t ADD b int"),
+        (&second, "BEGIN ISOLATION LEVEL SERIALIZABLE; CREATE TABLE u (); ALTER TABLE u ADD b int"),
+        (&first, "COMMIT"),
+        (&second, "COMMIT"),
+        (&first, "SET default_transaction_isolation = serializable"),
+        (&first, "drop index /* spelled otherwise */ concurrently if exists j"),
+        (&first, "CREATE INDEX CONCURRENTLY i ON t (a)"),
+        (&first, "REINDEX TABLE CONCURRENTLY t"),
+    ] {
+        client.batch_execute(sql).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,121 @@
+//! Somebody who can connect to the database, or owns a table in it, wants the engine's rights or its clients' time.
+
+use sv_testbed::{Engine, Postgres, PostgresOptions, connect};
+
+use crate::client::{Client, Page};
+use crate::{World, ids, options};
+
+const SCHEMA: &str = "CREATE ROLE stranger LOGIN PASSWORD 'password';
+    CREATE TYPE pair AS (x int); CREATE DOMAIN pairs AS pair[]; CREATE TYPE mood AS ENUM ('ok');
+    CREATE TABLE plain (id int PRIMARY KEY, p pairs, m mood); CREATE TABLE later (id int PRIMARY KEY);
+    CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE leaf PARTITION OF parted DEFAULT";
+
+/// Runs the test on Postgres 15 and 18, or on the versions in `SV_POSTGRES_VERSIONS`.
+async fn on_each_version(schema: &str, test: impl AsyncFn(Postgres)) {
+    for version in std::env::var("SV_POSTGRES_VERSIONS").unwrap_or("15,18".into()).split(',') {
+        println!("on Postgres {version}");
+        let options = PostgresOptions { version: version.parse().unwrap(), ..Default::default() };
+        let postgres = Postgres::start_with(options).await.unwrap();
+        postgres.execute(schema).await.unwrap();
+        test(postgres).await;
+    }
+}
+
+fn url_as(postgres: &Postgres, role: &str) -> String {
+    postgres.url().replace("//postgres:", &format!("//{role}:"))
+}
+
+impl World {
+    async fn on(postgres: Postgres, role: &str) -> World {
+        let engine =
+            Engine::start_with(options(&["--database-url", &url_as(&postgres, role)])).await.unwrap();
+        World { client: Client::new(engine.port()), engine, postgres }
+    }
+
+    async fn sync(&self, table: &str) -> Page {
+        let page = self.shape(&format!("table={table}&offset=-1")).await;
+        assert_eq!(page.status, 200, "{}", page.text());
+        page
+    }
+
+    /// Inserts a row, which must reach a client that is at `page` with no refetch.
+    async fn assert_undisturbed(&self, table: &str, page: &mut Page, id: u32, attack: &str) {
+        self.sql(&format!("INSERT INTO {table} VALUES ({id})")).await;
+        loop {
+            *page = self.poll(&format!("table={table}"), page).await;
+            assert_eq!(page.status, 200, "{table} after {attack}");
+            if ids(&page.messages()).contains(&id) {
+                return;
+            }
+        }
+    }
+}
+
+/// Runs the command at every depth near the limit of the stack, so that the triggers fail at every point.
+fn near_the_stack_limit(command: &str) -> String {
+    format!(
+        "CREATE OR REPLACE FUNCTION pg_temp.dive() RETURNS int LANGUAGE plpgsql AS $$
+        DECLARE height int := 0;
+        BEGIN
+            BEGIN height := pg_temp.dive() + 1; EXCEPTION WHEN statement_too_complex THEN END;
+            IF height < 40 THEN BEGIN {command}; EXCEPTION WHEN OTHERS THEN END; END IF;
+            RETURN height;
+        END $$; SELECT pg_temp.dive()"
+    )
+}
+
+#[tokio::test]
+async fn a_role_that_can_only_connect_makes_nobody_refetch() {
+    let attacks = [
+        near_the_stack_limit("DROP TABLE IF EXISTS nosuch"),
+        near_the_stack_limit("CREATE TEMP TABLE x (a int); ALTER TABLE x ALTER a TYPE int8; DROP TABLE x"),
+        "ALTER TABLE IF EXISTS nosuch ADD a int /* detach partition concurrently extension */".into(),
+        "ALTER TABLE IF EXISTS nosuch DETACH PARTITION leaf -- CONCURRENTLY\n".into(),
+        // Postgres checks no privilege if the owner stays the same.
+        "ALTER DOMAIN pairs OWNER TO postgres; ALTER TYPE pair OWNER TO postgres".into(),
+        "ALTER SCHEMA public OWNER TO pg_database_owner; ALTER TYPE mood OWNER TO postgres".into(),
+        "ALTER PUBLICATION sharedview OWNER TO postgres".into(),
+        "CREATE TEMP TABLE y (a int PRIMARY KEY); CREATE TRIGGER t BEFORE UPDATE ON y FOR EACH ROW
+            EXECUTE FUNCTION suppress_redundant_updates_trigger(); DROP TRIGGER t ON y; DROP TABLE y"
+            .into(),
+        "DROP OWNED BY stranger".into(),
+    ];
+    on_each_version(SCHEMA, async |postgres| {
+        let world = World::on(postgres, "postgres").await;
+        // Each attack is also made from a snapshot that is older than the tables' joining.
+        let mut early = Vec::new();
+        for _ in &attacks {
+            let stranger = connect(&url_as(&world.postgres, "stranger")).await.unwrap();
+            stranger.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await.unwrap();
+            early.push(stranger);
+        }
+        let mut pages = [("plain", world.sync("plain").await), ("parted", world.sync("parted").await)];
+        for (id, (attack, stranger)) in (1..).zip(attacks.iter().zip(early)) {
+            stranger.batch_execute(&format!("{attack}; COMMIT")).await.unwrap();
+            stranger.batch_execute(attack).await.unwrap();
+            for (table, page) in &mut pages {
+                world.assert_undisturbed(table, page, id, attack).await;
+            }
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_role_that_can_only_connect_keeps_no_table_from_joining() {
+    on_each_version(SCHEMA, async |postgres| {
+        let mut world = World::on(postgres, "postgres").await;
+        world.sync("parted").await;
+        let stranger = connect(&url_as(&world.postgres, "stranger")).await.unwrap();
+        let attack =
+            "BEGIN; ALTER TABLE IF EXISTS nosuch ADD a int /* detach partition concurrently extension */;
+            ALTER SCHEMA public OWNER TO pg_database_owner; ALTER TYPE mood OWNER TO postgres;
+            SELECT pg_advisory_lock(hashtext('sharedview')), pg_advisory_lock(f.oid::int, t.oid::int)
+                FROM pg_class f, pg_class t WHERE f.relname = 'followed' AND t.relname = 'later'";
+        stranger.batch_execute(attack).await.unwrap();
+        world.sync("later").await;
+        world.engine.restart().await.unwrap();
+        world.sync("plain").await;
+    })
+    .await;
+}
