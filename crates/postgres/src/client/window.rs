@@ -86,8 +86,9 @@ mod tests {
             Link { window: Window::new(), width: 0, now: 0.0, sent: 0.0, clock: 8e8 }
         }
 
-        /// Over the second half: the share of the time for which the window was closed, and the longest wait.
-        fn run(&mut self, seconds: u32, rate: f64, cycle: f64) -> (f64, f64) {
+        /// Over the second half: the share of the time for which the window was closed, the longest wait, and the
+        /// mean wait.
+        fn run(&mut self, seconds: u32, rate: f64, cycle: f64) -> (f64, f64, f64) {
             const STEP: f64 = 0.002;
             let mut waits = Vec::new();
             for _ in 0..seconds * 500 {
@@ -101,7 +102,11 @@ mod tests {
             }
             let waits = &waits[waits.len() / 2..];
             let closed = waits.iter().filter(|wait| **wait > 1e-6).count() as f64 / waits.len() as f64;
-            (closed, waits.iter().copied().fold(0.0, f64::max))
+            (
+                closed,
+                waits.iter().copied().fold(0.0, f64::max),
+                waits.iter().sum::<f64>() / waits.len() as f64,
+            )
         }
     }
 
@@ -113,7 +118,7 @@ mod tests {
             for (seconds, rate, farther) in
                 [(10, 13e6, 1.0), (10, 45e6, 1.0), (10, 13e6, 3.0), (3600, 13e6, 1.0)]
             {
-                let (closed, longest) = link.run(seconds, rate, cycle * farther);
+                let (closed, longest, _) = link.run(seconds, rate, cycle * farther);
                 assert!(
                     closed > 0.8 && longest < 0.005 + 2.0 * cycle * farther,
                     "{cycle} {rate}: {closed} {longest}"
@@ -122,6 +127,25 @@ mod tests {
             for jump in [3600.0, -7200.0] {
                 link.clock += jump;
                 assert!(link.run(4, 45e6, cycle).1 < 0.005 + 2.0 * cycle, "{cycle} {jump}");
+            }
+        }
+    }
+
+    /// The limit above grows with the distance. This one does not, and holds at a higher rate.
+    #[test]
+    fn no_message_waits_30_ms_at_up_to_80_megabytes_a_second() {
+        const REST: f64 = 0.003;
+        for round_trip in [0.0001, 0.001, 0.01] {
+            let mut link = Link::new();
+            for (seconds, rate, farther) in
+                [(10, 13e6, 1.0), (4, 80e6, 1.0), (10, 13e6, 3.0), (3600, 13e6, 1.0)]
+            {
+                let (_, longest, mean) = link.run(seconds, rate, round_trip * farther + REST);
+                assert!(mean > 0.001 && longest < 0.03, "{round_trip} {rate}: {mean} {longest}");
+            }
+            for jump in [3600.0, -7200.0] {
+                link.clock += jump;
+                assert!(link.run(4, 80e6, round_trip + REST).1 < 0.03, "{round_trip} {jump}");
             }
         }
     }
@@ -141,7 +165,7 @@ mod tests {
             link.window.transit += 0.3;
             link.window.transit_at_probe += 0.3;
             link.sent -= 0.3;
-            let (_, longest) = link.run(6, 13e6, cycle);
+            let (_, longest, _) = link.run(6, 13e6, cycle);
             assert!(longest < 0.005 + 2.0 * cycle, "{cycle}: {longest}");
         }
     }
