@@ -140,7 +140,8 @@ impl<E: Processes> Scene<E> {
 
     /// Excuses delays from `from` until now, and these refetches.
     pub fn excuse(&self, from: Micros, refetches: Refetches) {
-        let disturbance = Disturbance { what: "the test".to_owned(), from, until: now(), refetches };
+        let disturbance =
+            Disturbance { what: "the test".to_owned(), from, until: now(), refetches, allowance: None };
         self.recorder.write(&Entry::Disturbance(disturbance));
     }
 

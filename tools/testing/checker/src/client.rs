@@ -5,13 +5,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use rand::seq::IndexedRandom;
+use rand::seq::IteratorRandom;
 use reqwest::Response;
 use serde::Deserialize;
 
 use crate::body::Body;
 use crate::record::Exchange;
-use crate::{Entry, Event, Position, Query, Recorder, now};
+use crate::{Entry, Event, Micros, Position, Query, Recorder, now};
 
 /// Electric's client gives up on a silent connection after this long.
 const SILENCE: Duration = Duration::from_secs(45);
@@ -32,7 +32,19 @@ pub enum Transport {
     Sse,
 }
 
-/// The nodes that clients use. Every request goes to one of them at random.
+/// How a client behaves while it follows its query. The time for which it chooses not to read is not held against
+/// the engine.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Habit {
+    Steady,
+    /// It rests for up to 400 ms after each read.
+    Slow,
+    /// It drops its connection every few seconds, and stays away for a few more.
+    Resuming,
+}
+
+/// The nodes that clients use. Every request goes to one of them at random, but like a load balancer, a client does
+/// not retry on the node that has just failed it.
 #[derive(Clone)]
 pub struct Nodes {
     urls: Arc<[String]>,
@@ -52,6 +64,8 @@ impl Nodes {
             name: new_name(),
             query: query.clone(),
             transport,
+            habit: Habit::Steady,
+            failed_node: None,
             gzip: false,
             place: Place::start(None),
             events: 0,
@@ -99,6 +113,8 @@ pub struct Client {
     name: String,
     pub(crate) query: Query,
     transport: Transport,
+    habit: Habit,
+    failed_node: Option<usize>,
     gzip: bool,
     place: Place,
     events: usize,
@@ -138,6 +154,10 @@ impl Client {
         Self { gzip, ..self }
     }
 
+    pub fn with_habit(self, habit: Habit) -> Self {
+        Self { habit, ..self }
+    }
+
     /// Makes it keep every offset that it is given, for [`Self::resumers`].
     pub fn remembering_offsets(self) -> Self {
         Self { places: Some(Vec::new()), ..self }
@@ -170,6 +190,12 @@ impl Client {
         self.progress.position.load(Relaxed)
     }
 
+    /// Reads [`Self::position`] while the client runs elsewhere.
+    pub fn position_gauge(&self) -> impl Fn() -> Position + use<> {
+        let progress = self.progress.clone();
+        move || progress.position.load(Relaxed)
+    }
+
     /// Ends it without the duty to have the source's last state.
     pub fn leave(mut self) {
         self.record(Event::Left);
@@ -177,9 +203,23 @@ impl Client {
 
     pub async fn follow(&mut self) -> std::convert::Infallible {
         while !self.rejected {
-            self.request().await;
+            if self.habit != Habit::Resuming || !self.place.live {
+                self.request().await;
+                continue;
+            }
+            let stay = Duration::from_millis(rand::random_range(50..3000));
+            if tokio::time::timeout(stay, self.request()).await.is_err() || rand::random_ratio(1, 10) {
+                self.rest_for(rand::random_range(50_000..4_000_000));
+                self.stall().await;
+                // Electric's client asks without `live` after a pause, and with it after a lost connection.
+                self.place.live &= rand::random::<bool>();
+            }
         }
         std::future::pending().await
+    }
+
+    fn rest_for(&self, duration: Micros) {
+        self.progress.stalled_until.fetch_max(now() + duration, Relaxed);
     }
 
     /// Asks without `live` until it is up to date at `position` or later.
@@ -199,13 +239,19 @@ impl Client {
     /// One request, followed by a short pause if it failed.
     pub async fn request(&mut self) {
         self.stall().await;
-        if let Err(error) = self.exchange().await {
+        let (count, failed) = (self.nodes.urls.len(), self.failed_node.take());
+        let node = (0..count).filter(|&node| count == 1 || Some(node) != failed).choose(&mut rand::rng());
+        if let Err(error) = self.exchange(node).await {
+            self.failed_node = node;
             self.record(Event::Failure(format!("{error:#}")));
             tokio::time::sleep(Duration::from_millis(rand::random_range(50..400))).await;
         }
     }
 
     async fn stall(&mut self) {
+        if self.habit == Habit::Slow && self.place.live {
+            self.rest_for(rand::random_range(0..400_000));
+        }
         let until = self.progress.stalled_until.load(Relaxed);
         if let Some(rest) = until.checked_sub(now()) {
             self.record(Event::Away { until });
@@ -230,8 +276,8 @@ impl Client {
         request.query(&self.query.url_parameters()).query(&parameters).send().await
     }
 
-    async fn exchange(&mut self) -> Result<()> {
-        let node = self.nodes.urls.choose(&mut rand::rng()).context("no nodes")?.clone();
+    async fn exchange(&mut self, node: Option<usize>) -> Result<()> {
+        let node = self.nodes.urls[node.context("no nodes")?].clone();
         let Place { handle, offset, live, .. } = self.place.clone();
         let sse = live && self.transport == Transport::Sse;
         let response =
@@ -276,7 +322,9 @@ impl Client {
 
     fn refused(&mut self, status: u16, handle: Option<String>) -> Result<()> {
         if status != 409 {
-            self.rejected = status < 500 && status != 429;
+            // A migration can make such a query invalid for a while. The judge decides whether one did.
+            let is_retried = status == 429 || (status == 400 && self.query.is_noted());
+            self.rejected = status < 500 && !is_retried;
             bail!("status {status}");
         }
         self.record(Event::Refetch);

@@ -5,6 +5,7 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage};
 
+use crate::notes::Notes;
 use crate::pgoutput::Decoder;
 use crate::query::literal;
 use crate::{Micros, Position, now};
@@ -24,12 +25,15 @@ pub struct History {
     pub transactions: Vec<Transaction>,
     /// The replay must arrive at these, which checks the checker.
     pub after: Vec<Table>,
+    #[serde(default)]
+    pub notes: Notes,
 }
 
 impl History {
     /// The position of the last transaction.
     pub fn end(&self) -> Position {
-        self.transactions.last().map_or(0, |transaction| transaction.position)
+        let last_note = self.notes.taken.last().map_or(0, |note| note.position);
+        self.transactions.last().map_or(0, |transaction| transaction.position).max(last_note)
     }
 }
 
@@ -108,7 +112,9 @@ impl Capture {
             .await?;
         let statements = source.query(include_str!("schema.sql"), &[]).await?;
         let schema = statements.iter().map(|row| row.get(0)).collect::<Vec<String>>().join(";\n");
-        Ok(Self(History { began_at: now(), schema, before, transactions: Vec::new(), after: Vec::new() }))
+        let (began_at, transactions, after) = (now(), Vec::new(), Vec::new());
+        let notes = Notes::begin(&source, began_at).await?;
+        Ok(Self(History { began_at, schema, before, transactions, after, notes }))
     }
 
     /// The capture to go on with if a copy of the source's disk, made now, is put back. The copy has the slot,
@@ -118,7 +124,7 @@ impl Capture {
     }
 
     /// Nobody may write to the tables meanwhile.
-    pub async fn finish(self, url: &str) -> Result<History> {
+    pub async fn finish(mut self, url: &str) -> Result<History> {
         let (source, slot) = (connect(&url.parse()?).await?, Self::SLOT);
         let sql = format!(
             "SELECT data FROM pg_logical_slot_peek_binary_changes('{slot}', NULL, NULL, \
@@ -129,6 +135,7 @@ impl Capture {
         while let Some(message) = messages.try_next().await? {
             decoder.feed(message.get::<_, Vec<u8>>(0).into())?;
         }
+        self.0.notes.taken.extend(decoder.notes);
         decoder.transactions.retain(|transaction| !transaction.changes.is_empty());
         source.batch_execute(&format!("SELECT pg_drop_replication_slot('{slot}')")).await?;
         Ok(History { transactions: decoder.transactions, after: read_tables(&source).await?, ..self.0 })

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail};
 use bytes::{Buf, Bytes};
 
 use crate::history::{Cells, Change, MIGRATION_PREFIX, Transaction};
+use crate::notes::{self, Note};
 
 /// From 1970 to 2000, where Postgres counts from.
 const POSTGRES_EPOCH_MICROS: u64 = 946_684_800_000_000;
@@ -14,6 +15,7 @@ const POSTGRES_EPOCH_MICROS: u64 = 946_684_800_000_000;
 pub(crate) struct Decoder {
     tables: HashMap<u32, String>,
     pub transactions: Vec<Transaction>,
+    pub notes: Vec<Note>,
 }
 
 impl Decoder {
@@ -42,8 +44,14 @@ impl Decoder {
             }
             b'M' => {
                 let (_flags, _position) = (message.try_get_u8()?, message.try_get_u64()?);
-                if name(message)? == MIGRATION_PREFIX {
-                    self.push(Change::Migration(counted_text(message)?))?;
+                match &name(message)?[..] {
+                    MIGRATION_PREFIX => self.push(Change::Migration(counted_text(message)?))?,
+                    notes::PREFIX => {
+                        let &Transaction { position, committed_at, xid, .. } =
+                            self.transactions.last().context("a note outside a transaction")?;
+                        self.notes.push(Note { position, committed_at, xid, text: counted_text(message)? });
+                    }
+                    _ => {}
                 }
             }
             _ => {}

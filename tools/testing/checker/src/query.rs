@@ -1,6 +1,6 @@
 use serde::{Deserialize, Serialize};
 
-/// What a client subscribes to. Tables are in `public` and have plain lower-case names.
+/// What a client subscribes to. Tables have plain lower-case names, and are in `public` unless they begin `app.`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Query {
@@ -52,11 +52,26 @@ impl Query {
             .fold(predicate, |sql, (index, value)| sql.replace(&format!("${}", index + 1), &literal(value)))
     }
 
-    /// Whether the predicate may read `table`. A wrong yes only costs time.
-    pub(crate) fn mentions(&self, table: &str) -> bool {
+    /// Whether its answers are in the history's [`crate::Notes`].
+    pub fn is_noted(&self) -> bool {
+        self.table.starts_with("app.")
+    }
+
+    pub(crate) fn reads(&self, table: &str) -> bool {
+        self.table == table || self.mentions(table)
+    }
+
+    /// Whether it returns this column or filters by it. No two tables may have a column of one name.
+    pub(crate) fn uses(&self, table: &str, column: &str) -> bool {
+        (self.table == table && self.returns(column)) || self.mentions(column)
+    }
+
+    /// Whether the predicate names this table or column.
+    pub(crate) fn mentions(&self, name: &str) -> bool {
+        let name = name.rsplit('.').next().unwrap_or(name);
         let mut words =
             self.predicate.iter().flat_map(|sql| sql.split(|c: char| !c.is_alphanumeric() && c != '_'));
-        words.any(|word| word.eq_ignore_ascii_case(table))
+        words.any(|word| word.eq_ignore_ascii_case(name))
     }
 
     pub(crate) fn returns(&self, column: &str) -> bool {

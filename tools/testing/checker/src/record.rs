@@ -79,6 +79,9 @@ pub struct Disturbance {
     pub from: Micros,
     pub until: Micros,
     pub refetches: Refetches,
+    /// How much longer than usual a change may take. Without this, any delay is excused.
+    #[serde(default)]
+    pub allowance: Option<Micros>,
 }
 
 /// Who may be told to refetch because of a disturbance, unless they have been served since it ended.
@@ -88,6 +91,8 @@ pub enum Refetches {
     None,
     /// Those whose query reads this table.
     Reading(String),
+    /// Those whose query returns or filters by one of these columns, each given with its table.
+    Using(Vec<(String, String)>),
     /// Those that were served after it began, and so may have seen what it undid.
     Served,
     All,

@@ -2,7 +2,8 @@
 SELECT statement FROM (
     SELECT 1, format('CREATE TYPE %s AS ENUM (%s)', enumtypid::regtype,
                      string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder))
-    FROM pg_enum GROUP BY enumtypid
+    FROM pg_enum JOIN pg_type ON pg_type.oid = enumtypid WHERE typnamespace = 'public'::regnamespace
+    GROUP BY enumtypid
   UNION ALL
     SELECT 2, format('CREATE TABLE %I (%s)', relname, string_agg(
         format('%I %s', attname, format_type(atttypid, atttypmod))

@@ -5,7 +5,8 @@ use std::time::Duration;
 use anyhow::Result;
 use serde_json::{Value, json};
 use sv_checker::{
-    Capture, Disturbance, Event, History, Kind, Limits, Query, Record, Refetches, judge, migrate,
+    Capture, Disturbance, Event, History, Kind, Limits, NOTE, Query, Record, Refetches, judge, migrate,
+    prepare_notes,
 };
 use sv_testbed::Postgres;
 
@@ -133,7 +134,7 @@ async fn delays_and_refetches_need_a_disturbance_to_excuse_them() -> Result<()> 
     for (seconds, refetches, expected) in cases {
         let until = committed_at + seconds * SECOND;
         record.disturbances =
-            vec![Disturbance { what: "fault".into(), from: committed_at, until, refetches }];
+            vec![Disturbance { what: "fault".into(), from: committed_at, until, refetches, allowance: None }];
         assert_eq!(kinds(&postgres, &record).await?, expected);
     }
     // It was last served 5 s after the commit, so a later restore undid nothing that it saw.
@@ -141,8 +142,61 @@ async fn delays_and_refetches_need_a_disturbance_to_excuse_them() -> Result<()> 
         [(5 * SECOND, &[Kind::Late][..]), (5 * SECOND + 1, &[Kind::Late, Kind::NeedlessRefetch])]
     {
         let (from, until) = (committed_at + after, committed_at + 6 * SECOND);
-        record.disturbances =
-            vec![Disturbance { what: "restore".into(), from, until, refetches: Refetches::Served }];
+        record.disturbances = vec![Disturbance {
+            what: "restore".into(),
+            from,
+            until,
+            refetches: Refetches::Served,
+            allowance: None,
+        }];
+        assert_eq!(kinds(&postgres, &record).await?, expected);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_disturbance_with_an_allowance_excuses_only_that_much() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let history = history(&postgres).await?;
+    let mut record = record(&history, &right_answer(&history));
+    let from = history.transactions[3].committed_at;
+    record.clients.get_mut("one").unwrap()[4].0 = from + 5 * SECOND;
+    for (allowance, expected) in
+        [(None, &[][..]), (Some(3 * SECOND), &[]), (Some(3 * SECOND - 1), &[Kind::Late])]
+    {
+        let (until, refetches) = (from + 9 * SECOND, Refetches::None);
+        record.disturbances = vec![Disturbance { what: "fault".into(), from, until, refetches, allowance }];
+        assert_eq!(kinds(&postgres, &record).await?, expected);
+    }
+    Ok(())
+}
+
+/// The checker's own slot prints this write with the old label, so only a note can tell.
+#[tokio::test]
+async fn a_write_that_is_open_across_a_rename_is_judged_by_the_label_at_its_commit() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let (writer, migrator) = (postgres.connect().await?, postgres.connect().await?);
+    let schema = "CREATE TABLE other (id int PRIMARY KEY);
+        CREATE SCHEMA app; CREATE TYPE app.status AS ENUM ('todo', 'done');
+        CREATE TABLE app.tickets (id int PRIMARY KEY, status app.status)";
+    writer.batch_execute(schema).await?;
+    let queries = [Query::all("app.tickets"), Query::new("app.tickets", "status = 'done'")];
+    prepare_notes(&writer, &queries).await?;
+    let capture = Capture::begin(&postgres.url()).await?;
+    writer.batch_execute("BEGIN; INSERT INTO app.tickets VALUES (1, 'done')").await?;
+    migrator.batch_execute(&format!("ALTER TYPE app.status RENAME VALUE 'done' TO 'closed'; {NOTE}")).await?;
+    writer.batch_execute(&format!("{NOTE}; COMMIT")).await?;
+    let history = capture.finish(&postgres.url()).await?;
+
+    let row = |label: &str| {
+        let value = json!({"id": "1", "status": label});
+        vec![json!({"key": r#""app"."tickets"/"1""#, "value": value, "headers": {"operation": "insert"}})]
+    };
+    let wrong = &[Kind::WrongState][..];
+    for (query, rows, expected) in [(0, row("closed"), &[][..]), (0, row("done"), wrong), (1, vec![], wrong)]
+    {
+        let mut record = record(&history, &vec![rows, vec![up_to_date(history.end())]]);
+        record.clients.get_mut("one").unwrap()[0].1 = Event::Start(queries[query].clone());
         assert_eq!(kinds(&postgres, &record).await?, expected);
     }
     Ok(())

@@ -1,9 +1,13 @@
 //! Runs a real cluster under load and seeded faults, and has the checker judge what its clients saw.
 
+mod everyday;
+mod health;
 mod machine;
 mod plan;
 mod restore;
+mod role;
 mod round;
+mod violations;
 mod workload;
 mod world;
 
@@ -15,7 +19,10 @@ use anyhow::{Result, ensure};
 use clap::{Args, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sv_checker::{Capture, Entry, Limits, Nodes, Recorder};
+use sv_testbed::PostgresOptions;
 
+use crate::plan::Fault;
+use crate::role::Role;
 use crate::workload::Workload;
 
 /// `run` does it all on this machine. The other commands are its parts, for a cluster that runs elsewhere.
@@ -87,12 +94,15 @@ struct Campaign {
     /// The most faults at one time.
     #[arg(long, default_value_t = 4)]
     overlap: usize,
-    /// Only kinds of fault that contain one of these, such as `Disk,Kill Store`.
+    /// Only kinds of fault that contain one of these, such as `Disk,Kill Store` or `Everyday` or `rails_`.
     #[arg(long, value_delimiter = ',')]
     only: Vec<String>,
-    /// Leaves out these kinds. With `StoresAndNats,Ingesters`, or `Restore,Unannounced,Outage`, a seed draws what it did before there were such faults.
+    /// Leaves out these kinds. The other faults that a seed draws stay the same without `Everyday`.
     #[arg(long, value_delimiter = ',')]
     without: Vec<String>,
+    /// The engine's database role. The default is `reader` for every third seed, and otherwise `superuser`.
+    #[arg(long)]
+    role: Option<Role>,
     /// Counts a round even if the machine could not keep up its commits.
     #[arg(long)]
     any_load: bool,
@@ -123,18 +133,25 @@ impl Campaign {
         Ok(())
     }
 
-    async fn round(&self, seed: u64) -> Result<Vec<plan::Fault>> {
+    async fn round(&self, seed: u64) -> Result<Vec<Fault>> {
         let folder = self.out.join(format!("seed-{seed}"));
         let _ = std::fs::remove_dir_all(&folder);
         let among = |words: &[String], kind: &str| words.iter().any(|word| kind.contains(word));
-        let wanted =
-            |kind: &str| (self.only.is_empty() || among(&self.only, kind)) && !among(&self.without, kind);
+        let (role, version) = (self.role.unwrap_or(Role::of_seed(seed)), PostgresOptions::default().version);
+        println!("Postgres {version}, as a {role:?}");
+        let wanted = |fault: Fault| {
+            let kind = &fault.kind();
+            let is_chosen = (self.only.is_empty() || among(&self.only, kind)) && !among(&self.without, kind);
+            is_chosen && fault.is_possible(role, version)
+        };
         let episodes = plan::draw(seed, self.faults, self.overlap, wanted);
         let round::Outcome { report, faults, commits_per_second } =
-            round::run(self.workload, &episodes, seed, self.latency.limits(), &folder).await?;
+            round::run(self.workload, role, &episodes, seed, self.latency.limits(), &folder).await?;
         for (what, slowest) in &report.slowest_during {
             println!("slowest delivery {:>6} ms during {what}", slowest / 1000);
         }
+        let timed = episodes.iter().filter(|episode| episode.allowance().is_some()).count();
+        println!("delays were judged in {timed} of {} episodes", episodes.len());
         println!("{} faults at {commits_per_second:.0} commits/s\n{report}", faults.len());
         ensure!(report.violations.is_empty(), "a promise was broken");
         ensure!(

@@ -6,6 +6,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use sv_checker::Refetches;
 
+use crate::everyday::{CATALOGUE, Operation};
+use crate::role::Role;
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Node {
     Ingest(usize),
@@ -98,6 +101,7 @@ pub enum Fault {
     ClockJump(Node, i64),
     StallClients,
     ReconnectWave,
+    Everyday(&'static Operation),
 }
 
 impl Fault {
@@ -136,11 +140,24 @@ impl Fault {
         deck
     }
 
+    pub fn is_possible(self, role: Role, postgres_version: u32) -> bool {
+        match self {
+            Self::Everyday(operation) => {
+                postgres_version >= operation.since_version
+                    && (role == Role::Superuser || !operation.needs_superuser)
+            }
+            // The setting `event_triggers` is new in 17.
+            Self::UnannouncedMigration(_) => postgres_version >= 17,
+            _ => true,
+        }
+    }
+
     pub fn kind(self) -> String {
         let text = format!("{self:?}");
         let words: Vec<_> =
             text.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty()).collect();
         match self {
+            Self::Everyday(operation) => format!("Everyday {}", operation.name),
             Self::Network(_, trouble) => format!("Network {trouble:?}"),
             Self::Kill(_) | Self::Pause(_) | Self::Restart(_) | Self::Restore(_) | Self::Outage(_) => {
                 words.join(" ")
@@ -163,6 +180,7 @@ impl Fault {
             | Failover
             | Restore(_)
             | Outage(Down::Site)
+            | Everyday(_)
             | HarmlessMigration
             | UnannouncedMigration(_)
             | RewritingMigration(_) => "Postgres".to_owned(),
@@ -175,8 +193,55 @@ impl Fault {
         use Fault::*;
         let takes_every_process = |fault| matches!(fault, Restore(Restored::Unsaved | Restored::Everything));
         let takes_none = |fault| matches!(fault, Network(..) | ClockJump(..) | StallClients | ReconnectWave);
-        let clash = |one, other| takes_every_process(one) && !takes_none(other);
+        // A purge needs NATS to answer.
+        let is_alone = |fault: Self| fault.kind().contains("purge");
+        let clash = |one, other| is_alone(one) || (takes_every_process(one) && !takes_none(other));
         self.target() != other.target() && !clash(self, other) && !clash(other, self)
+    }
+
+    /// How much later than usual a change may arrive if this is the only thing wrong. It is `None` where
+    /// docs/deployment.md gives no time.
+    fn allowance(self) -> Option<Duration> {
+        use {Fault::*, Node::*, Trouble::*};
+        let seconds = match self {
+            Everyday(operation) => return operation.delay,
+            ClockJump(..) | HarmlessMigration | RewritingMigration(_) | StallClients | ReconnectWave => 0,
+            // Stopping a node with SIGTERM pauses nothing, and a standby or another NATS server takes over at once.
+            Restart(_) | Kill(Ingest(_)) | EmptyDisk(Ingest(_)) | KillNats(_) | WipeNats(_) => 0,
+            // Calls to a store node that is dead or paused fail within a second.
+            Kill(Store(_)) | Pause(Store(_)) | Network(Wire::FromPeers(Store(_)), _) | PassingStore => 1,
+            Network(Wire::Around(Store(_)), Cut | Reset) => 1,
+            OldDisk(_) | EmptyDisk(_) | CorruptDisk(_) | FullDisk(_) => 1,
+            // Its clients wait for up to 400 ms before they ask another, which may not have their views yet.
+            Kill(Serve(_)) => 1,
+            // A standby ends the leader's walsender after about 3 s.
+            Pause(Ingest(_)) | Network(Wire::ToNats(Ingest(_)) | Wire::Around(Ingest(_)), Cut | Reset) => 3,
+            _ => return None,
+        };
+        Some(Duration::from_secs(seconds))
+    }
+
+    /// Whether it takes nothing away from the cluster, so that it cannot make another fault dearer.
+    fn is_free(self) -> bool {
+        use Fault::*;
+        match self {
+            Everyday(operation) => {
+                operation.delay == Some(Duration::ZERO) && operation.refetches == Refetches::None
+            }
+            _ => matches!(self, ClockJump(..) | HarmlessMigration | StallClients),
+        }
+    }
+
+    /// How many store nodes it may put out of a serve node's reach.
+    fn stores_taken(self) -> usize {
+        use {Down::*, Fault::*, Node::Store, Wire::*};
+        match self {
+            KillEverything | Outage(Stores | StoresAndNats | Site) => 3,
+            Restore(Restored::Unsaved | Restored::Everything) => 3,
+            Kill(Store(_)) | Pause(Store(_)) | Restart(Store(_)) => 1,
+            Network(ToNats(Store(_)) | FromPeers(Store(_)) | Around(Store(_)), _) => 1,
+            _ => self.loses_a_copy().into(),
+        }
     }
 
     fn loses_a_copy(self) -> bool {
@@ -193,6 +258,20 @@ pub struct Episode {
 }
 
 impl Episode {
+    /// How much later than usual a change may arrive. The documents give no time for two failures at once.
+    pub fn allowance(&self) -> Option<Duration> {
+        match self.faults.iter().filter(|fault| !fault.is_free()).collect::<Vec<_>>()[..] {
+            [] => Some(Duration::ZERO),
+            [only] => only.allowance(),
+            _ => None,
+        }
+    }
+
+    /// Whether some shard may have no copy within reach.
+    pub fn lacks_stores(&self) -> bool {
+        self.faults.iter().map(|fault| fault.stores_taken()).sum::<usize>() > 1
+    }
+
     /// While only store nodes and NATS servers are down, no serve node would do better than another.
     pub fn keeps_streams(&self) -> bool {
         use {Down::*, Fault::*};
@@ -215,6 +294,7 @@ impl Episode {
         }
         let some = self.faults.iter().find_map(|fault| match fault {
             RewritingMigration(table) => Some(Refetches::Reading((*table).to_owned())),
+            Everyday(operation) => Some(operation.refetches.clone()),
             Restore(Everything) => Some(Refetches::Served),
             _ => None,
         });
@@ -222,11 +302,19 @@ impl Episode {
     }
 }
 
-/// `count` faults whose kind is `wanted`, `overlap` at a time at most.
-pub fn draw(seed: u64, count: usize, overlap: usize, wanted: impl Fn(&str) -> bool) -> Vec<Episode> {
+/// `count` faults that are `wanted`, `overlap` at a time at most. One in three is an everyday operation.
+pub fn draw(seed: u64, count: usize, overlap: usize, wanted: impl Fn(Fault) -> bool) -> Vec<Episode> {
     let mut randoms = [seed, !seed, !seed.rotate_left(32)].map(StdRng::seed_from_u64);
     let decks = (0..count).flat_map(|_| Fault::deck(&mut randoms));
-    let mut faults: Vec<_> = decks.filter(|fault| wanted(&fault.kind())).take(count).collect();
+    let mut others = decks.filter(|&fault| wanted(fault));
+    let mut operations: Vec<_> = CATALOGUE.iter().map(Fault::Everyday).filter(|&it| wanted(it)).collect();
+    operations.shuffle(&mut StdRng::seed_from_u64(seed.rotate_left(16)));
+    let mut operations = operations.into_iter().cycle();
+    let next = |index| match index % 3 {
+        2 => operations.next().or_else(|| others.next()),
+        _ => others.next().or_else(|| operations.next()),
+    };
+    let mut faults: Vec<_> = (0..count).map_while(next).collect();
     let ([random, ..], mut episodes) = (&mut randoms, Vec::new());
     while !faults.is_empty() {
         let (size, mut chosen) = (random.random_range(1..=overlap), Vec::<Fault>::new());

@@ -2,14 +2,19 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use sv_checker::{Disturbance, Entry, Kind, Limits, Nodes, Record, Recorder, Report, Violation, judge, now};
+use sv_checker::{
+    Disturbance, Entry, Event, Kind, Limits, Nodes, Query, Record, Recorder, Report, Violation, judge, now,
+};
 use sv_testbed::Postgres;
 use tokio::time::{sleep, timeout};
 
+use crate::health::HealthWatch;
 use crate::plan::{Episode, Fault, NODES, Node};
+use crate::role::{ROLE, Role};
 use crate::workload::Workload;
 use crate::world::World;
 
@@ -29,25 +34,28 @@ pub struct Outcome {
 
 struct Round {
     world: World,
-    violations: Vec<Violation>,
+    health: HealthWatch,
 }
 
 /// Leaves the record and every log in `folder`.
 pub async fn run(
     workload: Workload,
+    role: Role,
     episodes: &[Episode],
     seed: u64,
     limits: Limits,
     folder: &Path,
 ) -> Result<Outcome> {
     let recorder = Recorder::create(folder)?;
-    let world = World::start(workload, recorder.clone(), seed).await?;
-    let mut round = Round { world, violations: Vec::new() };
-    let played = round.play(workload, episodes, seed).await;
+    let mut world = World::start(workload, role, recorder.clone(), seed).await?;
+    world.writers = workload.write(&world.postgres.url(), seed);
+    let mut round = Round { health: HealthWatch::start(&mut world)?, world };
+    let played = round.play(workload, episodes).await;
     round.keep_logs(folder)?;
-    let (Round { world, violations }, (faults, loaded_for)) = (round, played?);
-    drop(world);
+    let violations = round.world.violations.take();
+    drop(round);
     recorder.flush()?;
+    let (faults, loaded_for) = played?;
 
     let judging = Instant::now();
     let mut report = judge_folder(folder, limits).await?;
@@ -58,19 +66,21 @@ pub async fn run(
 }
 
 pub async fn judge_folder(folder: &Path, limits: Limits) -> Result<Report> {
-    let oracle = Postgres::start().await?;
-    judge(&Record::read(folder)?, &oracle.url(), limits).await
+    let (oracle, record) = (Postgres::start().await?, Record::read(folder)?);
+    let mut report = judge(&record, &oracle.url(), limits).await?;
+    for (at, event) in record.clients.values().flatten() {
+        if let Event::Response(exchange) = event
+            && exchange.refusal.contains(ROLE)
+        {
+            report.violations.push(Violation { kind: Kind::Leak, at: *at, detail: exchange.refusal.clone() });
+        }
+    }
+    Ok(report)
 }
 
 impl Round {
-    async fn play(
-        &mut self,
-        workload: Workload,
-        episodes: &[Episode],
-        seed: u64,
-    ) -> Result<(Vec<Fault>, Duration)> {
+    async fn play(&mut self, workload: Workload, episodes: &[Episode]) -> Result<(Vec<Fault>, Duration)> {
         let (started, from) = (Instant::now(), now());
-        self.world.writers = workload.write(&self.world.postgres.url(), seed);
         let nodes = Nodes::new(self.world.cluster.serve_urls(), self.world.recorder.clone())?;
         let span = episodes.iter().map(|episode| episode.duration + CALM * 2).sum::<Duration>() + CALM;
         self.world.crowd = workload.subscribe(&nodes, span);
@@ -87,13 +97,17 @@ impl Round {
         let (_paused, loaded_for) = (self.world.writers.pause().await, started.elapsed());
         let end = self.world.finish_history().await?;
         sleep(CALM).await;
-        std::mem::take(&mut self.world.crowd).finish(end, if recovered { RECOVERY } else { CALM }).await?;
+        for crowd in [&mut self.world.crowd, &mut self.health.probes] {
+            std::mem::take(crowd).finish(end, if recovered { RECOVERY } else { CALM }).await?;
+        }
         self.restart_the_dead(&[])?;
         Ok((done, loaded_for))
     }
 
     async fn disturb(&mut self, episode: &Episode) -> Result<bool> {
         self.restart_the_dead(&[])?;
+        self.health.conditions.is_calm.store(false, Relaxed);
+        self.health.conditions.lacks_stores.store(episode.lacks_stores(), Relaxed);
         let (from, ended_before) = (now(), self.world.crowd.streams_ended());
         for &fault in &episode.faults {
             self.world.inject(fault, episode.duration).await.with_context(|| format!("doing {fault:?}"))?;
@@ -103,7 +117,7 @@ impl Round {
         let ended = self.world.crowd.streams_ended() - ended_before;
         if episode.keeps_streams() && ended > 0 {
             let detail = format!("{ended} streams ended during {episode:?}");
-            self.violations.push(Violation { kind: Kind::Disconnected, at: now(), detail });
+            self.world.violations.add(Kind::Disconnected, detail);
         }
         // A store node that is told to stop waits while it has the only copy, so that comes last. The other
         // roles must stop whatever else is wrong, so they come first.
@@ -122,22 +136,22 @@ impl Round {
     /// Waits for recovery, records the disturbance as lasting until then, and leaves a calm after it.
     async fn recover(&mut self, episode: &Episode, from: u64) -> bool {
         let (healed, mut reason) = (Instant::now(), None);
+        let healed_at = self.world.end_of_log().await.unwrap_or_default();
         let waiting = async {
-            while let Err(error) = self.ensure_recovered(&episode.faults).await {
+            while let Err(error) = self.ensure_recovered(&episode.faults, healed_at).await {
                 reason = Some(error);
                 sleep(Duration::from_millis(200)).await;
             }
         };
         let recovered = timeout(RECOVERY, waiting).await.is_ok();
-        let what = format!("{:?} for {:?}", episode.faults, episode.duration);
+        // The first episode has no faults, and is the cluster's cold start.
+        let allowance = episode.allowance().filter(|_| recovered && !episode.faults.is_empty());
+        let judged = allowance.map_or("any".to_owned(), |allowance| format!("{allowance:?}"));
+        let what = format!("{:?} for {:?}, delay allowed: {judged}", episode.faults, episode.duration);
         println!("at {from}: {what}, recovered: {recovered} after {:.1?}", healed.elapsed());
         if !recovered {
             let reason = reason.map(|error| format!("{error:#}")).unwrap_or_default();
-            self.violations.push(Violation {
-                kind: Kind::NoRecovery,
-                at: now(),
-                detail: format!("{what}: {reason}"),
-            });
+            self.world.violations.add(Kind::NoRecovery, format!("{what}: {reason}"));
         }
         let until = if recovered { now() } else { u64::MAX };
         self.world.recorder.write(&Entry::Disturbance(Disturbance {
@@ -145,12 +159,15 @@ impl Round {
             from,
             until,
             refetches: episode.refetches(),
+            allowance: allowance.map(|allowance| allowance.as_micros() as u64),
         }));
+        self.health.conditions.is_calm.store(recovered, Relaxed);
+        self.health.conditions.lacks_stores.store(false, Relaxed);
         sleep(CALM).await;
         recovered
     }
 
-    async fn ensure_recovered(&mut self, faults: &[Fault]) -> Result<()> {
+    async fn ensure_recovered(&mut self, faults: &[Fault], healed_at: u64) -> Result<()> {
         self.restart_the_dead(faults)?;
         for node in NODES {
             let (status, body) =
@@ -167,6 +184,8 @@ impl Round {
         sleep(PULSE).await;
         let share = self.world.crowd.share_at(head, Workload::is_busy);
         ensure!(share >= 0.97, "only {:.0}% of the busy clients are current", share * 100.0);
+        let share = self.world.crowd.share_at(healed_at, Query::is_noted);
+        ensure!(share == 1.0, "only {:.0}% of the migrated tables' clients are current", share * 100.0);
         Ok(())
     }
 
@@ -180,7 +199,7 @@ impl Round {
                     "{node:?} ended with {status}: {:?}",
                     log.lines().rev().take(4).collect::<Vec<_>>()
                 );
-                self.violations.push(Violation { kind: Kind::Crash, at: now(), detail });
+                self.world.violations.add(Kind::Crash, detail);
             }
             self.world.node(node).respawn()?;
         }

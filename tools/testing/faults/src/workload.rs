@@ -1,20 +1,28 @@
 //! The data, the subscriptions and the writes. Users are in teams, teams have projects, projects have tasks.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
-use rand::{Rng, SeedableRng, rngs::StdRng};
-use sv_checker::{Client, Crowd, Nodes, Query, Transport};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use sv_checker::{Client, Crowd, Habit, Nodes, Query, Transport};
 use sv_testbed::connect;
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::everyday::application;
+
 const TEAMS_OF_USER: &str = "SELECT team_id FROM team_members WHERE user_id = $1";
 const WRITERS: u32 = 48;
 const DEPENDENCY_EVERY: Duration = Duration::from_millis(250);
 const STORM_EVERY: Duration = Duration::from_secs(4);
+const LARGE_CHANGE_EVERY: Duration = Duration::from_millis(1500);
+/// Every 16th user is in this team, which is given thousands of projects at a time. Those have ids from here on.
+const LARGE: u32 = 1_000_000;
+const APPLICATION_WRITERS: u32 = 4;
+const APPLICATION_WRITE_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Workload {
@@ -58,10 +66,14 @@ impl Workload {
              INSERT INTO team_projects SELECT n / 2 + 1, n FROM generate_series(0, {projects} - 1) n;
              INSERT INTO team_members SELECT n / 4 + 1, n FROM generate_series(0, {users} - 1) n;
              INSERT INTO team_members SELECT 0, n FROM generate_series(0, {users} - 1, 2) n;
+             INSERT INTO team_members SELECT {LARGE}, n FROM generate_series(1, {users} - 1, 16) n;
              CREATE INDEX ON tasks (project_id); CREATE INDEX ON tasks (assignee_id);
-             CREATE INDEX ON tasks (label_id); CREATE INDEX ON team_members (user_id); ANALYZE"
+             CREATE INDEX ON tasks (label_id); CREATE INDEX ON team_members (user_id)"
         );
-        Ok(connect(url).await?.batch_execute(&sql).await?)
+        let source = connect(url).await?;
+        source.batch_execute(&sql).await?;
+        application::populate(&source).await?;
+        Ok(source.batch_execute("ANALYZE").await?)
     }
 
     fn query(user: u32) -> Query {
@@ -87,14 +99,36 @@ impl Workload {
         }
     }
 
+    /// Negations, disjunctions and deeper nesting, over views that are shared, large or hold nulls.
+    fn intricate_query(number: u32) -> Query {
+        let visible = format!("(SELECT project_id FROM team_projects WHERE team_id IN ({TEAMS_OF_USER}))");
+        let active = "(SELECT id FROM projects WHERE org_id = 1 AND NOT archived)";
+        let predicate = match number % 7 {
+            0 => format!("assignee_id = $1 AND project_id NOT IN {active}"),
+            1 => format!("assignee_id = $1 AND (project_id IN {active} OR project_id IN {visible})"),
+            2 => format!("assignee_id = $1 AND NOT (project_id IN {active} OR priority > 5)"),
+            3 => format!("(project_id IN (SELECT id FROM projects WHERE NOT archived AND id IN {visible}))"),
+            4 => format!(
+                "assignee_id = $1 AND priority NOT IN (SELECT org_id FROM projects WHERE id IN {visible})"
+            ),
+            5 => format!("(project_id IN {visible}) AND project_id NOT IN {active}"),
+            _ => format!(
+                "assignee_id IN (SELECT user_id FROM team_members WHERE team_id > 0 AND team_id < {LARGE} \
+                 AND team_id IN ({TEAMS_OF_USER})) AND (priority IS NULL OR project_id IN {active})"
+            ),
+        };
+        // Half of these users are in the large team.
+        Query::new("tasks", &predicate).param(number * 8 + 1)
+    }
+
     /// Whether the query's result changes several times a second, so that silence means trouble.
     pub fn is_busy(query: &Query) -> bool {
         query.predicate.as_ref().is_some_and(|predicate| predicate.starts_with("project_id IN"))
     }
 
-    fn client(nodes: &Nodes, user: u32) -> Client {
+    fn client(nodes: &Nodes, query: &Query, user: u32) -> Client {
         let transport = if user.is_multiple_of(3) { Transport::LongPoll } else { Transport::Sse };
-        nodes.client(&Self::query(user), transport).accepting_gzip(user % 7 < 4)
+        nodes.client(query, transport).accepting_gzip(user % 7 < 4)
     }
 
     /// Starts the clients. Latecomers arrive over `span`.
@@ -102,19 +136,37 @@ impl Workload {
         let mut crowd = Crowd::default();
         for user in 0..self.users() {
             let lateness = (user + 1).saturating_sub(self.subscriptions);
-            crowd.add_later(Self::client(nodes, user), span * lateness / (self.users() - self.subscriptions));
+            crowd.add_later(
+                Self::client(nodes, &Self::query(user), user),
+                span * lateness / (self.users() - self.subscriptions),
+            );
+        }
+        // Each of these queries has a client of every habit, so its changes are both sent live and caught up with.
+        let count = self.subscriptions / 25;
+        let ordinary = (0..count).map(|number| Self::query(number * 12 + 1));
+        let queries = ordinary.chain((0..count).map(Self::intricate_query)).chain(application::queries());
+        for (number, query) in (0..).zip(queries) {
+            crowd.add(Self::client(nodes, &query, number));
+            for (habit, shift) in [(Habit::Slow, 1), (Habit::Resuming, 2)] {
+                // With a delay, recovery does not wait for it.
+                let client = Self::client(nodes, &query, number + shift).with_habit(habit);
+                crowd.add_later(client, Duration::from_millis(1));
+            }
         }
         crowd
     }
 
     /// Adds clients that sync now, and then stay away for between 5 s and three minutes, or until the end.
     pub async fn add_sleepers(self, nodes: &Nodes, crowd: &mut Crowd) {
-        let sync = |index: u32| async move {
-            let mut sleeper = Self::client(nodes, rand::random_range(0..self.users()));
+        let sync = |(index, query): (u32, Query)| async move {
+            let mut sleeper = Self::client(nodes, &query, rand::random());
             let _ = timeout(Duration::from_secs(10), sleeper.catch_up(0)).await;
             (sleeper, Duration::from_secs(5 << (index % 6)))
         };
-        for (sleeper, away) in futures::future::join_all((0..24).map(sync)).await {
+        let mut queries: Vec<_> = (0..24).map(|_| Self::query(rand::random_range(0..self.users()))).collect();
+        queries.extend(application::queries());
+        queries.shuffle(&mut rand::rng());
+        for (sleeper, away) in futures::future::join_all((0..).zip(queries).map(sync)).await {
             crowd.add_later(sleeper, away);
         }
     }
@@ -158,6 +210,40 @@ impl Workload {
         }
     }
 
+    /// A transaction that changes hundreds or thousands of rows, of a view's values, or of both.
+    fn large_write(self, random: &mut StdRng) -> String {
+        let (block, part) = (random.random_range(0..3), random.random_range(0..10));
+        // Three blocks of projects that have no tasks, each with one that has.
+        let first = LARGE + block * 10_000;
+        let empty =
+            format!("SELECT generate_series({first}, {first} + {})", [260, 600, 3000][block as usize]);
+        let projects = format!("({empty} UNION ALL SELECT {block} + 1)");
+        let team = format!(
+            "WITH gone AS (DELETE FROM team_projects WHERE team_id = {LARGE} AND project_id IN {projects} RETURNING 1)
+             INSERT INTO team_projects (team_id, project_id)
+             SELECT {LARGE}, * FROM {projects} given WHERE NOT EXISTS (SELECT FROM gone)"
+        );
+        let (share, title) = ([4, 8, 40][block as usize], random.random::<u32>());
+        let tasks = format!(
+            "UPDATE tasks SET title = 'large {title}' WHERE id % {share} = {part} % {share} AND id < {LARGE}"
+        );
+        match random.random_range(0..8) {
+            0..=2 => team,
+            3 => tasks,
+            4 => format!("{team}; {tasks}"),
+            5 => format!(
+                "WITH gone AS (DELETE FROM projects WHERE id IN ({empty}) RETURNING 1)
+                 INSERT INTO projects (id, org_id, archived)
+                 SELECT *, 1, false FROM ({empty}) made WHERE NOT EXISTS (SELECT FROM gone)"
+            ),
+            6 => format!("UPDATE projects SET archived = NOT archived WHERE id % 3 = {block}"),
+            _ => format!(
+                "UPDATE projects SET org_id = CASE WHEN id % 10 <> {part} THEN id % 2 END
+                 WHERE id % 10 = {part} OR org_id IS NULL"
+            ),
+        }
+    }
+
     pub fn write(self, url: &str, seed: u64) -> Writers {
         let mut writers = Writers::default();
         let every = Duration::from_secs(1) * WRITERS / (self.commits * 23 / 20);
@@ -165,8 +251,12 @@ impl Workload {
         for mut random in (0..WRITERS).map(random) {
             writers.add(url, every, move || self.task_write(&mut random));
         }
-        let mut random = random(WRITERS);
-        writers.add(url, DEPENDENCY_EVERY, move || self.dependency_write(&mut random));
+        let [mut small, mut large] = [WRITERS, WRITERS + 1].map(random);
+        writers.add(url, DEPENDENCY_EVERY, move || self.dependency_write(&mut small));
+        writers.add(url, LARGE_CHANGE_EVERY, move || self.large_write(&mut large));
+        for mut random in (0..APPLICATION_WRITERS).map(|number| random(WRITERS + 2 + number)) {
+            writers.add(url, APPLICATION_WRITE_EVERY, move || application::transaction(&mut random));
+        }
         writers.add(url, STORM_EVERY, || toggle("team_projects", "project_id", 0, 0));
         writers
     }
@@ -184,11 +274,12 @@ fn toggle(table: &str, column: &str, team: u32, member: u32) -> String {
 pub struct Writers {
     tasks: JoinSet<()>,
     gate: Arc<RwLock<()>>,
+    pub commits: Arc<AtomicU64>,
 }
 
 impl Writers {
     fn add(&mut self, url: &str, every: Duration, mut next: impl FnMut() -> String + Send + 'static) {
-        let (url, gate) = (url.to_owned(), self.gate.clone());
+        let (url, gate, commits) = (url.to_owned(), self.gate.clone(), self.commits.clone());
         self.tasks.spawn(async move {
             let mut due = Instant::now();
             loop {
@@ -199,7 +290,7 @@ impl Writers {
                         sleep_until(due).await;
                         let _open = gate.read().await;
                         // What committed is read from the log afterwards, so a conflict or an outage needs no note.
-                        let _ = source.batch_execute(&next()).await;
+                        commits.fetch_add(source.batch_execute(&next()).await.is_ok().into(), Relaxed);
                     }
                 }
                 sleep(Duration::from_millis(50)).await;

@@ -8,9 +8,12 @@ use sv_checker::{Capture, Crowd, Entry, Position, Recorder, migrate};
 use sv_testbed::{Cluster, ClusterOptions, Link, NatsOptions, Postgres, PostgresOptions, Proxy, eventually};
 use tokio::task::block_in_place;
 
+use crate::everyday;
 use crate::machine::{Machine, corrupt};
 use crate::plan::{Down, Fault, NODES, Node, Trouble, Wire};
 use crate::restore::Snapshot;
+use crate::role::Role;
+use crate::violations::Violations;
 use crate::workload::{Workload, Writers};
 
 pub struct World {
@@ -29,19 +32,23 @@ pub struct World {
     machines: Vec<Machine>,
     /// The processes that have been sent SIGTERM.
     stopping: Vec<u32>,
-    random: StdRng,
+    pub violations: Violations,
+    /// How many everyday operations have begun.
+    pub operation_number: u32,
+    pub random: StdRng,
 }
 
 impl World {
     /// A healthy cluster on fresh data, with no clients and no writes yet.
-    pub async fn start(workload: Workload, recorder: Recorder, seed: u64) -> Result<Self> {
+    pub async fn start(workload: Workload, role: Role, recorder: Recorder, seed: u64) -> Result<Self> {
         let postgres = Postgres::start_with(PostgresOptions::default().set("wal_keep_size", "2GB")).await?;
         workload.populate(&postgres.url()).await?;
+        role.create(&postgres).await?;
         let capture = Some(Capture::begin(&postgres.url()).await?);
         let nats = NatsOptions { proxy_routes: true, ..NatsOptions::default() };
         let options =
             ClusterOptions { ingest: 0, store: 0, serve: 0, nats, proxied: true, ..Default::default() };
-        let mut cluster = Cluster::start(&postgres.url(), options).await?;
+        let mut cluster = Cluster::start(&Role::url(postgres.port()), options).await?;
         let (mut machines, mut postgres_proxies) = (Vec::new(), Vec::new());
         for node in NODES {
             let (machine, options) = Machine::new()?;
@@ -55,7 +62,7 @@ impl World {
                     for url in
                         ingest.options.arguments.iter_mut().filter(|text| text.starts_with("postgres:"))
                     {
-                        *url = url.replace(&format!(":{}/", postgres.port()), &format!(":{}/", proxy.port()));
+                        *url = Role::url(proxy.port());
                     }
                     ingest.respawn()?;
                     cluster.ingest.push(ingest);
@@ -78,6 +85,8 @@ impl World {
             postgres_proxies,
             machines,
             stopping: Vec::new(),
+            violations: Violations::default(),
+            operation_number: 0,
             random,
         })
     }
@@ -203,6 +212,7 @@ impl World {
             Fault::ClockJump(node, seconds) => self.machine(node).set_clock_offset(seconds)?,
             Fault::StallClients => self.crowd.stall(10, duration),
             Fault::ReconnectWave => self.crowd.disconnect(duration),
+            Fault::Everyday(operation) => everyday::begin(self, operation).await?,
         }
         Ok(())
     }
@@ -254,6 +264,7 @@ impl World {
             Fault::Failover => self.fail_over().await?,
             Fault::Restore(restored) => self.restore_snapshot(restored).await?,
             Fault::ClockJump(node, _) => self.machine(node).set_clock_offset(0)?,
+            Fault::Everyday(operation) => everyday::finish(self, operation).await?,
             Fault::DropSlot
             | Fault::HarmlessMigration
             | Fault::RewritingMigration(_)

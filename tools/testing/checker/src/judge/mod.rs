@@ -119,7 +119,8 @@ impl<'a> Case<'a> {
     fn read(&self, session: &Events, steps: &'a [Step], is_last: bool) -> Reading<'a> {
         let (mut stream, mut reading) = (Stream::new(self.query, steps), Reading::default());
         for index in 0..session.len() {
-            let mut verdict = reading.follow(&mut stream, &session[index..]);
+            let mut verdict =
+                reading.follow(&mut stream, &session[index..], |at| self.was_invalid(steps, at));
             if is_last && index + 1 == session.len() {
                 verdict = verdict.and_then(|()| stream.finish());
             }
@@ -132,11 +133,25 @@ impl<'a> Case<'a> {
         reading
     }
 
+    /// Whether the query had no result at some position that a node could have been at, at this time.
+    fn was_invalid(&self, steps: &[Step], at: Micros) -> bool {
+        let mut excuses: Vec<_> = self.disturbances.iter().map(|d| (d.from, d.until)).collect();
+        excuses.sort_unstable();
+        let last = steps.iter().rposition(|step| step.is_refused && step.committed_at <= at);
+        last.is_some_and(|index| {
+            let until = steps.get(index + 1).map_or(at, |next| next.committed_at);
+            calm_time(until, at, &excuses) <= self.limits.latency.as_micros() as u64
+        })
+    }
+
     fn judge_refetch(&self, last_heard_at: Micros, at: Micros, is_last: bool) -> Verdict {
         let explains = |disturbance: &Disturbance| {
             let concerned = match &disturbance.refetches {
                 Refetches::None => false,
-                Refetches::Reading(table) => self.query.table == *table || self.query.mentions(table),
+                Refetches::Reading(table) => self.query.reads(table),
+                Refetches::Using(columns) => {
+                    columns.iter().any(|(table, column)| self.query.uses(table, column))
+                }
                 Refetches::Served => disturbance.from <= last_heard_at,
                 Refetches::All => true,
             };
@@ -156,21 +171,26 @@ impl<'a> Case<'a> {
                 _ => {}
             }
         }
-        let mut excuses: Vec<_> = self.disturbances.iter().map(|d| (d.from, d.until)).collect();
+        let unlimited = self.disturbances.iter().filter(|d| d.allowance.is_none());
+        let mut excuses: Vec<_> = unlimited.map(|d| (d.from, d.until)).collect();
         excuses.extend(&absences);
         excuses.sort_unstable();
         let mut verdict = None;
         for &(at, &Step { position, committed_at, .. }) in &reading.received {
             let (latency, calm) = (at.saturating_sub(committed_at), calm_time(committed_at, at, &excuses));
-            let met = self.disturbances.iter().find(|d| d.from < at && committed_at < d.until);
-            if calm == latency {
-                report.calm_latencies.push(latency);
-            } else if let Some(met) = met.filter(|_| calm_time(committed_at, at, &absences) == latency) {
-                report.note_latency_during(&met.what, latency);
+            let met = self.disturbances.iter().filter(|d| d.from < at && committed_at < d.until);
+            let allowance = met.clone().filter_map(|d| d.allowance).max().unwrap_or(0);
+            let met = met.map(|d| &d.what).next();
+            if calm_time(committed_at, at, &absences) == latency {
+                match met {
+                    None => report.calm_latencies.push(latency),
+                    Some(what) => report.note_latency_during(what, latency),
+                }
             }
-            if calm > self.limits.latency.as_micros() as u64 && verdict.is_none() {
+            if calm > self.limits.latency.as_micros() as u64 + allowance && verdict.is_none() {
+                let (latency, calm) = (latency / 1000, calm / 1000);
                 let detail =
-                    format!("{position} took {} ms, {} ms of it undisturbed", latency / 1000, calm / 1000);
+                    format!("{position} took {latency} ms, {calm} ms of it not excused, during {met:?}");
                 verdict = self
                     .violation(Err((Kind::Late, detail)), &session[..session.partition_point(|e| e.0 <= at)]);
             }
@@ -193,7 +213,12 @@ impl<'a> Case<'a> {
 
 impl<'a> Reading<'a> {
     /// Takes in the first of `events`.
-    fn follow(&mut self, stream: &mut Stream<'a>, events: &Events) -> Verdict {
+    fn follow(
+        &mut self,
+        stream: &mut Stream<'a>,
+        events: &Events,
+        was_invalid: impl Fn(Micros) -> bool,
+    ) -> Verdict {
         let (at, event) = events[0];
         match event {
             Event::Messages(json) => {
@@ -215,7 +240,7 @@ impl<'a> Reading<'a> {
                     }
                     _ => false,
                 };
-                protocol::check(exchange, up_to_date)?;
+                protocol::check(exchange, up_to_date, exchange.status == 400 && was_invalid(*at))?;
             }
             Event::Shown(rows) => require!(*rows == stream.rows, WrongState, "the library shows {rows:?}"),
             Event::Failure(_) => self.report.failed_requests += 1,

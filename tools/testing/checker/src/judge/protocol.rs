@@ -4,8 +4,9 @@ use super::Kind;
 use super::stream::{Verdict, require};
 use crate::record::Exchange;
 
-/// `up_to_date` is whether its body ended in an up-to-date.
-pub(super) fn check(exchange: &Exchange, up_to_date: bool) -> Verdict {
+/// `up_to_date` is whether its body ended in an up-to-date, and `was_invalid` whether a migration had lately made
+/// the query invalid.
+pub(super) fn check(exchange: &Exchange, up_to_date: bool, was_invalid: bool) -> Verdict {
     let Exchange { handle, offset, live, sse, gzip, status, refusal, .. } = exchange;
     let header = |name: &str| exchange.headers.get(name);
     let rule = |holds: bool, rule: &str| {
@@ -36,6 +37,7 @@ pub(super) fn check(exchange: &Exchange, up_to_date: bool) -> Verdict {
             rule(body[0]["headers"]["control"] == "must-refetch", "no must-refetch")
         }
         503 => rule(header("retry-after").is_some(), "no Retry-After"),
+        400 if was_invalid => Ok(()),
         429 | 500.. => Ok(()),
         _ => rule(false, "a good request got a status that ends the client's stream"),
     }

@@ -29,6 +29,12 @@ pub enum Kind {
     Disconnected,
     /// A node ended by itself.
     Crash,
+    /// A node's health check did not tell the truth.
+    FalseHealth,
+    /// A client was told something that only the operator should know.
+    Leak,
+    /// A command of the application's failed because of the engine.
+    Harm,
 }
 
 #[derive(Clone, Debug, Serialize)]

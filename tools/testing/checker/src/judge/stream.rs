@@ -109,6 +109,8 @@ impl<'a> Stream<'a> {
             require!(passed.is_empty(), Gap, "from {previous} to {position} without {:?}", passed[0]);
             return Ok(());
         }
+        let is_refused = passed.last().is_some_and(|step| step.is_refused);
+        require!(!is_refused, WrongState, "a first sync at {position}, where the query has no result");
         let expected: BTreeMap<_, _> = passed.iter().flat_map(|step| &step.changes).collect();
         for key in expected.keys().copied().chain(self.rows.keys()) {
             let row = expected.get(key).and_then(|row| row.as_deref());
@@ -128,6 +130,7 @@ impl<'a> Stream<'a> {
         else {
             return Err((Kind::Invented, format!("the result did not change at {position}: {first:?}")));
         };
+        require!(!step.is_refused, Invented, "the query has no result at {position}: {first:?}");
         self.ahead = ahead;
         let mut keys = BTreeSet::new();
         for (index, message) in messages.iter().enumerate() {

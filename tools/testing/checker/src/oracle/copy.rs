@@ -26,12 +26,23 @@ pub(crate) struct Row {
 }
 
 impl Row {
+    pub fn new(table: &str, key: &[String], columns: Arc<[String]>, cells: Cells) -> Self {
+        Self { key: key_of(table, key, &columns, &cells), columns, cells }
+    }
+
     pub fn returned_by<'a>(
         &'a self,
         query: &'a Query,
     ) -> impl Iterator<Item = (&'a String, &'a Option<String>)> {
         self.columns.iter().zip(&self.cells).filter(|(column, _)| query.returns(column))
     }
+}
+
+fn key_of(table: &str, key: &[String], columns: &[String], cells: &Cells) -> String {
+    let (schema, name) = table.split_once('.').unwrap_or(("public", table));
+    let cell = |name| columns.iter().position(|column| column == name).and_then(|at| cells[at].as_ref());
+    let parts = key.iter().filter_map(cell).map(|text| format!("/\"{}\"", text.replace('/', "//")));
+    format!("\"{schema}\".\"{name}\"{}", parts.collect::<String>())
 }
 
 /// A row that was in its table from `born` until just before `died`.
@@ -52,15 +63,8 @@ struct CopiedTable {
 }
 
 impl CopiedTable {
-    fn key_of(&self, cells: &Cells) -> String {
-        let cell =
-            |name| self.columns.iter().position(|column| column == name).and_then(|at| cells[at].as_ref());
-        let parts = self.key.iter().filter_map(cell).map(|text| format!("/\"{}\"", text.replace('/', "//")));
-        format!("\"public\".\"{}\"{}", self.name, parts.collect::<String>())
-    }
-
     fn add(&mut self, cells: Cells, born: Position, versions: &mut Vec<Version>) {
-        let row = Arc::new(Row { key: self.key_of(&cells), columns: self.columns.clone(), cells });
+        let row = Arc::new(Row::new(&self.name, &self.key, self.columns.clone(), cells));
         self.current.insert(row.key.clone(), versions.len());
         self.born.push(versions.len());
         versions.push(Version { row, born, died: NEVER });
@@ -153,7 +157,8 @@ impl Copy {
             }
             return Ok(());
         };
-        let key = table.key_of(old.as_ref().or(new.as_ref()).context("no row")?);
+        let cells = old.as_ref().or(new.as_ref()).context("no row")?;
+        let key = key_of(&table.name, &table.key, &table.columns, cells);
         let replaced = table.remove(&key, position, &mut self.versions);
         if let Some(mut cells) = new.clone() {
             for &index in unchanged {

@@ -30,6 +30,8 @@ pub(crate) struct Step {
     pub committed_at: Micros,
     /// By key, the new row, or nothing if it left.
     pub changes: BTreeMap<String, Option<Arc<Row>>>,
+    /// From here to the next step the query has no result, since it names something that does not exist.
+    pub is_refused: bool,
 }
 
 /// A query, and the versions that it returns where the replay has got to.
@@ -58,7 +60,7 @@ impl<'a> Follower<'a> {
             database.prepare(&sql).await.context(sql)
         };
         let names = history.before.iter().map(|table| table.name.as_str());
-        let reads = names.filter(|name| name == table || query.mentions(name)).collect();
+        let reads = names.filter(|name| query.reads(name)).collect();
         let (over_table, over_staged) = (prepare("public").await?, prepare("staged").await?);
         Ok(Self {
             query,
@@ -115,7 +117,7 @@ impl<'a> Follower<'a> {
         }
         let &Transaction { position, xid, committed_at, .. } = transaction;
         if !changes.is_empty() {
-            self.steps.push(Step { position, xid, committed_at, changes });
+            self.steps.push(Step { position, xid, committed_at, changes, is_refused: false });
         }
     }
 }
@@ -126,6 +128,17 @@ pub(crate) async fn answers(
     histories: &[History],
     queries: &[&Query],
 ) -> Result<Vec<Vec<Vec<Step>>>> {
+    let (noted, replayed): (Vec<&Query>, Vec<&Query>) = queries.iter().partition(|query| query.is_noted());
+    let mut all = Vec::new();
+    for (history, replayed) in histories.iter().zip(replay_each(url, histories, &replayed).await?) {
+        let (mut noted, mut replayed) = (history.notes.steps(&noted)?.into_iter(), replayed.into_iter());
+        let next = |query: &&Query| if query.is_noted() { noted.next() } else { replayed.next() };
+        all.push(queries.iter().filter_map(next).collect());
+    }
+    Ok(all)
+}
+
+async fn replay_each(url: &str, histories: &[History], queries: &[&Query]) -> Result<Vec<Vec<Vec<Step>>>> {
     let mut all: Vec<Vec<Vec<Step>>> = Vec::new();
     for (index, history) in histories.iter().enumerate() {
         // After a restore the beginning is the previous history's, whose answers are known.

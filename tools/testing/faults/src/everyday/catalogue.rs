@@ -1,0 +1,63 @@
+//! Reads catalogue.sql, whose first lines describe its format.
+
+use std::fmt;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use sv_checker::Refetches;
+
+pub static CATALOGUE: LazyLock<Vec<Operation>> =
+    LazyLock::new(|| include_str!("catalogue.sql").split("\n== ").skip(1).map(Operation::parse).collect());
+
+#[derive(PartialEq)]
+pub struct Operation {
+    pub name: &'static str,
+    pub refetches: Refetches,
+    /// How much later than usual a change may arrive, if there is a limit.
+    pub delay: Option<Duration>,
+    pub since_version: u32,
+    pub needs_superuser: bool,
+    /// The lines before `\wait`.
+    pub before: Vec<String>,
+    pub after: Vec<String>,
+}
+
+impl Operation {
+    fn parse(text: &'static str) -> Self {
+        let (heading, body) = text.split_once('\n').expect("an operation has steps");
+        let option = |name: &str| heading.split(' ').find_map(|word| word.strip_prefix(name));
+        let (before, after) = body.split_once("\\wait\n").unwrap_or((body, ""));
+        Self {
+            name: heading.split(' ').next().expect("an operation has a name"),
+            refetches: option("refetch=").map(refetches).unwrap_or_default(),
+            delay: match option("delay=").unwrap_or("0") {
+                "any" => None,
+                seconds => Some(Duration::from_secs_f64(seconds.parse().expect("a number of seconds"))),
+            },
+            since_version: option("since=").map_or(0, |version| version.parse().expect("a major version")),
+            needs_superuser: option("superuser").is_some(),
+            before: lines(before),
+            after: lines(after),
+        }
+    }
+}
+
+impl fmt::Debug for Operation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name)
+    }
+}
+
+fn refetches(list: &str) -> Refetches {
+    let column = |name: &str| name.rsplit_once('.').map(|(table, column)| (table.into(), column.into()));
+    match list.matches('.').count() {
+        0 if list == "all" => Refetches::All,
+        1 => Refetches::Reading(list.to_owned()),
+        _ => Refetches::Using(list.split(',').map(|name| column(name).expect("a table's column")).collect()),
+    }
+}
+
+fn lines(text: &str) -> Vec<String> {
+    let joined = text.replace("\n  ", " ");
+    joined.lines().filter(|line| !line.is_empty() && !line.starts_with("--")).map(str::to_owned).collect()
+}

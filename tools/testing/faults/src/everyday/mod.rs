@@ -1,0 +1,229 @@
+//! Everyday operations on Postgres: migrations, restores, settings and credentials. catalogue.sql lists them.
+
+pub mod application;
+mod catalogue;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use rand::Rng;
+use sv_checker::{Kind, NOTE};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+use tokio_postgres::error::SqlState;
+
+pub use self::catalogue::{CATALOGUE, Operation};
+use crate::health::ALARM;
+use crate::role::ROLE;
+use crate::world::World;
+
+/// How long the open write holds up a command that waits for it.
+const OPEN_FOR: Duration = Duration::from_millis(250);
+
+/// One line of an operation.
+enum Step<'a> {
+    Sql(&'a str),
+    /// Ends the engine's sessions, so that it meets new settings and credentials.
+    Reconnect,
+    /// Inserts 100,000 rows that nobody sees beside a few changes that somebody does, and deletes them again.
+    Backfill,
+    /// Locks and reads every table in one long snapshot.
+    Dump,
+    /// Inserts the rows of the engine's own tables a second time, going on after errors as `psql` does.
+    RestoreEngineTables,
+    /// Creates two unrelated tables in transactions that overlap.
+    CreateTablesSerializably,
+    /// Puts this method in `pg_hba.conf` for the engine's role.
+    Hba(&'a str),
+    /// Waits for as long as health may take to tell, and requires that no ingester calls itself healthy.
+    ExpectAlarm,
+    /// With this password in their URL.
+    RestartIngesters(&'a str),
+    RestartServeNode,
+    /// Purges all but the last few messages of the JetStream stream.
+    PurgeLog,
+}
+
+impl<'a> Step<'a> {
+    fn parse(line: &'a str) -> Result<Self> {
+        let Some(command) = line.strip_prefix('\\') else { return Ok(Self::Sql(line)) };
+        Ok(match command.split_once(' ').unwrap_or((command, "")) {
+            ("reconnect", _) => Self::Reconnect,
+            ("backfill", _) => Self::Backfill,
+            ("dump", _) => Self::Dump,
+            ("restore_engine_tables", _) => Self::RestoreEngineTables,
+            ("create_tables_serializably", _) => Self::CreateTablesSerializably,
+            ("hba", method) => Self::Hba(method),
+            ("expect_alarm", _) => Self::ExpectAlarm,
+            ("restart_ingesters", password) => Self::RestartIngesters(password),
+            ("restart_serve_node", _) => Self::RestartServeNode,
+            ("purge_log", _) => Self::PurgeLog,
+            _ => bail!("the catalogue has an unknown command: {line}"),
+        })
+    }
+}
+
+/// Does the part of an operation that comes before its `\wait`.
+pub async fn begin(world: &mut World, operation: &Operation) -> Result<()> {
+    world.operation_number += 1;
+    run_lines(world, &operation.before).await
+}
+
+pub async fn finish(world: &mut World, operation: &Operation) -> Result<()> {
+    run_lines(world, &operation.after).await
+}
+
+async fn run_lines(world: &mut World, lines: &[String]) -> Result<()> {
+    for line in lines {
+        let line = line.replace("{n}", &(1000 + world.operation_number).to_string());
+        run(world, Step::parse(&line)?).await.with_context(|| line.clone())?;
+    }
+    Ok(())
+}
+
+async fn run(world: &mut World, step: Step<'_>) -> Result<()> {
+    let sql = match step {
+        Step::Sql(sql) => return across_an_open_write(world, sql).await,
+        Step::Backfill => return backfill(world).await,
+        Step::CreateTablesSerializably => return create_tables_serializably(world).await,
+        Step::ExpectAlarm => return expect_alarm(world).await,
+        Step::RestartIngesters(password) => return restart_ingesters(world, password),
+        Step::RestartServeNode => return world.cluster.serve[0].respawn(),
+        Step::PurgeLog => return purge_log(world).await,
+        Step::Reconnect => {
+            format!("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = '{ROLE}'")
+        }
+        Step::Hba(method) => {
+            let rules = format!(
+                "host all,replication {ROLE} all {method}\nhost all,replication all all scram-sha-256\n"
+            );
+            std::fs::write(world.postgres.data_dir().join("pg_hba.conf"), rules)?;
+            "SELECT pg_reload_conf(), pg_sleep(0.2)".to_owned()
+        }
+        Step::Dump => format!(
+            "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; {}; SELECT pg_sleep(2); COMMIT",
+            for_each_table("'public', 'app', 'sharedview'", "format('SELECT count(*) FROM %s', name)")
+        ),
+        Step::RestoreEngineTables => {
+            for_each_table("'sharedview'", "format('INSERT INTO %1$s SELECT * FROM %1$s', name)")
+        }
+    };
+    world.postgres.execute(&sql).await
+}
+
+fn for_each_table(schemas: &str, statement: &str) -> String {
+    format!(
+        "DO $$ DECLARE name regclass; BEGIN
+           FOR name IN SELECT oid FROM pg_class WHERE relkind = 'r' AND relnamespace::regnamespace::text IN ({schemas})
+           LOOP BEGIN EXECUTE {statement}; EXCEPTION WHEN OTHERS THEN NULL; END; END LOOP;
+         END $$"
+    )
+}
+
+/// The write commits after the command, unless the command waits for it.
+async fn across_an_open_write(world: &mut World, sql: &str) -> Result<()> {
+    let (writer, migrator) = (world.postgres.connect().await?, world.postgres.connect().await?);
+    for _ in 0..5 {
+        if writer.batch_execute(&application::open_transaction(&mut world.random)).await.is_ok() {
+            break;
+        }
+        writer.batch_execute("ROLLBACK").await?;
+    }
+    let mut command = std::pin::pin!(command(&migrator, sql));
+    let finished = timeout(OPEN_FOR, &mut command).await;
+    let commit = async {
+        // Without its note the write must not commit, and it does not: an error leaves COMMIT only to roll back.
+        let _ = writer.batch_execute(NOTE).await;
+        let _ = writer.batch_execute("COMMIT").await;
+    };
+    let outcome = async {
+        match finished {
+            Ok(outcome) => outcome,
+            Err(_) => command.await,
+        }
+    };
+    tokio::join!(commit, outcome).1
+}
+
+async fn command(migrator: &tokio_postgres::Client, sql: &str) -> Result<()> {
+    // These cannot be in a transaction, and change no answer.
+    let is_alone = sql.starts_with("VACUUM") || sql.contains("CONCURRENTLY");
+    let statements = if is_alone { &[sql][..] } else { &["BEGIN", sql, NOTE, "COMMIT"] };
+    'attempts: loop {
+        for statement in statements {
+            match migrator.batch_execute(statement).await {
+                Err(error) if error.code() == Some(&SqlState::T_R_DEADLOCK_DETECTED) && !is_alone => {
+                    migrator.batch_execute("ROLLBACK").await?;
+                    continue 'attempts;
+                }
+                outcome => outcome?,
+            }
+        }
+        return Ok(());
+    }
+}
+
+async fn backfill(world: &mut World) -> Result<()> {
+    let visible =
+        format!("UPDATE tasks SET title = 'backfill {}' WHERE id = 25", world.random.random::<u32>());
+    let insert = "INSERT INTO tasks (id, project_id, title)
+                  SELECT 1000000000 + n, -1, repeat('x', 400) FROM generate_series(1, 100000) n";
+    world.postgres.execute(&format!("{insert}; {visible}")).await?;
+    world.postgres.execute("DELETE FROM tasks WHERE project_id = -1").await
+}
+
+async fn create_tables_serializably(world: &mut World) -> Result<()> {
+    let sessions = [world.postgres.connect().await?, world.postgres.connect().await?];
+    for statement in
+        ["BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1", "CREATE TABLE attic.{name} (id int)", "COMMIT"]
+    {
+        for (index, session) in sessions.iter().enumerate() {
+            let name = format!("model_{}_{index}", world.operation_number);
+            if let Err(error) = session.batch_execute(&statement.replace("{name}", &name)).await {
+                world.violations.add(Kind::Harm, format!("{statement}: {:?}", error.as_db_error()));
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn expect_alarm(world: &mut World) -> Result<()> {
+    sleep(ALARM).await;
+    for ingester in &world.cluster.ingest {
+        if let Ok(Ok((200, body))) = timeout(Duration::from_secs(1), ingester.get("/v1/health")).await {
+            let detail = format!("an ingester that has been locked out for {ALARM:?} says {body}");
+            world.violations.add(Kind::FalseHealth, detail);
+        }
+    }
+    Ok(())
+}
+
+fn restart_ingesters(world: &mut World, password: &str) -> Result<()> {
+    for ingester in &mut world.cluster.ingest {
+        let url = ingester.options.arguments.iter_mut().find(|text| text.starts_with("postgres:"));
+        let url = url.context("an ingester has a database URL")?;
+        *url = format!("postgres://{ROLE}:{password}@{}", url.split_once('@').context("no host")?.1);
+        ingester.respawn()?;
+    }
+    Ok(())
+}
+
+async fn purge_log(world: &World) -> Result<()> {
+    let request = r#"{"keep":3}"#;
+    let commands = format!(
+        "CONNECT {{\"verbose\":false}}\r\nSUB reply 1\r\n\
+         PUB $JS.API.STREAM.PURGE.sharedview_log reply {}\r\n{request}\r\n",
+        request.len()
+    );
+    let mut connection = TcpStream::connect(("127.0.0.1", world.cluster.nats.port(0))).await?;
+    connection.write_all(commands.as_bytes()).await?;
+    let mut lines = BufReader::new(connection).lines();
+    while let Some(line) = timeout(Duration::from_secs(10), lines.next_line()).await?? {
+        if line.contains("stream_purge_response") {
+            ensure!(line.contains(r#""success":true"#), "{line}");
+            return Ok(());
+        }
+    }
+    bail!("NATS closed the connection")
+}
