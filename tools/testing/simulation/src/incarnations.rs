@@ -80,8 +80,10 @@ impl Database {
             self.lose_slot();
             self.breaks += 1;
         } else if !is_clean && self.hides_restarts {
-            self.undone.push(Position(0)..=last);
-            self.breaks += 1;
+            // Only a client that was ahead of the saved log may refetch, and the epoch must go on. After a restore
+            // the saved log may end anywhere.
+            let saved = if self.timelines.len() == 1 { self.acknowledged.0 + 1 } else { 0 };
+            self.undone.push(Position(saved)..=last);
         }
     }
 
