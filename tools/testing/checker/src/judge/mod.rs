@@ -65,6 +65,8 @@ pub async fn judge(record: &Record, oracle_url: &str, limits: Limits) -> Result<
     });
     report.violations.sort_by_key(|violation| violation.at);
     report.calm_latencies.sort_unstable();
+    report.disturbances = record.disturbances.iter().map(|d| (d.from, d.what.clone())).collect();
+    report.disturbances.sort();
     Ok(report)
 }
 

@@ -64,6 +64,8 @@ pub struct Report {
     pub calm_latencies: Vec<Micros>,
     /// The slowest delivery that began in each disturbance.
     pub slowest_during: BTreeMap<String, Micros>,
+    /// When each disturbance began, in order.
+    pub(super) disturbances: Vec<(Micros, String)>,
 }
 
 impl Report {
@@ -121,7 +123,12 @@ impl fmt::Display for Report {
             .iter()
             .for_each(|violation| by_kind.entry(violation.kind).or_default().push(violation));
         for (kind, violations) in by_kind {
-            writeln!(f, "{kind:?}: {} violations, beginning with", violations.len())?;
+            let mut counts = BTreeMap::<_, usize>::new();
+            for violation in &violations {
+                let latest = self.disturbances.iter().rfind(|(from, _)| *from <= violation.at);
+                *counts.entry(latest.map_or("the start", |(_, what)| what)).or_default() += 1;
+            }
+            writeln!(f, "{kind:?}: {} violations, seen during or after {counts:?}", violations.len())?;
             for Violation { at, detail, .. } in violations.iter().take(3) {
                 writeln!(f, "  at {at}: {detail:.1500}")?;
             }
