@@ -154,7 +154,10 @@ impl Client {
         Self { gzip, ..self }
     }
 
-    pub fn with_habit(self, habit: Habit) -> Self {
+    pub fn with_habit(mut self, habit: Habit) -> Self {
+        if habit == Habit::Slow {
+            self.record(Event::ReadsSlowly);
+        }
         Self { habit, ..self }
     }
 

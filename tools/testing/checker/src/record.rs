@@ -50,6 +50,8 @@ pub enum Event {
     Away {
         until: Micros,
     },
+    /// It reads more slowly than changes come, so what it receives may have been sent long before.
+    ReadsSlowly,
     /// It ends here, and need not have the source's last state.
     Left,
 }

@@ -6,6 +6,7 @@ mod stream;
 mod timing;
 
 use std::collections::{HashMap, HashSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -91,6 +92,7 @@ struct Reading<'a> {
 impl<'a> Case<'a> {
     fn judge(&self, events: &Events) -> Report {
         let mut report = Report::default();
+        let is_slow = events.iter().any(|(_, event)| matches!(event, Event::ReadsSlowly));
         let mut sessions = events.split_inclusive(|(_, event)| matches!(event, Event::Refetch)).peekable();
         while let Some(session) = sessions.next() {
             let (ended_at, ending) = session[session.len() - 1];
@@ -98,11 +100,14 @@ impl<'a> Case<'a> {
             // One that ends with a refetch has not recovered, but what it had may well have been right.
             let reading = self.best_reading(session, is_last && !matches!(ending, Event::Refetch));
             self.judge_latency(&reading, session, &mut report);
+            let last_commit = reading.received.last().map(|(_, step)| step.committed_at);
             report.merge(reading.report);
             if matches!(ending, Event::Refetch) {
                 report.refetches += 1;
                 let last_heard = session.iter().rfind(|(_, event)| matches!(event, Event::Messages(_)));
-                let verdict = self.judge_refetch(last_heard.unwrap_or(&session[0]).0, *ended_at, is_last);
+                let heard_at = last_heard.unwrap_or(&session[0]).0;
+                let earliest = if is_slow { last_commit.unwrap_or(session[0].0) } else { heard_at };
+                let verdict = self.judge_refetch(earliest..=heard_at, *ended_at, is_last);
                 report.violations.extend(self.violation(verdict, session));
             }
         }
@@ -146,7 +151,8 @@ impl<'a> Case<'a> {
         })
     }
 
-    fn judge_refetch(&self, last_heard_at: Micros, at: Micros, is_last: bool) -> Verdict {
+    /// The client was last served at some time in `served`.
+    fn judge_refetch(&self, served: RangeInclusive<Micros>, at: Micros, is_last: bool) -> Verdict {
         let explains = |disturbance: &Disturbance| {
             let concerned = match &disturbance.refetches {
                 Refetches::None => false,
@@ -154,10 +160,10 @@ impl<'a> Case<'a> {
                 Refetches::Using(columns) => {
                     columns.iter().any(|(table, column)| self.query.uses(table, column))
                 }
-                Refetches::Served => disturbance.from <= last_heard_at,
+                Refetches::Served => disturbance.from <= *served.end(),
                 Refetches::All => true,
             };
-            concerned && disturbance.from <= at && last_heard_at <= disturbance.until
+            concerned && disturbance.from <= at && *served.start() <= disturbance.until
         };
         require!(self.disturbances.iter().any(explains), NeedlessRefetch, "nothing had lost its history");
         require!(!is_last, NoRecovery, "it ended with a refetch");

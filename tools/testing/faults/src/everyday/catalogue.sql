@@ -255,12 +255,14 @@ ALTER ROLE sync_engine SET statement_timeout = '50ms'; ALTER ROLE sync_engine SE
   ALTER ROLE sync_engine SET idle_session_timeout = '500ms'
 \reconnect
 \wait
+\new_clients
 \backfill
 
 == role_transaction_timeout delay=4.4 since=17
 ALTER ROLE sync_engine IN DATABASE postgres SET transaction_timeout = '50ms'
 \reconnect
 \wait
+\new_clients
 \backfill
 
 == role_output_styles delay=1
@@ -274,6 +276,7 @@ ALTER ROLE sync_engine SET DateStyle = 'German'; ALTER ROLE sync_engine SET Time
 ALTER ROLE sync_engine SET default_transaction_isolation = serializable;
   ALTER ROLE sync_engine SET default_transaction_read_only = on; ALTER ROLE sync_engine SET work_mem = '64kB'
 \reconnect
+\new_clients
 
 -- Credentials
 
@@ -286,17 +289,23 @@ ALTER ROLE sync_engine PASSWORD 'password_{n}'
 
 == rotate_password_while_connected delay=any
 ALTER ROLE sync_engine PASSWORD 'password_{n}'
+\end_idle_sessions
+\new_clients
 \wait
 \restart_ingesters password_{n}
 
 == password_expires delay=any
 ALTER ROLE sync_engine VALID UNTIL '2001-01-01'
-\reconnect
+\end_idle_sessions
+\new_clients
 \wait
 ALTER ROLE sync_engine VALID UNTIL 'infinity'
 
 == hba_rejects_the_engine delay=any
 \hba reject
+\end_idle_sessions
+\new_clients
+SELECT pg_sleep(1)
 \reconnect
 \expect_alarm
 \wait

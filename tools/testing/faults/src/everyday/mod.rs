@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rand::Rng;
-use sv_checker::{Kind, NOTE};
+use sv_checker::{Kind, NOTE, Nodes, Query, Transport};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -26,6 +26,10 @@ enum Step<'a> {
     Sql(&'a str),
     /// Ends the engine's sessions, so that it meets new settings and credentials.
     Reconnect,
+    /// Ends only those that have been idle for a while, as a firewall might.
+    EndIdleSessions,
+    /// Adds clients whose rows nobody has read, so that the engine must ask Postgres.
+    NewClients,
     /// Inserts 100,000 rows that nobody sees beside a few changes that somebody does, and deletes them again.
     Backfill,
     /// Locks and reads every table in one long snapshot.
@@ -50,6 +54,8 @@ impl<'a> Step<'a> {
         let Some(command) = line.strip_prefix('\\') else { return Ok(Self::Sql(line)) };
         Ok(match command.split_once(' ').unwrap_or((command, "")) {
             ("reconnect", _) => Self::Reconnect,
+            ("end_idle_sessions", _) => Self::EndIdleSessions,
+            ("new_clients", _) => Self::NewClients,
             ("backfill", _) => Self::Backfill,
             ("dump", _) => Self::Dump,
             ("restore_engine_tables", _) => Self::RestoreEngineTables,
@@ -94,6 +100,11 @@ async fn run(world: &mut World, step: Step<'_>) -> Result<()> {
         Step::Reconnect => {
             format!("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = '{ROLE}'")
         }
+        Step::EndIdleSessions => format!(
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = '{ROLE}'
+             AND backend_type = 'client backend' AND state = 'idle' AND state_change < now() - interval '1.5 s'"
+        ),
+        Step::NewClients => return add_new_clients(world),
         Step::Hba(method) => {
             let rules = format!(
                 "host all,replication {ROLE} all {method}\nhost all,replication all all scram-sha-256\n"
@@ -195,6 +206,16 @@ async fn expect_alarm(world: &mut World) -> Result<()> {
             let detail = format!("an ingester that has been locked out for {ALARM:?} says {body}");
             world.violations.add(Kind::FalseHealth, detail);
         }
+    }
+    Ok(())
+}
+
+fn add_new_clients(world: &mut World) -> Result<()> {
+    let nodes = Nodes::new(world.cluster.serve_urls(), world.recorder.clone())?;
+    for _ in 0..10 {
+        let label = world.random.random_range(1000..1_000_000);
+        let client = nodes.client(&Query::new("tasks", "label_id = $1").param(label), Transport::LongPoll);
+        world.crowd.add_later(client, Duration::from_millis(world.random.random_range(1..300)));
     }
     Ok(())
 }
