@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::{StreamExt, stream::FuturesUnordered};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use sv_checker::{Client, Crowd, Habit, Nodes, Query, Transport};
 use sv_testbed::connect;
@@ -166,7 +167,8 @@ impl Workload {
         let mut queries: Vec<_> = (0..24).map(|_| Self::query(rand::random_range(0..self.users()))).collect();
         queries.extend(application::queries());
         queries.shuffle(&mut rand::rng());
-        for (sleeper, away) in futures::future::join_all((0..).zip(queries).map(sync)).await {
+        let mut syncing: FuturesUnordered<_> = (0..).zip(queries).map(sync).collect();
+        while let Some((sleeper, away)) = syncing.next().await {
             crowd.add_later(sleeper, away);
         }
     }
