@@ -40,6 +40,9 @@ pub struct Options {
     /// How long each point of `churn` and `trickle` lasts. The default is 20, or 3 with --quick.
     #[arg(long)]
     seconds: Option<u32>,
+    /// How often `sizes` tries each size. The default is 3, or 1 with --quick.
+    #[arg(long)]
+    rounds: Option<u32>,
     /// How many seconds clients have to become current after the last write. The default is 30, or 10 with --quick.
     #[arg(long)]
     patience: Option<u32>,
@@ -119,6 +122,10 @@ pub fn or_default<T: Clone>(given: &[T], default: &[T]) -> Vec<T> {
 impl Options {
     pub fn seconds(&self) -> u32 {
         self.seconds.unwrap_or(if self.quick { 3 } else { 20 })
+    }
+
+    pub fn rounds(&self) -> u32 {
+        self.rounds.unwrap_or(if self.quick { 1 } else { 3 })
     }
 
     /// In microseconds, like every other time.

@@ -129,6 +129,11 @@ impl Database {
     /// Postgres's own answer to a subscription's query, once the writes have ended at `position`.
     pub async fn answers(&self, subscriptions: &[Subscription], position: u64) -> Result<Vec<Claim>> {
         let client = self.server.connect().await?;
+        // The large teams skew the statistics, and the planner would scan all the tasks for each user.
+        client
+            .batch_execute("SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off")
+            .await?;
+        client.batch_execute("SET jit = off").await?;
         let mut claims = Vec::new();
         for subscription in subscriptions {
             let (clause, parameters) = subscription.query();

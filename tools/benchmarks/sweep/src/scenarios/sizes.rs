@@ -103,9 +103,8 @@ async fn sweep(
         Kind::SeenRows => data.add_visible_tasks(largest),
         Kind::EmptyProjects | Kind::FullProjects => 0..0,
     };
-    let rounds = if options.quick { 1 } else { 3 };
     let of_size = |size: &u32| -> Vec<_> {
-        (0..rounds).flat_map(|_| transactions(&mut data, kind, &tasks, *size)).collect()
+        (0..options.rounds()).flat_map(|_| transactions(&mut data, kind, &tasks, *size)).collect()
     };
     let plan: Vec<_> = sizes.iter().map(of_size).collect();
     let Some(mut rig) = Rig::start_subscribed(data, options, report).await? else { return Ok(()) };
