@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
+use hyper::http::request::Parts;
 use hyper::{Method, StatusCode, Uri};
 use serde_json::json;
 use sv_ports::Ingest;
@@ -16,6 +18,7 @@ use tokio::time::timeout;
 
 use crate::access::{Grant, basic_password};
 use crate::body::Body;
+use crate::callers::Caller;
 use crate::handle;
 use crate::problem::Problem;
 use crate::reply::{self, Response, Wishes};
@@ -23,14 +26,17 @@ use crate::request::{Mode, NO_SUBSETS, Parameters, Place};
 use crate::shapes::Shapes;
 use crate::{Access, Config};
 
-pub type Request = hyper::Request<Incoming>;
-
+const NAMED_SHAPES: &str = "/v1/shapes/";
+/// How long after its token has expired a response that is under way may go on.
+const EXPIRED_BODY_GRACE: Duration = Duration::from_secs(5);
 const METHODS: HeaderValue = HeaderValue::from_static("GET, POST, HEAD, DELETE, OPTIONS");
 /// Named one by one, since a wildcard would mean nothing behind a proxy that allows credentials.
 const EXPOSED: HeaderValue = HeaderValue::from_static(
     "electric-handle,electric-offset,electric-schema,electric-cursor,electric-up-to-date,retry-after",
 );
 const MAX_POST_BYTES: usize = 64 << 10;
+/// A preflight's list of headers is echoed, unless it is longer than this.
+const MAX_ECHO_BYTES: usize = 2048;
 
 /// The process behind the listener, whatever roles it runs.
 pub trait Node: Send + Sync + 'static {
@@ -52,6 +58,27 @@ pub struct Api {
     access: Access,
     node: Arc<dyn Node>,
     serving: Option<(Shapes, Arc<dyn Ingest>)>,
+}
+
+/// The parts of a request that routing reads. The other headers are dropped at once, since they can be large, and
+/// a request may wait before it has authenticated.
+pub struct Request {
+    pub method: Method,
+    uri: Uri,
+    authorization: Option<HeaderValue>,
+    preflight_headers: Option<HeaderValue>,
+    wishes: Wishes,
+    body: Incoming,
+    caller: Arc<Caller>,
+}
+
+impl Request {
+    pub fn new(request: hyper::Request<Incoming>, caller: Arc<Caller>) -> Request {
+        let (Parts { method, uri, mut headers, .. }, body) = request.into_parts();
+        let authorization = headers.remove(header::AUTHORIZATION);
+        let preflight_headers = headers.remove(header::ACCESS_CONTROL_REQUEST_HEADERS);
+        Request { method, uri, authorization, preflight_headers, wishes: Wishes::of(&headers), body, caller }
+    }
 }
 
 /// All that is kept of a request for a shape while it waits.
@@ -77,39 +104,53 @@ pub enum Routed {
 impl Api {
     pub fn new(config: Config, access: Access, node: Arc<dyn Node>) -> Api {
         let draining = watch::Sender::new(false);
-        let shapes = |serve| Shapes::new(serve, &config, access.seal.clone(), draining.clone());
+        let shapes = |serve| Shapes::new(serve, &config, &access, draining.clone());
         let serving = node.serving().map(|(serve, ingest)| (shapes(serve), ingest));
         Api { config, draining, leaving: AtomicBool::new(false), access, node, serving }
     }
 
-    /// A `crowded` connection is one too many, and is given nothing that would keep it open.
-    pub async fn route(&self, request: Request, crowded: bool) -> Routed {
-        match self.dispatch(request, crowded).await {
-            Ok(Routed::Answered(response)) => Routed::Answered(finish(Ok(response))),
-            Ok(asked) => asked,
-            Err(problem) => Routed::Answered(finish(Err(problem))),
+    /// Never returns.
+    pub async fn track_offset_ages(&self) {
+        match &self.serving {
+            Some((Shapes { serve, offset_ages: Some(ages), .. }, _)) => ages.track(serve).await,
+            _ => std::future::pending().await,
         }
     }
 
+    pub async fn route(&self, request: Request) -> Routed {
+        let caller = request.caller.clone();
+        let response = match self.dispatch(request).await {
+            Ok(Routed::Answered(response)) => finish(Ok(response)),
+            Ok(asked) => return asked,
+            Err(problem) => finish(Err(problem)),
+        };
+        Routed::Answered(response.map(|body| match &body {
+            Body::Whole(bytes) if caller.is_anonymous() => {
+                let charge = caller.charge_for_response(bytes.len());
+                body.holding(charge)
+            }
+            _ => body,
+        }))
+    }
+
     pub async fn answer(&self, mut asked: Box<Asked>) -> Response {
-        let expiry = asked.grant.as_ref().map(|grant| grant.expiry);
-        let reply = async { self.serving()?.0.answer(&asked.shape, &asked.place, expiry).await }.await;
+        let reply =
+            async { self.serving()?.0.answer(&asked.shape, &asked.place, asked.grant.as_ref()).await }.await;
         let response =
             finish(reply.map(|reply| reply.into_response(&asked.place, &asked.wishes, &self.config)));
         match asked.grant.take() {
-            Some(grant) => response.map(|body| body.holding(grant)),
+            Some(grant) => response.map(|body| body.until(grant.expiry + EXPIRED_BODY_GRACE).holding(grant)),
             None => response,
         }
     }
 
-    async fn dispatch(&self, request: Request, crowded: bool) -> Result<Routed, Problem> {
-        let name = request.uri().path().strip_prefix("/v1/shapes/");
-        let response = match (request.method(), request.uri().path()) {
-            (&Method::OPTIONS, _) => preflight(request.headers()),
+    async fn dispatch(&self, request: Request) -> Result<Routed, Problem> {
+        let response = match (&request.method, request.uri.path()) {
+            (&Method::OPTIONS, _) => preflight(request.preflight_headers.as_ref()),
             (&Method::GET | &Method::HEAD, "/v1/health") => self.health(),
             (&Method::GET | &Method::HEAD, "/metrics") => self.metrics(),
-            (&Method::GET | &Method::HEAD, "/status") => self.status(request.headers()),
-            (_, path) if path != "/v1/shape" && name.is_none() => {
+            (&Method::GET | &Method::HEAD, "/status") => Box::pin(self.status(request)).await,
+            (_, path) if path != "/v1/shape" && !path.starts_with(NAMED_SHAPES) => {
                 return Err(Problem::other(
                     StatusCode::NOT_FOUND,
                     "try GET /v1/shape, /v1/health, /metrics or /status",
@@ -118,39 +159,49 @@ impl Api {
             (_, "/v1/shape") if self.config.named_shapes_only => {
                 return Err(Problem::other(StatusCode::NOT_FOUND, "this node has only named shapes"));
             }
-            _ if crowded => return Err(Problem::Unavailable("this node has too many connections")),
             (&Method::GET | &Method::HEAD | &Method::POST, _) => {
                 return self.ask(request).await.map(Routed::Asked);
             }
-            (&Method::DELETE, "/v1/shape") => Box::pin(self.delete(request.uri())).await?,
+            (&Method::DELETE, "/v1/shape") => Box::pin(self.delete(request)).await?,
             _ => not_allowed("use GET"),
         };
         Ok(Routed::Answered(response))
     }
 
+    /// Parses the query string of a request that must have the secret in it.
+    async fn with_secret<'a>(&self, uri: &'a Uri, caller: &Caller) -> Result<Parameters<'a>, Problem> {
+        let attempt = self.access.secret.attempt(caller).await;
+        let parameters = Parameters::parse(uri.query().unwrap_or_default())?;
+        attempt.check(parameters.secret.as_deref())?;
+        caller.authenticate(None)?;
+        Ok(parameters)
+    }
+
     async fn ask(&self, request: Request) -> Result<Box<Asked>, Problem> {
-        let (head, body) = request.into_parts();
-        let mut parameters = Parameters::parse(head.uri.query().unwrap_or_default())?;
-        let (shape, grant) = match head.uri.path().strip_prefix("/v1/shapes/") {
+        let Request { method, uri, authorization, mut wishes, body, caller, .. } = request;
+        let (parameters, shape, grant) = match uri.path().strip_prefix(NAMED_SHAPES) {
             Some(name) => {
-                let (shape, grant) =
-                    Box::pin(self.access.open_named(name, &head.headers, &parameters)).await?;
-                (shape, Some(grant))
+                let token = Box::pin(self.access.verify_token(authorization.as_ref())).await?;
+                let parameters = Parameters::parse(uri.query().unwrap_or_default())?;
+                let (shape, grant) = self.access.open_named(name, token, &parameters)?;
+                caller.authenticate(Some(&grant.user.connections))?;
+                (parameters, shape, Some(grant))
             }
             None => {
-                self.access.check_secret(parameters.secret.as_deref())?;
-                (parameters.shape()?, None)
+                let mut parameters = self.with_secret(&uri, &caller).await?;
+                let shape = parameters.shape()?;
+                (parameters, shape, None)
             }
         };
         self.access.check_tables(&shape)?;
-        if head.method == Method::POST {
+        if method == Method::POST {
             Box::pin(self.refuse_subset(body)).await?;
         }
         let mut place = parameters.place()?;
-        if head.method == Method::HEAD {
+        if method == Method::HEAD {
             place.mode = Mode::CatchUp;
         }
-        let wishes = Wishes::of(&head.headers, grant.is_none() && head.method != Method::POST);
+        wishes.public = grant.is_none() && method != Method::POST;
         Ok(Box::new(Asked { shape, place, wishes, grant }))
     }
 
@@ -167,9 +218,8 @@ impl Api {
         }
     }
 
-    async fn delete(&self, uri: &Uri) -> Result<Response, Problem> {
-        let mut parameters = Parameters::parse(uri.query().unwrap_or_default())?;
-        self.access.check_secret(parameters.secret.as_deref())?;
+    async fn delete(&self, request: Request) -> Result<Response, Problem> {
+        let mut parameters = self.with_secret(&request.uri, &request.caller).await?;
         if !self.config.allow_delete {
             return Ok(not_allowed("deleting shapes is off: start the engine with --allow-shape-deletion"));
         }
@@ -207,8 +257,9 @@ impl Api {
     }
 
     /// The secret is a password here, since a URL would leave it in the browser's history.
-    fn status(&self, headers: &header::HeaderMap) -> Response {
-        if self.access.check_secret(basic_password(headers.get(header::AUTHORIZATION)).as_deref()).is_ok() {
+    async fn status(&self, request: Request) -> Response {
+        let attempt = self.access.secret.attempt(&request.caller).await;
+        if attempt.check(basic_password(request.authorization.as_ref()).as_deref()).is_ok() {
             return document("text/html; charset=utf-8", include_str!("status.html").to_owned());
         }
         let advice = "sign in with any name, and the engine's secret as the password";
@@ -232,12 +283,12 @@ fn finish(outcome: Result<Response, Problem>) -> Response {
     response
 }
 
-fn preflight(request: &header::HeaderMap) -> Response {
+fn preflight(wanted: Option<&HeaderValue>) -> Response {
     let mut response = reply::uncached(StatusCode::NO_CONTENT, Body::default());
     let headers = response.headers_mut();
     headers.insert(header::ACCESS_CONTROL_ALLOW_METHODS, METHODS);
     headers.insert(header::ACCESS_CONTROL_MAX_AGE, HeaderValue::from_static("86400"));
-    if let Some(wanted) = request.get(header::ACCESS_CONTROL_REQUEST_HEADERS) {
+    if let Some(wanted) = wanted.filter(|wanted| wanted.len() <= MAX_ECHO_BYTES) {
         headers.insert(header::ACCESS_CONTROL_ALLOW_HEADERS, wanted.clone());
     }
     response

@@ -1,13 +1,17 @@
 //! Response bodies. A large one is made a piece at a time, as fast as its client reads it.
 
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use hyper::body::{Frame, SizeHint};
+use parking_lot::Mutex;
 use sv_serve::Refusal;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::framer::PIECE_BYTES;
 use crate::gzip::{Gzip, WORTH_COMPRESSING_BYTES};
@@ -52,9 +56,36 @@ impl Body {
         true
     }
 
-    /// Keeps `guard` until the body has been made or abandoned.
-    pub fn holding(self, guard: impl Send + 'static) -> Body {
-        self.map_pieces(|pieces| pieces.inspect(move |_| _ = &guard).boxed())
+    /// Keeps `guard` until the last byte has been written to the socket, or abandoned. HTTP/2 can queue a piece
+    /// for long after the body itself is gone, so each piece has a share in the guard.
+    pub fn holding(self, guard: impl Send + Sync + 'static) -> Body {
+        match self {
+            Body::Whole(bytes) => Body::Whole(Bytes::from_owner(Guarded { bytes, _guard: guard })),
+            Body::Pieces(pieces) => {
+                let guard = Arc::new(guard);
+                let guarded = move |bytes| Bytes::from_owner(Guarded { bytes, _guard: guard.clone() });
+                Body::Pieces(pieces.map_ok(guarded).boxed())
+            }
+        }
+    }
+
+    /// Aborts the body if it is not complete by the deadline. A body is not polled while its client does not
+    /// read, so a task of its own keeps the time, and drops what the body holds.
+    pub fn until(self, deadline: Instant) -> Body {
+        self.map_pieces(|pieces| {
+            let pieces = Arc::new(Mutex::new(Some(pieces)));
+            let doomed = Arc::downgrade(&pieces);
+            let mut timer = AbortOnDropHandle::new(tokio::spawn(async move {
+                sleep_until(deadline).await;
+                if doomed.upgrade().and_then(|pieces| pieces.lock().take()).is_some() {
+                    metrics::counter!("sharedview_evictions_total", "reason" => "deadline").increment(1);
+                }
+            }));
+            Box::pin(stream::poll_fn(move |cx| match &mut *pieces.lock() {
+                Some(pieces) if timer.poll_unpin(cx).is_pending() => pieces.poll_next_unpin(cx),
+                _ => Poll::Ready(Some(Err(Refusal::Unavailable("the response took too long")))),
+            }))
+        })
     }
 
     pub fn map_pieces(self, map: impl FnOnce(Pieces) -> Pieces) -> Body {
@@ -62,6 +93,17 @@ impl Body {
             Body::Whole(_) => self,
             Body::Pieces(pieces) => Body::Pieces(map(pieces)),
         }
+    }
+}
+
+struct Guarded<Guard> {
+    bytes: Bytes,
+    _guard: Guard,
+}
+
+impl<Guard> AsRef<[u8]> for Guarded<Guard> {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }
 

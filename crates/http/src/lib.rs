@@ -11,6 +11,7 @@
 mod access;
 mod api;
 mod body;
+mod callers;
 mod connection;
 mod events;
 mod framer;
@@ -20,6 +21,7 @@ mod gzip;
 mod handle;
 mod message;
 mod offset;
+mod pages;
 mod problem;
 mod reply;
 mod request;
@@ -29,6 +31,7 @@ mod server;
 mod shapes;
 mod socket;
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 pub use access::{Access, AccessError, Keys, Tokens};
@@ -44,8 +47,12 @@ pub struct Config {
     pub lease: Duration,
     /// How long a connection may take to send a request, its first or its next.
     pub request_timeout: Duration,
-    /// Beyond this many, requests for shapes get a 503.
+    /// How long a client may take over one page of a first sync.
+    pub page_timeout: Duration,
+    /// Connections that have authenticated. Beyond this many, requests for shapes get a 503.
     pub max_connections: usize,
+    /// Memory for all the connections that have not. At the bound, the oldest are closed.
+    pub anonymous_bytes: usize,
     /// The pages of first syncs that are being read or sent, all together. At the bound, others wait.
     pub first_sync_bytes: usize,
     /// The most that one such page is expected to hold.
@@ -56,21 +63,6 @@ pub struct Config {
     pub allow_delete: bool,
     /// Whether `/v1/shape` is switched off.
     pub named_shapes_only: bool,
-}
-
-impl Default for Config {
-    fn default() -> Config {
-        Config {
-            heartbeat: Duration::from_secs(20),
-            lease: Duration::from_secs(20),
-            request_timeout: Duration::from_secs(30),
-            max_connections: 10_000,
-            first_sync_bytes: 256 << 20,
-            page_bytes: 1 << 20,
-            cache_max_age: Duration::from_secs(60),
-            compress: true,
-            allow_delete: false,
-            named_shapes_only: false,
-        }
-    }
+    /// Where the node keeps the times at which it passed recent positions, if offsets have a greatest age.
+    pub offset_ages_file: PathBuf,
 }

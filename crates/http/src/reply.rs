@@ -57,11 +57,11 @@ pub struct Wishes {
     gzip: bool,
     if_none_match: Option<String>,
     /// Whether the URL alone decides the response.
-    public: bool,
+    pub public: bool,
 }
 
 impl Wishes {
-    pub fn of(headers: &HeaderMap, public: bool) -> Wishes {
+    pub fn of(headers: &HeaderMap) -> Wishes {
         let text = |name| headers.get(name).and_then(|value| value.to_str().ok());
         let accepts_gzip = |coding: &str| match coding.split_once(';') {
             None => coding.trim() == "gzip",
@@ -72,7 +72,7 @@ impl Wishes {
         Wishes {
             gzip: text(header::ACCEPT_ENCODING).is_some_and(|codings| codings.split(',').any(accepts_gzip)),
             if_none_match: text(header::IF_NONE_MATCH).map(str::to_owned),
-            public,
+            public: false,
         }
     }
 }

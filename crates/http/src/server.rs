@@ -6,15 +6,19 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::Abortable;
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 
 use crate::api::Api;
+use crate::callers::Callers;
 use crate::{Access, Config, Node, Tls, connection, socket};
 
-/// Connections beyond the limit that are still accepted, to be told so or to check health.
-const CROWD: usize = 128;
+/// Descriptors beyond `max_connections`, so that a full node can still say so, and answer health checks.
+const SPARE_CONNECTIONS: usize = 128;
+/// When descriptors run out, a connection still gets this long to authenticate. Newer ones wait in the kernel.
+const ANONYMOUS_GRACE: Duration = Duration::from_millis(250);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// How long responses that are under way get to finish.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
@@ -46,8 +50,8 @@ impl Server {
     /// Serves until `stop` gives a notice period. For that long only the health check fails. Then the
     /// listener closes, and every response ends at its next transaction boundary.
     pub async fn run(self, stop: impl Future<Output = Duration>) {
-        let places = self.api.config.max_connections + CROWD;
-        let free = Arc::new(Semaphore::new(places));
+        let descriptors = self.api.config.max_connections + SPARE_CONNECTIONS;
+        let free = Arc::new(Semaphore::new(descriptors));
         let notice = async {
             let notice = stop.await;
             self.api.leaving.store(true, Ordering::Relaxed);
@@ -55,27 +59,34 @@ impl Server {
         };
         tokio::select! {
             () = self.accept(&free) => {}
+            () = self.api.track_offset_ages() => {}
             () = notice => {}
         }
         drop(self.listener);
         self.api.draining.send_replace(true);
-        if timeout(DRAIN_TIME, free.acquire_many(places as u32)).await.is_err() {
-            tracing::warn!(connections = places - free.available_permits(), "cutting off slow connections");
+        if timeout(DRAIN_TIME, free.acquire_many(descriptors as u32)).await.is_err() {
+            tracing::warn!(
+                connections = descriptors - free.available_permits(),
+                "cutting off slow connections"
+            );
         }
     }
 
     async fn accept(&self, free: &Arc<Semaphore>) {
-        while let Ok(place) = free.clone().acquire_owned().await {
+        let callers = Callers::new(self.api.config.max_connections, self.api.config.anonymous_bytes);
+        loop {
             match self.listener.accept().await {
-                Ok((stream, _)) => {
+                Ok((stream, from)) => {
+                    let descriptor = make_room(free, &callers).await;
+                    let (caller, eviction) = callers.add(from.ip());
                     let (api, tls) = (self.api.clone(), self.tls.clone());
-                    let crowded = free.available_permits() < CROWD;
                     let connections = metrics::gauge!("sharedview_connections");
                     tokio::spawn(async move {
                         connections.increment(1);
-                        connection::serve(api, tls, stream, crowded).await;
+                        // Errors are the client's own business. They are not logged, since they can hold a URL.
+                        _ = Abortable::new(connection::serve(&api, tls, stream, &caller), eviction).await;
                         connections.decrement(1);
-                        drop(place);
+                        drop((caller, descriptor));
                     });
                 }
                 Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
@@ -84,6 +95,18 @@ impl Server {
                     sleep(ACCEPT_PAUSE).await;
                 }
             }
+        }
+    }
+}
+
+/// Takes a descriptor for a new connection, from the oldest anonymous one if none is free.
+async fn make_room(free: &Arc<Semaphore>, callers: &Callers) -> OwnedSemaphorePermit {
+    loop {
+        if free.available_permits() == 0 {
+            callers.evict_oldest(ANONYMOUS_GRACE);
+        }
+        if let Ok(Ok(descriptor)) = timeout(ANONYMOUS_GRACE / 8, free.clone().acquire_owned()).await {
+            return descriptor;
         }
     }
 }

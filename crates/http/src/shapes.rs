@@ -3,64 +3,104 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_stream::{stream, try_stream};
+use async_stream::try_stream;
 use futures::StreamExt;
 use hyper::StatusCode;
 use sv_model::Position;
-use sv_ports::Cursor;
 use sv_query::Shape;
 use sv_serve::{Chunk, Feed, Handle, Refusal, Resumption, Serve, Snapshot, Subscription, admit};
-use tokio::sync::{Semaphore, watch};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
 
-use crate::Config;
+use crate::access::{Grant, Meter, OffsetAges};
 use crate::body::Body;
 use crate::events::{events, jittered};
 use crate::framer::{Format, Framer};
 use crate::offset::{Offset, Page};
+use crate::pages::{PageMemory, PageReader};
 use crate::problem::Problem;
 use crate::reply::Reply;
 use crate::request::{Mode, Place};
 use crate::seal::Seal;
+use crate::{Access, Config};
 
-/// How long a first sync waits for memory before it is told to try again.
-const QUEUE_TIME: Duration = Duration::from_secs(5);
 /// For a long poll that ends with its token to be answered.
 const EXPIRY_GRACE: Duration = Duration::from_secs(1);
 
 pub struct Shapes {
     pub serve: Serve,
+    pub offset_ages: Option<OffsetAges>,
     heartbeat: Duration,
-    page_bytes: u32,
+    page_timeout: Duration,
+    page_memory: Arc<PageMemory>,
     seal: Seal,
-    /// A permit is a byte.
-    first_sync_memory: Arc<Semaphore>,
     draining: watch::Sender<bool>,
 }
 
 impl Shapes {
-    pub fn new(serve: Serve, config: &Config, seal: Seal, draining: watch::Sender<bool>) -> Shapes {
-        let page_bytes = config.page_bytes.min(config.first_sync_bytes).try_into().unwrap_or(u32::MAX);
-        let first_sync_memory = Arc::new(Semaphore::new(config.first_sync_bytes));
-        Shapes { serve, heartbeat: config.heartbeat, page_bytes, seal, first_sync_memory, draining }
+    pub fn new(serve: Serve, config: &Config, access: &Access, draining: watch::Sender<bool>) -> Shapes {
+        Shapes {
+            serve,
+            offset_ages: access
+                .max_offset_age()
+                .map(|age| OffsetAges::open(age, config.offset_ages_file.clone())),
+            heartbeat: config.heartbeat,
+            page_timeout: config.page_timeout,
+            page_memory: PageMemory::new(config.first_sync_bytes, config.page_bytes),
+            seal: access.seal.clone(),
+            draining,
+        }
     }
 
-    /// A live response ends by `expiry`.
+    /// A request with a token has a grant, and a live response then ends when the token expires.
     pub async fn answer(
         &self,
         shape: &Shape,
         place: &Place,
-        expiry: Option<Instant>,
+        grant: Option<&Grant>,
     ) -> Result<Reply, Problem> {
+        let meter = match grant {
+            Some(grant) if grant.metered.is_some() => Box::pin(self.meter(shape, place, grant)).await?,
+            _ => None,
+        };
         let Place { handle, expired_handle, .. } = *place;
         let client = Resumption { received: place.offset.received(), handle, expired_handle };
-        let respond = |subscription, handle| self.continue_from(subscription, handle, place, expiry);
+        let respond = |subscription, handle| self.continue_from(subscription, handle, place, grant, &meter);
         let answer = admit(&self.serve, shape, &client, respond).await;
-        // It waited for the store or the source, so it may hold what came after the token's end.
-        if expiry.is_some_and(|expiry| expiry + EXPIRY_GRACE < Instant::now()) {
+        // The request waited for the store or the source, so its answer may hold what came after the token's end.
+        if grant.is_some_and(|grant| grant.expiry + EXPIRY_GRACE < Instant::now()) {
             return Err(Problem::other(StatusCode::UNAUTHORIZED, "the token has expired"));
         }
         Ok(answer?)
+    }
+
+    /// Holds a request to its user's budget for reading the source. A page is read under the meter that this
+    /// returns. A request for changes may wait for hours, so the views that it needs are loaded here beforehand.
+    async fn meter(
+        &self,
+        shape: &Shape,
+        place: &Place,
+        grant: &Grant,
+    ) -> Result<Option<Arc<Meter>>, Problem> {
+        let (Some(id), user) = (grant.metered, &grant.user) else { return Ok(None) };
+        match place.offset {
+            Offset::Start | Offset::Within(..) => {
+                return Ok(Some(Arc::new(user.begin_metered_read(id).await?)));
+            }
+            Offset::Through(_) if !user.has_hydrated(id) => {}
+            _ => return Ok(None),
+        }
+        let meter = Arc::new(user.begin_metered_read(id).await?);
+        let hydrate = async {
+            let subscription = self.serve.subscribe(shape).await?;
+            let mut feed = subscription.follow(subscription.head());
+            meter.run(subscription, async move { feed.now().await }).await
+        };
+        match hydrate.await {
+            // Admission orders a refetch itself, along with the next handle.
+            Ok(_) | Err(Refusal::Refetch(_)) => Ok(None),
+            Err(refusal) => Err(refusal.into()),
+        }
     }
 
     /// The rare paths are boxed, because an idle long poll keeps this future in memory.
@@ -69,20 +109,36 @@ impl Shapes {
         subscription: Subscription,
         handle: Handle,
         place: &Place,
-        expiry: Option<Instant>,
+        grant: Option<&Grant>,
+        meter: &Option<Arc<Meter>>,
     ) -> Result<Reply, Refusal> {
         let subscription = &subscription;
+        if let (Some(ages), Some(_)) = (&self.offset_ages, grant) {
+            let earliest = ages.earliest(handle.identity.epoch, subscription.head());
+            if matches!(place.offset, Offset::Through(at) | Offset::Within(at, _) if at < earliest) {
+                return Err(Refusal::Refetch("offset_age"));
+            }
+        }
+        let reader = |at, after| PageReader {
+            memory: self.page_memory.clone(),
+            subscription: subscription.clone(),
+            at,
+            after,
+            user: grant.map(|grant| grant.user.clone()),
+        };
         let (offset, up_to_date, body) = match &place.offset {
-            Offset::Through(after) => self.changes(subscription, *after, place.mode, expiry).await?,
+            Offset::Through(after) => {
+                self.changes(subscription, *after, place.mode, grant.map(|grant| grant.expiry)).await?
+            }
             Offset::Start => {
                 // So that the schema, which may be of a migration that is still arriving, is true of the rows.
                 Box::pin(self.serve.between_transactions()).await?;
                 let (head, snapshot) = subscription.head_with_snapshot();
-                Box::pin(self.page(subscription, head, None, snapshot)).await?
+                Box::pin(self.page(reader(head, None), snapshot, meter.clone())).await?
             }
             Offset::Within(at, page) => {
                 let after = self.seal.open(&page.after).ok_or(Refusal::Refetch("unknown_handle"))?;
-                Box::pin(self.page(subscription, *at, Some(after), None)).await?
+                Box::pin(self.page(reader(*at, Some(after)), None, meter.clone())).await?
             }
             Offset::Foreign => unreachable!("an offset of another engine is never admitted"),
             Offset::Now => {
@@ -98,42 +154,28 @@ impl Shapes {
     /// client catches up first.
     async fn page(
         &self,
-        subscription: &Subscription,
-        at: Position,
-        after: Option<Cursor>,
+        reader: PageReader,
         snapshot: Option<Snapshot>,
+        meter: Option<Arc<Meter>>,
     ) -> Progress {
-        let memory = timeout(QUEUE_TIME, self.first_sync_memory.clone().acquire_many_owned(self.page_bytes));
-        let Ok(Ok(mut memory)) = memory.await else {
-            return Err(Refusal::Unavailable("too many first syncs are under way"));
+        let (subscription, at, read) = (&reader.subscription, reader.at, reader.clone().read());
+        let (rows, more) = match meter {
+            Some(meter) => meter.run(subscription.clone(), read).await?,
+            None => read.await?,
         };
-        let first = after.is_none();
-        let page = subscription.first_sync(at, after).await?;
-        let bytes: usize = page.rows.iter().map(|row| row.encoded().len()).sum();
-        drop(memory.split(memory.num_permits().saturating_sub(bytes)));
-        metrics::counter!("sharedview_first_sync_rows_total").increment(page.rows.len() as u64);
-
-        let up_to_date = first && page.more.is_none();
-        let offset = match page.more.map(|cursor| self.seal.close(&cursor)) {
+        let up_to_date = reader.after.is_none() && more.is_none();
+        let offset = match more.map(|cursor| self.seal.close(&cursor)) {
             Some(after) => Offset::Within(at, Box::new(Page { query: subscription.identity().query, after })),
             None => Offset::Through(at),
         };
-        let mut framer = Framer::new(subscription.plan(), Format::Array);
-        let subscription = subscription.clone();
-        let pieces = stream! {
-            for row in page.rows {
-                framer.row(&row);
-                if framer.is_full() {
-                    yield Ok(framer.take());
-                    subscription.give_way().await;
-                }
-            }
+        let framer = Framer::new(subscription.plan(), Format::Array);
+        let pieces = reader.send(rows, framer, move |mut framer| {
             if let Some(snapshot) = &snapshot {
                 framer.snapshot_end(snapshot);
             }
-            yield Ok(framer.finish(up_to_date.then_some(at)));
-        };
-        Ok((offset, up_to_date, Body::from_pieces(pieces.boxed()).await?.holding(memory)))
+            framer.finish(up_to_date.then_some(at))
+        });
+        Ok((offset, up_to_date, Body::from_pieces(pieces).await?.until(Instant::now() + self.page_timeout)))
     }
 
     async fn changes(

@@ -17,6 +17,8 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 
+use crate::callers::Caller;
+
 /// Room for all the clients of a node that has just died. The kernel caps it at `somaxconn`.
 const BACKLOG: i32 = 32_768;
 
@@ -42,21 +44,26 @@ pub fn stalled() -> metrics::Counter {
     metrics::counter!("sharedview_evictions_total", "reason" => "stalled")
 }
 
-/// A socket whose writes fail once they have been blocked for a lease.
+/// A socket whose writes fail once they have been blocked for a lease. It charges its caller for what it reads.
 pub struct Leased {
     stream: TcpStream,
+    caller: Arc<Caller>,
     lease: Duration,
     /// Only a blocked socket has a timer.
     blocked: Option<Pin<Box<Sleep>>>,
 }
 
 impl Leased {
-    pub fn new(stream: TcpStream, lease: Duration) -> Leased {
-        Leased { stream, lease, blocked: None }
+    pub fn new(stream: TcpStream, caller: Arc<Caller>, lease: Duration) -> Leased {
+        Leased { stream, caller, lease, blocked: None }
     }
 
     pub fn stream(&self) -> &TcpStream {
         &self.stream
+    }
+
+    pub fn caller(&self) -> &Arc<Caller> {
+        &self.caller
     }
 
     pub fn is_blocked(&self) -> bool {
@@ -70,7 +77,10 @@ impl Leased {
 
     fn watch(&mut self, cx: &mut Context<'_>, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         if written.is_ready() {
-            self.blocked = None;
+            // An anonymous HTTP/2 connection is not read while it is blocked, and can now be read again.
+            if self.blocked.take().is_some() && self.caller.is_anonymous() {
+                cx.waker().wake_by_ref();
+            }
             return written.map_err(note);
         }
         ready!(self.blocked.get_or_insert_with(|| Box::pin(sleep(self.lease))).as_mut().poll(cx));
@@ -90,7 +100,10 @@ fn note(error: io::Error) -> io::Error {
 
 impl AsyncRead for Leased {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, into: &mut ReadBuf) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(cx, into).map_err(note)
+        let before = into.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(cx, into)).map_err(note)?;
+        self.caller.charge_for_input(into.filled().len() - before);
+        Poll::Ready(Ok(()))
     }
 }
 

@@ -181,6 +181,9 @@ pub struct HttpArguments {
     #[arg(long, env = "SHAREDVIEW_REQUEST_TIMEOUT", value_name = "TIME", default_value = "30s")]
     #[arg(value_parser = period)]
     pub request_timeout: Duration,
+    /// How long a client may take over one page of a first sync.
+    #[arg(long, env = "SHAREDVIEW_PAGE_TIMEOUT", value_name = "TIME", default_value = "2m", value_parser = period)]
+    pub page_timeout: Duration,
     /// How long after SIGTERM only the health check fails, before clients are let go.
     #[arg(long, env = "SHAREDVIEW_DRAIN_NOTICE", value_name = "TIME", default_value = "1s")]
     #[arg(value_parser = parse_duration)]
@@ -227,14 +230,18 @@ pub struct LimitArguments {
     /// The rows in one page of a first sync or a catch-up.
     #[arg(long, env = "SHAREDVIEW_PAGE_BYTES", value_name = "SIZE", default_value = "1MiB", value_parser = size)]
     pub page_bytes: usize,
-    /// Memory for the pages of first syncs. At the bound others wait, and then get a 503.
+    /// Memory for the pages of first syncs. At the bound, slow clients' pages are dropped and read again.
     #[arg(long, env = "SHAREDVIEW_FIRST_SYNC_BYTES", value_name = "SIZE", default_value = "256MiB")]
     #[arg(value_parser = size)]
     pub first_sync_bytes: usize,
     /// Different queries on this node. At the bound, new ones get a 503.
     #[arg(long, env = "SHAREDVIEW_MAX_SUBSCRIPTIONS", value_name = "N", default_value = "1000000")]
     pub max_subscriptions: usize,
-    /// Beyond this many, clients get a 503 [default: what the open-file limit leaves].
+    /// Memory for connections that have not authenticated. At the bound, the oldest are closed.
+    #[arg(long, env = "SHAREDVIEW_ANONYMOUS_BYTES", value_name = "SIZE", default_value = "256MiB")]
+    #[arg(value_parser = size)]
+    pub anonymous_bytes: usize,
+    /// Connections that have authenticated. Beyond this many, clients get a 503 [default: what the open-file limit leaves].
     #[arg(long, env = "SHAREDVIEW_MAX_CONNECTIONS", value_name = "N")]
     pub max_connections: Option<usize>,
     /// How long a subscription outlives its last client.

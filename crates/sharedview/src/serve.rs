@@ -30,6 +30,10 @@ pub fn run(arguments: &ServeArguments) -> Result<()> {
 async fn serve(arguments: &ServeArguments) -> Result<()> {
     let ServeArguments { listen, http, .. } = arguments;
     let access = access(&arguments.access)?;
+    ensure!(
+        access.max_offset_age().is_none_or(|age| age >= 3 * http.heartbeat),
+        "max_offset_age must be at least three times --heartbeat, or idle clients would keep refetching"
+    );
     let tls = http.tls_certificate.as_ref().zip(http.tls_key.as_ref());
     let tls = tls.map(|(certificate, key)| Tls::load(certificate, key)).transpose()?;
     let address = listen.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
@@ -57,13 +61,18 @@ async fn serve(arguments: &ServeArguments) -> Result<()> {
     Ok(())
 }
 
-fn http_config(ServeArguments { http, limits, access, .. }: &ServeArguments) -> Result<sv_http::Config> {
+fn http_config(
+    ServeArguments { http, limits, access, data_dir, .. }: &ServeArguments,
+) -> Result<sv_http::Config> {
     let room = process::room_for_connections()?;
     Ok(sv_http::Config {
         heartbeat: http.heartbeat,
         lease: http.lease,
         request_timeout: http.request_timeout,
         max_connections: limits.max_connections.map_or(room, |wanted| wanted.min(room)),
+        anonymous_bytes: limits.anonymous_bytes,
+        page_timeout: http.page_timeout,
+        offset_ages_file: data_dir.join("offset-ages.json"),
         first_sync_bytes: limits.first_sync_bytes,
         page_bytes: limits.page_bytes,
         // A page that outlived the history behind it would only earn its reader a refetch.

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use tracing::{Level, Metadata};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::filter_fn;
+use tracing_subscriber::prelude::*;
 
 use crate::arguments::LogFormat;
 
@@ -17,12 +20,18 @@ pub fn start_logs(filter: &str, format: LogFormat) -> Result<()> {
     // The storage engine narrates its routine work at `info`.
     let filter =
         EnvFilter::try_new(format!("fjall=warn,lsm_tree=warn,{filter}")).context("cannot read --log")?;
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
-    match format {
-        LogFormat::Text => logs.with_ansi(stderr().is_terminal()).init(),
-        LogFormat::Json => logs.json().flatten_event(true).init(),
-    }
+    let logs = tracing_subscriber::fmt::layer().with_writer(stderr);
+    let logs = match format {
+        LogFormat::Text => logs.with_ansi(stderr().is_terminal()).boxed(),
+        LogFormat::Json => logs.json().flatten_event(true).boxed(),
+    };
+    tracing_subscriber::registry().with(filter).with(filter_fn(is_safe_to_log)).with(logs).init();
     Ok(())
+}
+
+/// Below `info`, libraries log what passes through them: URLs, headers, credentials and rows.
+fn is_safe_to_log(event: &Metadata<'_>) -> bool {
+    *event.level() <= Level::INFO || ["sv_", "sharedview"].iter().any(|ours| event.target().starts_with(ours))
 }
 
 pub fn start_metrics() -> Result<PrometheusHandle> {

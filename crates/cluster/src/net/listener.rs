@@ -1,5 +1,7 @@
 //! The answering side.
 
+use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
 use std::pin::pin;
 use std::sync::Arc;
@@ -11,10 +13,13 @@ use hyper::body::{Frame, Incoming};
 use hyper::server::conn::http2::Builder;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::handshake::Socket;
 use super::{CALL_WINDOW_BYTES, CONNECTION_WINDOW_BYTES, Credentials, HTTP2_FRAME_BYTES, describe, messages};
 use crate::Node;
 use crate::wire::frame;
@@ -23,10 +28,16 @@ use crate::wire::frame;
 const PATIENCE: Duration = Duration::from_secs(4);
 /// More calls than this wait at the caller.
 const CALLS_PER_CONNECTION: u32 = 8192;
+/// The descriptors that callers can take from this node without knowing the peer secret.
+const MAX_HANDSHAKES: usize = 256;
+/// How long a caller is safe from being displaced by newer ones, which meanwhile wait in the kernel's backlog.
+const HANDSHAKE_GRACE: Duration = Duration::from_millis(100);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(1);
 
 /// Answers peers until it is dropped.
 pub async fn listen(listener: TcpListener, credentials: Credentials, node: Arc<Node>) {
-    let mut connections = JoinSet::new();
+    let (mut connections, mut handshakes) = (JoinSet::new(), Handshakes::default());
+    let complained = Arc::new(Mutex::new(None::<Instant>));
     loop {
         let (tcp, from) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -37,23 +48,70 @@ pub async fn listen(listener: TcpListener, credentials: Credentials, node: Arc<N
             }
         };
         while connections.try_join_next().is_some() {}
-        let (credentials, node) = (credentials.clone(), node.clone());
+        let place = handshakes.begin().await;
+        let (credentials, node, complained) = (credentials.clone(), node.clone(), complained.clone());
         connections.spawn(async move {
-            if let Err(reason) = converse(tcp, credentials, node).await {
-                metrics::counter!("sharedview_peers_refused_total").increment(1);
-                tracing::warn!(%from, reason, "refused a peer");
+            match authenticate(tcp, &credentials, place).await {
+                Ok(Some(socket)) => answer(socket, node).await,
+                Ok(None) => {}
+                Err(reason) => {
+                    metrics::counter!("sharedview_peers_refused_total").increment(1);
+                    let mut complained = complained.lock();
+                    if complained.is_none_or(|at| at.elapsed() > COMPLAIN_EVERY) {
+                        *complained = Some(Instant::now());
+                        tracing::warn!(%from, reason, "refused a peer");
+                    }
+                }
             }
         });
     }
 }
 
-async fn converse(tcp: TcpStream, credentials: Credentials, node: Arc<Node>) -> Result<(), String> {
-    let admitted = timeout(PATIENCE, credentials.admit(tcp)).await.map_err(|_| "it said nothing")?;
-    let socket = match admitted {
-        // A probe of the port, or a caller that gave up while this node was paused.
-        Err(error) if matches!(error.kind(), UnexpectedEof | BrokenPipe | ConnectionReset) => return Ok(()),
-        admitted => admitted.map_err(|error| error.to_string())?,
+/// The callers that have not yet proved that they are peers, oldest first. Each holds a receiver until it has, and
+/// gives up when the sender is dropped.
+#[derive(Default)]
+struct Handshakes(VecDeque<(Instant, oneshot::Sender<Infallible>)>);
+
+impl Handshakes {
+    /// Waits for a place. If there is none, it takes that of the oldest caller, once that has had its grace.
+    async fn begin(&mut self) -> oneshot::Receiver<Infallible> {
+        loop {
+            self.0.retain(|(_, place)| !place.is_closed());
+            match self.0.front() {
+                _ if self.0.len() < MAX_HANDSHAKES => break,
+                Some((began, _)) if began.elapsed() >= HANDSHAKE_GRACE => drop(self.0.pop_front()),
+                _ => sleep(Duration::from_millis(5)).await,
+            }
+        }
+        let (place, held) = oneshot::channel();
+        self.0.push_back((Instant::now(), place));
+        held
+    }
+}
+
+/// Gives `None` for a probe of the port, or a caller that gave up while this node was paused.
+async fn authenticate(
+    tcp: TcpStream,
+    credentials: &Credentials,
+    mut place: oneshot::Receiver<Infallible>,
+) -> Result<Option<Box<dyn Socket>>, String> {
+    let outcome = tokio::select! {
+        biased;
+        outcome = timeout(PATIENCE, credentials.admit(tcp)) => outcome.map_err(|_| "it said nothing")?,
+        _ = &mut place => return Err("too many callers have not finished the handshake".into()),
     };
+    match outcome {
+        Ok(socket) => Ok(Some(socket)),
+        Err(error) if matches!(error.kind(), UnexpectedEof | BrokenPipe | ConnectionReset) => Ok(None),
+        Err(error) => {
+            // The socket is closed, but keeping its place limits how fast the secret can be guessed.
+            sleep(HANDSHAKE_GRACE).await;
+            Err(error.to_string())
+        }
+    }
+}
+
+async fn answer(socket: Box<dyn Socket>, node: Arc<Node>) {
     let service = service_fn(move |call: hyper::Request<Incoming>| {
         let node = node.clone();
         async move {
@@ -74,5 +132,4 @@ async fn converse(tcp: TcpStream, credentials: Credentials, node: Arc<Node>) -> 
     if let Err(error) = builder.serve_connection(TokioIo::new(socket), service).await {
         tracing::debug!(reason = describe(error), "a peer hung up");
     }
-    Ok(())
 }

@@ -2,29 +2,38 @@
 //! shapes that the operator has named, with the values that its claims give them.
 
 mod named;
+mod offset_age;
 mod quota;
+mod secret;
 mod tables;
 mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use hyper::StatusCode;
-use hyper::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use hyper::header::HeaderValue;
 use sv_model::TableName;
-use sv_query::Shape;
+use sv_query::{Origin, Shape};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
+pub use offset_age::OffsetAges;
+pub use quota::{Meter, User};
+pub use secret::SecretProof;
 pub use tokens::{Keys, Tokens};
 
 use crate::problem::Problem;
 use crate::request::Parameters;
 use crate::seal::Seal;
 use named::{File, NamedShape};
-use quota::Quotas;
+use quota::{Quotas, ShapeId};
+use secret::Secret;
 use tables::AllowedTables;
+use tokens::Token;
 
 /// A mistake in the operator's configuration.
 #[derive(Debug, thiserror::Error)]
@@ -32,8 +41,7 @@ use tables::AllowedTables;
 pub struct AccessError(String);
 
 pub struct Access {
-    /// Hashes compare in constant time, and say nothing of the secret's length.
-    secret: Option<blake3::Hash>,
+    pub(crate) secret: Secret,
     pub(crate) seal: Seal,
     tables: Option<AllowedTables>,
     named: Option<Named>,
@@ -43,11 +51,15 @@ struct Named {
     tokens: Tokens,
     shapes: BTreeMap<String, NamedShape>,
     quotas: Quotas,
+    max_offset_age: Option<Duration>,
 }
 
 /// What a token holder has been let in for.
 pub struct Grant {
     pub expiry: Instant,
+    pub user: Arc<User>,
+    /// Set if the client chose one of the shape's values, so that its reads count against the user's budget.
+    pub metered: Option<ShapeId>,
     /// Its places among the user's requests and the shape's.
     _places: [OwnedSemaphorePermit; 2],
 }
@@ -56,12 +68,7 @@ impl Access {
     /// With no secret, anyone may sync anything.
     pub fn new(secret: Option<&str>) -> Access {
         let seal = Seal::new(secret.unwrap_or_default());
-        Access {
-            secret: secret.map(|secret| blake3::hash(secret.as_bytes())),
-            seal,
-            tables: None,
-            named: None,
-        }
+        Access { secret: Secret::new(secret), seal, tables: None, named: None }
     }
 
     /// Refuses every other table, in subqueries too.
@@ -78,39 +85,45 @@ impl Access {
                 NamedShape::new(definition).map_err(|error| AccessError(format!("{name}: {error}")))?;
             shapes.insert(name, shape);
         }
-        Ok(Access { named: Some(Named { tokens, shapes, quotas: Quotas::new(file.limits) }), ..self })
+        let (quotas, max_offset_age) = (Quotas::new(file.limits), file.limits.max_offset_age);
+        Ok(Access { named: Some(Named { tokens, shapes, quotas, max_offset_age }), ..self })
     }
 
-    pub(crate) fn check_secret(&self, given: Option<&str>) -> Result<(), Problem> {
-        if self.secret.is_some() && self.secret != given.map(|secret| blake3::hash(secret.as_bytes())) {
-            return Err(Problem::other(StatusCode::UNAUTHORIZED, "send the engine's secret as `secret`"));
-        }
-        Ok(())
+    /// How far back a token may read, if the file of named shapes says.
+    pub fn max_offset_age(&self) -> Option<Duration> {
+        self.named.as_ref()?.max_offset_age
     }
 
     pub(crate) fn check_tables(&self, shape: &Shape) -> Result<(), Problem> {
         self.tables.as_ref().map_or(Ok(()), |tables| tables.check(shape))
     }
 
+    pub(crate) async fn verify_token(&self, authorization: Option<&HeaderValue>) -> Result<Token, Problem> {
+        let tokens = &self.named.as_ref().ok_or_else(no_such_shape)?.tokens;
+        let missing = || Problem::other(StatusCode::UNAUTHORIZED, "send `Authorization: Bearer <token>`");
+        tokens.verify(credentials(authorization, "bearer").ok_or_else(missing)?).await
+    }
+
     /// The shape is made from the file and the token on every request. A handle or an offset can only say
     /// where in that shape's stream to go on.
-    pub(crate) async fn open_named(
+    pub(crate) fn open_named(
         &self,
         name: &str,
-        headers: &HeaderMap,
+        token: Token,
         parameters: &Parameters<'_>,
     ) -> Result<(Shape, Grant), Problem> {
-        let not_found = || Problem::other(StatusCode::NOT_FOUND, "no shape has that name");
-        let Named { tokens, shapes, quotas } = self.named.as_ref().ok_or_else(not_found)?;
-        let Some(token) = credentials(headers.get(AUTHORIZATION), "bearer") else {
-            return Err(Problem::other(StatusCode::UNAUTHORIZED, "send `Authorization: Bearer <token>`"));
-        };
-        let token = tokens.verify(token).await?;
-        let named = shapes.get(name).ok_or_else(not_found)?;
+        let Named { shapes, quotas, .. } = self.named.as_ref().ok_or_else(no_such_shape)?;
+        let named = shapes.get(name).ok_or_else(no_such_shape)?;
         let shape = named.shape(&token.claims, parameters)?;
-        let places = [quotas.enter(&token.user, &shape)?, named.enter()?];
-        Ok((shape, Grant { expiry: token.expiry, _places: places }))
+        let (user, id) = (quotas.user(&token.user)?, quotas.shape_id(&shape));
+        let places = [user.begin_request(id)?, named.enter()?];
+        let metered = shape.origins.values().any(|origin| *origin == Origin::Client).then_some(id);
+        Ok((shape, Grant { expiry: token.expiry, user, metered, _places: places }))
     }
+}
+
+fn no_such_shape() -> Problem {
+    Problem::other(StatusCode::NOT_FOUND, "no shape has that name")
 }
 
 /// What follows the scheme in an `Authorization` header, if it is that scheme.

@@ -5,84 +5,223 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use hyper::StatusCode;
 use parking_lot::Mutex;
+use serde::{Deserialize, Deserializer, de};
 use sv_query::Shape;
+use sv_serve::{Refusal, Subscription};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::problem::Problem;
 
-/// About as long as a subscription outlives its last client.
+/// The period of the limits that are rates. It is about as long as a subscription outlives its last client.
 const WINDOW: Duration = Duration::from_secs(60);
 /// Users seen within the window. At the bound, new ones are told to try again.
 const MAX_USERS: usize = 1 << 20;
+/// A user may have this many more connections than requests, for those that are idle or closing.
+const SPARE_CONNECTIONS: usize = 100;
+/// The pages of first syncs that are read for one user at once.
+const PAGE_READS: usize = 16;
+/// The same for metered reads. They are charged when they end, so a user can overspend by this many.
+const METERED_READS: usize = 2;
+/// However large a read was, its user waits for at most this many minutes.
+const MAX_BUDGETS_PER_READ: f64 = 60.0;
 
-#[derive(serde::Deserialize)]
+/// The `[limits]` in the file of named shapes.
+#[derive(Clone, Copy, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// Open at once.
     requests_per_user: u32,
     /// Different shapes or values in a minute, since each leaves a subscription behind.
     shapes_per_user: u32,
+    /// What the source may read in a minute, for shapes in which the user chooses a value.
+    #[serde(deserialize_with = "parsed")]
+    source_bytes_per_user: ByteSize,
+    /// How old an offset may be.
+    #[serde(deserialize_with = "some_duration")]
+    pub max_offset_age: Option<Duration>,
 }
 
 impl Default for Limits {
     fn default() -> Limits {
-        Limits { requests_per_user: 100, shapes_per_user: 100 }
+        Limits {
+            requests_per_user: 100,
+            shapes_per_user: 100,
+            source_bytes_per_user: ByteSize::mib(64),
+            max_offset_age: None,
+        }
     }
 }
 
-struct User {
-    requests: Arc<Semaphore>,
-    shapes: Vec<(u64, Instant)>,
+fn parsed<'de, D: Deserializer<'de>, T: std::str::FromStr<Err: std::fmt::Display>>(
+    from: D,
+) -> Result<T, D::Error> {
+    String::deserialize(from)?.parse().map_err(de::Error::custom)
 }
 
-impl User {
-    fn forget_old_shapes(&mut self, now: Instant) {
-        self.shapes.retain(|(_, seen)| *seen + WINDOW > now);
-    }
-}
-
-pub struct Quotas {
-    limits: Limits,
-    hasher: RandomState,
-    /// By a keyed hash of their names, and when those who have left were last swept out.
-    users: Mutex<(HashMap<u64, User>, Instant)>,
+fn some_duration<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Duration>, D::Error> {
+    parsed::<D, humantime::Duration>(from).map(|duration| Some(duration.into()))
 }
 
 pub fn too_many(what: &str) -> Problem {
     Problem::other(StatusCode::TOO_MANY_REQUESTS, format!("there are too many {what}"))
 }
 
+pub struct Quotas {
+    limits: Limits,
+    hasher: RandomState,
+    users: Mutex<Users>,
+}
+
+struct Users {
+    /// By a keyed hash of their names.
+    by_name: HashMap<u64, Arc<User>>,
+    /// When those who have left were last removed.
+    swept: Instant,
+}
+
 impl Quotas {
     pub fn new(limits: Limits) -> Quotas {
-        Quotas { limits, hasher: RandomState::new(), users: Mutex::new((HashMap::new(), Instant::now())) }
+        let users = Mutex::new(Users { by_name: HashMap::new(), swept: Instant::now() });
+        Quotas { limits, hasher: RandomState::new(), users }
     }
 
-    pub fn enter(&self, user: &str, shape: &Shape) -> Result<OwnedSemaphorePermit, Problem> {
-        let (user, shape, now) = (self.hasher.hash_one(user), self.hasher.hash_one(shape), Instant::now());
-        let (users, swept) = &mut *self.users.lock();
+    pub fn user(&self, name: &str) -> Result<Arc<User>, Problem> {
+        let (name, now) = (self.hasher.hash_one(name), Instant::now());
+        let Users { by_name, swept } = &mut *self.users.lock();
         if *swept + WINDOW < now {
             *swept = now;
-            users.retain(|_, user| {
-                user.forget_old_shapes(now);
-                !user.shapes.is_empty() || Arc::strong_count(&user.requests) > 1
-            });
+            by_name.retain(|_, user| !user.has_left(now));
         }
-        if users.len() >= MAX_USERS && !users.contains_key(&user) {
+        if by_name.len() >= MAX_USERS && !by_name.contains_key(&name) {
             return Err(Problem::Unavailable("this node has as many users as it can take"));
         }
-        let user = users.entry(user).or_insert_with(|| User {
-            requests: Arc::new(Semaphore::new(self.limits.requests_per_user as usize)),
-            shapes: Vec::new(),
-        });
-        user.forget_old_shapes(now);
-        user.shapes.retain(|(other, _)| *other != shape);
-        if user.shapes.len() >= self.limits.shapes_per_user as usize {
+        Ok(by_name.entry(name).or_insert_with(|| Arc::new(User::new(self.limits, now))).clone())
+    }
+
+    pub fn shape_id(&self, shape: &Shape) -> ShapeId {
+        ShapeId(self.hasher.hash_one(shape))
+    }
+}
+
+/// A keyed hash of a shape and its values.
+#[derive(Clone, Copy, PartialEq)]
+pub struct ShapeId(u64);
+
+/// What one `sub` is using.
+pub struct User {
+    pub connections: Arc<Semaphore>,
+    pub page_reads: Semaphore,
+    /// Held while waiting for first-sync memory. Each user so has one place in that queue, and they take turns.
+    pub page_queue: tokio::sync::Mutex<()>,
+    requests: Arc<Semaphore>,
+    metered_reads: Arc<Semaphore>,
+    limits: Limits,
+    recent: Mutex<Recent>,
+}
+
+struct Recent {
+    shapes: Vec<RecentShape>,
+    /// A leaky bucket: the time at which all that the source has read for the user will have drained away.
+    source_drained_at: Instant,
+}
+
+struct RecentShape {
+    id: ShapeId,
+    requested: Instant,
+    /// Whether a metered read has loaded its views.
+    is_hydrated: bool,
+}
+
+impl User {
+    fn new(limits: Limits, now: Instant) -> User {
+        let requests = limits.requests_per_user as usize;
+        User {
+            connections: Arc::new(Semaphore::new(requests + SPARE_CONNECTIONS)),
+            page_reads: Semaphore::new(PAGE_READS),
+            page_queue: Default::default(),
+            requests: Arc::new(Semaphore::new(requests)),
+            metered_reads: Arc::new(Semaphore::new(METERED_READS)),
+            limits,
+            recent: Mutex::new(Recent { shapes: Vec::new(), source_drained_at: now }),
+        }
+    }
+
+    /// Whether forgetting the user would give them nothing back.
+    fn has_left(&self, now: Instant) -> bool {
+        let (requests, recent) = (self.limits.requests_per_user as usize, self.recent.lock());
+        self.requests.available_permits() == requests
+            && self.connections.available_permits() == requests + SPARE_CONNECTIONS
+            && self.metered_reads.available_permits() == METERED_READS
+            && recent.source_drained_at <= now
+            && recent.shapes.iter().all(|shape| shape.requested + WINDOW <= now)
+    }
+
+    /// Counts a request for the shape, until the result is dropped.
+    pub fn begin_request(&self, id: ShapeId) -> Result<OwnedSemaphorePermit, Problem> {
+        let (shapes, now) = (&mut self.recent.lock().shapes, Instant::now());
+        shapes.retain(|shape| shape.requested + WINDOW > now);
+        if let Some(known) = shapes.iter_mut().find(|shape| shape.id == id) {
+            known.requested = now;
+        } else if shapes.len() < self.limits.shapes_per_user as usize {
+            shapes.push(RecentShape { id, requested: now, is_hydrated: false });
+        } else {
             return Err(too_many("different shapes from this user"));
         }
-        user.shapes.push((shape, now));
-        user.requests.clone().try_acquire_owned().map_err(|_| too_many("open requests from this user"))
+        self.requests.clone().try_acquire_owned().map_err(|_| too_many("open requests from this user"))
+    }
+
+    pub fn has_hydrated(&self, id: ShapeId) -> bool {
+        self.recent.lock().shapes.iter().any(|shape| shape.id == id && shape.is_hydrated)
+    }
+
+    /// Waits for one of the user's turns at the source, and then checks their budget.
+    pub async fn begin_metered_read(self: &Arc<Self>, shape: ShapeId) -> Result<Meter, Problem> {
+        let turn = self.metered_reads.clone().acquire_owned().await.expect("it is never closed");
+        if self.recent.lock().source_drained_at > Instant::now() + WINDOW {
+            return Err(too_many("rows read from the database for this user"));
+        }
+        Ok(Meter { user: self.clone(), shape, _turn: turn })
+    }
+}
+
+/// A turn at the source, for a shape in which the user chose a value.
+pub struct Meter {
+    user: Arc<User>,
+    shape: ShapeId,
+    _turn: OwnedSemaphorePermit,
+}
+
+impl Meter {
+    /// Runs a read of the subscription, and charges the user for the fills that it caused. It has a task of its
+    /// own, since a fill goes on when the client hangs up, and must still be paid for.
+    pub async fn run<T: Send + 'static>(
+        self: Arc<Self>,
+        subscription: Subscription,
+        read: impl Future<Output = Result<T, Refusal>> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let metered = tokio::spawn(async move {
+            let outcome = read.await;
+            let budget = self.user.limits.source_bytes_per_user.as_u64().max(1);
+            let mut budgets = subscription.take_source_bytes() as f64 / budget as f64;
+            let mut recent = self.user.recent.lock();
+            match &outcome {
+                Ok(_) => recent
+                    .shapes
+                    .iter_mut()
+                    .filter(|it| it.id == self.shape)
+                    .for_each(|it| it.is_hydrated = true),
+                // The store refuses a group that is too large only after reading much of it, and does not say how much.
+                Err(Refusal::Invalid(_)) => budgets += 2.0,
+                Err(_) => {}
+            }
+            let debt = WINDOW.mul_f64(budgets.min(MAX_BUDGETS_PER_READ));
+            recent.source_drained_at = recent.source_drained_at.max(Instant::now()) + debt;
+            outcome
+        });
+        metered.await.unwrap_or(Err(Refusal::Unavailable("this node is shutting down")))
     }
 }

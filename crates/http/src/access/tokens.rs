@@ -8,7 +8,7 @@ use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
 use jsonwebtoken::{AlgorithmFamily, DecodingKey, Validation};
 use serde_json::Value;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 use ureq::tls::{RootCerts, TlsConfig};
 
@@ -21,7 +21,10 @@ const MIN_SECRET_BYTES: usize = 32;
 const REFRESH: Duration = Duration::from_secs(300);
 /// Tokens with made-up key ids cannot make us ask more often than this.
 const MIN_REFRESH: Duration = Duration::from_secs(2);
+/// Requests that may wait for the JWKS at once. Anyone can make one wait, and the rest are told to try again.
+const MAX_WAITING: usize = 256;
 const FETCH_TIME: Duration = Duration::from_secs(5);
+const MAX_KEY_ID_BYTES: usize = 1024;
 const MAX_JWKS_BYTES: u64 = 1 << 20;
 /// For an issuer whose clock is ahead. Expiry gets none.
 const LEEWAY_SECONDS: u64 = 30;
@@ -39,6 +42,7 @@ pub struct Keys {
     current: watch::Receiver<KeySet>,
     /// Asks for the JWKS again, if there is one.
     stale: Option<Arc<Notify>>,
+    waiting: Semaphore,
 }
 
 impl Keys {
@@ -46,7 +50,11 @@ impl Keys {
         let key =
             DecodingKey::from_secret(secret.as_bytes()).ok().filter(|_| secret.len() >= MIN_SECRET_BYTES);
         let key = key.ok_or(AccessError(format!("a JWT secret needs {MIN_SECRET_BYTES} bytes or more")))?;
-        Ok(Keys { current: watch::channel([Key { id: None, key }].into()).1, stale: None })
+        Ok(Keys {
+            current: watch::channel([Key { id: None, key }].into()).1,
+            stale: None,
+            waiting: Semaphore::new(0),
+        })
     }
 
     /// Spawns a task that keeps them fresh, and keeps the last good set while the issuer is down.
@@ -57,19 +65,23 @@ impl Keys {
         let (sender, current) = watch::channel(KeySet::default());
         let stale = Arc::new(Notify::new());
         tokio::spawn(refresh(url, sender, stale.clone()));
-        Ok(Keys { current, stale: Some(stale) })
+        Ok(Keys { current, stale: Some(stale), waiting: Semaphore::new(MAX_WAITING) })
     }
 
     /// An unknown id may mean that the issuer has just rotated its keys, so it is asked before we refuse.
-    async fn for_id(&self, id: Option<&String>) -> KeySet {
+    async fn for_id(&self, id: Option<&String>) -> Result<KeySet, Problem> {
         let mut current = self.current.clone();
         let keys = current.borrow_and_update().clone();
         let Some(stale) = self.stale.as_ref().filter(|_| !keys.iter().any(|key| key.answers_to(id))) else {
-            return keys;
+            return Ok(keys);
         };
         stale.notify_one();
+        let _waiting = self
+            .waiting
+            .try_acquire()
+            .map_err(|_| Problem::Unavailable("the token's key is not known yet"))?;
         _ = timeout(MIN_REFRESH + FETCH_TIME, current.changed()).await;
-        self.current.borrow().clone()
+        Ok(self.current.borrow().clone())
     }
 }
 
@@ -134,12 +146,16 @@ fn refused(reason: &str) -> Problem {
 
 impl Tokens {
     pub(super) async fn verify(&self, token: &str) -> Result<Token, Problem> {
-        let header = jsonwebtoken::decode_header(token).map_err(|_| refused("is not a signed JWT"))?;
-        let keys = self.keys.for_id(header.kid.as_ref()).await;
+        // Only the key's id is kept while the request waits, since a decoded header can be large.
+        let id = jsonwebtoken::decode_header(token).map_err(|_| refused("is not a signed JWT"))?.kid;
+        if id.as_ref().is_some_and(|id| id.len() > MAX_KEY_ID_BYTES) {
+            return Err(refused("is not signed with a known key"));
+        }
+        let keys = self.keys.for_id(id.as_ref()).await?;
         if keys.is_empty() {
             return Err(Problem::Unavailable("this node has no keys to check tokens with"));
         }
-        for Key { key, .. } in keys.iter().filter(|key| key.answers_to(header.kid.as_ref())) {
+        for Key { key, .. } in keys.iter().filter(|key| key.answers_to(id.as_ref())) {
             match jsonwebtoken::decode(token, key, &self.validation(key)).map_err(|error| error.into_kind()) {
                 Ok(verified) => return read_claims(verified.claims),
                 Err(ErrorKind::ImmatureSignature) => return Err(refused("is not valid yet")),

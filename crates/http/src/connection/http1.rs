@@ -13,7 +13,8 @@ use std::task::Poll;
 use std::time::SystemTime;
 
 use futures::{FutureExt, StreamExt};
-use hyper::header::CONNECTION;
+use hyper::body::Incoming;
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1::Builder;
 use hyper::service::service_fn;
 use hyper::{Method, StatusCode, Version};
@@ -24,10 +25,11 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use super::{BUFFER_BYTES, Transport, draining, patiently};
 use crate::api::{Api, Asked, Request, Routed};
 use crate::body::{Body, Pieces};
+use crate::callers::Caller;
 use crate::reply::Response;
 
-pub async fn speak<T: Transport>(api: &Arc<Api>, mut transport: T, crowded: bool) -> io::Result<()> {
-    while let Some((mut bare, asked)) = Box::pin(until_live(api, transport, crowded)).await {
+pub async fn speak<T: Transport>(api: &Arc<Api>, mut transport: T) -> io::Result<()> {
+    while let Some((mut bare, asked)) = Box::pin(until_live(api, transport)).await {
         let response = bare.unless_closed(Box::pin(api.answer(asked))).await?;
         bare.last |= *api.draining.borrow();
         bare.send(response).await?;
@@ -42,19 +44,15 @@ pub async fn speak<T: Transport>(api: &Arc<Api>, mut transport: T, crowded: bool
 }
 
 /// Lets hyper serve the connection until it has read a live request.
-async fn until_live<T: Transport>(
-    api: &Arc<Api>,
-    transport: T,
-    crowded: bool,
-) -> Option<(Bare<T>, Box<Asked>)> {
+async fn until_live<T: Transport>(api: &Arc<Api>, transport: T) -> Option<(Bare<T>, Box<Asked>)> {
     let live = Arc::new(Mutex::new(None));
-    let (shared, slot) = (api.clone(), live.clone());
-    let service = service_fn(move |request| respond(shared.clone(), request, crowded, slot.clone()).boxed());
+    let (shared, caller, slot) = (api.clone(), transport.socket().caller().clone(), live.clone());
+    let service =
+        service_fn(move |request| respond(shared.clone(), request, caller.clone(), slot.clone()).boxed());
     let mut connection = Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(api.config.request_timeout)
         .max_buf_size(BUFFER_BYTES)
-        .keep_alive(!crowded)
         .serve_connection(TokioIo::new(transport), service);
     let mut draining = pin!(draining(api).fuse());
     let Handover { asked, close, version } = poll_fn(|cx| {
@@ -84,7 +82,12 @@ struct Handover {
 
 type Slot = Arc<Mutex<Option<Handover>>>;
 
-async fn respond(api: Arc<Api>, request: Request, crowded: bool, live: Slot) -> Result<Response, Infallible> {
+async fn respond(
+    api: Arc<Api>,
+    request: hyper::Request<Incoming>,
+    caller: Arc<Caller>,
+    live: Slot,
+) -> Result<Response, Infallible> {
     let version = request.version();
     let is_plain = request.method() == Method::GET && hyper::body::Body::is_end_stream(request.body());
     let lacks_chunks = version == Version::HTTP_10 && request.method() != Method::HEAD;
@@ -92,14 +95,18 @@ async fn respond(api: Arc<Api>, request: Request, crowded: bool, live: Slot) -> 
         .headers()
         .get(CONNECTION)
         .is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"close"));
-    match api.route(request, crowded).await {
+    let mut response = match api.route(Request::new(request, caller.clone())).await {
         Routed::Asked(asked) if lacks_chunks || is_plain && asked.is_live() => {
-            *live.lock() = Some(Handover { asked, close, version });
+            *live.lock() = Some(Handover { asked, close: close || caller.should_close(), version });
+            pending().await
         }
-        Routed::Asked(asked) => return Ok(Box::pin(api.answer(asked)).await),
-        Routed::Answered(response) => return Ok(response),
+        Routed::Asked(asked) => Box::pin(api.answer(asked)).await,
+        Routed::Answered(response) => response,
+    };
+    if caller.should_close() {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
-    pending().await
+    Ok(response)
 }
 
 /// A connection that hyper has let go of.

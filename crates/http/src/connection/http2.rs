@@ -16,23 +16,28 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tokio::time::sleep;
 
+use super::frames::FrameByFrame;
 use super::{BUFFER_BYTES, Transport, draining};
 use crate::api::{Api, Request, Routed};
 use crate::body::{Body, Pieces};
+use crate::callers::Routing;
 use crate::reply::Response;
 use crate::socket::stalled;
 
 const MAX_STREAMS: u32 = 128;
 
-pub async fn speak(api: &Arc<Api>, transport: impl Transport, crowded: bool) {
+pub async fn speak(api: &Arc<Api>, transport: impl Transport) {
     let streams = Arc::new(());
-    let shared = api.clone();
-    let service = service_fn(move |request| respond(shared.clone(), request, crowded));
+    let caller = transport.socket().caller().clone();
+    // This part runs on the connection's task, before it reads another frame.
+    let service = service_fn(|request| {
+        respond(api.clone(), Request::new(request, caller.clone()), caller.begin_routing())
+    });
     let connection = Builder::new(Leases { lease: api.config.lease, streams: Arc::downgrade(&streams) })
         .max_concurrent_streams(MAX_STREAMS)
         .max_header_list_size(BUFFER_BYTES as u32)
         .max_send_buf_size(BUFFER_BYTES)
-        .serve_connection(TokioIo::new(transport), service);
+        .serve_connection(TokioIo::new(FrameByFrame::new(transport)), service);
     let mut connection = pin!(connection);
     let idle = || async {
         // Twice in a row, so that the gap between two long polls is not mistaken for idleness.
@@ -43,7 +48,10 @@ pub async fn speak(api: &Arc<Api>, transport: impl Transport, crowded: bool) {
         }
     };
     tokio::select! {
+        biased;
         _ = &mut connection => return,
+        // It needs no waker of its own: the connection is woken whenever an anonymous request has been routed.
+        () = poll_fn(|_| if caller.should_close() { Poll::Ready(()) } else { Poll::Pending }) => {}
         () = draining(api) => {}
         () = idle() => {}
     }
@@ -54,9 +62,11 @@ pub async fn speak(api: &Arc<Api>, transport: impl Transport, crowded: bool) {
     }
 }
 
-async fn respond(api: Arc<Api>, request: Request, crowded: bool) -> Result<Response, Infallible> {
-    let is_head = request.method() == Method::HEAD;
-    let response = match Box::pin(api.route(request, crowded)).await {
+async fn respond(api: Arc<Api>, request: Request, routing: Option<Routing>) -> Result<Response, Infallible> {
+    let is_head = request.method == Method::HEAD;
+    let routed = Box::pin(api.route(request)).await;
+    drop(routing);
+    let response = match routed {
         Routed::Asked(asked) => Box::pin(api.answer(asked)).await,
         Routed::Answered(response) => response,
     };

@@ -1,11 +1,11 @@
 //! One connection: TLS or not, then HTTP/1.1 or HTTP/2.
 
+mod frames;
 mod http1;
 mod http2;
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -15,12 +15,15 @@ use tokio_rustls::server::TlsStream;
 
 use crate::Tls;
 use crate::api::Api;
+use crate::callers::Caller;
 use crate::socket::Leased;
 
 /// Bounds both a request's head and what hyper queues for a slow reader.
 const BUFFER_BYTES: usize = 96 << 10;
-/// All that a connection beyond the limit gets, which is time for a 503 or a health check.
-const CROWDED_TIME: Duration = Duration::from_secs(2);
+/// What an anonymous connection is charged for the fixed buffers of each protocol.
+const TLS_BYTES: usize = 12 << 10;
+const HTTP1_BYTES: usize = 24 << 10;
+const HTTP2_BYTES: usize = 56 << 10;
 
 trait Transport: AsyncRead + AsyncWrite + Unpin + Send + 'static {
     fn socket(&self) -> &Leased;
@@ -38,35 +41,33 @@ impl Transport for Box<TlsStream<Leased>> {
     }
 }
 
-/// Errors are the client's own business, and are not logged: they can hold a URL, and so the secret.
-pub async fn serve(api: Arc<Api>, tls: Option<Tls>, stream: TcpStream, crowded: bool) {
-    if crowded {
-        _ = Box::pin(timeout(CROWDED_TIME, negotiate(&api, tls, stream, true))).await;
-    } else {
-        _ = negotiate(&api, tls, stream, false).await;
-    }
-}
-
-async fn negotiate(api: &Arc<Api>, tls: Option<Tls>, stream: TcpStream, crowded: bool) -> io::Result<()> {
-    let (patience, lease) = (api.config.request_timeout, api.config.lease);
-    if let Some(Tls(acceptor)) = tls {
-        let stream = Box::pin(timeout(patience, acceptor.accept(Leased::new(stream, lease))));
-        let stream = stream.map(|stream| stream?.map(Box::new)).await?;
-        let http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
-        return speak(api, stream, http2, crowded).await;
-    }
+pub async fn serve(
+    api: &Arc<Api>,
+    tls: Option<Tls>,
+    stream: TcpStream,
+    caller: &Arc<Caller>,
+) -> io::Result<()> {
     let mut start = [0; 3];
     Box::pin(patiently(api, stream.peek(&mut start))).await?;
-    speak(api, Leased::new(stream, lease), start == *b"PRI", crowded).await
+    let socket = Leased::new(stream, caller.clone(), api.config.lease);
+    if let Some(Tls(acceptor)) = tls {
+        caller.charge(TLS_BYTES);
+        let stream = Box::pin(timeout(api.config.request_timeout, acceptor.accept(socket)));
+        let stream = stream.map(|stream| stream?.map(Box::new)).await?;
+        let http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
+        return speak(api, stream, http2).await;
+    }
+    speak(api, socket, start == *b"PRI").await
 }
 
 /// Each stage is boxed, so that a connection pays only for the one that it is in.
-async fn speak(api: &Arc<Api>, transport: impl Transport, http2: bool, crowded: bool) -> io::Result<()> {
+async fn speak(api: &Arc<Api>, transport: impl Transport, http2: bool) -> io::Result<()> {
+    transport.socket().caller().charge(if http2 { HTTP2_BYTES } else { HTTP1_BYTES });
     if http2 {
-        Box::pin(http2::speak(api, transport, crowded)).await;
+        Box::pin(http2::speak(api, transport)).await;
         return Ok(());
     }
-    Box::pin(http1::speak(api, transport, crowded)).await
+    Box::pin(http1::speak(api, transport)).await
 }
 
 /// Waits for a client that is between requests, though not for ever, nor through a drain.

@@ -1,18 +1,23 @@
 //! Somebody with a good token for user 1, or with none, wants user 2's rows, or to keep them from user 2.
 
+mod anonymous;
 mod database;
 mod secrets;
+mod slow_readers;
 mod tokens;
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use jsonwebtoken::{Algorithm, EncodingKey, Header, get_current_timestamp};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
-use crate::client::Client;
+use crate::client::{Client, PATIENCE};
 use crate::program::run;
 use crate::{TASKS, World, ids};
 
@@ -85,6 +90,26 @@ fn user(world: &World, changes: Value) -> Client {
 
 async fn status(client: &Client) -> u16 {
     client.get(&format!("{MINE}&offset=-1")).await.status
+}
+
+/// A connection on which these bytes have been sent, as far as the node took them.
+async fn send(port: u16, bytes: &[u8]) -> TcpStream {
+    // Several of these tests run at once, each with hundreds of sockets.
+    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    let mut socket = TcpStream::connect(("127.0.0.1", port)).await.unwrap();
+    _ = timeout(Duration::from_secs(2), socket.write_all(bytes)).await;
+    socket
+}
+
+fn http1_get(path: &str, token: &str) -> Vec<u8> {
+    format!("GET {path} HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {token}\r\n\r\n").into()
+}
+
+/// Reads as far as the status of an HTTP/1.1 response.
+async fn read_status(socket: &mut TcpStream) -> u16 {
+    let mut start = [0; 12];
+    timeout(PATIENCE, socket.read_exact(&mut start)).await.unwrap().unwrap();
+    str::from_utf8(&start[9..]).unwrap().parse().unwrap()
 }
 
 #[test]
@@ -189,6 +214,13 @@ async fn a_token_reaches_its_own_rows_and_nothing_else() {
         assert_eq!(ids(&page.messages()), expected);
     }
     assert_eq!(ids(&world.shape(&format!("table=tasks&offset=-1&secret={SECRET}")).await.messages()), [1, 2]);
+    let http2 = Client { http2: true, ..me.clone() };
+    assert_eq!(http2.get(&format!("/v1/shape?table=tasks&offset=-1&secret={SECRET}")).await.status, 200);
+    // The HTTP/2 library logs a path that it cannot parse.
+    let path = format!("/v1/shape?secret={SECRET}&table=a b");
+    let malformed = [anonymous::preface(0), anonymous::get(1, &path, &[])].concat();
+    let mut socket = send(world.engine.port(), &malformed).await;
+    _ = timeout(Duration::from_secs(1), socket.read_to_end(&mut Vec::new())).await;
     let said = world.engine.log() + world.client.get("/metrics").await.text();
     assert!([SECRET, KEY, &token].iter().all(|secret| !said.contains(secret)));
 }

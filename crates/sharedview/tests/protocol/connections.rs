@@ -48,12 +48,17 @@ async fn a_slow_request_is_dropped() {
 }
 
 #[tokio::test]
-async fn a_crowd_is_told_to_retry_and_health_is_still_answered() {
+async fn a_full_node_tells_clients_to_retry_and_still_answers_health() {
     let world = World::new(TASKS, &["--max-connections", "8"]).await;
     let path = format!("{PATH}&offset=-1");
-    let mut crowd = Vec::new();
-    for _ in 0..10 {
-        crowd.push(TcpStream::connect(("127.0.0.1", world.engine.port())).await.unwrap());
+    let (mut crowd, request) = (Vec::new(), format!("GET {path} HTTP/1.1\r\nhost: localhost\r\n\r\n"));
+    for _ in 0..8 {
+        let mut socket = TcpStream::connect(("127.0.0.1", world.engine.port())).await.unwrap();
+        socket.write_all(request.as_bytes()).await.unwrap();
+        let mut status = [0; 12];
+        socket.read_exact(&mut status).await.unwrap();
+        assert_eq!(&status, b"HTTP/1.1 200");
+        crowd.push(socket);
     }
     let refused = world.client.get(&path).await;
     assert_eq!(

@@ -1,6 +1,10 @@
 //! Somebody who knows the HTTP secret, or guesses at it, wants more than it gives.
 
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
 use anyhow::ensure;
+use futures::future::join_all;
 use sv_testbed::{Cluster, ClusterOptions, Engine, Postgres, eventually};
 
 use super::{KEY, SECRET, status, user, world};
@@ -97,4 +101,33 @@ async fn beside_named_shapes_the_secret_can_be_made_to_open_nothing() {
         let path = format!("/v1/shape?table=tasks&offset=-1&secret={SECRET}");
         assert_eq!(world.client.request(method, &path, "").await.status, 404, "{method}");
     }
+}
+
+#[tokio::test]
+async fn guessing_is_slowed_down_and_locks_nobody_out() {
+    const GUESSERS: usize = 8;
+    let world = world(&["--jwt-secret", KEY]).await;
+    let (guesses, started) = (Cell::new(0), Instant::now());
+    let guess = async |http2| {
+        let client = Client { http2, ..world.client.clone() };
+        loop {
+            assert_eq!(client.get("/v1/shape?table=tasks&offset=-1&secret=guess").await.status, 401);
+            guesses.set(guesses.get() + 1);
+        }
+    };
+    let right = async {
+        while guesses.get() < 25 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let asked = Instant::now();
+        (world.shape(&format!("table=tasks&offset=now&secret={SECRET}")).await.status, asked.elapsed())
+    };
+    let (status, waited) = tokio::select! {
+        _ = join_all((0..GUESSERS).map(|number| guess(number % 2 == 0))) => unreachable!(),
+        answered = right => answered,
+    };
+    assert_eq!(status, 200);
+    assert!(waited >= Duration::from_secs(1), "a guesser could tell the right secret without waiting");
+    let allowed = 20 + (GUESSERS + 2) * (started.elapsed().as_secs() as usize + 1);
+    assert!(guesses.get() <= allowed, "{} guesses in {:?}", guesses.get(), started.elapsed());
 }

@@ -1,8 +1,15 @@
 //! Somebody with a good token wants more from it than the operator meant to give.
 
-use serde_json::json;
+use std::time::Duration;
 
-use super::{KEY, user, world_with};
+use anyhow::ensure;
+use futures::future::join_all;
+use serde_json::json;
+use sv_testbed::eventually;
+use tokio::time::sleep;
+
+use super::{KEY, SECRET, user, world_with};
+use crate::client::PATIENCE;
 use crate::ids;
 
 #[tokio::test]
@@ -63,4 +70,81 @@ async fn a_value_that_the_client_chose_does_not_pick_the_rows_that_are_read() {
     }
     let filled = world.engine.metric("sharedview_store_filled_groups_total").await.unwrap();
     assert_eq!(filled, 2.0, "only the user's memberships and their one project are read");
+}
+
+/// No claim can give these a path, or keep the client's value out of the subquery.
+const UNAVOIDABLE: &str = r#"
+    limits = { source_bytes_per_user = "100KB" }
+
+    [shapes.direct]
+    table = "cards"
+    where = "project + 0 = $1 AND label = $2"
+    params = [{ claim = "sub" }, { request = "label" }]
+
+    [shapes.inner]
+    table = "members"
+    where = "person = $1 AND project IN (SELECT project FROM cards WHERE label = $2)"
+    params = [{ claim = "sub" }, { request = "label" }]
+
+    [shapes.unmetered]
+    table = "cards"
+"#;
+
+#[tokio::test]
+async fn a_user_can_make_the_source_read_only_so_much() {
+    for (shape, from_now) in [("direct", false), ("inner", false), ("inner", true)] {
+        let (world, _) = world_with(UNAVOIDABLE, TENANTS, &["--jwt-secret", KEY]).await;
+        let (me, next) = (user(&world, json!({})), user(&world, json!({ "sub": "2" })));
+        let sync = async |label| {
+            let path = format!("/v1/shapes/{shape}?label={label}");
+            if !from_now {
+                return me.get(&format!("{path}&offset=-1")).await.status;
+            }
+            let now = me.get(&format!("{path}&offset=now")).await;
+            me.get(&format!("{path}&{}", now.place())).await.status
+        };
+        // Each label is over twice the budget, and two reads can be under way before either is charged.
+        let statuses = join_all((0..10).map(sync)).await;
+        let count = |wanted| statuses.iter().filter(|status| **status == wanted).count();
+        assert!((1..=2).contains(&count(200)) && count(429) >= 8, "{shape}: {statuses:?}");
+        assert!(world.engine.metric("sharedview_store_filled_groups_total").await.unwrap() <= 3.0);
+        assert_eq!(next.get(&format!("/v1/shapes/{shape}?label=9&offset=-1")).await.status, 200);
+        assert_eq!(me.get("/v1/shapes/unmetered?offset=-1").await.status, 200);
+    }
+}
+
+#[tokio::test]
+async fn a_revoked_user_cannot_read_further_back_than_the_operator_allows() {
+    let shapes = r#"
+        limits = { max_offset_age = "8s" }
+        [shapes.cards]
+        table = "cards"
+        where = "project IN (SELECT project FROM members WHERE person = $1)"
+        params = [{ claim = "sub" }]"#;
+    let (mut world, _file) = world_with(shapes, TENANTS, &["--jwt-secret", KEY, "--heartbeat", "1s"]).await;
+    let (me, path) = (user(&world, json!({})), "/v1/shapes/cards?replica=full");
+    let before = me.get(&format!("{path}&offset=-1")).await;
+    let by_secret = format!("table=cards&secret={SECRET}");
+    let trusted = world.shape(&format!("{by_secret}&offset=now")).await;
+    world.sql("UPDATE cards SET body = 'never synced' WHERE id = 0").await;
+    world.sql("DELETE FROM members").await;
+
+    // Within the bound a client resumes, even across a restart.
+    sleep(Duration::from_millis(600)).await;
+    world.engine.restart().await.unwrap();
+    let old = format!("{path}&{}", before.place());
+    assert!(me.get(&old).await.text().contains("never synced"));
+
+    let staying = std::cell::RefCell::new(me.get(&format!("{path}&offset=-1")).await.place());
+    let refused = async || {
+        let place = staying.borrow().clone();
+        let polled = me.get(&format!("{path}&{place}&live=true")).await;
+        assert_eq!(polled.status, 200, "a client that stays connected was told to refetch");
+        staying.replace(polled.place());
+        let page = me.get(&old).await;
+        ensure!(page.status == 409 && page.header("sharedview-refetch-reason") == "offset_age");
+        Ok(())
+    };
+    eventually("a refetch", PATIENCE, refused).await.unwrap();
+    assert_eq!(world.shape(&format!("{by_secret}&{}", trusted.place())).await.status, 200);
 }

@@ -1,0 +1,69 @@
+//! Bounds how far back a token may read.
+//!
+//! Clients write their own offsets, so an offset cannot say when it was issued. Instead the node notes its
+//! position now and then, and accepts no offset before the positions that it has had within the bound. The notes
+//! are saved, so that a restart does not make clients refetch. Without them, the node only refuses more.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use sv_model::{Epoch, Position};
+use sv_serve::Serve;
+
+/// How many notes cover the bound. An offset can be refused when it is younger than the bound by one interval.
+const NOTES: u32 = 32;
+
+#[derive(Serialize, Deserialize)]
+struct Note {
+    time: SystemTime,
+    epoch: Epoch,
+    position: Position,
+}
+
+pub struct OffsetAges {
+    max_age: Duration,
+    file: PathBuf,
+    notes: Mutex<Vec<Note>>,
+}
+
+impl OffsetAges {
+    pub fn open(max_age: Duration, file: PathBuf) -> OffsetAges {
+        let saved = std::fs::read(&file).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
+        OffsetAges { max_age, file, notes: Mutex::new(saved.unwrap_or_default()) }
+    }
+
+    /// The earliest position that a token may read from. Call it before giving a client any offset of the epoch,
+    /// so that there is a note at or before that offset.
+    pub fn earliest(&self, epoch: Epoch, head: Position) -> Position {
+        let (mut notes, now) = (self.notes.lock(), SystemTime::now());
+        let age = |note: &Note| now.duration_since(note.time).unwrap_or_else(|ahead| ahead.duration());
+        notes.retain(|note| age(note) <= self.max_age);
+        if !notes.iter().any(|note| note.epoch == epoch && age(note) < self.max_age / NOTES) {
+            notes.push(Note { time: now, epoch, position: head });
+        }
+        notes.iter().filter(|note| note.epoch == epoch).map(|note| note.position).fold(head, Position::min)
+    }
+
+    /// Takes notes while no request does, and saves them.
+    pub async fn track(&self, serve: &Serve) {
+        loop {
+            let status = serve.status();
+            let Some(epoch) = status.epoch else {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                continue;
+            };
+            self.earliest(epoch, status.frontier);
+            let (file, text) = (self.file.clone(), serde_json::to_vec(&*self.notes.lock()));
+            let save = move || {
+                let draft = file.with_extension("new");
+                std::fs::write(&draft, text?).and_then(|()| std::fs::rename(draft, file))
+            };
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(save).await {
+                tracing::warn!(%error, "cannot save the ages of positions, so a restart will cause refetches");
+            }
+            tokio::time::sleep(self.max_age / NOTES).await;
+        }
+    }
+}

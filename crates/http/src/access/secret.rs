@@ -1,0 +1,110 @@
+//! Checks the engine's secret, and slows down whoever guesses at it.
+//!
+//! Delaying only the refusals would achieve nothing, since a guesser need not wait for them. Refusing an address
+//! would let one guesser lock out everybody behind its load balancer. So once an address has guessed wrong too
+//! often, each of its connections waits *before* it is checked, unless the last secret that it sent was right.
+
+use std::hash::{BuildHasher, RandomState};
+use std::net::IpAddr;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use hyper::StatusCode;
+use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::{Instant, sleep};
+
+use crate::callers::Caller;
+use crate::problem::Problem;
+
+/// An address is forgiven one wrong guess a second, and is delayed while it owes more than this many.
+const FREE_GUESSES: u64 = 10;
+const MAX_OWED_GUESSES: u64 = 60;
+const DELAY: Duration = Duration::from_secs(1);
+/// Addresses share these by hash, so that no number of them can use more memory.
+const BUCKETS: usize = 4096;
+
+pub struct Secret {
+    /// Hashes compare in constant time, and say nothing of the secret's length. With none, anyone is let in.
+    hash: Option<blake3::Hash>,
+    /// For each bucket, the time at which its wrong guesses will all be forgiven, in seconds since `started`.
+    forgiven_at: Box<[AtomicU64]>,
+    hasher: RandomState,
+    started: Instant,
+}
+
+/// What one connection has shown of the secret.
+#[derive(Default)]
+pub struct SecretProof {
+    was_right: AtomicBool,
+    /// Makes the delays of one connection's requests add up.
+    turn: Mutex<()>,
+}
+
+/// The right to have one secret checked.
+pub struct Attempt<'a> {
+    secret: &'a Secret,
+    caller: &'a Caller,
+    _turn: Option<MutexGuard<'a, ()>>,
+}
+
+impl Secret {
+    pub fn new(secret: Option<&str>) -> Secret {
+        Secret {
+            hash: secret.map(|secret| blake3::hash(secret.as_bytes())),
+            forgiven_at: (0..BUCKETS).map(|_| AtomicU64::new(0)).collect(),
+            hasher: RandomState::new(),
+            started: Instant::now(),
+        }
+    }
+
+    /// Call it before parsing the request, so that one that waits holds little memory.
+    pub async fn attempt<'a>(&'a self, caller: &'a Caller) -> Attempt<'a> {
+        let must_wait = || {
+            self.hash.is_some()
+                && !caller.secret.was_right.load(Relaxed)
+                && self.bucket(caller.address).load(Relaxed) > self.now() + FREE_GUESSES
+        };
+        let wait = async {
+            let turn = caller.secret.turn.lock().await;
+            if must_wait() {
+                sleep(DELAY).await;
+            }
+            turn
+        };
+        let turn = if must_wait() { Some(Box::pin(wait).await) } else { None };
+        Attempt { secret: self, caller, _turn: turn }
+    }
+
+    fn now(&self) -> u64 {
+        self.started.elapsed().as_secs()
+    }
+
+    fn bucket(&self, address: IpAddr) -> &AtomicU64 {
+        // One IPv6 subscriber has at least a /64.
+        let network = match address.to_canonical() {
+            IpAddr::V4(address) => u64::from(address.to_bits()),
+            IpAddr::V6(address) => (address.to_bits() >> 64) as u64,
+        };
+        &self.forgiven_at[self.hasher.hash_one(network) as usize % BUCKETS]
+    }
+}
+
+impl Attempt<'_> {
+    pub fn check(self, given: Option<&str>) -> Result<(), Problem> {
+        let Attempt { secret, caller, .. } = self;
+        let is_right =
+            secret.hash.is_none() || secret.hash == given.map(|given| blake3::hash(given.as_bytes()));
+        if is_right {
+            caller.secret.was_right.store(true, Relaxed);
+            return Ok(());
+        }
+        if given.is_some() {
+            caller.secret.was_right.store(false, Relaxed);
+            let now = secret.now();
+            let owe_one_more = |at: u64| Some((at.max(now) + 1).min(now + MAX_OWED_GUESSES));
+            _ = secret.bucket(caller.address).fetch_update(Relaxed, Relaxed, owe_one_more);
+            metrics::counter!("sharedview_wrong_secrets_total").increment(1);
+        }
+        Err(Problem::other(StatusCode::UNAUTHORIZED, "send the engine's secret as `secret`"))
+    }
+}

@@ -1,0 +1,104 @@
+//! Users who are within their quotas read their first syncs as slowly as they can.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use futures::future::join_all;
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use jsonwebtoken::get_current_timestamp;
+use serde_json::{Value, json};
+use sv_testbed::eventually;
+use tokio::time::timeout;
+
+use super::{KEY, SECRET, user, world_with};
+use crate::client::{Client, PATIENCE};
+use crate::{World, ids, many_tasks};
+
+const PATH: &str = "/v1/shapes/all?offset=-1";
+
+/// A page is 4 MiB of rows, which no socket's buffers can take, and there is memory for four. The lease is long,
+/// as it is in effect for a client that reads a byte now and then.
+async fn world(flags: &[&str]) -> World {
+    let limits =
+        ["--jwt-secret", KEY, "--page-bytes", "4MiB", "--first-sync-bytes", "16MiB", "--lease", "1h"];
+    let shapes = "shapes.all = { table = 'tasks' }";
+    world_with(shapes, &many_tasks(3..=40_000), &[&limits, flags].concat()).await.0
+}
+
+/// The body of a response, of which nothing is read.
+async fn stall(client: &Client, path: &str) -> Incoming {
+    let response = client.open("GET", path, "").await;
+    assert_eq!(response.status(), 200);
+    response.into_body()
+}
+
+#[tokio::test]
+async fn slow_readers_delay_nobody_else_and_still_get_their_exact_page() {
+    let world = world(&[]).await;
+    let bystander = user(&world, json!({ "sub": "bystander" }));
+    let expected = bystander.get(PATH).await;
+    assert!(expected.header("electric-offset").contains("_p"), "the table is larger than a page");
+    let mut slow = Vec::new();
+    for (name, http2) in [("a", false), ("b", true), ("c", false)] {
+        slow.push(stall(&Client { http2, ..user(&world, json!({ "sub": name })) }, PATH).await);
+    }
+    slow.push(stall(&world.client, &format!("/v1/shape?table=tasks&offset=-1&secret={SECRET}")).await);
+    world
+        .sql("DELETE FROM tasks WHERE id % 3 = 0; UPDATE tasks SET title = 'since then' WHERE id % 3 = 1")
+        .await;
+
+    // One user's many requests queue behind each other, and not ahead of everybody else's.
+    let greedy = user(&world, json!({ "sub": "a" }));
+    let queued = tokio::spawn(async move { join_all((0..60).map(|_| greedy.open("GET", PATH, ""))).await });
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    assert_eq!(bystander.get(PATH).await.status, 200);
+    queued.abort();
+    assert!(world.engine.metric(r#"sharedview_evictions_total{reason="page"}"#).await.unwrap() > 0.0);
+
+    let rows =
+        |messages: Vec<Value>| Vec::from_iter(messages.into_iter().filter(|it| it["value"].is_object()));
+    let expected = rows(expected.messages());
+    for body in slow {
+        let body = timeout(PATIENCE, body.collect()).await.unwrap().unwrap().to_bytes();
+        let got = rows(serde_json::from_slice(&body).unwrap());
+        // On a busy machine, either page may have ended early.
+        let common = got.len().min(expected.len());
+        assert!(common > 1000 && got[..common] == expected[..common], "{:?}", ids(&got));
+    }
+}
+
+async fn assert_cut_off(world: &World, bodies: Vec<Incoming>) {
+    let timed_out = async || {
+        let count = world.engine.metric(r#"sharedview_evictions_total{reason="deadline"}"#).await?;
+        ensure!(count == bodies.len() as f64, "{count} deadlines");
+        Ok(())
+    };
+    eventually("the deadlines", PATIENCE, timed_out).await.unwrap();
+    for body in bodies {
+        assert!(timeout(PATIENCE, body.collect()).await.unwrap().is_err(), "it ended as if it were whole");
+    }
+}
+
+#[tokio::test]
+async fn a_page_has_a_deadline() {
+    let world = world(&["--page-timeout", "1s"]).await;
+    let client = |http2| Client { http2, ..user(&world, json!({})) };
+    assert_cut_off(&world, vec![stall(&client(false), PATH).await, stall(&client(true), PATH).await]).await;
+}
+
+#[tokio::test]
+async fn no_response_goes_on_for_long_after_its_token_has_expired() {
+    let world = world(&[]).await;
+    let first = user(&world, json!({})).get("/v1/shapes/all?offset=now").await;
+    world.sql("UPDATE tasks SET title = title || title").await;
+    let changes = format!("/v1/shapes/all?{}&live=true", first.place());
+    for warm in [PATH, &changes] {
+        assert_eq!(user(&world, json!({})).get(warm).await.status, 200);
+    }
+    let mut bodies = Vec::new();
+    for path in [PATH, &changes, &format!("{changes}&live_sse=true")] {
+        bodies.push(stall(&user(&world, json!({ "exp": get_current_timestamp() + 5 })), path).await);
+    }
+    assert_cut_off(&world, bodies).await;
+}
