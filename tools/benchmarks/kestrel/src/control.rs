@@ -89,7 +89,7 @@ impl Peer {
     }
 }
 
-/// Asks all of them at once.
+/// Sends a request to every peer at once, and returns their answers in order.
 pub async fn ask_all<T: DeserializeOwned>(peers: &mut [Peer], request: &impl Serialize) -> Result<Vec<T>> {
     futures::future::try_join_all(peers.iter_mut().map(|peer| peer.ask(request))).await
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub struct Histogram(BTreeMap<u64, u64>);
 
 impl Histogram {
-    /// Rounds up, so that no figure is better than the truth.
+    /// Records a duration. It is rounded up, so that no figure is better than the truth.
     pub fn record(&mut self, micros: i64) {
         let micros = micros.max(1) as u64;
         let step = 1 << micros.ilog2().saturating_sub(7);
@@ -29,7 +29,7 @@ impl Histogram {
         self.0.values().sum()
     }
 
-    /// In milliseconds. `None` if nothing was recorded.
+    /// Returns a quantile in milliseconds, or `None` if nothing was recorded.
     pub fn quantile(&self, quantile: f64) -> Option<f64> {
         let mut left = (self.count() as f64 * quantile).ceil() as i64;
         let reached = self.0.iter().find(|(_, count)| {

@@ -21,7 +21,7 @@ const OTHERS: &str = "others";
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
     pub user_seconds: f64,
-    /// Mostly the network.
+    /// Time in the kernel, which is mostly spent on sockets.
     pub system_seconds: f64,
     pub resident_bytes: u64,
     pub disk_bytes: u64,
@@ -109,9 +109,9 @@ fn disk_bytes(folder: &Path) -> u64 {
     fs::read_dir(folder).into_iter().flatten().flatten().map(bytes).sum()
 }
 
-/// The coordinator's end of [`serve`]. A machine that is slow or gone counts with what it said last.
+/// The coordinator's end of [`serve`]. If a machine is slow to answer or has gone, its last reading is used.
 pub struct RemoteMeter {
-    /// Does nothing until it is awaited, and is not lost if that times out.
+    /// The next reading. It is requested when first awaited, and is kept if the wait times out.
     answer: Option<BoxFuture<'static, Result<(Peer, Reading)>>>,
     last: Reading,
 }

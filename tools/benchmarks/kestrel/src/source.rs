@@ -33,7 +33,7 @@ impl KeyKind {
 pub struct SourceRead {
     pub at: i64,
     pub table: String,
-    /// Empty for a scan.
+    /// The column by which it looked rows up. It is empty if the query scanned the table.
     pub column: String,
     pub keys: Vec<u32>,
 }
@@ -42,9 +42,9 @@ pub struct SourceRead {
 pub struct History {
     /// Everything that was committed, in order.
     pub commits: Vec<Commit>,
-    /// From when each write was due to when it was confirmed.
+    /// How long after it was due each write was confirmed.
     pub lateness: Histogram,
-    /// `None` if they could not be seen.
+    /// The engine's queries, or `None` if none were found in the source's statement log.
     pub reads: Option<Vec<SourceRead>>,
     /// Times, and how far the source had sent its log to the engine by then.
     pub sent: Vec<(i64, u64)>,

@@ -20,7 +20,7 @@ pub fn hash(text: &str) -> u64 {
     FixedState::default().hash_one(text)
 }
 
-/// The same for the same rows in any order.
+/// A checksum of rows that does not depend on their order.
 pub fn digest(rows: impl Iterator<Item = Row>) -> u64 {
     rows.fold(0, |sum, row| sum.wrapping_add(FixedState::default().hash_one(row)))
 }

@@ -29,7 +29,7 @@ enum Content {
 
 struct Inner {
     state: State<'static>,
-    /// With their commit times. A run is short enough for all of it to be kept.
+    /// Every transaction, with its commit time. A run is short enough for the whole log to be kept.
     log: Vec<(i64, Content)>,
     history: History,
     reads: Vec<SourceRead>,
@@ -51,7 +51,7 @@ impl Inner {
 }
 
 impl Database {
-    /// It lives as long as the process.
+    /// Builds the database, which is never freed.
     pub fn new(load: Load, clock_offset: i64) -> &'static Database {
         let load: &Load = Box::leak(Box::new(load));
         let state = State::new(&load.world, Box::leak(Box::new(Index::new(&load.world))));
@@ -88,10 +88,12 @@ impl Database {
 
     /// Commits each write when it is due. It blocks until the last.
     pub fn write(&self, from: i64, until: i64) -> History {
-        let Load { profile, world, crowd } = self.load;
+        let Load { profile, world, subscribers } = self.load;
         let writes = (until - from) / SECOND * i64::from(profile.commits_per_second);
         self.inner.lock().state.expect_writes(writes as usize);
-        for (due, write) in Traffic::new(profile, world, crowd, from).take_while(|(due, _)| *due < until) {
+        for (due, write) in
+            Traffic::new(profile, world, subscribers, from).take_while(|(due, _)| *due < until)
+        {
             while due > self.now() {
                 self.grown.notify_one();
                 std::thread::sleep(Duration::from_millis(1));

@@ -35,7 +35,7 @@ struct Arguments {
     /// The default is --peer-listen, with a wildcard made this host's address.
     #[arg(long, value_name = "HOST:PORT")]
     peer_advertise: Option<String>,
-    /// That of the other nodes, unless they run with --insecure.
+    /// The secret of the other nodes, unless they run with --insecure.
     #[arg(long, env = "SHAREDVIEW_PEER_SECRET", hide_env_values = true)]
     peer_secret: Option<String>,
 }
@@ -63,7 +63,7 @@ async fn main() -> Result<()> {
     Ok(())
 }
 
-/// As `sharedview serve --roles ingest` does, with its defaults.
+/// Starts the ingest role as `sharedview serve --roles ingest` does, with its defaults.
 async fn join_cluster(arguments: &Arguments, source: Generated) -> Result<()> {
     let listener = TcpListener::bind(&arguments.peer_listen).await?;
     let reachable =

@@ -1,4 +1,4 @@
-//! The database behind the engine's source interface.
+//! Implements the engine's source interface over the computed database.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -67,7 +67,7 @@ impl SourceSession for Generated {
         Ok(self.0.head())
     }
 
-    /// It ends with its only ingester, so nobody ever comes back to it from a disk.
+    /// The database ends with its only ingester, so no ingester ever has to recognise it after a restart.
     async fn past(&self, _: &Saved) -> Result<Past, IngestError> {
         Ok(Past { is_same_run: true, ..Past::default() })
     }

@@ -7,7 +7,7 @@ use sv_model::{Collation, Column, Position, Row, Table, TableId, TableName, Type
 
 const NAMES: [&str; 4] = ["tasks", "projects", "team_projects", "team_members"];
 
-/// A row of any of them.
+/// A row of any of the four tables.
 #[derive(Clone, Copy)]
 pub enum Record {
     Task(Task),
@@ -26,7 +26,7 @@ impl Record {
         }
     }
 
-    /// Its table's place in [`NAMES`].
+    /// The id of the row's table, which is its index in [`NAMES`].
     pub fn table(self) -> TableId {
         TableId(match self {
             Record::Task(_) => 0,

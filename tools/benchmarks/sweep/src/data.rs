@@ -5,9 +5,9 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use kestrel::model::crowd::Subscription;
 use kestrel::model::profile::SECOND;
 use kestrel::model::random::mix;
+use kestrel::model::subscribers::Subscription;
 use kestrel::model::task::Task;
 use kestrel::model::traffic::Write;
 use kestrel::model::world::LARGE_TEAM;

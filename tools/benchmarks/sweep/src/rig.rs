@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel::histogram::Histogram;
-use kestrel::model::crowd::Subscription;
 use kestrel::model::oracle::Replay;
 use kestrel::model::profile::SECOND;
 use kestrel::model::state::{Change, Commit, Index, State};
+use kestrel::model::subscribers::Subscription;
 use kestrel::model::traffic::Write;
 use kestrel::model::world::World;
 use kestrel::postgres::writer::Writer;

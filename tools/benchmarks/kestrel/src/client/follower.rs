@@ -14,9 +14,9 @@ use super::http::{Connection, Head, Piece, escape};
 use super::ledger::Ledger;
 use super::message::{Message, Splitter};
 use super::records::{Assignment, Count, FirstSync, Outcome, Progress, Receipt, Recovery};
-use crate::model::crowd::{Habit, Subscription};
 use crate::model::profile::SECOND;
 use crate::model::random::Random;
+use crate::model::subscribers::{Habit, Subscription};
 use crate::now;
 
 const STALLED_BUFFER_BYTES: u32 = 4 << 10;
@@ -63,7 +63,7 @@ enum Behind {
     Syncing {
         since: i64,
     },
-    /// It left of its own accord, so what it missed is not late.
+    /// The client chose to leave, so the changes that it missed are not timed.
     Resuming,
     CutOff {
         node: u16,
@@ -76,7 +76,7 @@ pub struct Follower {
     subscription: Subscription,
     habit: Habit,
     long_polls: bool,
-    /// Decides the order in which it tries the nodes.
+    /// Decides the order in which the client tries the nodes.
     preference: Random,
     node: usize,
     handle: Option<String>,
@@ -85,7 +85,7 @@ pub struct Follower {
     ledger: Ledger,
     behind: Option<Behind>,
     next_sample: i64,
-    /// Held until the first up-to-date.
+    /// Limits how many first syncs run at once. It is released at the first up-to-date.
     pub permit: Option<OwnedSemaphorePermit>,
 }
 
@@ -125,7 +125,8 @@ impl Follower {
         }
     }
 
-    /// Call it before [`Follower::follow`], and [`Follower::leave`] once that has been dropped.
+    /// Counts the client as present. Call this before [`Follower::follow`], and call [`Follower::leave`] after
+    /// dropping that future.
     pub fn arrive(&self) {
         self.shared.progress.borrow_mut().behind += 1;
     }
@@ -141,7 +142,8 @@ impl Follower {
         self.shared.outcome.borrow_mut().claims.extend(self.ledger.claim(self.subscription, complete));
     }
 
-    /// Never returns. A failure is retried at once, then on other nodes, and then with a backoff.
+    /// Follows the subscription for ever. A failure is retried at once, then on other nodes, and then with a
+    /// backoff.
     pub async fn follow(&mut self) {
         let mut failures = 0;
         loop {
@@ -222,7 +224,8 @@ impl Follower {
     fn take(&mut self, piece: Piece, streams: bool, exchange: &mut Exchange) -> Result<()> {
         match piece {
             Piece::Head(head) => {
-                // The real client adopts it at once, so one that is ahead would skip rows after a cut.
+                // The real client adopts this offset at once. Doing the same exposes an offset that is ahead of
+                // the rows, which would skip some if the connection broke.
                 if streams && head.status == 200 {
                     self.offset = head.offset.clone().context("no electric-offset")?;
                 }
@@ -322,7 +325,8 @@ impl Follower {
         }
     }
 
-    /// A transaction is received when an application would be shown it.
+    /// Keeps the messages received so far, and notes the time. A transaction counts as delivered when an
+    /// application would be shown it.
     fn keep(&mut self, up_to_date: bool) {
         let (shared, at) = (&self.shared, self.shared.now());
         let (is_delivery, lost_node) = match self.behind {
@@ -372,7 +376,7 @@ impl Follower {
     }
 }
 
-/// Its draws are the nodes that all clients of a subscription try, in order.
+/// A generator seeded by the subscription, so that all of its clients try the nodes in the same order.
 pub fn shared_preference(subscription: Subscription) -> Random {
     Random::new(foldhash::quality::FixedState::default().hash_one(subscription), 0)
 }

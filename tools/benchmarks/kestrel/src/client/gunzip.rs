@@ -27,7 +27,7 @@ pub struct Gunzip {
 }
 
 impl Gunzip {
-    /// The error names what is wrong with the body.
+    /// Inflates the next bytes of the body. An error says what is wrong with it.
     pub fn feed(&mut self, mut bytes: &[u8], take: impl FnMut(&[u8])) -> Result<(), &'static str> {
         while usize::from(self.header_bytes) < HEADER_BYTES {
             let Some(byte) = bytes.split_off_first() else { return Ok(()) };

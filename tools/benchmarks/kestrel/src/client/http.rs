@@ -12,7 +12,7 @@ use nix::sys::socket::{setsockopt, sockopt};
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
 
-/// As long as the real client waits.
+/// How long a response may be silent before the client gives up, as in the real client.
 const SILENCE: Duration = Duration::from_secs(45);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -59,7 +59,7 @@ impl Connection {
         Ok(Response::default())
     }
 
-    /// Hands on whatever arrives next.
+    /// Waits for more of the response, and passes its head or body bytes to `take`.
     pub async fn read(
         &mut self,
         response: &mut Response,

@@ -1,10 +1,10 @@
-//! What one client has received, boiled down to a [`Claim`] for the oracle.
+//! Summarises what one client has received as a [`Claim`], which the oracle can check.
 
 use foldhash::HashMap;
 
 use super::message::Message;
-use crate::model::crowd::Subscription;
 use crate::model::oracle::Claim;
+use crate::model::subscribers::Subscription;
 use crate::model::task::{Cells, Digest, Operation};
 
 #[derive(Clone, Copy, Default)]
@@ -26,7 +26,8 @@ struct Replica {
     pending: Vec<(Operation, Cells)>,
 }
 
-/// Messages count for nothing until they are kept: a client drops what a broken response left it.
+/// One client's record. Messages are first received, and count only once they are kept, because a real client
+/// discards the messages of a response that breaks off.
 #[derive(Default)]
 pub struct Ledger {
     received: Tally,
@@ -46,7 +47,7 @@ impl Ledger {
         self.replica.is_some()
     }
 
-    /// The error names a rule of the protocol that the message breaks.
+    /// Takes one message. An error names the rule of the protocol that it breaks.
     pub fn receive(&mut self, message: &Message) -> Result<(), &'static str> {
         let tally = &mut self.received;
         if message.up_to_date {
@@ -109,13 +110,13 @@ impl Ledger {
         self.replica.iter_mut().for_each(|replica| replica.pending.clear());
     }
 
-    /// Everything up to the last up-to-date, if there has been one.
+    /// What the client had received by its last up-to-date, if it has had one.
     pub fn claim(&self, subscription: Subscription, complete: bool) -> Option<Claim> {
         let Tally { rows, from, changes, told, .. } = self.current?;
         Some(Claim { subscription, from: from?, rows, to: told, changes, complete })
     }
 
-    /// The rows themselves, if it keeps them. Call it just after an up-to-date.
+    /// A digest of the client's current rows, if it is one that keeps them. Call this just after an up-to-date.
     pub fn sample(&self, subscription: Subscription) -> Option<Claim> {
         let rows = Digest::of_rows(self.replica.as_ref()?.rows.values().copied());
         Some(Claim::state(subscription, self.current?.told, rows))

@@ -10,9 +10,9 @@ pub struct Message {
     pub position: Option<u64>,
     pub up_to_date: bool,
     pub must_refetch: bool,
-    /// Of an update: when its write was due.
+    /// For an update, the time at which its write was due, which is the row's `updated_at`.
     pub due: Option<i64>,
-    /// It has a column that the table lacks, or a key that is not its row's.
+    /// The message has a column that the table lacks, or a key that does not match its row.
     pub malformed: bool,
 }
 
@@ -43,7 +43,8 @@ impl Splitter {
     }
 }
 
-/// Returns the start of a message that is not all there. What lies between messages is punctuation.
+/// Passes each whole message to `take`, skipping the punctuation between them, and returns the bytes of an
+/// unfinished last one.
 fn split<'a>(mut bytes: &'a [u8], schema: &str, mut take: impl FnMut(Message)) -> &'a [u8] {
     while let Some(start) = bytes.iter().position(|byte| *byte == b'{') {
         let mut reader = Reader(&bytes[start..]);
@@ -54,7 +55,7 @@ fn split<'a>(mut bytes: &'a [u8], schema: &str, mut take: impl FnMut(Message)) -
     &[]
 }
 
-/// Every method returns `None` when the input runs out.
+/// A minimal JSON reader. Every method returns `None` when the input runs out.
 struct Reader<'a>(&'a [u8]);
 
 impl<'a> Reader<'a> {

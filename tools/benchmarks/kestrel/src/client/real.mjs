@@ -30,7 +30,8 @@ const reporters = shapes.map((params, index) => {
   return report
 })
 
-// After an outage a client backs off for up to 32 s. The crowd is current by now, so nothing else holds it up.
+// After an outage a client backs off for up to 32 s. All other clients are current by now, so nothing else
+// delays it.
 process.on('SIGTERM', async () => {
   if (behind.size > 0) console.log(`waiting for ${behind.size} that are backing off`)
   const deadline = Date.now() + 45_000

@@ -1,4 +1,4 @@
-//! A few instances of `@electric-sql/client`, held to the same oracle as the crowd.
+//! A few instances of `@electric-sql/client`, checked by the same oracle as Kestrel's own clients.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -10,8 +10,8 @@ use serde::Deserialize;
 use serde_json::json;
 use sv_testbed::{Process, Scratch, eventually, install};
 
-use crate::model::crowd::Subscription;
 use crate::model::oracle::Claim;
+use crate::model::subscribers::Subscription;
 use crate::model::task::{COLUMNS, Cells, Digest};
 
 const VERSION: &str = "1.5.28";

@@ -1,4 +1,4 @@
-//! What a worker is told, and what it writes down.
+//! The messages between the coordinator and a worker: its instructions, and its measurements.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -6,9 +6,9 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::histogram::Histogram;
-use crate::model::crowd::{Habit, Subscription};
 use crate::model::oracle::Claim;
 use crate::model::profile::SECOND;
+use crate::model::subscribers::{Habit, Subscription};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Assignment {
@@ -17,13 +17,13 @@ pub struct Assignment {
     pub nodes: Vec<SocketAddr>,
     /// Whether all clients of a subscription prefer one node.
     pub affinity: bool,
-    /// Whether clients accept it, as real ones do.
+    /// Whether clients send `Accept-Encoding: gzip`, as real ones do.
     pub gzip: bool,
     pub secret: Option<String>,
     pub clients: Vec<(Subscription, Habit)>,
     pub unread: Vec<Subscription>,
     pub churn_per_second: f64,
-    /// How many first syncs are in flight while the crowd gathers.
+    /// How many first syncs are in flight at once while the clients connect, before the run.
     pub arrivals_at_once: usize,
 }
 
@@ -43,7 +43,7 @@ pub enum Request {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Count {
-    /// Of bodies, once inflated.
+    /// The bytes of response bodies, after decompression.
     Bytes,
     WireBytes,
     Rows,
@@ -69,9 +69,10 @@ pub struct Progress {
     counts: [u64; COUNTS],
     /// Clients that have been told that they are up to date, and still have their connection.
     pub current: u64,
-    /// Clients that want to be, and are not.
+    /// Clients that are syncing, resuming or reconnecting.
     pub behind: u64,
-    /// Since the last report, from when a write was due. It is only for watching the run.
+    /// Delays since the last report, counted from when each write was due. They are shown as progress, and no
+    /// gate uses them.
     pub lag: Histogram,
     /// Errors and broken rules, and how often each was seen.
     pub complaints: BTreeMap<String, u64>,
@@ -123,7 +124,8 @@ pub struct Outcome {
     pub first_syncs: Vec<FirstSync>,
     pub recoveries: Vec<Recovery>,
     pub refetched_at: Vec<i64>,
-    /// The transactions that it needs a [`Timetable`] for, in order.
+    /// The positions of the transactions that this worker's clients received, in order. The coordinator answers
+    /// with a [`Timetable`] of them.
     pub positions: Vec<u64>,
 }
 
@@ -148,22 +150,23 @@ pub struct Timetable {
     pub start: i64,
     /// One for each of [`Outcome::positions`]. `None` is a position at which nothing was committed.
     pub commits: Vec<Option<Committed>>,
-    /// The clients of these nodes answer to the failover gate until they are current again.
+    /// Until they are current again, the clients of these nodes are judged by the `failover` gate and not by
+    /// `latency`.
     pub killed_nodes: Vec<u16>,
 }
 
 /// The `latency` gate's limit on the p99.
 pub const LATE: i64 = SECOND / 4;
 
-/// From commit to receipt, once for each transaction and client.
+/// The times from commit to receipt, with one sample for each transaction and client.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Timings {
     /// Ordinary changes, by the second of the run in which they were committed.
     pub seconds: BTreeMap<i64, Histogram>,
-    /// The same deliveries, before and after the source sent them.
+    /// The same times, split at the moment when the source sent the commit to the engine.
     pub in_source: Histogram,
     pub in_engine: Histogram,
-    /// By position.
+    /// The deliveries of each storm, by its position.
     pub storms: BTreeMap<u64, Histogram>,
     /// Those of `seconds` that took over [`LATE`], by second and the serve node that sent them.
     pub late: BTreeMap<(i64, u16), Histogram>,
@@ -195,7 +198,8 @@ impl Timings {
         timings
     }
 
-    /// `late` is left out, since it is of use only with the worker's host.
+    /// Adds another worker's timings, except for `late`, which the caller records together with that worker's
+    /// host.
     pub fn merge(&mut self, other: &Timings) {
         other.seconds.iter().for_each(|(second, part)| self.seconds.entry(*second).or_default().merge(part));
         other

@@ -11,7 +11,7 @@ use tokio::task::{JoinHandle, LocalSet, spawn_local};
 use super::follower::{Follower, Shared};
 use super::records::{Assignment, Count, Outcome, Request, Timings};
 use crate::control::{Part, Peer};
-use crate::model::crowd::{Habit, Subscription};
+use crate::model::subscribers::{Habit, Subscription};
 
 pub const MOST_SOCKETS: usize = 15_000;
 /// The share of new clients that ask for data which nobody has read.
@@ -56,7 +56,8 @@ pub async fn run(coordinator: &str) -> Result<()> {
     LocalSet::new().run_until(obey(peer, shared)).await
 }
 
-/// The clients are owned by one phase after another, each a task that waits for the one before it.
+/// Answers the coordinator's requests. Each phase of the run is a task that owns the clients, and returns them
+/// for the next phase.
 async fn obey(mut peer: Peer, shared: Rc<Shared>) -> Result<()> {
     let mut phase = spawn_local(gather(shared.clone()));
     let mut end_churn = None;

@@ -9,7 +9,7 @@ pub struct Lists {
 }
 
 impl Lists {
-    /// Walks the pairs twice, so that they never have to be held.
+    /// Builds the lists from `(key, value)` pairs. It iterates twice, so that the pairs need not be collected.
     pub fn new<I: Iterator<Item = (u32, u32)>>(keys: u32, pairs: impl Fn() -> I) -> Lists {
         let mut starts = vec![0u32; keys as usize + 2];
         pairs().for_each(|(key, _)| starts[key as usize + 2] += 1);
@@ -37,7 +37,7 @@ impl Lists {
     }
 }
 
-/// Shared lists with one owner's changes laid over them.
+/// A copy-on-write view of [`Lists`]: a list is copied when it is first changed.
 pub struct Edited<'a> {
     original: &'a Lists,
     changed: HashMap<u32, Vec<u32>>,

@@ -1,11 +1,12 @@
-//! The load as pure functions of a profile and a seed, and the truth that answers are held to. No I/O.
+//! The load, as pure functions of a profile and a seed, and the oracle that checks clients' answers. Nothing
+//! here does I/O.
 
-pub mod crowd;
 pub mod lists;
 pub mod oracle;
 pub mod profile;
 pub mod random;
 pub mod state;
+pub mod subscribers;
 pub mod task;
 pub mod traffic;
 pub mod world;

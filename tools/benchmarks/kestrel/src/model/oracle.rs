@@ -1,4 +1,4 @@
-//! Replays the source's log, and holds what every client received against what it should have.
+//! Replays the source's log, and compares what each client received with what it should have received.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -6,8 +6,8 @@ use std::hash::BuildHasher;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use super::crowd::Subscription;
 use super::state::{By, Change, Commit, Index, Link, State};
+use super::subscribers::Subscription;
 use super::task::{Digest, Operation, Task};
 use super::traffic::Storm;
 use super::world::{GIANT_TEAM, World};
@@ -17,12 +17,13 @@ use super::world::{GIANT_TEAM, World};
 pub struct Claim {
     pub subscription: Subscription,
     pub from: u64,
-    /// Its rows at `from`.
+    /// The client's rows at position `from`.
     pub rows: Digest,
     pub to: u64,
     /// Every change in `(from, to]`, each with its position.
     pub changes: Digest,
-    /// It was still connected well after the last write, so nothing may be left for it after `to`.
+    /// The client was still connected well after the last write, so its subscription must have no change after
+    /// `to`.
     pub complete: bool,
 }
 
@@ -50,13 +51,14 @@ pub enum Flaw {
 
 #[derive(Default)]
 pub struct Verdict {
-    /// Each with a sentence about it.
+    /// Everything that was wrong, each with a description.
     pub flaws: Vec<(Flaw, String)>,
     /// How many subscriptions gained or lost rows in each storm, by position.
     pub storm_subscriptions: BTreeMap<u64, usize>,
 }
 
-/// `commits` is the whole log since the start, in order.
+/// Checks every claim. `commits` is the whole log since the start, in order. Threads share the subscriptions,
+/// and each replays the log.
 pub fn judge(world: &World, commits: &[Commit], claims: &[Claim]) -> Verdict {
     let index = Index::new(world);
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(16)) as u64;
@@ -97,7 +99,7 @@ pub struct Replay<'a> {
     verdict: Verdict,
 }
 
-/// A task before and after a transaction, and every subscription that might hear of it.
+/// A task before and after a transaction, and every subscription whose result it might enter, leave or change.
 struct Candidate {
     old: Option<Task>,
     new: Option<Task>,

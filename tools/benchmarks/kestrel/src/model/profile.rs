@@ -27,7 +27,7 @@ pub struct Profile {
     pub clients: u32,
     pub rows: u64,
     pub commits_per_second: u32,
-    /// The share of writes that concern anybody.
+    /// The share of writes that at least one client receives.
     pub concerned: f64,
     /// The size of the big views, where 1 is 50,000 values.
     pub views: f64,
@@ -81,12 +81,12 @@ impl Profile {
         }
     }
 
-    /// A count of subscriptions in the fleet, at this size.
+    /// Scales a number of subscriptions from the `fleet` profile down to this one.
     pub fn subscribed(&self, in_fleet: u32) -> u32 {
         (u64::from(in_fleet) * u64::from(self.subscriptions)).div_ceil(400_000) as u32
     }
 
-    /// A count of values in one of the fleet's views, at this size.
+    /// Scales the size of a big view from the `fleet` profile down to this one.
     pub fn viewed(&self, in_fleet: u32) -> u32 {
         (f64::from(in_fleet) * self.views).ceil() as u32
     }

@@ -11,7 +11,7 @@ pub fn mix(mut bits: u64) -> u64 {
 pub struct Random(u64);
 
 impl Random {
-    /// One of a seed's many independent sequences.
+    /// Starts one of the many independent sequences that a seed gives.
     pub fn new(seed: u64, sequence: u64) -> Random {
         Random(mix(mix(seed).wrapping_add(sequence)))
     }
@@ -21,7 +21,7 @@ impl Random {
         mix(self.0)
     }
 
-    /// In `[0, 1)`.
+    /// A number in `[0, 1)`.
     pub fn unit(&mut self) -> f64 {
         (self.bits() >> 11) as f64 / (1u64 << 53) as f64
     }

@@ -3,12 +3,13 @@
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
-use super::crowd::Subscription;
 use super::lists::{Edited, Lists};
+use super::subscribers::Subscription;
 use super::task::Task;
 use super::world::{GIANT_TEAM, ORGANISATION, World};
 
-/// A catalog event in one of the three small tables.
+/// Something that a subquery depends on, and that either holds or does not: a row of `team_members` or of
+/// `team_projects`, or a project's `archived` flag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Link {
     Member { team: u32, user: u32 },
@@ -50,7 +51,8 @@ impl By {
     }
 }
 
-/// Where the tasks were at the start. Each stretch of projects has its own lists, so that threads share the work.
+/// Indexes of the initial tasks by assignee and by label. Each range of projects has its own lists, so that
+/// several threads can build them.
 pub struct Index {
     by_assignee: Vec<Lists>,
     by_label: Vec<Lists>,
@@ -85,7 +87,8 @@ pub struct State<'a> {
     pub world: &'a World,
     index: &'a Index,
     written: HashMap<u32, Option<Task>>,
-    /// Tasks that have had a key at some time since the start.
+    /// For each value of an indexed column, the tasks that writes have given that value. They may have lost it
+    /// since.
     arrived: HashMap<(By, u32), Vec<u32>>,
     archived: HashMap<u32, bool>,
     pub members_of_team: Edited<'a>,
@@ -134,7 +137,8 @@ impl<'a> State<'a> {
         }
     }
 
-    /// Makes room, since growing the map of millions of written tasks would stop a live source for half a second.
+    /// Reserves memory for so many writes. Growing a map of millions of tasks would stop the log producer for
+    /// half a second.
     pub fn expect_writes(&mut self, count: usize) {
         self.written.reserve(count);
     }
@@ -188,7 +192,7 @@ impl<'a> State<'a> {
         }
     }
 
-    /// Evaluates a query from nothing.
+    /// Evaluates a subscription's query on the whole current state, with no use of earlier answers.
     pub fn evaluate(&self, subscription: Subscription) -> Vec<Task> {
         let mut tasks = match subscription {
             Subscription::Visible(user) => {

@@ -12,7 +12,8 @@ pub const COLUMNS: [&str; 8] =
     ["id", "project_id", "assignee_id", "label_id", "title", "status", "priority", "updated_at"];
 pub const UPDATED_AT: usize = 7;
 
-/// The other columns follow from `updated_at`, so that millions of writes are cheap to remember.
+/// A row of `tasks`. Its title, status and priority are computed from `updated_at`, so that millions of writes
+/// take little memory.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Task {
     pub id: u32,
@@ -110,12 +111,12 @@ impl Cells {
         self.0[0]
     }
 
-    /// What a delete carries.
+    /// The cells that a delete message carries: only the primary key.
     pub fn key_only(&self) -> Cells {
         Cells(std::array::from_fn(|column| if column == 0 { self.0[0] } else { 0 }))
     }
 
-    /// What an update carries.
+    /// The cells that an update message carries: the primary key, and those that changed.
     pub fn changed_from(&self, old: &Cells) -> Cells {
         let kept = |column| column == 0 || self.0[column] != old.0[column];
         Cells(std::array::from_fn(|column| if kept(column) { self.0[column] } else { 0 }))
@@ -135,7 +136,7 @@ impl Cells {
     }
 }
 
-/// A multiset of rows or of changes.
+/// A checksum of a multiset of rows or of changes. It does not depend on their order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Digest {
     pub count: u64,

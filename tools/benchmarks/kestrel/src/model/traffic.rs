@@ -6,10 +6,10 @@ use std::ops::Range;
 
 use serde::Serialize;
 
-use super::crowd::{Crowd, Subscription};
 use super::profile::{MEAN_REACH, Profile, SECOND};
 use super::random::Random;
 use super::state::{Change, Commit, Link, State};
+use super::subscribers::{Subscribers, Subscription};
 use super::task::Task;
 use super::world::{GIANT_TEAM, LARGE_TEAM, World};
 
@@ -27,7 +27,7 @@ const MOST_ORDINARY_EDITS: u32 = 50;
 
 #[derive(Clone, Debug)]
 pub enum Write {
-    /// A new title, status and priority.
+    /// Gives these tasks a new title, status and priority.
     Edit(Range<u32>),
     Reassign {
         id: u32,
@@ -56,7 +56,8 @@ impl Write {
         matches!(self, Write::EditMany(_) | Write::ShareMany { .. })
     }
 
-    /// What it does to a state, for a source that is not Postgres. `due` becomes `updated_at`.
+    /// The changes that this write makes to a state, for a source that is not Postgres. `due` becomes the
+    /// tasks' `updated_at`.
     pub fn changes(&self, due: i64, state: &State) -> Vec<Change> {
         let task = |id: u32| state.task(id).map(|task| Task { updated_at: due, ..task }).into_iter();
         match *self {
@@ -129,7 +130,7 @@ impl Storm {
 pub struct Traffic<'a> {
     profile: &'a Profile,
     world: &'a World,
-    crowd: &'a Crowd,
+    subscribers: &'a Subscribers,
     random: Random,
     start: i64,
     count: i64,
@@ -147,11 +148,11 @@ pub struct Traffic<'a> {
 }
 
 impl<'a> Traffic<'a> {
-    pub fn new(profile: &'a Profile, world: &'a World, crowd: &'a Crowd, start: i64) -> Self {
+    pub fn new(profile: &'a Profile, world: &'a World, subscribers: &'a Subscribers, start: i64) -> Self {
         Traffic {
             profile,
             world,
-            crowd,
+            subscribers,
             random: Random::new(world.seed, 4),
             start,
             count: 0,
@@ -170,7 +171,7 @@ impl<'a> Traffic<'a> {
     fn plan_second(&mut self, due: i64) {
         let world = self.world;
         let task = self.task_among(&world.projects.giant_team);
-        self.deliveries_owed -= f64::from(self.crowd.reach(world, &task));
+        self.deliveries_owed -= f64::from(self.subscribers.reach(world, &task));
         self.appointments.push_back((due + SECOND / 2, Write::Edit(task.id..task.id + 1)));
 
         let Ok(second) = u32::try_from((due - self.start - WARM_UP).div_euclid(SECOND)) else { return };
@@ -210,13 +211,14 @@ impl<'a> Traffic<'a> {
             };
             let task = self.task_among(among);
             attempts += 1;
-            if acceptable(f64::from(self.crowd.reach(self.world, &task))) || attempts == 500 {
+            if acceptable(f64::from(self.subscribers.reach(self.world, &task))) || attempts == 500 {
                 return task;
             }
         }
     }
 
-    /// A task that concerns somebody has a wide audience or a narrow one, whichever keeps the mean.
+    /// Draws a task to write. If it is to concern somebody, it has many readers or few, whichever brings the
+    /// mean back to [`MEAN_REACH`].
     fn task(&mut self, concerned: bool) -> Task {
         match (concerned, self.deliveries_owed > 0.0) {
             (false, _) => self.task_reaching(|reach| reach == 0.0, 80),
@@ -234,7 +236,7 @@ impl<'a> Traffic<'a> {
             return Write::Delete(id);
         }
         let task = self.task(concerned);
-        let reach = self.crowd.reach(self.world, &task);
+        let reach = self.subscribers.reach(self.world, &task);
         self.deliveries_owed -= f64::from(reach);
         match roll {
             30..60 => {
@@ -318,7 +320,7 @@ impl<'a> Traffic<'a> {
         (Link::Archived { project }, self.world.archived(project))
     }
 
-    /// A link, and whether it held at the start.
+    /// Draws a link to change, and says whether it held at the start.
     fn link(&mut self, concerned: bool) -> (Link, bool) {
         let (world, random) = (self.world, &mut self.random);
         let (users, projects, archivable) = if concerned {
@@ -330,7 +332,7 @@ impl<'a> Traffic<'a> {
         let member =
             |team, user| (Link::Member { team, user }, world.teams_of_user.get(user).contains(&team));
         let shared = |team, project| (Link::Shared { team, project }, world.owner(project) == team);
-        let subscription = self.crowd.subscriptions[random.below(self.crowd.subscriptions.len())];
+        let subscription = self.subscribers.subscriptions[random.below(self.subscribers.subscriptions.len())];
         match (random.below(10), subscription) {
             (0..2, Subscription::Assigned(user)) if concerned => member(LARGE_TEAM, user),
             (2, _) if concerned => shared(LARGE_TEAM, random.within(&world.projects.large_team)),

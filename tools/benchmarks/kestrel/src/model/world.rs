@@ -1,4 +1,5 @@
-//! The database before the first write. Teams and projects are held; a task is computed from its id.
+//! The database before the first write. Teams and projects are kept in memory. There are too many tasks for
+//! that, so each is computed from its id.
 
 use std::ops::Range;
 
@@ -9,9 +10,9 @@ use super::task::Task;
 
 pub const GIANT_TEAM: u32 = 0;
 pub const LARGE_TEAM: u32 = 1;
-/// Has no members, and owns the projects of [`ORGANISATION`].
+/// A team with no members, which owns the projects of [`ORGANISATION`].
 const ORGANISATION_TEAM: u32 = 2;
-/// Has no members, and owns what storms move.
+/// A team with no members, which owns the projects that storms move, so nobody has read them before.
 const RESERVE_TEAM: u32 = 3;
 pub const ORGANISATION: u32 = 1;
 /// How many storms of each kind can happen on groups that nobody has read.
@@ -22,13 +23,13 @@ const CREATED_BEFORE: i64 = 1_767_225_600 * SECOND;
 
 #[derive(Default)]
 pub struct Users {
-    /// They join and leave the giant team.
+    /// The users who join and leave the giant team in storms.
     pub movers: Range<u32>,
     pub organisation: Range<u32>,
     pub large_team: Range<u32>,
-    /// They subscribe to everything that their teams can see.
+    /// The users who subscribe to every task in their teams' projects.
     pub viewers: Range<u32>,
-    /// Like viewers, but not subscribed at the start.
+    /// Users like `viewers` who have no subscription at the start. Most of the data is theirs.
     pub cold: Range<u32>,
 }
 
@@ -39,7 +40,8 @@ pub struct Projects {
     pub organisation: Range<u32>,
     pub one_task: Range<u32>,
     pub hundred_tasks: Range<u32>,
-    /// One for each mover, with a task for most of the subscribed labels.
+    /// One project for each of [`Users::movers`]. Its tasks are assigned to that user, and carry most of the
+    /// subscribed labels.
     pub movers: Range<u32>,
     pub viewers: Range<u32>,
     pub cold: Range<u32>,
@@ -63,7 +65,8 @@ pub struct World {
     pub teams_of_user: Lists,
     pub projects_of_team: Lists,
     pub teams_of_project: Lists,
-    /// A project's tasks have consecutive ids. There is one more entry than projects.
+    /// The id of each project's first task, and then the number of tasks. A project's tasks have consecutive
+    /// ids.
     first_task: Vec<u32>,
     owners: Vec<u32>,
 }
@@ -136,7 +139,8 @@ impl World {
         self.projects.organisation = self.add_projects(ORGANISATION_TEAM, sizes(55_000));
     }
 
-    /// There are enough that a run of three minutes uses none of them twice.
+    /// Adds the projects that the `dependencies` part uses. There are enough that a run of three minutes uses
+    /// none twice.
     fn add_projects_for_dependencies(&mut self, profile: &Profile, random: &mut Random) {
         // A small profile keeps a few with tasks, so that every such storm reaches somebody.
         let (count, with_tasks) = (profile.viewed(2_000).max(4), profile.viewed(20).max(4));
@@ -192,7 +196,7 @@ impl World {
         u64::from(self.task_count()) + 2 * u64::from(self.project_count()) + memberships as u64
     }
 
-    /// In all four tables.
+    /// The number of rows in all four tables together.
     pub fn row_count(&self) -> u64 {
         self.rows(self.members_of_team.pairs().count())
     }
@@ -268,7 +272,7 @@ impl World {
     }
 }
 
-/// `count` of a range's members, evenly spaced, so that they are as skewed as the whole.
+/// Picks `count` evenly spaced members of a range, so that the sample has the same skew as the range.
 pub fn spread(range: Range<u32>, count: u32) -> impl Iterator<Item = u32> {
     let stride = range.len() as u32 / count;
     (0..count).map(move |index| range.start + index * stride + stride / 2)
@@ -278,7 +282,7 @@ fn project_size(random: &mut Random) -> u32 {
     random.size(35.0, 2_000.0, 0.67) as u32
 }
 
-/// Everybody is in one team, 60% are in a second, and 30% in a third.
+/// Divides users into teams. Everybody is in one team, 60% are in a second, and 30% in a third.
 fn draw_teams(users: Range<u32>, random: &mut Random) -> Vec<Team> {
     let mut teams = Vec::new();
     for share in [1.0, 0.6, 0.3] {
@@ -292,7 +296,7 @@ fn draw_teams(users: Range<u32>, random: &mut Random) -> Vec<Team> {
     teams
 }
 
-/// The scale at which the median viewer sees [`MEDIAN_ROWS`].
+/// How many rows a team needs for each unit of its weight, for the median viewer to see [`MEDIAN_ROWS`].
 fn rows_per_weight(teams: &[Team], viewers: &Range<u32>, in_giant_team: &Range<u32>) -> f64 {
     let mut weights = vec![0.0; viewers.len()];
     for team in teams {

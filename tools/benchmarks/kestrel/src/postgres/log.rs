@@ -1,4 +1,5 @@
-//! The truth: a slot of the checker's own, read after the run so that it costs nothing during it.
+//! The log that the oracle replays. It comes from Kestrel's own replication slot, which is read after the run,
+//! so that it costs nothing during it.
 
 use anyhow::{Context, Result, bail};
 use foldhash::HashMap;

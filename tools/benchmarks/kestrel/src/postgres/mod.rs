@@ -15,8 +15,8 @@ use futures::future::try_join_all;
 use sv_testbed::{Postgres, PostgresOptions};
 
 use self::writer::Writer;
-use crate::model::crowd::Subscription;
 use crate::model::oracle::Claim;
+use crate::model::subscribers::Subscription;
 use crate::model::task::{COLUMNS, Cells, Digest};
 use crate::run::Load;
 use crate::source::{History, SourceRead};
@@ -42,7 +42,7 @@ pub struct Options {
 pub struct Database {
     server: Postgres,
     options: Options,
-    /// Connected ahead of time, so that the first writes are not late.
+    /// The writers connect ahead of time, so that the first writes are not late.
     /// They stay open to the end. Hundreds of backends that exit together would hold up the last deliveries.
     writers: Vec<Arc<Writer>>,
 }
@@ -170,7 +170,7 @@ impl Database {
         Ok(self.server.connect().await?.query_one(count, &[]).await?.get(0))
     }
 
-    /// Every backend, with walsenders in a role of their own.
+    /// The role and process id of every backend. Walsenders are reported apart from the rest.
     pub fn processes(&self) -> Vec<(String, u32)> {
         let read = |path: String| std::fs::read_to_string(path).unwrap_or_default();
         let Some(postmaster) = self.server.pid() else { return Vec::new() };

@@ -47,7 +47,7 @@ pub async fn write(writers: Vec<Arc<Writer>>, load: Arc<Load>, from: i64, until:
         })
         .unzip();
     std::thread::spawn(move || {
-        let traffic = Traffic::new(&load.profile, &load.world, &load.crowd, from);
+        let traffic = Traffic::new(&load.profile, &load.world, &load.subscribers, from);
         for (count, (due, write)) in traffic.take_while(|(due, _)| *due < until).enumerate() {
             while due > now() {
                 std::thread::sleep(Duration::from_millis(1));

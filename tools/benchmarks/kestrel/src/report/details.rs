@@ -168,7 +168,7 @@ fn fault(results: &Results, injected: &Injected) -> Value {
     })
 }
 
-/// A list of objects is a table, and anything else is a line for each of its parts.
+/// Prints each section: a list of objects as a table, and anything else with a line for each field or element.
 pub fn print(details: &Value) {
     let text = |value: &Value| match value {
         Value::String(text) => text.clone(),

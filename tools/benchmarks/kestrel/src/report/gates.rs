@@ -18,14 +18,14 @@ const GIB: f64 = (1u64 << 30) as f64;
 pub struct Check {
     what: &'static str,
     value: Option<f64>,
-    /// `None` if the profile has none.
+    /// The limit, or `None` if this profile sets none.
     limit: Option<f64>,
     #[serde(skip)]
     sign: char,
     pass: bool,
 }
 
-/// Its value and limit are those of its first check that fails, or else of its first.
+/// A gate's value and limit are those of its first failing check, or of its first check if all pass.
 #[derive(Serialize)]
 pub struct Gate {
     name: &'static str,
@@ -49,7 +49,7 @@ fn none(what: &'static str, count: u64) -> Check {
     at_most(what, Some(count as f64), 0.0)
 }
 
-/// `None` if there are none, or if any was not measured.
+/// The largest value. It is `None` if there are no values, or if any was not measured.
 fn worst(values: impl IntoIterator<Item = Option<f64>>) -> Option<f64> {
     values.into_iter().reduce(|worst, value| Some(worst?.max(value?)))?
 }
@@ -191,9 +191,12 @@ fn latency(results: &Results) -> Vec<Check> {
 }
 
 fn source(results: &Results, storms: &[StormReport]) -> Vec<Check> {
-    let queries = |held| {
+    let queries = |resident| {
         worst(
-            storms.iter().filter(|storm| storm.held == held).map(|storm| Some(storm.source_queries? as f64)),
+            storms
+                .iter()
+                .filter(|storm| storm.resident == resident)
+                .map(|storm| Some(storm.source_queries? as f64)),
         )
     };
     let most =
@@ -205,7 +208,8 @@ fn source(results: &Results, storms: &[StormReport]) -> Vec<Check> {
     ]
 }
 
-/// Of up to 2,000 rows, and under the load.
+/// The durations of the first syncs that the gate covers: those of up to 2,000 rows, made during the measured
+/// run.
 pub fn first_syncs(results: &Results) -> Histogram {
     let mut histogram = Histogram::default();
     let counted = results.first_syncs.iter().filter(|sync| sync.began >= results.start && sync.rows <= 2_000);
@@ -247,7 +251,7 @@ fn stalled(results: &Results) -> Vec<Check> {
     let change = middle.zip(last).map(|(middle, last)| (last / middle - 1.0).abs() * 100.0);
     vec![
         at_most("memory, middle to last third, %", change, 10.0),
-        at_least("readers cut loose", evicted, 1.0),
+        at_least("readers disconnected", evicted, 1.0),
     ]
 }
 

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::histogram::Histogram;
 
-/// By the second of the run in which they were committed.
+/// Late deliveries, by the second of the run in which they were committed.
 #[derive(Default)]
 pub struct Late(BTreeMap<i64, Places>);
 

@@ -21,10 +21,10 @@ use crate::run::faults::Injected;
 use crate::run::options::Options;
 use crate::source::History;
 
-/// The engine's own, by Prometheus series.
+/// The engine's own counters, by Prometheus series.
 pub type Counters = std::collections::BTreeMap<String, f64>;
 
-/// The run at the start of one of its seconds.
+/// What was measured at the start of one second of the run.
 pub struct Sample {
     pub at: i64,
     pub usage: Reading,
@@ -40,7 +40,7 @@ pub struct Results {
     pub injected: Vec<Injected>,
     pub killed_nodes: Vec<u16>,
     pub history: History,
-    /// Once the last delivery had arrived.
+    /// The clients' totals once the last delivery had arrived.
     pub last: Progress,
     pub timings: Timings,
     pub late: Late,
@@ -55,7 +55,7 @@ pub struct Results {
     pub idle_connection_bytes: Option<f64>,
     pub gathered_seconds: f64,
     pub clock_error: i64,
-    /// Those that had a reading client at the end.
+    /// How many subscriptions had a reading client at the end.
     pub subscriptions: usize,
     pub clients_checked: usize,
     pub states_checked: usize,

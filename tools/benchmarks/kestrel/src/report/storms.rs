@@ -13,8 +13,9 @@ use crate::source::{KeyKind, SourceRead};
 pub struct StormReport {
     pub second: f64,
     pub kind: &'static str,
-    /// Whether an earlier storm moved the same group. A batch moves nothing, so it counts as held.
-    pub held: bool,
+    /// Whether the engine should already have the rows, because an earlier storm moved them. It is also true of
+    /// a batch, which moves none.
+    pub resident: bool,
     pub subscriptions: usize,
     pub clients: u64,
     pub last_client_ms: Option<f64>,
@@ -44,7 +45,7 @@ pub fn storms(results: &Results) -> Vec<StormReport> {
                 Storm::Block(_) => "many projects",
                 Storm::Batch => "batch",
             },
-            held: !moved.insert(storm) || storm == Storm::Batch,
+            resident: !moved.insert(storm) || storm == Storm::Batch,
             subscriptions: results.verdict.storm_subscriptions.get(&commit.position).copied().unwrap_or(0),
             clients: timings.count(),
             last_client_ms,

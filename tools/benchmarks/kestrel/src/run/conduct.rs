@@ -9,8 +9,8 @@ use crate::client::real::{RealClients, RealOutcome};
 use crate::client::records::{Count, Progress, Request};
 use crate::control::{Peer, ask_all};
 use crate::meter::{self, Reading, RemoteMeter};
-use crate::model::crowd::Subscription;
 use crate::model::profile::SECOND;
+use crate::model::subscribers::Subscription;
 use crate::model::traffic::WARM_UP;
 use crate::report::{Counters, Sample, engine_bytes, engine_cores};
 use crate::source::{History, ProducerRequest};
@@ -18,7 +18,8 @@ use crate::{now, sleep_until};
 
 /// How long the load goes on after the measured run, for the serve node that is killed then.
 const FAILOVER_SECONDS: u32 = 8;
-/// Clients have this long without a delivery, after the last write, before what they lack is missing.
+/// After the last write, the run ends once no client has received anything for this long. A change that has not
+/// arrived by then is missing.
 const QUIET: i64 = 5 * SECOND / 2;
 const LONGEST_DRAIN: i64 = 90 * SECOND;
 
@@ -53,9 +54,9 @@ impl Stage {
         Ok(reading)
     }
 
-    /// Subscriptions of all four kinds, in turn.
+    /// Picks `count` subscriptions, taking each of the four kinds in turn.
     pub(super) fn some_subscriptions(&self, count: usize) -> Vec<Subscription> {
-        let all = &self.load.crowd.subscriptions;
+        let all = &self.load.subscribers.subscriptions;
         let kinds: Vec<_> =
             all.chunk_by(|a, b| std::mem::discriminant(a) == std::mem::discriminant(b)).collect();
         let pick = |(index, kind): (usize, &&[Subscription])| kind[index * kind.len() / count];
@@ -79,7 +80,7 @@ impl Stage {
         if faults.is_empty() && self.deployment.serve.len() > 1 {
             return (vec![(seconds, Fault::KillServe)], seconds + FAILOVER_SECONDS);
         }
-        // On other machines, the kill is for whoever started the nodes.
+        // When the nodes are on other machines, whoever started them must kill one.
         if faults.is_empty() && self.deployment.nodes.len() > 1 {
             return (Vec::new(), seconds + FAILOVER_SECONDS);
         }
@@ -92,7 +93,8 @@ impl Stage {
         let start_real = || RealClients::start(self.deployment.nodes[0], secret, subscriptions);
         let real = (self.options.real_clients > 0).then(start_real).transpose()?;
         let (faults, seconds) = self.plan_faults();
-        // A meter that is late at second 0 would otherwise bring the CPU of the gathering into the run.
+        // If a meter is late at second 0, its last reading is used. Without this one, that would charge the
+        // first syncs' CPU to the run.
         self.read_meters().await?;
         let start = now() + WARM_UP + SECOND / 2;
         let end = start / SECOND + 1 + i64::from(self.load.profile.seconds);
@@ -121,7 +123,7 @@ impl Stage {
             {
                 injected[index].heal(&mut self.deployment).await?;
             }
-            // It can only have ended this early by failing.
+            // The writers can have ended this early only by failing.
             if second + 1 < seconds && writing.is_finished() && now() < start + i64::from(seconds) * SECOND {
                 break;
             }
@@ -130,7 +132,7 @@ impl Stage {
         let (history, producer) = writing.await??;
         self.producer = producer;
         let last = self.drain().await?;
-        // A node that has since been killed counts with what it said before.
+        // For a node that has since been killed, the counters from before the kill are used.
         let nodes = self.deployment.counters().await.into_iter().zip(counted);
         let mut counters = Counters::new();
         for (series, value) in nodes.filter_map(|(now, before)| now.or(before)).flatten() {

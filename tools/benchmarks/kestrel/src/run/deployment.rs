@@ -18,7 +18,8 @@ use crate::report::Counters;
 pub struct Deployment {
     /// Where clients connect.
     pub nodes: Vec<SocketAddr>,
-    /// In the order of `nodes`. These are all empty if somebody else started the engine.
+    /// The serve nodes, in the order of `nodes`. This and the fields below are empty if somebody else started
+    /// the engine.
     pub serve: Vec<Engine>,
     pub store: Vec<Engine>,
     pub ingest: Vec<Engine>,
@@ -31,7 +32,8 @@ pub fn processes_for(sockets: usize) -> usize {
 }
 
 impl Deployment {
-    /// With no database, the caller starts a producer on [`Deployment::nats`]. Nothing is healthy yet.
+    /// Starts the processes, without waiting for them to be healthy. If there is no database, the caller must
+    /// start a log producer on [`Deployment::nats`].
     pub async fn start(options: &Options, sockets: usize, database_urls: &[String]) -> Result<Deployment> {
         if !options.hosts.nodes.is_empty() {
             return Ok(Deployment { nodes: options.hosts.nodes.clone(), ..Deployment::default() });

@@ -51,7 +51,8 @@ impl Fault {
     pub const STRIKES_AT: u32 = 3;
     pub const HEALS_AT: u32 = 15;
 
-    /// In seconds: the longest that a delivery may take, or for a serve node that its clients may.
+    /// The longest, in seconds, that a delivery may take during this fault. For a killed serve node, it is the
+    /// time that its clients have to be current again.
     pub fn limit(self) -> Option<f64> {
         match self {
             Fault::KillEverything | Fault::KillStores | Fault::All => None,
@@ -68,7 +69,7 @@ impl Fault {
             Fault::KillIngest | Fault::PauseIngest => {
                 database.context("a producer has no standby")?.leading_ingester().await?
             }
-            // Not the one that was paused, so that each store has to carry the load alone.
+            // This is not the store that was paused, so that each store in turn has to carry the load alone.
             Fault::WipeStore => deployment.store.len() - 1,
             _ => 0,
         };
@@ -104,7 +105,7 @@ impl Fault {
 async fn kill_and_restart_everything(deployment: &mut Deployment) -> Result<()> {
     let Deployment { serve, store, ingest, nats: Some(nats), .. } = deployment else { return Ok(()) };
     let mut engines: Vec<_> = ingest.iter_mut().chain(store).chain(serve).collect();
-    // Killing waits for each, so all are frozen first.
+    // Killing a process waits for it to end, so all are paused first, to make them stop together.
     engines.iter().for_each(|engine| engine.pause());
     (0..nats.server_count()).filter_map(|index| nats.process(index)).for_each(sv_testbed::Process::pause);
     (0..nats.server_count()).for_each(|index| nats.kill(index));

@@ -1,4 +1,4 @@
-//! After the run: the source's log meets the clients' records.
+//! After the run, reads the source's log, and uses it to time and to check what the clients recorded.
 
 use anyhow::Result;
 use foldhash::HashSet;
@@ -88,7 +88,8 @@ impl Stage {
         let log: Vec<_> =
             history.commits.iter().map(|commit| (commit.position, committed(history, commit))).collect();
         let ask = async |(worker, outcome): (&mut Peer, &Outcome)| {
-            // Both are in order, and a search for each of a hundred million positions took a minute.
+            // The log and the positions are both sorted, so they are merged. A binary search for each of a
+            // hundred million positions took a minute.
             let mut log = log.iter().peekable();
             let find = |wanted: &u64| {
                 while log.next_if(|(position, _)| position < wanted).is_some() {}
@@ -111,7 +112,8 @@ impl Stage {
 }
 
 fn committed(history: &History, commit: &Commit) -> Committed {
-    // It was sent between two samples. The earlier is used, so that the source is not blamed for the engine.
+    // The commit was sent between two samples of the walsender. The earlier is used, so that any doubt is
+    // charged to the engine.
     let first_after = history.sent.partition_point(|(_, sent)| *sent <= commit.position);
     let sent_at =
         history.sent.get(first_after).map(|_| history.sent[first_after.saturating_sub(1)].0.max(commit.at));

@@ -22,8 +22,8 @@ use crate::client::records::Assignment;
 use crate::client::{idle_connection, shared_preference};
 use crate::control::{Part, Peer};
 use crate::meter::{Meter, RemoteMeter, usage_of};
-use crate::model::crowd::{Crowd, Habit, Subscription};
 use crate::model::profile::Profile;
+use crate::model::subscribers::{Habit, Subscribers, Subscription};
 use crate::model::world::World;
 use crate::postgres::{Database, ENGINE_ROLES};
 use crate::report::Results;
@@ -32,17 +32,17 @@ use crate::source::ProducerRequest;
 const IDLE_CONNECTIONS: u64 = 3_000;
 const ARRIVALS_AT_ONCE: usize = 32;
 
-/// All that follows from a profile and a seed.
+/// The data and the subscribers, which are a function of the profile and the seed.
 pub struct Load {
     pub profile: Profile,
     pub world: Arc<World>,
-    pub crowd: Crowd,
+    pub subscribers: Subscribers,
 }
 
 impl Load {
     pub fn new(profile: Profile, seed: u64) -> Load {
         let world = Arc::new(World::new(&profile, seed));
-        Load { crowd: Crowd::new(&profile, &world), profile, world }
+        Load { subscribers: Subscribers::new(&profile, &world), profile, world }
     }
 }
 
@@ -64,12 +64,13 @@ struct Stage {
 pub async fn run(options: Options) -> Result<Results> {
     let mut stage = Stage::set(options).await?;
     let idle_connection_bytes = stage.weigh_idle_connections().await?;
-    let gathered_seconds = stage.gather_crowd().await?;
+    let gathered_seconds = stage.connect_clients().await?;
     let conducted = stage.conduct().await?;
     Ok(Results { idle_connection_bytes, gathered_seconds, ..stage.gather_results(conducted).await? })
 }
 
-/// Every process of the run may be waiting to join while Postgres loads, and one that finds the queue full is reset.
+/// Listens with a long backlog. Every process of the run may be waiting to join while Postgres loads, and one
+/// that finds the backlog full is reset.
 async fn listen(address: &str) -> Result<TcpListener> {
     let address = lookup_host(address).await?.next().context("--listen names no address")?;
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
@@ -104,7 +105,8 @@ impl Stage {
             stage.database = Some(database);
             stage.say(format!("Postgres is ready at {}", urls[0]));
         }
-        stage.deployment = Deployment::start(&stage.options, stage.load.crowd.clients.len(), &urls).await?;
+        stage.deployment =
+            Deployment::start(&stage.options, stage.load.subscribers.clients.len(), &urls).await?;
         stage.admit_peers(&listener).await?;
         if let Some(producer) = &mut stage.producer {
             producer.ask::<()>(&ProducerRequest::Load { profile: stage.load.profile.clone(), seed }).await?;
@@ -127,8 +129,11 @@ impl Stage {
     async fn admit_peers(&mut self, listener: &TcpListener) -> Result<()> {
         let address = listener.local_addr()?.to_string();
         let remote = self.options.hosts.remote_workers;
-        let workers = remote.unwrap_or(processes_for(self.load.crowd.clients.len()).max(2));
-        ensure!(workers >= processes_for(self.load.crowd.clients.len()), "too few workers for these clients");
+        let workers = remote.unwrap_or(processes_for(self.load.subscribers.clients.len()).max(2));
+        ensure!(
+            workers >= processes_for(self.load.subscribers.clients.len()),
+            "too few workers for these clients"
+        );
         for _ in 0..if remote.is_none() { workers } else { 0 } {
             self.spawn("clients", &std::env::current_exe()?, &["worker", "--coordinator", &address])?;
         }
@@ -150,7 +155,8 @@ impl Stage {
         Ok(())
     }
 
-    /// Measured before the crowd arrives, while no node has freed memory that it could use again.
+    /// Returns the bytes that a serve node needs for one idle connection. This is measured before the clients
+    /// arrive, while the node has no freed memory to reuse.
     async fn weigh_idle_connections(&mut self) -> Result<Option<f64>> {
         let nobody = Subscription::Visible(self.load.world.users.cold.end);
         let mut connect =
@@ -175,7 +181,8 @@ impl Stage {
         Ok(usage.map(|usage| usage.resident_bytes))
     }
 
-    /// Each worker's clients. Where hosts have both nodes and workers, clients still cross the network.
+    /// Divides the clients among the workers. Where possible a client is kept off the host of its node, so that
+    /// it crosses the network.
     fn deal_clients(&self) -> Result<Vec<Vec<(Subscription, Habit)>>> {
         let candidates = |node: &SocketAddr| -> Vec<_> {
             let (beside, apart): (Vec<_>, _) =
@@ -184,7 +191,7 @@ impl Stage {
         };
         let candidates: Vec<_> = self.deployment.nodes.iter().map(candidates).collect();
         let mut hands = vec![Vec::new(); self.workers.len()];
-        for client in &self.load.crowd.clients {
+        for client in &self.load.subscribers.clients {
             let candidates = &candidates[shared_preference(client.0).below(candidates.len())];
             let least_busy = candidates.iter().min_by_key(|worker| hands[**worker].len());
             hands[*least_busy.context("a serve node has no worker on its host")?].push(*client);
@@ -192,9 +199,10 @@ impl Stage {
         Ok(hands)
     }
 
-    /// Returns how many seconds it took until every client was current.
-    async fn gather_crowd(&mut self) -> Result<f64> {
-        let (crowd, workers, hands) = (&self.load.crowd, self.workers.len(), self.deal_clients()?);
+    /// Connects all the clients, and returns how many seconds it took until every one was current.
+    async fn connect_clients(&mut self) -> Result<f64> {
+        let (subscribers, workers, hands) =
+            (&self.load.subscribers, self.workers.len(), self.deal_clients()?);
         for (index, (worker, clients)) in self.workers.iter_mut().zip(hands).enumerate() {
             let assignment = Assignment {
                 index,
@@ -204,17 +212,17 @@ impl Stage {
                 gzip: !self.options.no_gzip,
                 secret: self.options.hosts.secret.clone(),
                 clients,
-                unread: crowd.unread.iter().copied().skip(index).step_by(workers).collect(),
+                unread: subscribers.unread.iter().copied().skip(index).step_by(workers).collect(),
                 churn_per_second: self.load.profile.churn_per_second() / workers as f64,
                 arrivals_at_once: if self.options.cold_start {
-                    crowd.clients.len()
+                    subscribers.clients.len()
                 } else {
                     ARRIVALS_AT_ONCE
                 },
             };
             worker.send(&assignment).await?;
         }
-        let (began, everybody) = (crate::now(), crowd.clients.len() as u64);
+        let (began, everybody) = (crate::now(), subscribers.clients.len() as u64);
         let mut best = (0, began);
         for poll in 1.. {
             tokio::time::sleep(Duration::from_millis(200)).await;

@@ -48,7 +48,7 @@ pub struct Options {
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum MixName {
-    /// Nothing.
+    /// The profile's load with nothing added.
     Standard,
     /// All of the parts below.
     Rough,
@@ -117,7 +117,7 @@ pub struct Changes {
     pub rows: Option<u64>,
     #[arg(long)]
     pub commits_per_second: Option<u32>,
-    /// The share of writes that concern anybody.
+    /// The share of writes that at least one client receives.
     #[arg(long)]
     pub concerned: Option<f64>,
     /// The size of the big views, where 1 is 50,000 values.

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use kestrel::client::ledger::Ledger;
 use kestrel::client::message::Splitter;
-use kestrel::model::crowd::Subscription;
 use kestrel::model::oracle::{Flaw, judge};
 use kestrel::model::state::{Commit, Index, State};
+use kestrel::model::subscribers::Subscription;
 use kestrel::model::task::{COLUMNS, Task};
 use kestrel::model::traffic::Storm;
 use kestrel::run::Load;
@@ -88,7 +88,7 @@ fn check(load: &Load, commits: &[Commit], clients: &[(Subscription, &[Value])]) 
 #[test]
 fn the_oracle_agrees_with_evaluating_every_query_after_every_commit() {
     let load = smoke(4);
-    let all = &load.crowd.subscriptions;
+    let all = &load.subscribers.subscriptions;
     let subscriptions = all.iter().step_by(20).chain(&all[all.len() - 2..]).copied().collect();
     compare_with_evaluation(load, subscriptions, 18);
 }
@@ -98,7 +98,7 @@ fn the_oracle_agrees_on_the_rough_mix_too() {
     let load = rough(4);
     let block = load.world.tasks_in(load.world.projects.blocks[0].clone());
     let gain_rows = block.map(|task| Subscription::Assigned(task.assignee)).take(3);
-    let subscriptions = load.crowd.subscriptions.iter().step_by(30).copied().chain(gain_rows).collect();
+    let subscriptions = load.subscribers.subscriptions.iter().step_by(30).copied().chain(gain_rows).collect();
     let (commits, streams) = compare_with_evaluation(load, subscriptions, 20);
     let is_rough = |commit: &&Commit| matches!(Storm::of(commit), Some(Storm::Block(_) | Storm::Batch));
     let is_delivered =
@@ -128,7 +128,7 @@ fn compare_with_evaluation(
 #[test]
 fn every_way_of_spoiling_a_stream_is_caught() {
     let load = smoke(5);
-    let subscription = load.crowd.subscriptions[0];
+    let subscription = load.subscribers.subscriptions[0];
     let (commits, streams) = streams(&load, &[subscription], 6);
     let is_update = |message: &Value| message["headers"]["operation"] == "update";
     let first = streams[0].iter().position(is_update).unwrap();

@@ -22,7 +22,7 @@ fn rough(seed: u64) -> Load {
 fn play(load: &Load, seconds: i64, mut watch: impl FnMut(&Commit, &State)) -> Vec<Commit> {
     let index = Index::new(&load.world);
     let mut state = State::new(&load.world, &index);
-    let traffic = Traffic::new(&load.profile, &load.world, &load.crowd, START);
+    let traffic = Traffic::new(&load.profile, &load.world, &load.subscribers, START);
     let writes = traffic.take_while(|(due, _)| *due < START + seconds * SECOND);
     let commit = |(number, (at, write)): (u64, (i64, kestrel::model::traffic::Write))| {
         let commit = Commit { position: number * 10, at, changes: write.changes(at, &state) };

@@ -1,9 +1,9 @@
 //! The data and the traffic match `docs/kestrel.md`.
 
-use kestrel::model::crowd::{Habit, Subscription};
 use kestrel::model::profile::{Mix, Profile, Size};
 use kestrel::model::random::mix;
 use kestrel::model::state::{Change, Index, Link, State};
+use kestrel::model::subscribers::{Habit, Subscription};
 use kestrel::model::traffic::{Storm, Traffic, Write};
 use kestrel::model::world::{GIANT_TEAM, LARGE_TEAM, ORGANISATION};
 use kestrel::run::Load;
@@ -11,17 +11,18 @@ use kestrel::run::Load;
 use crate::{play, rough, smoke};
 
 #[test]
-fn the_machine_profile_has_a_tenth_of_the_crowd_and_whole_views() {
-    let Load { world, crowd, .. } = Load::new(Profile::of(Size::Machine), 1);
+fn the_machine_profile_has_a_tenth_of_the_subscribers_and_whole_views() {
+    let Load { world, subscribers, .. } = Load::new(Profile::of(Size::Machine), 1);
     assert!((30_000_000..31_000_000).contains(&world.row_count()));
     assert_eq!(world.members_of_team.get(GIANT_TEAM).len(), 40_000);
     assert_eq!(world.projects_of_team.get(LARGE_TEAM).len(), 50_000);
     let open = |project: &u32| world.organisation(*project) == ORGANISATION && !world.archived(*project);
     assert_eq!((0..world.project_count()).filter(open).count(), 50_000);
 
-    let kinds = crowd.subscriptions.chunk_by(|a, b| std::mem::discriminant(a) == std::mem::discriminant(b));
+    let kinds =
+        subscribers.subscriptions.chunk_by(|a, b| std::mem::discriminant(a) == std::mem::discriminant(b));
     assert_eq!(kinds.map(<[_]>::len).collect::<Vec<_>>(), [19_500, 10_000, 10_000, 500]);
-    let clients = |habit| crowd.clients.iter().filter(|client| client.1 == habit).count();
+    let clients = |habit| subscribers.clients.iter().filter(|client| client.1 == habit).count();
     assert_eq!([Habit::Ordinary, Habit::Stalls, Habit::Sleeps].map(clients), [148_500, 1_500, 1_500]);
 }
 
@@ -86,7 +87,7 @@ fn each_part_of_the_rough_mix_brings_its_own_storm_at_full_size() {
             block.clone().filter(|id| !load.world.task_ids(*id).is_empty()).count()
         };
         assert!(load.world.projects.blocks.iter().all(|block| with_tasks(block) == 20));
-        let traffic = Traffic::new(&load.profile, &load.world, &load.crowd, 0);
+        let traffic = Traffic::new(&load.profile, &load.world, &load.subscribers, 0);
         let size = |(_, write)| match write {
             Write::ShareMany { projects, given, .. } => Some((projects.len(), given)),
             Write::EditMany(ids) => Some((ids.len(), true)),
@@ -103,7 +104,9 @@ fn each_part_of_the_rough_mix_brings_its_own_storm_at_full_size() {
 fn the_standard_mix_is_the_same_as_ever() {
     let load = smoke(6);
     let tasks: Vec<_> = load.world.tasks_in(0..load.world.project_count()).step_by(97).collect();
-    let all =
-        format!("{:?}", (load.world.row_count(), tasks, &load.crowd.clients, play(&load, 70, |_, _| {})));
+    let all = format!(
+        "{:?}",
+        (load.world.row_count(), tasks, &load.subscribers.clients, play(&load, 70, |_, _| {}))
+    );
     assert_eq!(all.bytes().fold(0, |digest, byte| mix(digest ^ u64::from(byte))), 10_284_721_810_006_929_404);
 }

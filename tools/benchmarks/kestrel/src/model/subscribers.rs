@@ -42,25 +42,26 @@ impl Subscription {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Habit {
-    /// Stays until churn picks it.
+    /// The client stays connected, unless it is drawn as one of those that leave each second.
     Ordinary,
-    /// Stops reading when the run begins.
+    /// The client stops reading from its socket when the run begins.
     Stalls,
-    /// Leaves when the run begins and resumes at its end. These come on top of the profile's clients.
+    /// The client leaves when the run begins and resumes at its end. These are in addition to the profile's
+    /// clients.
     Sleeps,
 }
 
-pub struct Crowd {
+pub struct Subscribers {
     pub subscriptions: Vec<Subscription>,
     pub clients: Vec<(Subscription, Habit)>,
-    /// For new clients on data that nobody has read.
+    /// Subscriptions to data that nobody has read, for some of the clients that arrive during the run.
     pub unread: Vec<Subscription>,
     readers: HashMap<Subscription, u32>,
     readers_of_team: HashMap<u32, u32>,
 }
 
-impl Crowd {
-    pub fn new(profile: &Profile, world: &World) -> Crowd {
+impl Subscribers {
+    pub fn new(profile: &Profile, world: &World) -> Subscribers {
         let mut random = Random::new(world.seed, 2);
         let users = &world.users;
         let pool = profile.subscribed(100_000);
@@ -94,10 +95,10 @@ impl Crowd {
         (1..clients.len()).for_each(|index| clients.swap(index, random.below(index + 1)));
 
         let outside_giant_team = |user: &u32| !world.teams_of_user.get(*user).contains(&GIANT_TEAM);
-        // Spaced out, since neighbours share teams.
+        // Users with neighbouring ids share teams, and so data. Only every twentieth is taken.
         let cold = spread(users.cold.clone(), (users.cold.len() as u32).div_ceil(20));
         let unread = cold.filter(outside_giant_team).map(Subscription::Visible).collect();
-        Crowd { subscriptions, clients, unread, readers, readers_of_team }
+        Subscribers { subscriptions, clients, unread, readers, readers_of_team }
     }
 
     /// About how many reading clients a write to this task reaches, going by the data at the start.
