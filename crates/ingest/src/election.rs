@@ -9,6 +9,7 @@ use futures::StreamExt;
 use metrics::counter;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use sv_model::Position;
 use sv_ports::{Birth, IngestError, LogError, LogWriter, Opened, Saved, Source, SourceEvent, watch};
 use tokio::time::{Instant, sleep};
 
@@ -172,7 +173,7 @@ impl Contender {
         let (saved, events) = self.begin_epoch(&mut opened, tail.revision).await?;
         tracing::info!(epoch = %saved.checkpoint.epoch, reason, "began a new epoch");
         counter!("sharedview_ingest_epochs_total").increment(1);
-        self.leader(&opened, &saved, None, Vec::new()).run(&mut opened, events).await
+        self.leader(&opened, &saved, saved.broadcast, None, Vec::new()).run(&mut opened, events).await
     }
 
     async fn resume(&self, opened: &mut Opened, saved: &Saved) -> Result<Infallible, Stop> {
@@ -180,7 +181,7 @@ impl Contender {
         let proof = Proof::begin(saved, &opened.identity, opened.start, head).map_err(Stop::Broken)?;
         let births = incarnations::ahead(&*opened.session, saved).await?;
         opened.session.follow(saved.checkpoint.catalog.clone());
-        self.leader(opened, saved, Some(proof), births).run(opened, Vec::new()).await
+        self.leader(opened, saved, head, Some(proof), births).run(opened, Vec::new()).await
     }
 
     /// An epoch starts at a transaction committed just now, so it has an anchor from its first moment.
@@ -207,12 +208,19 @@ impl Contender {
         }
     }
 
-    fn leader(&self, opened: &Opened, saved: &Saved, proof: Option<Proof>, births: Vec<Birth>) -> Leader {
+    fn leader(
+        &self,
+        opened: &Opened,
+        saved: &Saved,
+        head: Position,
+        proof: Option<Proof>,
+        births: Vec<Birth>,
+    ) -> Leader {
         let (config, session) = (self.config.clone(), opened.session.clone());
         Leader::new(
             config,
             session,
-            self.log.resume(saved),
+            self.log.resume(saved, head),
             self.role.clone(),
             &saved.checkpoint,
             proof,

@@ -68,7 +68,7 @@ async fn write(interval_millis: u64, fault: &str) -> Result<()> {
 
     let pids = (0..3).map(|index| servers.process(index).unwrap().pid()).collect::<Vec<_>>();
     let cpu = || (cpu_time(std::process::id()), pids.iter().copied().map(cpu_time).sum::<f64>());
-    let (before, started, mut publisher) = (cpu(), Instant::now(), log.resume(&saved));
+    let (before, started, mut publisher) = (cpu(), Instant::now(), log.resume(&saved, saved.broadcast));
     let (mut ticks, mut backlog) = (tokio::time::interval(Duration::from_millis(interval_millis)), 0);
     let size = RATE * interval_millis / 1000;
     for from in (0..CHANGES).step_by(size as usize) {

@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
-use sv_model::{Batch, Checkpoint, DecodeError, Epoch, Mark};
+use sv_model::{Batch, Checkpoint, DecodeError, Epoch, Mark, Position};
 use sv_ports::{
     Anchor, Log, LogError, LogEvent, LogWriter, Place, Publisher, Saved, SharedReading, Tail, watch,
 };
@@ -212,8 +212,8 @@ impl LogWriter for Chain {
         Ok(Saved { checkpoint, source, anchor, broadcast: anchor.position, was_heard: true })
     }
 
-    fn resume(&self, saved: &Saved) -> Box<dyn Publisher> {
-        Box::new(ChainPublisher::start(self.0.clone(), saved))
+    fn resume(&self, saved: &Saved, source_head: Position) -> Box<dyn Publisher> {
+        Box::new(ChainPublisher::start(self.0.clone(), saved, source_head))
     }
 
     fn pulse(&self) {

@@ -7,13 +7,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use metrics::counter;
-use sv_model::{Batch, Checkpoint, Epoch, Lineage, Mark};
+use sv_model::{Batch, Catalog, Checkpoint, Epoch, Lineage, Mark};
 use sv_ports::{Anchor, LogError, LogEvent, Place, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::chain::Shared;
 use crate::format::{Answer, Assembler, Link, Question, seal, unseal};
 use crate::heard::{Arrival, Heard, News};
+use crate::overrun::{self, Overrun};
 use crate::repairer::ROUND;
 use crate::repairs::Repairs;
 use crate::replay::{self, Replay, Stretch};
@@ -54,6 +55,10 @@ pub struct Follower {
     reported: Arc<AtomicU64>,
     place: Option<(Epoch, Mark)>,
     lineage: Arc<Lineage>,
+    /// The last one that the reader was given.
+    catalog: Arc<Catalog>,
+    /// Set while the reader has yet to be told of `lineage`.
+    overrun: Option<Overrun>,
     /// The last transaction at or before the place, once it is known.
     last: Option<Anchor>,
     repaired: VecDeque<Link>,
@@ -73,15 +78,18 @@ impl Follower {
         }
         let heard = shared.heard.subscribe();
         let repaired = VecDeque::new();
-        let (place, lineage) = from.map(|(epoch, mark, lineage)| ((epoch, mark), lineage)).unzip();
+        let place = from.as_ref().map(|from| (from.epoch, from.mark));
+        let (catalog, last) = from.map(|from| (from.catalog, from.last)).unwrap_or_default();
         Follower {
             shared,
             heard,
             seen: 0,
             reported,
             place,
-            lineage: lineage.unwrap_or_default(),
-            last: None,
+            lineage: catalog.lineage.clone(),
+            catalog,
+            overrun: None,
+            last,
             repaired,
             replaying: None,
             doubts_epoch: true,
@@ -96,7 +104,7 @@ impl Follower {
                 None => self.find().await,
             };
             match found {
-                Found::Arrival(arrival) => match self.advance(&arrival) {
+                Found::Arrival(arrival) => match self.advance(&arrival).await {
                     Ok(Some(batch)) => return LogEvent::Batch(batch),
                     Ok(None) => {}
                     Err(reason) => {
@@ -127,12 +135,13 @@ impl Follower {
         counter!("sharedview_log_starts_total").increment(1);
         self.place = Some((checkpoint.epoch, Mark::whole(checkpoint.position)));
         (self.seen, self.failures, self.last) = (0, 0, None);
-        self.lineage = checkpoint.catalog.lineage.clone();
+        (self.lineage, self.catalog, self.overrun) =
+            (checkpoint.catalog.lineage.clone(), checkpoint.catalog.clone(), None);
         LogEvent::Start(checkpoint)
     }
 
     /// Drops overlap. These are the checks that every batch passes, however it came.
-    fn advance(&mut self, arrival: &Arrival) -> Result<Option<Arc<Batch>>, String> {
+    async fn advance(&mut self, arrival: &Arrival) -> Result<Option<Arc<Batch>>, String> {
         let link = &arrival.link;
         let fits = |(epoch, mark): &(Epoch, Mark)| {
             link.tip.epoch == *epoch && (link.from == *mark || link.continues(*mark))
@@ -143,15 +152,42 @@ impl Follower {
         // more from the last one, which a restored source no longer has.
         let behind = batch.transactions.iter().take_while(|it| it.position <= mark.position).last();
         let previous = behind.map(Anchor::of).or(link.previous);
-        let agrees = self.last.zip(previous).is_none_or(|(last, previous)| last == previous);
-        let Some(lineage) = self.lineage_after(mark, link, batch).filter(|_| agrees) else {
-            self.report_fork();
-            return Err("the source's history has changed, so the epoch must end".into());
+        let agrees = self.last.zip(previous).map(|(last, previous)| last == previous);
+        self.lineage = match (self.lineage_after(mark, link, batch), agrees) {
+            (Some(lineage), None | Some(true)) => lineage,
+            (None, Some(true)) if !self.lineage.knows(link.incarnation) => {
+                let Some(lineage) = overrun::lineage_of(link, batch, &*self.shared.records).await else {
+                    sleep(RETRY).await;
+                    return Ok(None);
+                };
+                counter!("sharedview_log_overruns_total").increment(1);
+                self.overrun.get_or_insert(Overrun { delivered: mark });
+                lineage
+            }
+            _ => {
+                self.report_fork();
+                return Err("the source's history has changed, so the epoch must end".into());
+            }
         };
-        self.lineage = lineage;
         self.last = batch.transactions.last().map(Anchor::of).or(previous).or(self.last);
         (self.place, self.failures) = (Some((epoch, batch.to)), 0);
-        Ok(Some(if batch.from == mark { batch.clone() } else { Arc::new(batch.after(mark)) }))
+        let batch = if batch.from == mark { batch.clone() } else { Arc::new(batch.after(mark)) };
+        let batch = match self.overrun.take() {
+            None => batch,
+            Some(overrun) => {
+                let catalog = Catalog { lineage: self.lineage.clone(), ..Catalog::clone(&self.catalog) };
+                let (batch, overrun) = overrun.announce(Batch::clone(&batch), catalog);
+                self.overrun = overrun;
+                if batch.from == batch.to {
+                    return Ok(None);
+                }
+                Arc::new(batch)
+            }
+        };
+        if let Some(catalog) = batch.transactions.iter().rev().find_map(|it| it.catalog.as_ref()) {
+            self.catalog = catalog.clone();
+        }
+        Ok(Some(batch))
     }
 
     /// `None` if the link and this reader are on two branches. It needs no memory of the last transaction,

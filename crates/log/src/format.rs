@@ -44,15 +44,32 @@ pub struct Link {
     pub tip: Tip,
     /// The source's, at the tip.
     pub incarnation: Incarnation,
+    /// Where the source's log ended when the writer began to lead.
+    #[serde(default)]
+    pub source_head: Position,
     pub decoded_bytes: u32,
     pub encoded: Bytes,
 }
 
 impl Link {
-    pub fn new(batch: &Batch, previous: Option<Anchor>, anchor: Anchor, incarnation: Incarnation) -> Link {
+    pub fn new(
+        batch: &Batch,
+        previous: Option<Anchor>,
+        anchor: Anchor,
+        incarnation: Incarnation,
+        source_head: Position,
+    ) -> Link {
         let tip = Tip { epoch: batch.epoch, to: batch.to, anchor };
         let decoded_bytes = batch.bytes().try_into().unwrap_or(u32::MAX);
-        Link { from: batch.from, previous, tip, incarnation, decoded_bytes, encoded: batch.encode() }
+        Link {
+            from: batch.from,
+            previous,
+            tip,
+            incarnation,
+            source_head,
+            decoded_bytes,
+            encoded: batch.encode(),
+        }
     }
 
     /// Whether a reader at `mark` can take this next.

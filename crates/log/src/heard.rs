@@ -49,7 +49,7 @@ pub enum News {
     Gap,
     /// Somebody is writing another epoch. It may be a new leader, or an old one that woke up.
     Stranger,
-    /// The log is behind it, and in an incarnation that it never saw. It holds what a restore has undone.
+    /// The source itself is behind it, and in an incarnation that it never saw. It holds what a restore has undone.
     Fork,
     Nothing,
 }
@@ -135,7 +135,9 @@ impl Heard {
                 Some(mark) if link.from == mark && arrival.at.elapsed() < HEARTBEAT_LIFE => {
                     return News::Next(arrival.clone());
                 }
-                Some(_) if !lineage.knows(link.incarnation) => return News::Fork,
+                Some(mark) if !lineage.knows(link.incarnation) && link.source_head < mark.position => {
+                    return News::Fork;
+                }
                 Some(_) => {}
             }
         }

@@ -22,6 +22,7 @@ mod follower;
 mod format;
 mod heard;
 pub mod memory;
+mod overrun;
 mod publisher;
 mod repairer;
 mod repairs;

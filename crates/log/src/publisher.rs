@@ -25,6 +25,7 @@ pub struct ChainPublisher {
     /// The newest transaction that anyone has broadcast, and the one that this publisher last passed.
     anchor: Anchor,
     last: Option<Anchor>,
+    source_head: Position,
     /// As of the last whole transaction.
     catalog: Arc<Catalog>,
     /// From a transaction that has been published in part.
@@ -33,7 +34,7 @@ pub struct ChainPublisher {
 }
 
 impl ChainPublisher {
-    pub fn start(shared: Arc<Shared>, saved: &Saved) -> ChainPublisher {
+    pub fn start(shared: Arc<Shared>, saved: &Saved, source_head: Position) -> ChainPublisher {
         let (backlog, published) = (Arc::<Mutex<Backlog>>::default(), Arc::new(Notify::new()));
         let (release, released) = watch::channel(Ok(Position::default()));
         let epoch = saved.checkpoint.epoch;
@@ -55,6 +56,7 @@ impl ChainPublisher {
             anchor: saved.anchor,
             last: Some(saved.anchor).filter(|anchor| anchor.position <= saved.checkpoint.position),
             catalog: saved.checkpoint.catalog.clone(),
+            source_head,
             coming_catalog: None,
             _tasks: tasks,
         }
@@ -86,7 +88,7 @@ impl Publisher for ChainPublisher {
     fn publish(&mut self, batch: Arc<Batch>) {
         let previous = self.last;
         self.track(&batch);
-        let link = Link::new(&batch, previous, self.anchor, self.catalog.lineage.current());
+        let link = Link::new(&batch, previous, self.anchor, self.catalog.lineage.current(), self.source_head);
         counter!("sharedview_log_published_bytes_total").increment(link.encoded.len() as u64);
         if batch.from < batch.to {
             if let Some(bookmark) = self.shared.bookmark.get() {

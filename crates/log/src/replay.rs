@@ -124,8 +124,9 @@ async fn first_payload(
 /// The batches that lead up to the place, from as far before it as the log's end is after it.
 pub async fn before(
     records: Arc<dyn Records>,
-    (epoch, mark, lineage): Place,
+    Place { epoch, mark, catalog, .. }: Place,
 ) -> Result<impl Stream<Item = Result<Batch, LogError>>, LogError> {
+    let lineage = catalog.lineage.clone();
     let is_there = |tip: &Tip| tip.epoch == epoch && tip.to >= mark;
     // Only a log that ends in the reader's own history can show that something is gone.
     let elsewhere = || LogError::Unavailable(Outage::Stale);

@@ -137,7 +137,7 @@ async fn records(random: &mut SmallRng, inputs: usize) {
         let (before, mut place) = (ALLOCATOR.current_usage(), start);
         let log = memory.chain(Config { seed: 1, ..Config::default() });
         _ = log.tail().await;
-        let mut events = log.follow(start.map(|(epoch, mark)| (epoch, mark, Arc::default()))).take(50);
+        let mut events = log.follow(start.map(|(epoch, mark)| sv_ports::Place::new(epoch, mark))).take(50);
         while let Ok(Some(event)) = tokio::time::timeout(Duration::from_millis(1500), events.next()).await {
             place = Some(match event {
                 LogEvent::Start(start) => (start.epoch, Mark::whole(start.position)),

@@ -38,6 +38,12 @@ impl Lineage {
             || self.ended.iter().any(|(ended, last)| *ended == incarnation && position <= *last)
     }
 
+    /// This lineage as it was during one of its incarnations.
+    pub fn during(&self, incarnation: Incarnation) -> Option<Lineage> {
+        let earlier = self.ended.iter().take_while(|(ended, _)| *ended != incarnation);
+        self.knows(incarnation).then(|| Lineage { current: incarnation, ended: earlier.copied().collect() })
+    }
+
     /// Ends the current incarnation at `last`.
     pub fn followed_by(&self, last: Position, next: Incarnation) -> Lineage {
         let kept = &self.ended[self.ended.len().saturating_sub(MAX_ENDED - 1)..];

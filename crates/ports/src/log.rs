@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use serde::{Deserialize, Serialize};
-use sv_model::{Batch, Checkpoint, Epoch, Lineage, Mark, Position, Transaction, Xid};
+use sv_model::{Batch, Catalog, Checkpoint, Epoch, Mark, Position, Transaction, Xid};
 
 use crate::Outage;
 
@@ -47,7 +47,22 @@ pub enum Conflict {
 }
 
 /// How far a reader has come, and by which history.
-pub type Place = (Epoch, Mark, Arc<Lineage>);
+#[derive(Clone, Debug)]
+pub struct Place {
+    pub epoch: Epoch,
+    pub mark: Mark,
+    /// The last one that the reader was given. Its lineage names the history.
+    pub catalog: Arc<Catalog>,
+    /// The last transaction at or before the mark, if the reader knows it.
+    pub last: Option<Anchor>,
+}
+
+impl Place {
+    /// The place of a reader that has been given no catalog and no transaction.
+    pub fn new(epoch: Epoch, mark: Mark) -> Place {
+        Place { epoch, mark, catalog: Arc::default(), last: None }
+    }
+}
 
 #[async_trait]
 pub trait Log: Send + Sync + 'static {
@@ -132,7 +147,8 @@ pub trait LogWriter: Send + Sync + 'static {
     async fn begin_epoch(&self, revision: u64, source: String, anchor: Anchor) -> Result<Saved, LogError>;
 
     /// Goes on from the checkpoint. What is not yet durable when the result is dropped may never be.
-    fn resume(&self, saved: &Saved) -> Box<dyn Publisher>;
+    /// `source_head` is where the source's log ends now, which no reader is past unless the source was restored.
+    fn resume(&self, saved: &Saved, source_head: Position) -> Box<dyn Publisher>;
 
     /// Tells the other ingesters that this one is at work, even if it has nothing to publish yet.
     fn pulse(&self);

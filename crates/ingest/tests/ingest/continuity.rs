@@ -251,3 +251,38 @@ async fn an_incarnation_ends_unless_the_new_leader_heard_the_last() {
     assert!(lineage.includes(incarnation, broadcast) && !lineage.includes(incarnation, unheard));
     assert_eq!(reader.epochs(), 1);
 }
+
+/// The source will not say where it crashed, so the incarnation ends where the saved log does.
+#[tokio::test(start_paused = true)]
+async fn a_reader_past_the_end_of_its_incarnation_keeps_the_epoch_if_nothing_was_undone() {
+    for (transactions, rows) in [(0, 0), (1, 1), (30, 1), (1, 2000)] {
+        let (world, leader, reader) = World::running(Config { backlog_bytes: 20_000, ..tiny() }).await;
+        sleep(seconds(1)).await;
+        let (old, saved) = (reader.seen().catalog.lineage.current(), reader.seen().place.unwrap().1);
+        world.memory.medium().electing = true;
+        for transaction in 0..transactions {
+            world.database.commit((0..rows).map(|row| write("", &format!("{transaction}.{row} a"))));
+        }
+        world.database.set(|state| state.head.0 += 100);
+        sleep(seconds(1)).await;
+        let ahead = reader.seen().place.unwrap().1;
+        assert!(ahead > saved && ahead.is_whole() == (rows < 2000));
+        drop(leader);
+        sleep(millis(10)).await;
+        world.memory.medium().electing = false;
+        world.database.restart();
+        world.database.set(|state| (state.vouched, state.head.0) = (saved.position, state.head.0 + 100));
+        let _newcomer = world.ingester();
+        sleep(seconds(3)).await;
+        reader.transaction(world.database.commit([])).await;
+
+        let seen = reader.seen();
+        assert_eq!(seen.starts.len(), 1);
+        assert_eq!(seen.transactions.iter().flat_map(|it| &it.changes).count(), transactions * rows);
+        assert!(seen.catalog.lineage.knows(old) && !seen.catalog.lineage.includes(old, ahead.position));
+        // Nothing beyond what the reader proved reached it before the new incarnation did.
+        let (_, beyond) = seen.batches.iter().find(|(_, batch)| batch.to.position > ahead.position).unwrap();
+        let first = beyond.transactions.iter().find(|it| it.position > ahead.position).unwrap();
+        assert_ne!(first.catalog.as_ref().unwrap().lineage.current(), old);
+    }
+}

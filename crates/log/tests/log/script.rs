@@ -45,7 +45,12 @@ impl Writer {
             Tail { revision, .. } => log.begin_epoch(revision, "source".into(), anchor(1)).await?,
         };
         let Checkpoint { epoch, position, .. } = saved.checkpoint;
-        Ok(Writer { publisher: log.resume(&saved), epoch, position: position.0, row_bytes: 100 })
+        Ok(Writer {
+            publisher: log.resume(&saved, saved.broadcast),
+            epoch,
+            position: position.0,
+            row_bytes: 100,
+        })
     }
 
     pub fn place(&self) -> Option<(Epoch, Mark)> {
@@ -97,7 +102,7 @@ pub struct Reader {
 
 impl Reader {
     pub fn new(log: &dyn Log, place: Option<(Epoch, Mark)>) -> Reader {
-        Reader { events: log.follow(place.map(|(epoch, mark)| (epoch, mark, Arc::default()))), place }
+        Reader { events: log.follow(place.map(|(epoch, mark)| sv_ports::Place::new(epoch, mark))), place }
     }
 
     pub async fn next(&mut self) -> LogEvent {

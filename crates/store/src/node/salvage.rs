@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use sv_model::{Batch, Mark, Position, Transaction};
-use sv_ports::{Outage, Shard, ShardSet, StoreError};
+use sv_ports::{Outage, Place, Shard, ShardSet, StoreError};
 
 use super::session::Session;
 use crate::history::Record;
@@ -46,8 +46,7 @@ async fn import_stretch(
     orphans: &Orphans,
     to: Mark,
 ) -> Result<Option<Mark>, StoreError> {
-    let (epoch, _, lineage) = session.replica.place();
-    let mut batches = session.context.log.before((epoch, to, lineage));
+    let mut batches = session.context.log.before(Place { mark: to, last: None, ..session.replica.place() });
     let mut unbroken = None::<(Mark, Mark)>;
     while let Some(batch) = batches.try_next().await.map_err(|error| Outage::Log(error.to_string()))? {
         let earlier = unbroken.filter(|(from, end)| (from..=end).contains(&&batch.from));

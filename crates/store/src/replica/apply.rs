@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use sv_model::{ArrangementId, Batch, Catalog, Change, Group, Mark, Position, Row, Slot, Transaction};
-use sv_ports::{Shard, group_hash};
+use sv_ports::{Anchor, Shard, group_hash};
 
 use super::save::ROWS_MARK;
 use super::space::row_key;
@@ -78,6 +78,7 @@ impl Replica {
         let (transactions, mark) = self.gather(&mut writer, fresh, batch.to);
         let mut effects = Effects::default();
         let mut coverage = self.coverage();
+        let last = transactions.last().map(Anchor::of).or(coverage.last);
         for transaction in transactions {
             if let Some(catalog) = transaction.catalog.clone() {
                 self.write(&mut writer, std::mem::take(&mut effects), mark)?;
@@ -87,7 +88,7 @@ impl Replica {
             self.route(&coverage, transaction, &mut effects);
         }
         self.write(&mut writer, effects, mark)?;
-        self.update_coverage(&mut writer, |coverage| coverage.mark = mark);
+        self.update_coverage(&mut writer, |coverage| (coverage.mark, coverage.last) = (mark, last));
         Ok(true)
     }
 

@@ -21,7 +21,7 @@ use parking_lot::{Mutex, RwLock};
 pub use read::Answer;
 use serde::{Deserialize, Serialize};
 use sv_model::{Catalog, Epoch, Group, Incarnation, Mark, Position};
-use sv_ports::{Outage, Place, Shard, ShardSet, StoreError};
+use sv_ports::{Anchor, Outage, Place, Shard, ShardSet, StoreError};
 pub use transfer::{Inventory, Wanted};
 
 use crate::Config;
@@ -61,6 +61,9 @@ pub enum Failure {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Coverage {
     pub mark: Mark,
+    /// The last transaction up to the mark. It lets the log prove that it continues this history.
+    #[serde(default)]
+    last: Option<Anchor>,
     pub catalog: Arc<Catalog>,
     /// By shard, with `None` for one that is not kept.
     ranges: Arc<[Option<Range>]>,
@@ -100,7 +103,12 @@ impl Replica {
 
     pub fn place(&self) -> Place {
         let coverage = self.coverage();
-        (self.epoch, coverage.mark, coverage.catalog.lineage.clone())
+        Place {
+            epoch: self.epoch,
+            mark: coverage.mark,
+            catalog: coverage.catalog.clone(),
+            last: coverage.last,
+        }
     }
 
     pub fn incarnation(&self) -> Incarnation {

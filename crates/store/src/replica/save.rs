@@ -52,7 +52,8 @@ impl Replica {
         let range =
             |shard| shards.contains(shard).then_some(Range { since: start.position, complete: false });
         let ranges = Shard::all().map(range).collect();
-        let coverage = Coverage { mark: Mark::whole(start.position), catalog: start.catalog, ranges };
+        let coverage =
+            Coverage { mark: Mark::whole(start.position), last: None, catalog: start.catalog, ranges };
         let (coverage, history) = (Arc::new(coverage), Manifest::default());
         let saved = Saved { epoch: start.epoch, coverage, history, openings: 0, uptime: Duration::ZERO };
         Replica::open(volume, config, saved)

@@ -358,10 +358,13 @@ impl Log for Database {
             let (event, at) = database.next_event(at).await;
             Some((event, (database, Some(at))))
         };
-        stream::unfold((self.clone(), from.map(|(epoch, mark, _)| (epoch, mark))), next).boxed()
+        stream::unfold((self.clone(), from.map(|from| (from.epoch, from.mark))), next).boxed()
     }
 
-    fn before(&self, (_, to, _): sv_ports::Place) -> BoxStream<'static, Result<Batch, LogError>> {
+    fn before(
+        &self,
+        sv_ports::Place { mark: to, .. }: sv_ports::Place,
+    ) -> BoxStream<'static, Result<Batch, LogError>> {
         let mut state = self.state.lock();
         let Some(oldest) = state.salvage_from else {
             return stream::iter([Err(LogError::Unavailable(Outage::Log("down".into())))]).boxed();
