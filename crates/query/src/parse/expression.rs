@@ -194,8 +194,6 @@ impl Reader<'_> {
         Ok(match value {
             Value::Number(digits, false) => Node::Number(digits),
             Value::SingleQuotedString(text) => Node::Untyped(Some(text)),
-            Value::EscapedStringLiteral(text) if !text.contains('\0') => Node::Untyped(Some(text)),
-            Value::DollarQuotedString(text) => Node::Untyped(Some(text.value)),
             Value::Boolean(value) => Node::Bool(value),
             Value::Null => Node::Untyped(None),
             Value::Placeholder(placeholder) => self.param(&placeholder)?,

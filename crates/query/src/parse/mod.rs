@@ -1,6 +1,7 @@
 //! From text to the small syntax tree of what we support. All else is refused here, by name.
 
 mod expression;
+mod lexer;
 mod subquery;
 mod tokens;
 

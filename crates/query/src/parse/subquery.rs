@@ -83,6 +83,10 @@ impl Reader<'_> {
         {
             return Err(unsupported(factor));
         }
+        // Postgres would cut it short, and it might then be the same as another.
+        if alias.as_ref().is_some_and(|alias| alias.name.value.len() > 63) {
+            return Err("an alias must have at most 63 bytes".into());
+        }
         self.mentions += 1;
         if self.mentions > MAX_TABLE_MENTIONS {
             return Err(too_many_tables());

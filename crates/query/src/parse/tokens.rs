@@ -3,11 +3,10 @@
 //! It knows the grammars of a dozen databases, and not all of their rules respect its recursion limit. A
 //! stack overflow would end the process, so every keyword that we have no use for is hidden from it.
 
-use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
-use sqlparser::tokenizer::{Token, Tokenizer};
+use sqlparser::tokenizer::Token;
 
-use super::{Checked, MAX_BYTES, MAX_DEPTH, MAX_TABLE_MENTIONS, too_deep, too_many_tables};
+use super::{Checked, MAX_BYTES, MAX_DEPTH, MAX_TABLE_MENTIONS, lexer, too_deep, too_many_tables};
 
 /// The parser builds `a + b + c …` in a loop but frees it by recursion, so this bounds the stack.
 const MAX_OPERATORS: usize = 4000;
@@ -30,14 +29,12 @@ pub fn split(text: &str) -> Checked<Vec<Token>> {
     if text.len() > MAX_BYTES || text.contains('\0') {
         return Err(format!("it must be under {MAX_BYTES} bytes, none of them zero"));
     }
-    let mut tokens =
-        Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().map_err(|error| error.to_string())?;
-    tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
-    Ok(tokens)
+    lexer::tokens(text)
 }
 
 pub fn of_filter(text: &str) -> Checked<Vec<Token>> {
-    let mut tokens: Vec<Token> = split(text)?.into_iter().flat_map(without_sign).collect();
+    let mut tokens = split(text)?;
+    check_type_names(&tokens)?;
     check_size(&tokens)?;
     for place in 0..tokens.len() {
         if !is_keyword(&tokens, place)?
@@ -49,19 +46,17 @@ pub fn of_filter(text: &str) -> Checked<Vec<Token>> {
     Ok(tokens)
 }
 
-/// To Postgres `a>-1` has two operators, and to the tokenizer one.
-fn without_sign(token: Token) -> impl Iterator<Item = Token> {
-    let Token::CustomBinaryOperator(text) = &token else { return [Some(token), None].into_iter().flatten() };
-    let sign = if text.ends_with('-') { Token::Minus } else { Token::Plus };
-    let operator = match text.strip_suffix(['-', '+']) {
-        Some(">") => Token::Gt,
-        Some(">=") => Token::GtEq,
-        Some("<>") => Token::Neq,
-        Some("->") => Token::Arrow,
-        Some("->>") => Token::LongArrow,
-        _ => return [Some(token), None].into_iter().flatten(),
-    };
-    [Some(operator), Some(sign)].into_iter().flatten()
+/// The parser would take `1::int()` and `int[] '{1}'` for casts, but Postgres does not.
+fn check_type_names(tokens: &[Token]) -> Checked<()> {
+    (1..=tokens.len()).try_for_each(|end| match &tokens[..end] {
+        [.., Token::Word(word), Token::LParen, Token::RParen] if word.keyword != Keyword::IN => {
+            Err(format!("{word}() is not supported in a filter"))
+        }
+        [.., Token::RBracket, Token::SingleQuotedString(_)] => {
+            Err("syntax error: write an array as in '{1,2}'::int[]".into())
+        }
+        _ => Ok(()),
+    })
 }
 
 fn is_keyword(tokens: &[Token], place: usize) -> Checked<bool> {

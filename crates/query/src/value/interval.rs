@@ -140,8 +140,10 @@ fn parse_words(text: &str) -> Option<Parts> {
     let ago = text.trim_ascii().strip_suffix(" ago");
     let (mut scanner, mut parts, mut seen) = (Scanner(ago.unwrap_or(text).trim_ascii()), Parts::default(), 0);
     loop {
-        let quantity @ (sign, hours, fraction) = quantity(&mut scanner)?;
-        let units = if scanner.0.starts_with(':') && fraction == 0 {
+        let is_clock =
+            scanner.0.trim_start_matches(|next: char| next == '-' || next.is_ascii_digit()).starts_with(':');
+        let quantity @ (sign, hours, _) = quantity(&mut scanner)?;
+        let units = if is_clock {
             parts[2] += sign * (hours * 3600 * SECOND + scanner.minutes_and_seconds()?);
             0b1_1111_0000
         } else {

@@ -46,9 +46,12 @@ type Cells = Vec<Vec<Option<String>>>;
 
 impl Oracle {
     pub async fn start() -> Oracle {
-        let initdb_arguments = vec!["--locale=C.UTF-8".into()];
+        Oracle::of_version(version()).await
+    }
 
-        let options = PostgresOptions { version: version(), initdb_arguments, ..Default::default() };
+    pub async fn of_version(version: u32) -> Oracle {
+        let initdb_arguments = vec!["--locale=C.UTF-8".into()];
+        let options = PostgresOptions { version, initdb_arguments, ..Default::default() };
         let server = Postgres::start_with(options.set("log_min_messages", "fatal")).await.unwrap();
         let oracle = Oracle { client: server.connect().await.unwrap(), _server: server };
         let setup = format!(
@@ -235,7 +238,7 @@ impl<'a> Round<'a> {
                 (Ok(_), Err(error)) if error.starts_with("could not determine which collation") => {
                     "rows with clashing collations"
                 }
-                (Ok(_), Err(error)) if is_lenient(error) => {
+                (Ok(_), Err(error)) if is_lenient(error, version()) => {
                     "rows on which we have an answer that Postgres lacks"
                 }
                 (Ok(_), Err(_)) if may_skip => "rows on which only Postgres fails",
@@ -325,7 +328,7 @@ impl<'a> Round<'a> {
 }
 
 /// Errors that newer versions no longer raise, and one for a date that we need not convert to compute with.
-fn is_lenient(error: &str) -> bool {
+pub fn is_lenient(error: &str, version: u32) -> bool {
     let older = [
         "cannot cast jsonb null",
         "invalid input syntax for type interval: \"-inf",
@@ -333,7 +336,7 @@ fn is_lenient(error: &str) -> bool {
         "cannot subtract infinite timestamps",
     ];
     error.starts_with("date out of range for timestamp")
-        || version() < 18 && older.iter().any(|known| error.starts_with(known))
+        || version < 18 && older.iter().any(|known| error.starts_with(known))
 }
 
 #[tokio::test]
@@ -385,6 +388,7 @@ async fn the_spellings_that_people_use_are_accepted() {
         "\"a\".\"i4\" = 1 /* one */ AND public.a.B -- true",
         "a.ia[1] = 1",
         "t = $$a$$",
+        "U&\"\\0074\" = U&'\\00e9' OR d = DATE E'2024-02-\\x329'",
         "b IS NOT TRUE AND NOT i4 IS NULL",
         "i4 IS DISTINCT FROM 1 AND b",
         "NOT i4 = 1 OR b",

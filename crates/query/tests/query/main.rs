@@ -6,6 +6,7 @@ mod plans;
 mod refusals;
 mod samples;
 mod schema;
+mod spellings;
 mod sweeps;
 
 /// A number from the environment, for longer rounds than `make test` has time for.
