@@ -3,13 +3,15 @@
 
 use std::sync::Arc;
 
-use sv_model::{Arrangement, Catalog, Column, Position, Slot, Table, TableId, TypeKind};
+use sv_model::{Arrangement, Catalog, Column, NameChanges, Position, Slot, Table, TableId, TypeKind};
 use sv_ports::{CatalogEvent, Rewritten};
 
 /// Each costs the store a write for every change to the table.
 pub const MAX_ARRANGEMENTS_PER_TABLE: usize = 64;
 /// One more deletion makes every shape on the table refetch, which clears the list.
 const MAX_DELETED_SHAPES: usize = 1024;
+/// The same for the history of names. A table can have only 1,600 columns, counting those that were dropped.
+const MAX_NAME_CHANGES: usize = 4096;
 
 /// Applies an event of the transaction that commits at `at`.
 pub fn fold(catalog: &mut Catalog, catalog_event: CatalogEvent, at: Position) {
@@ -97,6 +99,7 @@ fn put(catalog: &mut Catalog, table: Table) {
 fn restart(table: &mut Table, at: Position) {
     table.schema_version = at;
     table.deleted_shapes.clear();
+    table.name_changes = NameChanges::default();
     table.columns.iter_mut().for_each(|column| column.schema_version = at);
 }
 
@@ -111,22 +114,22 @@ fn restart_columns(table: &mut Table, slots: &[Slot], at: Position) {
 
 fn alter(catalog: &mut Catalog, mut table: Table, rewritten: &Rewritten, at: Position) {
     let Some(old) = catalog.tables.get(&table.id) else { return };
-    (table.schema_version, table.deleted_shapes) = (old.schema_version, old.deleted_shapes.clone());
+    table.inherit(old);
+    table.name_changes = NameChanges::after(old, &table, at);
     let mut changed = Vec::new();
     for column in &mut table.columns {
-        let before = old.column(column.slot);
-        match before {
-            Some(before) => column.inherit(before),
-            None => column.schema_version = old.schema_version,
-        }
         if matches!(rewritten, Rewritten::Columns(slots) if slots.contains(&column.slot))
-            || before.is_some_and(|before| !means_the_same(before, column))
+            || old.column(column.slot).is_some_and(|before| !means_the_same(before, column))
         {
             column.altered_at = at;
             changed.push(column.slot);
         }
     }
-    if *rewritten == Rewritten::Everything || table.name != old.name || table.primary_key != old.primary_key {
+    if *rewritten == Rewritten::Everything
+        || table.name != old.name
+        || table.primary_key != old.primary_key
+        || table.name_changes.count() > MAX_NAME_CHANGES
+    {
         restart(&mut table, at);
     } else {
         restart_columns(&mut table, &changed, at);

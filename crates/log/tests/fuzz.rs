@@ -51,6 +51,7 @@ fn sample_batch() -> Batch {
         name: "mood".into(),
         ty: Type {
             name: "mood".into(),
+            qualifier: None,
             oid: 9,
             kind: TypeKind::Enum(vec!["ok".into()]),
             dimensions: 0,
@@ -73,6 +74,7 @@ fn sample_batch() -> Batch {
         columns: vec![column],
         primary_key: vec![0],
         deleted_shapes,
+        name_changes: Default::default(),
     };
     let catalog = Arc::new(Catalog { tables: [(id, Arc::new(table))].into(), ..Catalog::default() });
     let row = || Some(Row::new([Some(&b"12"[..]), None, Some(b"some text")]));

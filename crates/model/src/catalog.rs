@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, KeySpec, Lineage, Position, Row, Slot};
+use crate::{Key, KeySpec, Lineage, NameChanges, Position, Row, Slot};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
@@ -53,11 +53,33 @@ pub struct Table {
     pub primary_key: Vec<Slot>,
     /// Where each deleted shape was deleted, by the hash of its query.
     pub deleted_shapes: BTreeMap<u64, Position>,
+    #[serde(default)]
+    pub name_changes: NameChanges,
 }
 
 impl Table {
     pub fn column(&self, slot: Slot) -> Option<&Column> {
-        self.columns.iter().find(|column| column.slot == slot)
+        self.columns.binary_search_by_key(&slot, |column| column.slot).ok().map(|place| &self.columns[place])
+    }
+
+    pub fn column_named(&self, name: &str) -> Option<&Column> {
+        self.columns.iter().find(|column| column.name == name)
+    }
+
+    /// Takes from an earlier definition of the table all that the engine decides, and Postgres does not: the schema
+    /// versions, the deleted shapes, the history of names and the planner's hints.
+    pub fn inherit(&mut self, earlier: &Table) {
+        self.schema_version = earlier.schema_version;
+        self.deleted_shapes.clone_from(&earlier.deleted_shapes);
+        self.name_changes.clone_from(&earlier.name_changes);
+        for column in &mut self.columns {
+            let Some(earlier) = earlier.column(column.slot) else {
+                column.schema_version = earlier.schema_version;
+                continue;
+            };
+            (column.schema_version, column.altered_at) = (earlier.schema_version, earlier.altered_at);
+            (column.indexed, column.distinct) = (earlier.indexed, earlier.distinct);
+        }
     }
 
     /// A row's identity. It is the text as it stands, since that is how clients tell rows apart.
@@ -96,12 +118,6 @@ pub struct Column {
 }
 
 impl Column {
-    /// Takes from an earlier definition of the column all that the engine decides, and Postgres does not.
-    pub fn inherit(&mut self, earlier: &Column) {
-        (self.schema_version, self.altered_at) = (earlier.schema_version, earlier.altered_at);
-        (self.indexed, self.distinct) = (earlier.indexed, earlier.distinct);
-    }
-
     /// Why it can be neither synced nor filtered on.
     pub fn refusal(&self) -> Option<&str> {
         let names = "it prints the names of other objects, which can change unseen";
@@ -114,6 +130,10 @@ impl Column {
 pub struct Type {
     /// `pg_type.typname` of the type, or of its element if it is an array: `int4`, `bpchar`, `mood`.
     pub name: String,
+    /// For an enum, the schema that a cast must write before `name`. It is `None` if the name alone will do,
+    /// because the enum is in `public` and no built-in type has that name.
+    #[serde(default)]
+    pub qualifier: Option<String>,
     /// The oid that goes with `name`.
     pub oid: u32,
     pub kind: TypeKind,

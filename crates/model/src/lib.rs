@@ -4,6 +4,7 @@ mod batch;
 mod catalog;
 mod key;
 mod lineage;
+mod names;
 mod position;
 mod read;
 mod row;
@@ -14,6 +15,7 @@ pub use catalog::{
 };
 pub use key::{Group, Key, KeyForm, KeySpec};
 pub use lineage::{Incarnation, Lineage};
+pub use names::NameChanges;
 pub use position::{Epoch, Mark, Position, Xid};
 pub use read::{Cursor, Item, Page, Priority, Want};
 pub use row::{Cell, Cells, Row, Slot};

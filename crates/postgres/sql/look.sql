@@ -11,6 +11,7 @@ RETURNS SETOF record LANGUAGE sql STABLE AS $$
   UNION ALL SELECT xmin, xmax FROM pg_trigger WHERE tgrelid = ANY (relations) AND tgname = '@name@_truncated'
   UNION ALL SELECT xmin, xmax FROM pg_publication_rel WHERE prrelid = ANY (relations)
   UNION ALL SELECT xmin, xmax FROM pg_publication WHERE pubname IN ('@name@', '@name@_facts')
+  UNION ALL SELECT xmin, xmax FROM pg_type WHERE oid = ANY (types)
   UNION ALL SELECT xmin, xmax FROM pg_enum WHERE enumtypid = ANY (types)
   UNION ALL SELECT xmin, xmax FROM pg_namespace WHERE oid = ANY (schemas)
   UNION ALL SELECT xmin, '0' FROM @name@.followed WHERE member = root
@@ -73,7 +74,8 @@ BEGIN
           UNION SELECT typrelid FROM pg_type WHERE oid = ANY (types) AND typrelid <> 0) AS relations
         FROM (SELECT ARRAY(SELECT DISTINCT unnest(@name@.custom_types(root)) FROM @name@.followed
           WHERE member = root) AS types OFFSET 0) t OFFSET 0) w,
-        LATERAL (SELECT ARRAY(SELECT DISTINCT relnamespace FROM pg_class WHERE oid = ANY (w.relations)) AS schemas OFFSET 0) s)
+        LATERAL (SELECT ARRAY(SELECT relnamespace FROM pg_class WHERE oid = ANY (w.relations)
+          UNION SELECT typnamespace FROM pg_type WHERE oid = ANY (w.types)) AS schemas OFFSET 0) s)
     WHERE NOT @name@.is_misled();
   IF NOT FOUND THEN PERFORM @name@.start_over(); END IF;
   RETURN (SELECT to_json(secret) FROM @name@.settings);

@@ -125,6 +125,8 @@ BEGIN
   END LOOP;
   RETURN json_build_object(
     'name', t.typname, 'oid', t.oid::int8, 'modifier', modifier,
+    'qualifier', (SELECT nspname FROM pg_namespace WHERE oid = t.typnamespace AND t.typtype = 'e' AND (nspname <> 'public'
+      OR EXISTS (SELECT FROM pg_type WHERE typname = t.typname AND typnamespace = 'pg_catalog'::regnamespace))),
     'dimensions', CASE WHEN is_array THEN least(greatest(dimensions, 1), 255) ELSE 0 END,
     'kind', CASE
       WHEN t.typtype = 'e' THEN json_build_object('Enum',

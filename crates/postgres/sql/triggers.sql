@@ -112,7 +112,10 @@ BEGIN
     || ARRAY(SELECT inhparent FROM pg_inherits WHERE inhrelid = ANY (relations))
     || ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types));
   IF schemas <> '{}' THEN
-    relations := relations || ARRAY(SELECT oid FROM pg_class WHERE relnamespace = ANY (schemas));
+    -- A definition names the schema of the table, and those of its enums.
+    relations := relations || ARRAY(SELECT oid FROM pg_class WHERE relnamespace = ANY (schemas))
+      || ARRAY(SELECT typrelid FROM pg_type WHERE oid IN (SELECT unnest(@name@.containing(
+        ARRAY(SELECT oid FROM pg_type WHERE typnamespace = ANY (schemas) AND typtype = 'e')))));
   END IF;
   IF publication THEN
     relations := relations || ARRAY(SELECT root FROM @name@.followed WHERE member = root AND stamp <> @name@.stamp(root));

@@ -78,6 +78,11 @@ BEGIN
     LATERAL (VALUES ('name', (relname, relnamespace)::text, c.xmin), ('schema ' || n.oid, nspname::text, n.xmin),
       ((typname, typnamespace, typowner)::text, CASE WHEN typacl IS NULL THEN t.xmin::text END, t.xmin)) trace
     WHERE c.oid = root
+  -- A cast names an enum.
+  UNION ALL SELECT trace.* FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace,
+    LATERAL (VALUES ('name ' || t.oid, (typname, typnamespace)::text, t.xmin), ('schema ' || n.oid, nspname::text, n.xmin),
+      ((typname, typnamespace, typowner)::text, CASE WHEN typacl IS NULL THEN t.xmin::text END, t.xmin)) trace
+    WHERE t.oid = ANY (types) AND typtype = 'e'
   UNION ALL SELECT trace.*, a.xmin FROM pg_attribute a LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum,
     LATERAL (VALUES ('column ' || attnum, (attname, atttypid, attcollation)::text),
       ('column ' || attnum, CASE WHEN NOT attnotnull THEN 'nullable' END),

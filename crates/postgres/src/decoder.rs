@@ -10,7 +10,7 @@ use sv_model::{Catalog, Cell, Change, Column, Position, Row, Slot, Table, TableI
 use sv_ports::{Anchor, CatalogEvent, SourceEvent};
 
 use crate::error::Result;
-use crate::message::{Channel, Message, inherit};
+use crate::message::{Channel, Message};
 use crate::pgoutput::{Output, RawChange};
 
 pub struct Decoder {
@@ -166,7 +166,7 @@ impl Decoder {
                 migration.rewritten.extend(self.rewriting.remove(&migration.table.id).unwrap_or_default());
                 if let Some(before) = self.table(migration.table.id) {
                     let rewritten = migration.rewritten_since(before);
-                    inherit(&mut migration.table, before);
+                    migration.table.inherit(before);
                     self.state(CatalogEvent::Altered(migration.table, rewritten), events);
                 }
             }
@@ -178,7 +178,7 @@ impl Decoder {
             }
             Message::Checked(mut table) => {
                 if let Some(before) = self.table(table.id) {
-                    inherit(&mut table, before);
+                    table.inherit(before);
                     if table != *before {
                         events.push(SourceEvent::CatalogEvent(CatalogEvent::Left(table.id)));
                     }

@@ -80,14 +80,3 @@ fn prints_alike(before: &Column, after: &Column) -> bool {
     };
     same_values && before.unavailable.is_some() == after.unavailable.is_some()
 }
-
-/// Carries over what the database does not decide: schema versions, deleted shapes and the planner's hints.
-pub fn inherit(table: &mut Table, before: &Table) {
-    table.schema_version = before.schema_version;
-    table.deleted_shapes.clone_from(&before.deleted_shapes);
-    for column in &mut table.columns {
-        if let Some(before) = before.column(column.slot) {
-            column.inherit(before);
-        }
-    }
-}

@@ -1,4 +1,4 @@
-//! What planning a query and testing a row cost: `cargo bench -p sv-query`.
+//! What it costs to plan a query, to test a row, and to judge a harmless migration: `cargo bench -p sv-query`.
 
 #[allow(dead_code)]
 #[path = "../tests/query/schema.rs"]
@@ -42,7 +42,8 @@ fn main() {
         ["123456789", "4321", "98765", "12", "Fix the Login page", "open", "f", "ok"]
             .map(|it| Some(it.as_bytes())),
     );
-    println!("{:>9} {:>7} {:>7}  filter", "plan µs", "row ns", "bytes");
+    let migrated = schema::altered(&catalog, 1, |tasks| tasks.columns[4].not_null = true);
+    println!("{:>9} {:>7} {:>12} {:>7}  filter", "plan µs", "row ns", "migration ns", "bytes");
     for filter in [
         "assignee_id = $1",
         "assignee_id >= $1",
@@ -56,6 +57,8 @@ fn main() {
         let (plan, params) = schema::plan(&catalog, &shape).expect("a valid filter");
         let planning = nanoseconds(200, || schema::plan(&catalog, &shape)) / 1e3;
         let testing = nanoseconds(200_000, || plan.selects[0].matches(black_box(&row), &params, &Everything));
-        println!("{planning:9.1} {testing:7.1} {:7}  {filter:.70}", params.bytes());
+        let judging =
+            nanoseconds(2000, || !plan.may_lose_a_name(&catalog, &migrated) && plan.holds_in(&migrated));
+        println!("{planning:9.1} {testing:7.1} {judging:12.0} {:7}  {filter:.70}", params.bytes());
     }
 }

@@ -5,6 +5,7 @@
 //! `paths`), which leaves a [`Plan`] that everyone with the same query shares. `eval` runs it on a row.
 
 mod bind;
+mod dependencies;
 mod eval;
 mod explain;
 mod expr;

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use serde::Serialize;
 use sv_model::{Arrangement, ArrangementId, Catalog, Key, KeySpec, Position, Row, Slot, Table, TableId};
 
+use crate::dependencies::Dependencies;
 use crate::eval::Context;
 use crate::expr::Expr;
-use crate::{Digest, EvalError, Params, Query, Replica};
+use crate::{Digest, EvalError, Params, Replica};
 
 /// An index into [`Plan::selects`].
 pub type SelectId = usize;
@@ -31,33 +32,22 @@ pub struct Plan {
     pub selects: Vec<Select>,
     /// The table of each select, as it was when planned.
     pub tables: Vec<Arc<Table>>,
-    /// One of the queries that give this plan.
-    pub(crate) query: Query,
+    pub(crate) dependencies: Dependencies,
 }
 
 impl Plan {
     pub const OUTER: SelectId = 0;
 
-    /// Whether the plan is still what planning against `catalog` would give.
+    /// Whether planning the query against `catalog` would give this plan again. It does not plan, so it is cheap.
     pub fn holds_in(&self, catalog: &Catalog) -> bool {
-        self.tables.iter().all(|table| catalog.tables.get(&table.id) == Some(table))
-            || self.query.plan(catalog).is_ok_and(|(plan, _)| plan.digest == self.digest)
+        self.dependencies.hold_in(catalog)
     }
 
-    /// Whether a subquery's table has gained a name that the plan reads elsewhere. That changes the meaning of
-    /// those of the plan's queries that left the name unqualified, and [`Plan::holds_in`] tries only one.
+    /// Whether a migration may have changed the meaning of only some of the queries that share this plan, which
+    /// [`Plan::holds_in`] cannot tell. Either a subquery's table has gained a name that the plan reads elsewhere,
+    /// which matters if the name was unqualified, or an enum was renamed, which matters if a cast named it.
     pub fn may_lose_a_name(&self, before: &Catalog, after: &Catalog) -> bool {
-        let has = |catalog: &Catalog, table: TableId, name: &str| {
-            catalog.tables.get(&table).is_some_and(|table| table.columns.iter().any(|it| it.name == name))
-        };
-        let is_gained = |name: &str| {
-            self.selects[1..]
-                .iter()
-                .any(|inner| has(after, inner.table, name) && !has(before, inner.table, name))
-        };
-        self.selects.iter().zip(&self.tables).any(|(select, table)| {
-            select.reads.iter().filter_map(|slot| table.column(*slot)).any(|column| is_gained(&column.name))
-        })
+        self.dependencies.may_lose_a_name(&self.tables[1..], before, after)
     }
 
     /// All that its paths name, and the terms of the outer query.

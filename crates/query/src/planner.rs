@@ -6,7 +6,9 @@ use std::sync::Arc;
 use serde::Serialize;
 use sv_model::{Column, Key, KeySpec, Position, Slot, Table};
 
+use crate::dependencies::{Dependencies, description};
 use crate::expr::{Expr, Op};
+use crate::function::Function;
 use crate::parse::Checked;
 use crate::paths::{Chooser, Origins};
 use crate::value::Ty;
@@ -18,17 +20,19 @@ const MAX_SELECTS: usize = 33;
 const MAX_NODES: usize = 10_000;
 const MAX_PARAMS_BYTES: usize = 2 << 20;
 
+/// `dependencies` are those that binding found.
 pub fn plan(
-    query: Query,
+    query: &Query,
     table: Arc<Table>,
     columns: Vec<Slot>,
-    replica: Replica,
     filter: Expr,
+    dependencies: Dependencies,
 ) -> Checked<(Plan, Params)> {
-    let mut planner =
-        Planner { origins: query.has_client_params().then(Origins::default), ..Planner::default() };
+    let (selects, tables, constants, nodes) = Default::default();
+    let origins = query.has_client_params().then(Origins::default);
+    let mut planner = Planner { selects, tables, constants, nodes, origins, dependencies };
     planner.select(&table, filter, KeySpec::default(), None);
-    let Planner { selects, tables, constants, nodes, .. } = planner;
+    let Planner { selects, tables, constants, nodes, mut dependencies, .. } = planner;
     let params = Params::new(constants);
     if selects.len() > MAX_SELECTS || nodes > MAX_NODES || params.bytes() > MAX_PARAMS_BYTES {
         return Err("the filter is too large: use fewer terms and subqueries, or shorter lists".into());
@@ -48,13 +52,19 @@ pub fn plan(
         let paths: Vec<_> = select.paths.iter().map(|path| (&path.index.by, path.keys)).collect();
         parts.push((basis, &select.fixed, &select.varying, &select.output, paths));
     }
-    // Clients keep the first schema that they are sent, so all that it says must stay true. NOT NULL is
-    // left out because gaining it is harmless, and losing it starts a schema version.
-    let schema = returned.iter().map(|it| (&it.name, &it.ty.name, it.ty.dimensions, it.ty.modifier));
-    let schema = (&table.name, Basis::of(&table, columns.iter().copied()), schema.collect::<Vec<_>>());
+    let schema: Vec<_> = returned.into_iter().map(description).collect();
+    let schema = (&table.name, Basis::of(&table, columns.iter().copied()), schema);
     // A list of all the columns is not the same as no list, since only one of them gains a new column.
-    let digest = digest(&(schema, query.lists_columns(), replica == Replica::Full, parts));
-    Ok((Plan { digest, since, table, columns, replica, selects, tables, query }, params))
+    let replica = query.replica();
+    let mut digest = digest(&(schema, query.lists_columns(), replica == Replica::Full, parts));
+
+    // Most plans have neither of these, and keep the digest that earlier releases gave them.
+    let (names_changed_at, casts) = (dependencies.names_changed_at(), dependencies.settle_casts());
+    if names_changed_at > Position::default() || !casts.is_empty() {
+        digest = crate::digest(&(digest, names_changed_at, &casts));
+        since = casts.iter().map(|(.., version)| *version).fold(since.max(names_changed_at), Position::max);
+    }
+    Ok((Plan { digest, since, table, columns, replica, selects, tables, dependencies }, params))
 }
 
 /// What must stay as it is for rows of a table to mean the same in some columns.
@@ -80,8 +90,8 @@ fn slots(spec: &KeySpec) -> impl Iterator<Item = Slot> {
     spec.0.iter().map(|(slot, _)| *slot)
 }
 
-#[derive(Default)]
 struct Planner {
+    dependencies: Dependencies,
     selects: Vec<Select>,
     tables: Vec<Arc<Table>>,
     constants: Vec<Vec<Key>>,
@@ -100,6 +110,7 @@ impl Planner {
     ) -> SelectId {
         let id = self.selects.len();
         let reads: BTreeSet<Slot> = filter.columns().into_iter().map(|(_, slot)| slot).collect();
+        self.dependencies.on(table.id).read.extend(reads.iter().copied().chain(slots(&output)));
         // It takes its number before its subqueries do, and its paths after.
         self.tables.push(table.clone());
         self.selects.push(Select {
@@ -136,6 +147,10 @@ impl Planner {
 
     fn lift(&mut self, expr: &mut Expr, select: SelectId, positive: bool) {
         self.nodes += 1;
+        if let Op::Call(Function::Rank(_)) = expr.op {
+            let ordered = expr.columns().into_iter().map(|(_, slot)| slot);
+            self.dependencies.on(self.selects[select].table).ordered.extend(ordered);
+        }
         let stays_positive = positive && matches!(expr.op, Op::And | Op::Or);
         for argument in &mut expr.arguments {
             self.lift(argument, select, stays_positive);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use sv_model::{Catalog, Slot, Table, TableName};
 
+use crate::dependencies::Dependencies;
 use crate::parse::{self, Node};
 use crate::{Params, Plan, bind, planner};
 
@@ -118,6 +119,10 @@ impl Query {
         self.0.has_client_params
     }
 
+    pub(crate) fn replica(&self) -> Replica {
+        self.0.replica
+    }
+
     pub(crate) fn lists_columns(&self) -> bool {
         self.0.columns.is_some()
     }
@@ -130,13 +135,19 @@ impl Query {
         };
         let tables = self.0.tables.iter().enumerate().map(find).collect::<Result<Vec<_>, _>>()?;
         let columns = self.returned(&tables[0]).map_err(QueryError::about("columns"))?;
-        let filter = bind::filter(&self.0.filter, &tables).map_err(QueryError::about("where"))?;
-        planner::plan(self.clone(), tables[0].clone(), columns, self.0.replica, filter)
+
+        let mut dependencies = Dependencies::new(&tables);
+        let outer = dependencies.on(tables[0].id);
+        outer.returned.extend(&columns);
+        outer.returns_all = !self.lists_columns();
+        self.0.columns.iter().flatten().for_each(|name| outer.note_column_name(name));
+        bind::filter(&self.0.filter, &tables, &mut dependencies)
+            .and_then(|filter| planner::plan(self, tables[0].clone(), columns, filter, dependencies))
             .map_err(QueryError::about("where"))
     }
 
     fn returned(&self, table: &Table) -> Result<Vec<Slot>, String> {
-        let is_column = |name: &&String| table.columns.iter().any(|column| column.name == **name);
+        let is_column = |name: &&String| table.column_named(name).is_some();
         if let Some(name) = self.0.columns.iter().flatten().find(|name| !is_column(name)) {
             return Err(format!("column \"{name}\" does not exist in {}", table.name));
         }

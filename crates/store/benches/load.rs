@@ -122,8 +122,15 @@ impl Source {
         };
         let name = TableName { schema: "public".into(), name: "tasks".into() };
         let (schema_version, deleted_shapes) = (Position(0), BTreeMap::new());
-        let table =
-            Table { id: TASKS, name, schema_version, columns: vec![], primary_key: vec![0], deleted_shapes };
+        let table = Table {
+            id: TASKS,
+            name,
+            schema_version,
+            columns: vec![],
+            primary_key: vec![0],
+            deleted_shapes,
+            name_changes: Default::default(),
+        };
         let arrangements = (0..4).map(arrangement).map(|by| (by.id(), (by, Position(0)))).collect();
         let catalog = Arc::new(Catalog {
             tables: [(TASKS, Arc::new(table))].into(),

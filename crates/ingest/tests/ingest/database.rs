@@ -26,7 +26,14 @@ pub fn column(slot: Slot) -> Column {
     Column {
         slot,
         name: format!("c{slot}"),
-        ty: Type { name: "text".into(), oid: 25, kind: TypeKind::Builtin, dimensions: 0, modifier: -1 },
+        ty: Type {
+            name: "text".into(),
+            qualifier: None,
+            oid: 25,
+            kind: TypeKind::Builtin,
+            dimensions: 0,
+            modifier: -1,
+        },
         not_null: false,
         collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
         schema_version: Position(0),
@@ -45,6 +52,7 @@ pub fn tasks() -> Table {
         columns: (0..3).map(column).collect(),
         primary_key: vec![0],
         deleted_shapes: Default::default(),
+        name_changes: Default::default(),
     }
 }
 

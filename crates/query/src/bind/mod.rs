@@ -12,8 +12,9 @@ use sv_model::{Column, Table, TypeKind};
 use typed::Typed;
 
 use crate::Origin;
+use crate::dependencies::Dependencies;
 use crate::expr::{Comparison, Expr, Op};
-use crate::parse::{Checked, Node};
+use crate::parse::{Checked, Node, TypeName};
 use crate::value::{Ty, Value};
 
 /// `BETWEEN` and `IN` repeat their operand, so that nesting them multiplies it. This bounds the result,
@@ -22,10 +23,11 @@ const MAX_WEIGHT: usize = 8 << 20;
 const NODE_WEIGHT: usize = 100;
 
 /// `tables` are all that the query names, the outer one first.
-pub fn filter(node: &Node, tables: &[Arc<Table>]) -> Checked<Expr> {
+pub fn filter(node: &Node, tables: &[Arc<Table>], dependencies: &mut Dependencies) -> Checked<Expr> {
     let outer = Relation { table: &tables[0], alias: None };
     Binder {
         tables,
+        dependencies,
         relations: vec![outer],
         scopes: std::iter::once(0..1).collect(),
         weight: 0,
@@ -59,6 +61,7 @@ impl Relation<'_> {
 
 struct Binder<'a> {
     tables: &'a [Arc<Table>],
+    dependencies: &'a mut Dependencies,
     relations: Vec<Relation<'a>>,
     /// The relations of each enclosing select, the innermost last.
     scopes: Vec<std::ops::Range<usize>>,
@@ -142,14 +145,16 @@ impl<'a> Binder<'a> {
         }))
     }
 
-    fn column(&self, names: &[String]) -> Checked<Typed> {
+    fn column(&mut self, names: &[String]) -> Checked<Typed> {
         let (name, qualifiers) = names.split_last().ok_or("a column needs a name")?;
         for scope in self.scopes.iter().rev() {
             let mut named =
                 scope.clone().filter(|place| self.relations[*place].answers_to(qualifiers)).peekable();
             let is_hiding = !qualifiers.is_empty() && named.peek().is_some();
             let mut found = named.filter_map(|place| {
-                Some((place, self.relations[place].table.columns.iter().find(|column| column.name == *name)?))
+                let table = self.relations[place].table;
+                self.dependencies.on(table.id).note_column_name(name);
+                Some((place, table.column_named(name)?))
             });
             match (found.next(), found.next()) {
                 (Some((relation, column)), None) => return Typed::column(relation, column),
@@ -167,7 +172,7 @@ impl<'a> Binder<'a> {
         self.tables.iter().flat_map(|table| &table.columns)
     }
 
-    fn cast(&mut self, operand: &'a Node, name: &str) -> Checked<Typed> {
+    fn cast(&mut self, operand: &'a Node, name: &TypeName) -> Checked<Typed> {
         let ty = self.type_named(name)?;
         // The cast reaches each item, which is what gives ARRAY[]::int[] and ARRAY['1']::int[] their type.
         if let (Node::Call(array, items), Ty::Array(element)) = (operand, &ty)
@@ -179,20 +184,32 @@ impl<'a> Binder<'a> {
         self.bind(operand)?.cast(&ty)
     }
 
-    /// An enum is known only if a column of the query's tables has it.
-    fn type_named(&self, written: &str) -> Checked<Ty> {
-        let element = written.trim_end_matches("[]");
-        let unqualified = element.rsplit('.').next().unwrap_or_default();
-        let name = match unqualified.strip_prefix('"') {
-            Some(quoted) => quoted.trim_end_matches('"').into(),
-            None => unqualified.to_ascii_lowercase(),
-        };
-        let is_named =
-            |column: &&Column| matches!(column.ty.kind, TypeKind::Enum(_)) && column.ty.name == name;
-        let ty = (Ty::builtin(&element.to_ascii_lowercase()))
-            .or_else(|| self.columns().find(is_named).map(|column| Ty::of(&column.ty).element().clone()))
-            .ok_or_else(|| format!("a cast to {written} is not supported"))?;
-        Ok(if element == written { ty } else { ty.array() })
+    fn type_named(&mut self, name: &TypeName) -> Checked<Ty> {
+        let builtin = name.sql.as_deref().and_then(Ty::builtin);
+        let ty = builtin.map_or_else(|| self.enum_named(name), Ok)?;
+        Ok(if name.is_array { ty.array() } else { ty })
+    }
+
+    /// An enum is known only if a column of the query's tables has it. As for tables, the default schema is `public`.
+    fn enum_named(&mut self, written: &TypeName) -> Checked<Ty> {
+        let unsupported = format!("a cast to {} is not supported", written.text);
+        let (name, schema) = written.path.split_last().ok_or(&unsupported)?;
+        let mut advice = None;
+        for table in self.tables {
+            let is_named =
+                |column: &&Column| matches!(column.ty.kind, TypeKind::Enum(_)) && column.ty.name == *name;
+            for column in table.columns.iter().filter(is_named) {
+                let own = column.ty.qualifier.as_deref().unwrap_or("public");
+                if schema == [own] || (schema.is_empty() && column.ty.qualifier.is_none()) {
+                    self.dependencies.note_enum_name(name);
+                    self.dependencies.on(table.id).cast_to.insert(column.slot);
+                    return Ok(Ty::of(&column.ty).element().clone());
+                }
+                advice =
+                    Some(format!("{unsupported}: the enum of \"{}\" is \"{own}\".\"{name}\"", column.name));
+            }
+        }
+        Err(advice.unwrap_or(unsupported))
     }
 }
 

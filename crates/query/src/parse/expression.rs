@@ -1,11 +1,11 @@
 //! Expressions, with their precedence checked against Postgres's.
 
 use sqlparser::ast::{
-    AccessExpr, BinaryOperator, CastKind, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments,
-    InTarget, Subscript, UnaryOperator, Value,
+    AccessExpr, BinaryOperator, CastKind, DataType, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArguments, InTarget, Subscript, UnaryOperator, Value,
 };
 
-use super::{Checked, MAX_DEPTH, Node, Reader, identifier, qualified, too_deep, unsupported};
+use super::{Checked, MAX_DEPTH, Node, Reader, TypeName, identifier, qualified, too_deep, unsupported};
 
 /// How tightly Postgres binds, loosest first.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -169,16 +169,17 @@ impl Reader<'_> {
             Expr::Tuple(items) => Node::Row(self.nodes(items)?),
             Expr::Array(array) if array.named => Node::Call("ARRAY".into(), self.nodes(array.elem)?),
             Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
-                Node::Cast(Box::new(self.node(*expr)?), data_type.to_string())
+                Node::Cast(Box::new(self.node(*expr)?), TypeName::of(&data_type))
             }
             Expr::TypedString(typed) if !typed.uses_odbc_syntax => {
-                Node::Cast(Box::new(self.constant(typed.value.value)?), typed.data_type.to_string())
+                Node::Cast(Box::new(self.constant(typed.value.value)?), TypeName::of(&typed.data_type))
             }
             Expr::Interval(interval) if interval.leading_field.is_none() => {
                 match self.node(*interval.value)? {
-                    text @ (Node::Untyped(_) | Node::Param(..)) => {
-                        Node::Cast(Box::new(text), "interval".into())
-                    }
+                    text @ (Node::Untyped(_) | Node::Param(..)) => Node::Cast(
+                        Box::new(text),
+                        TypeName::of(&DataType::Interval { fields: None, precision: None }),
+                    ),
                     _ => return Err("write an interval as in INTERVAL '1 day'".into()),
                 }
             }

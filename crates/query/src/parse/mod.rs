@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::ops::Range;
 
-use sqlparser::ast::{self, Ident};
+use sqlparser::ast::{self, ArrayElemTypeDef, DataType, Ident};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
@@ -39,7 +39,7 @@ pub enum Node {
     Or(Vec<Node>),
     /// An operator or a function, by its name in Postgres. Keywords such as `IS NULL` are in capitals.
     Call(String, Vec<Node>),
-    Cast(Box<Node>, String),
+    Cast(Box<Node>, Box<TypeName>),
     /// The operand, and then the list.
     InList(Vec<Node>),
     Quantified {
@@ -50,6 +50,36 @@ pub enum Node {
     Row(Vec<Node>),
     /// `IN (SELECT …)`, or `EXISTS` if there is no left side.
     Subquery(Box<Subquery>),
+}
+
+/// The type in a cast.
+#[derive(Debug)]
+pub struct TypeName {
+    /// As it was written, for messages.
+    pub text: String,
+    /// The name in lower case, unless it has quotes or a schema. Only such a name can be that of a built-in type.
+    pub sql: Option<String>,
+    /// Any schema, and then the name. It is empty if this cannot be the name of an enum.
+    pub path: Vec<String>,
+    pub is_array: bool,
+}
+
+impl TypeName {
+    fn of(written: &DataType) -> Box<TypeName> {
+        let mut element = written;
+        while let DataType::Array(ArrayElemTypeDef::SquareBracket(inner, None)) = element {
+            element = inner;
+        }
+        let text = element.to_string();
+        let sql = (!text.contains(['"', '.'])).then(|| text.to_ascii_lowercase());
+        let path = match element {
+            // Postgres takes these for built-in types, although none has such a name in its catalog.
+            _ if matches!(sql.as_deref(), Some("dec" | "nchar" | "national")) => Vec::new(),
+            DataType::Custom(name, modifiers) if modifiers.is_empty() => qualified(name).unwrap_or_default(),
+            _ => Vec::new(),
+        };
+        Box::new(TypeName { text: written.to_string(), sql, path, is_array: element != written })
+    }
 }
 
 #[derive(Debug)]

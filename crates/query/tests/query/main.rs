@@ -1,6 +1,7 @@
 mod differential;
 mod fuzz;
 mod generate;
+mod migrations;
 mod model;
 mod plans;
 mod refusals;

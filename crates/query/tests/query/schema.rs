@@ -24,7 +24,14 @@ pub fn table(id: u32, name: &str, columns: &[&str]) -> Table {
         Column {
             slot,
             name: name.into(),
-            ty: Type { name: element.into(), oid: 0, kind, dimensions: (element != ty).into(), modifier: -1 },
+            ty: Type {
+                name: element.into(),
+                qualifier: None,
+                oid: 0,
+                kind,
+                dimensions: (element != ty).into(),
+                modifier: -1,
+            },
             not_null: false,
             collation: libc("C.UTF-8"),
             schema_version: Position(1),
@@ -41,6 +48,7 @@ pub fn table(id: u32, name: &str, columns: &[&str]) -> Table {
         columns: (0..).zip(columns).map(column).collect(),
         primary_key: vec![0],
         deleted_shapes: Default::default(),
+        name_changes: Default::default(),
     }
 }
 

@@ -62,7 +62,14 @@ fn table(id: u32, name: &str, columns: &[&str]) -> Table {
     let column = |(slot, name): (usize, &&str)| Column {
         slot: slot as Slot,
         name: name.to_string(),
-        ty: Type { name: "int8".into(), oid: 20, kind: TypeKind::Builtin, dimensions: 0, modifier: -1 },
+        ty: Type {
+            name: "int8".into(),
+            qualifier: None,
+            oid: 20,
+            kind: TypeKind::Builtin,
+            dimensions: 0,
+            modifier: -1,
+        },
         not_null: slot == 0,
         collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
         schema_version: Position(1),
@@ -78,6 +85,7 @@ fn table(id: u32, name: &str, columns: &[&str]) -> Table {
         columns: columns.iter().enumerate().map(column).collect(),
         primary_key: vec![0],
         deleted_shapes: BTreeMap::new(),
+        name_changes: Default::default(),
     }
 }
 

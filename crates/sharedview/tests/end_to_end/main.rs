@@ -7,6 +7,7 @@ mod large;
 mod migrations;
 mod mirror;
 mod moves;
+mod names;
 mod open_writes;
 mod random;
 mod restarts;

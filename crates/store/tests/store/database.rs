@@ -59,7 +59,14 @@ fn table(id: TableId) -> Arc<Table> {
     let column = |slot| Column {
         slot,
         name: format!("c{slot}"),
-        ty: Type { name: "text".into(), oid: 25, kind: TypeKind::Builtin, dimensions: 0, modifier: -1 },
+        ty: Type {
+            name: "text".into(),
+            qualifier: None,
+            oid: 25,
+            kind: TypeKind::Builtin,
+            dimensions: 0,
+            modifier: -1,
+        },
         not_null: false,
         collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
         schema_version: START,
@@ -75,6 +82,7 @@ fn table(id: TableId) -> Arc<Table> {
         columns: (0..=PAYLOAD).map(column).collect(),
         primary_key: vec![0],
         deleted_shapes: BTreeMap::new(),
+        name_changes: Default::default(),
     })
 }
 

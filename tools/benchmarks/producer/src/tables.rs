@@ -108,7 +108,14 @@ pub fn describe(world: &World, name: &TableName) -> Option<Table> {
         Column {
             slot,
             name: name.to_string(),
-            ty: Type { name: type_name.into(), oid, kind: TypeKind::Builtin, dimensions: 0, modifier: -1 },
+            ty: Type {
+                name: type_name.into(),
+                qualifier: None,
+                oid,
+                kind: TypeKind::Builtin,
+                dimensions: 0,
+                modifier: -1,
+            },
             not_null: true,
             collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
             schema_version: Position(0),
@@ -125,5 +132,6 @@ pub fn describe(world: &World, name: &TableName) -> Option<Table> {
         columns: (0..).zip(columns).map(column).collect(),
         primary_key,
         deleted_shapes: Default::default(),
+        name_changes: Default::default(),
     })
 }

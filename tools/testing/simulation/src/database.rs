@@ -278,7 +278,14 @@ impl Database {
 
 pub fn describe(table: usize, state: &State) -> Table {
     let collation = Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true };
-    let ty = Type { name: "int4".into(), oid: 23, kind: TypeKind::Builtin, dimensions: 0, modifier: -1 };
+    let ty = Type {
+        name: "int4".into(),
+        qualifier: None,
+        oid: 23,
+        kind: TypeKind::Builtin,
+        dimensions: 0,
+        modifier: -1,
+    };
     let (schema_version, unavailable, distinct, deleted_shapes) = Default::default();
     let id = Column {
         slot: 0,
@@ -307,5 +314,6 @@ pub fn describe(table: usize, state: &State) -> Table {
         columns: columns.collect(),
         primary_key: vec![0],
         deleted_shapes,
+        name_changes: Default::default(),
     }
 }

@@ -1,0 +1,142 @@
+//! What a plan took from the catalog, so that a migration can be judged without planning again.
+//!
+//! Binding and planning note each name that they look up and each column that they use. A plan stays valid for
+//! as long as those are unchanged. Checking that takes time in proportion to their number, and not to the size
+//! of the filter.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use sv_model::{Catalog, Column, Position, Slot, Table, TableId};
+
+/// One entry for each table that the query names.
+#[derive(Debug)]
+pub struct Dependencies(BTreeMap<TableId, Dependency>);
+
+#[derive(Debug)]
+pub struct Dependency {
+    /// The definition that the plan was made with.
+    table: Arc<Table>,
+    /// The column names that were looked for here. One that was not found counts too, since a new column would
+    /// capture it from an outer query.
+    column_names: BTreeSet<String>,
+    /// The enum types that casts name.
+    enum_names: BTreeSet<String>,
+    /// Whether the shape returns every column, whichever those are.
+    pub returns_all: bool,
+    /// The columns that clients are sent.
+    pub returned: BTreeSet<Slot>,
+    /// The columns that a filter reads or a subquery selects.
+    pub read: BTreeSet<Slot>,
+    /// The enum columns that a filter orders. The plan holds a copy of their labels.
+    pub ordered: BTreeSet<Slot>,
+    /// The columns whose enum type a cast names.
+    pub cast_to: BTreeSet<Slot>,
+}
+
+impl Dependencies {
+    pub fn new(tables: &[Arc<Table>]) -> Dependencies {
+        Dependencies(tables.iter().map(|table| (table.id, Dependency::new(table.clone()))).collect())
+    }
+
+    pub fn on(&mut self, table: TableId) -> &mut Dependency {
+        self.0.get_mut(&table).expect("a plan uses only the tables that its query names")
+    }
+
+    pub fn note_enum_name(&mut self, name: &str) {
+        self.0.values_mut().for_each(|dependency| _ = dependency.enum_names.insert(name.into()));
+    }
+
+    /// The last position at which a name in the query changed its meaning, or zero.
+    pub fn names_changed_at(&self) -> Position {
+        self.0.values().map(|it| it.names_changed_at(&it.table)).max().unwrap_or_default()
+    }
+
+    /// Drops the casts whose enum is the type of a column that is read anyway, and returns the columns that stand
+    /// for the others. Only these show when a label in a constant such as `'a'::mood < 'b'` is renamed.
+    pub fn settle_casts(&mut self) -> Vec<(TableId, Slot, Position)> {
+        let read = self.0.values().flat_map(|it| it.columns(&it.read));
+        let types: BTreeSet<u32> = read.map(|column| column.ty.oid).collect();
+        let mut unread = Vec::new();
+        for Dependency { table, cast_to, .. } in self.0.values_mut() {
+            cast_to.retain(|slot| table.column(*slot).is_some_and(|column| !types.contains(&column.ty.oid)));
+            let columns = cast_to.iter().filter_map(|slot| table.column(*slot));
+            unread.extend(columns.map(|column| (table.id, column.slot, column.schema_version)));
+        }
+        unread
+    }
+
+    pub fn hold_in(&self, catalog: &Catalog) -> bool {
+        self.0.iter().all(|(id, it)| catalog.tables.get(id).is_some_and(|now| it.holds_in(now)))
+    }
+
+    /// Whether a name that some spelling of the plan may use has changed. `inner` are the tables of subqueries.
+    pub fn may_lose_a_name(&self, inner: &[Arc<Table>], before: &Catalog, after: &Catalog) -> bool {
+        let read = || self.0.values().flat_map(|it| it.columns(&it.read));
+        self.0.keys().any(|id| {
+            let (Some(old), Some(new)) = (before.tables.get(id), after.tables.get(id)) else { return false };
+            let is_renamed_enum = |column: &Column| {
+                new.name_changes.enums.get(&column.ty.name) > old.name_changes.enums.get(&column.ty.name)
+            };
+            let is_captured = |Column { name, .. }: &Column| {
+                new.name_changes.columns.get(name) > old.name_changes.columns.get(name)
+                    && old.column_named(name).is_none()
+                    && inner.iter().any(|table| table.id == *id)
+            };
+            !Arc::ptr_eq(old, new) && read().any(|column| is_renamed_enum(column) || is_captured(column))
+        })
+    }
+}
+
+impl Dependency {
+    fn new(table: Arc<Table>) -> Dependency {
+        let [returned, read, ordered, cast_to] = Default::default();
+        let [column_names, enum_names] = Default::default();
+        Dependency { table, column_names, enum_names, returns_all: false, returned, read, ordered, cast_to }
+    }
+
+    pub fn note_column_name(&mut self, name: &str) {
+        if !self.column_names.contains(name) {
+            self.column_names.insert(name.into());
+        }
+    }
+
+    fn columns<'a>(&'a self, slots: &'a BTreeSet<Slot>) -> impl Iterator<Item = &'a Column> {
+        slots.iter().filter_map(|slot| self.table.column(*slot))
+    }
+
+    fn names_changed_at(&self, table: &Table) -> Position {
+        let changes = &table.name_changes;
+        let columns = self.column_names.iter().filter_map(|name| changes.columns.get(name));
+        let enums = self.enum_names.iter().filter_map(|name| changes.enums.get(name));
+        let all = self.returns_all.then(|| changes.columns.values()).into_iter().flatten();
+        columns.chain(enums).chain(all).copied().max().unwrap_or_default()
+    }
+
+    fn holds_in(&self, now: &Arc<Table>) -> bool {
+        let then = &self.table;
+        if Arc::ptr_eq(then, now) {
+            return true;
+        }
+        let keeps = |slots, is_same: fn(&Column, &Column) -> bool| {
+            self.columns(slots).all(|old| now.column(old.slot).is_some_and(|new| is_same(old, new)))
+        };
+        let has_same_values = |old: &Column, new: &Column| old.schema_version == new.schema_version;
+        (&then.name, then.schema_version, &then.primary_key)
+            == (&now.name, now.schema_version, &now.primary_key)
+            && self.names_changed_at(then) == self.names_changed_at(now)
+            && (!self.returns_all || then.columns.len() == now.columns.len())
+            && [&self.returned, &self.read, &self.cast_to]
+                .into_iter()
+                .all(|slots| keeps(slots, has_same_values))
+            && keeps(&self.read, |old, new| old.name == new.name)
+            && keeps(&self.returned, |old, new| description(old) == description(new))
+            && keeps(&self.ordered, |old, new| old.ty.kind == new.ty.kind)
+    }
+}
+
+/// What the `electric-schema` header says of a column. Clients keep the first that they are sent, so it must stay
+/// true. NOT NULL is left out because gaining it is harmless, and losing it starts a schema version.
+pub fn description(column: &Column) -> (&str, &str, u8, i32) {
+    (&column.name, &column.ty.name, column.ty.dimensions, column.ty.modifier)
+}
