@@ -6,7 +6,9 @@ use std::time::Duration;
 use async_nats::Client;
 use async_nats::jetstream::context::{CreateStreamErrorKind, PublishErrorKind};
 use async_nats::jetstream::message::{PublishMessage, StreamMessage};
-use async_nats::jetstream::stream::{Config, DirectGetErrorKind, RawMessageErrorKind, Stream};
+use async_nats::jetstream::stream::{
+    Config, DirectGetErrorKind, DiscardPolicy, RawMessageErrorKind, RetentionPolicy, Stream,
+};
 use async_nats::jetstream::{self, Context, ErrorCode};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -41,6 +43,21 @@ async fn within<T>(
 ) -> Result<T, LogError> {
     let silent = |_| unavailable("no answer; check that most NATS servers are up, with JetStream enabled");
     timeout(patience, call).await.map_err(silent)?
+}
+
+/// With any other value of these, appends fail for good or what was saved is dropped at once. The rest, such as
+/// placement and compression, are the operator's to choose.
+fn with_needed_settings(config: Config, ours: &Config) -> Config {
+    Config {
+        subjects: ours.subjects.clone(),
+        retention: RetentionPolicy::Limits,
+        discard: DiscardPolicy::Old,
+        discard_new_per_subject: false,
+        max_message_size: -1,
+        no_ack: false,
+        allow_direct: true,
+        ..config
+    }
 }
 
 impl StreamRecords {
@@ -81,7 +98,8 @@ impl StreamRecords {
         Err(Outage::Misconfigured(problem).into())
     }
 
-    /// Now and then, gives the stream the replicas that it could not have at first, and today's size.
+    /// Now and then, gives the stream the replicas that it could not have at first, today's size, and the settings
+    /// that the log needs, in case someone else made it or has edited it.
     fn review(&self) {
         let mut next_review = self.next_review.lock();
         if Instant::now() < *next_review {
@@ -92,13 +110,29 @@ impl StreamRecords {
         let replicas = if self.client.server_info().cluster.is_some() { REPLICAS } else { 1 };
         tokio::spawn(async move {
             let Ok(stream) = context.get_stream(&wanted.name).await else { return };
-            let actual = &stream.cached_info().config;
-            let num_replicas = actual.num_replicas.max(replicas);
-            let wanted = Config { num_replicas, max_bytes: wanted.max_bytes, ..actual.clone() };
-            if wanted != *actual
-                && let Err(error) = context.update_stream(wanted).await
-            {
-                tracing::warn!(%error, replicas = actual.num_replicas, "cannot give the stream its replicas and size");
+            let mut actual = stream.cached_info().config.clone();
+            // These are separate updates, so that one which the servers refuse does not hold up the others.
+            let changes: [(&str, &(dyn Fn(Config) -> Config + Sync)); 3] = [
+                ("the settings that the log needs", &|config| with_needed_settings(config, &wanted)),
+                ("its size", &|config| Config { max_bytes: wanted.max_bytes, ..config }),
+                ("its replicas", &|config| Config {
+                    num_replicas: config.num_replicas.max(replicas),
+                    ..config
+                }),
+            ];
+            for (what, change) in changes {
+                let changed = change(actual.clone());
+                if changed != actual {
+                    match context.update_stream(&changed).await {
+                        Ok(_) => {
+                            tracing::info!(stream = wanted.name, "gave the stream {what}");
+                            actual = changed;
+                        }
+                        Err(error) => {
+                            tracing::warn!(%error, stream = wanted.name, "cannot give the stream {what}")
+                        }
+                    }
+                }
             }
         });
     }
@@ -148,6 +182,7 @@ impl Records for StreamRecords {
             // The other servers learn a moment later where to send to a new stream.
             sleep(Duration::from_millis(100)).await;
         }
+        self.review();
         let message = PublishMessage::build().payload(record).expected_last_subject_sequence(after);
         let append = async {
             let sent = self.context.send_publish(self.subject.clone(), message).await.map_err(unavailable)?;
@@ -156,9 +191,7 @@ impl Records for StreamRecords {
                 _ => unavailable(error),
             })
         };
-        let sequence = within(PATIENCE, append).await?.sequence;
-        self.review();
-        Ok(sequence)
+        Ok(within(PATIENCE, append).await?.sequence)
     }
 
     async fn last(&self, freshness: Freshness) -> Result<Option<Stored>, LogError> {

@@ -179,3 +179,36 @@ async fn credentials_and_tls_are_checked() -> Result<()> {
     assert!(log.tail().await?.saved.is_some());
     Ok(())
 }
+
+/// As when the stream is declared in Terraform, or edited with the `nats` command.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn settings_under_which_the_log_cannot_be_saved_are_put_right() -> Result<()> {
+    use async_nats::jetstream::stream::{Config, DiscardPolicy, RetentionPolicy};
+
+    let servers = sv_testbed::Nats::start(1).await?;
+    let context = async_nats::jetstream::new(Nats::connect(Options::new(servers.url())).await?.client());
+    take_over(&*process(servers.url()).await?).await?.save(3).await;
+    let edits: [fn(&mut Config); 5] = [
+        |config| (config.discard, config.max_messages) = (DiscardPolicy::New, 3),
+        |config| config.max_message_size = 100,
+        |config| config.no_ack = true,
+        |config| config.subjects = vec!["elsewhere".into()],
+        |config| config.retention = RetentionPolicy::Interest,
+    ];
+    let sound = context.get_stream("sharedview_log").await?.cached_info().config.clone();
+    for edit in edits {
+        let mut config = sound.clone();
+        edit(&mut config);
+        context.update_stream(&config).await?;
+        let log = process(servers.url()).await?;
+        let saves = async || {
+            let mut writer = Writer::take_over(&*log).await?;
+            writer.publish(1);
+            timeout(Duration::from_secs(5), writer.saved()).await??;
+            ensure!(log.tail().await?.saved.is_some());
+            Ok(())
+        };
+        eventually(&format!("a save under {config:?}"), PATIENCE / 4, saves).await?;
+    }
+    Ok(())
+}
