@@ -25,7 +25,8 @@ BEGIN
   RETURN json_build_object(
     'births', ARRAY(SELECT json_build_object('after', after, 'incarnation', life) FROM @name@.lives WHERE epoch = wanted ORDER BY after),
     'noted', (SELECT coalesce(max(noted), 0) FROM @name@.lives),
-    'vouched', (SELECT last_value FROM @name@.vouched WHERE is_called),
+    -- A value beyond the WAL's end was set by restoring another server's dump.
+    'vouched', (SELECT last_value FROM @name@.vouched WHERE is_called AND last_value <= @name@.head()),
     'is_same_run', (SELECT last_value = @name@.run() FROM @name@.vouched_run));
 END $$;
 

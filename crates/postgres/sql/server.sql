@@ -14,12 +14,13 @@ SELECT json_build_object(
   'max_slots', current_setting('max_replication_slots')::int,
   'free_slots', current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots),
   'has_publication', EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@'),
+  'is_restoring', EXISTS (SELECT FROM pg_stat_get_activity(NULL)
+    WHERE datid = db.oid AND application_name = 'pg_restore' AND pg_has_role(usesysid, db.datdba, 'MEMBER')),
   'schema', (SELECT json_build_object(
       -- We run its functions, so its owner can do whatever we can.
       'is_trusted', nspowner = me.oid OR owner.rolsuper OR NOT me.rolsuper AND nspowner = db.datdba,
       'is_ours', pg_has_role(nspowner, 'USAGE'),
-      'is_usable', has_schema_privilege(n.oid, 'USAGE'),
-      'is_filled', EXISTS (SELECT FROM pg_class WHERE relnamespace = n.oid AND relname = 'facts'))
+      'is_usable', has_schema_privilege(n.oid, 'USAGE'))
     FROM pg_namespace n JOIN pg_roles owner ON owner.oid = nspowner WHERE nspname = '@name@'),
   'slot_name', wanted,
   'slot', (SELECT json_build_object(

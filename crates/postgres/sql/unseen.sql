@@ -138,6 +138,8 @@ CREATE OR REPLACE FUNCTION @name@.start_over() RETURNS void LANGUAGE plpgsql AS 
 BEGIN
   UPDATE @name@.settings SET secret = gen_random_uuid()::text || gen_random_uuid(), channel = @name@.channel();
   DELETE FROM @name@.followed;
+  -- In a restored copy these hold another server's positions.
+  DELETE FROM @name@.lives;
 END $$;
 
 -- For whoever is about to replace what is remembered, which the gate may not have looked at yet.

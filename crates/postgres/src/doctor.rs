@@ -5,7 +5,8 @@ use sv_ports::IngestError;
 use crate::client::Connection;
 use crate::config::{Config, Target};
 use crate::error::Result;
-use crate::setup::{Installation, Server};
+use crate::installation::{Condition, SchemaState, administrator_script, publication_script};
+use crate::setup::Server;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Severity {
@@ -27,8 +28,8 @@ pub async fn doctor(config: &Config) -> Result<Vec<Finding>, IngestError> {
     let target = config.validate()?;
     let mut connection = Connection::open(&target.address).await?;
     let server = Server::inspect(&mut connection, &target).await?;
-    let installation = server.installation(&mut connection, &target).await?;
-    let mut findings = examine(&server, installation.as_ref(), &target);
+    let installation = Condition::inspect(&mut connection, &server, &target).await?;
+    let mut findings = examine(&server, &installation, &target);
     findings.extend(examine_tables(&mut connection, &target).await?);
     findings.sort_by_key(|finding| finding.severity);
     Ok(findings)
@@ -54,7 +55,7 @@ impl Findings {
     }
 }
 
-pub fn examine(server: &Server, installation: Option<&Installation>, target: &Target) -> Vec<Finding> {
+pub fn examine(server: &Server, installation: &Condition, target: &Target) -> Vec<Finding> {
     let mut findings = Findings::default();
     examine_settings(server, &mut findings);
     examine_slot(server, &mut findings);
@@ -141,28 +142,33 @@ fn examine_slot(server: &Server, findings: &mut Findings) {
     }
 }
 
-fn examine_installation(
-    server: &Server,
-    found: Option<&Installation>,
-    target: &Target,
-    findings: &mut Findings,
-) {
+fn examine_installation(server: &Server, found: &Condition, target: &Target, findings: &mut Findings) {
     let (name, role) = (&target.name, &server.role);
-    let script = || server.administrator_script(target);
+    let script = || administrator_script(server, target);
     let may_install = server.schema.as_ref().map_or(server.may_create, |schema| schema.is_ours);
     if server.schema.as_ref().is_some_and(|schema| !schema.is_trusted) {
         findings
             .error(format!("the schema {name} belongs to a role with fewer rights than {role}"), script());
-    } else if found.is_none_or(Installation::is_outdated) && !may_install {
+    } else if found.schema != SchemaState::Current && !may_install {
         findings.error(format!("the role {role} may not install the schema {name}"), script());
-    } else if found.is_none_or(|found| found.watchers.is_none()) && !server.is_superuser {
+    } else if !found.has_event_triggers && !server.is_superuser {
         findings.warning(
             "without event triggers, a migration can make every client refetch, and partitioned tables are refused",
             script(),
         );
     }
+    if found.schema == SchemaState::Broken {
+        findings.warning(
+            format!("the schema {name} is incomplete, or holds another role's objects"),
+            "-- it must be installed again, which the engine does if it may, and every client then refetches",
+        );
+    }
+    for (problem, remedy) in &found.damage {
+        findings.warning(format!("{problem} (the engine repairs this when it runs)"), remedy);
+    }
     if !server.has_publication && !server.may_create {
-        let fix = format!("{}\nALTER PUBLICATION {name} OWNER TO {role};", server.publication_script(target));
+        let fix =
+            format!("{}\nALTER PUBLICATION {name} OWNER TO {role};", publication_script(server, target));
         findings.error(format!("the role {role} may not create the publication {name}"), fix);
     }
 }

@@ -42,6 +42,8 @@ pub enum Error {
     StreamSilent,
     #[error("the engine's setup in the database has changed")]
     SetupChanged,
+    #[error("waiting for pg_restore to finish before installing the engine's schema")]
+    Restoring,
     #[error("a migration changed values, and with no event trigger to say where, every client must refetch")]
     UnannouncedMigration,
     #[error("the read did not reach the server whose log is being followed")]

@@ -1,6 +1,6 @@
 //! Postgres as the source: the slot, the catalog and reads. `docs/postgres.md` says what it promises.
 //!
-//! - `source` takes the slot, after `setup` has made whatever is missing.
+//! - `source` takes the slot, after `setup` and `installation` have made whatever is missing.
 //! - `stream` reads the slot, `pgoutput` parses it, and `decoder` turns it into changes and catalog events.
 //! - `stuck` decides when the slot can never go on, and must be replaced.
 //! - `message` is how migrations, seen by the triggers in `sql/`, reach the decoder in log order.
@@ -18,6 +18,7 @@ mod doctor;
 mod error;
 mod gate;
 mod incarnations;
+mod installation;
 mod message;
 mod monitor;
 mod pgoutput;

@@ -14,8 +14,8 @@ use tokio::time::sleep;
 use crate::client::{Connection, answered, array};
 use crate::doctor::counts_us_as_standby;
 use crate::error::{Error, Result};
+use crate::installation::{INSTALLATION, Installation, log_repairs};
 use crate::session::Shared;
-use crate::setup::{INSTALLATION, Installation};
 use crate::visibility::Snapshot;
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -26,6 +26,8 @@ const RETRIES: u32 = 2;
 struct Survey {
     snapshot: Snapshot,
     installation: Installation,
+    /// The damage to the schema that has just been undone.
+    repairs: Vec<String>,
     synchronous_standbys: String,
     retained_bytes: Option<i64>,
     lag_bytes: Option<i64>,
@@ -106,6 +108,7 @@ impl Monitor<'_> {
         let survey: Survey = self.connection.json(&sql, &[&tenure.slot, &tenure.walsender, &oids]).await?;
 
         report_slot(Some(&survey));
+        log_repairs(&survey.repairs);
         if survey.installation != tenure.installation || counts_us_as_standby(&survey.synchronous_standbys) {
             return Err(Error::SetupChanged);
         }

@@ -16,8 +16,8 @@ use tokio_util::sync::CancellationToken;
 use crate::client::answered;
 use crate::config::Target;
 use crate::error::{Error, Result, code};
+use crate::installation::Installation;
 use crate::pool::{Lane, Pool};
-use crate::setup::Installation;
 use crate::visibility::Doubts;
 use crate::{incarnations, read};
 

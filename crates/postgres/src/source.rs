@@ -10,10 +10,11 @@ use crate::client::{Connection, answered};
 use crate::config::{Config, Target};
 use crate::doctor::{Finding, Severity, examine};
 use crate::error::{Error, Result, code};
+use crate::installation::{Condition, Installation, install};
 use crate::monitor;
 use crate::pool::Pool;
 use crate::session::{Session, Shared, Tenure};
-use crate::setup::{self, Installation, Server, Slot};
+use crate::setup::{self, Server, Slot};
 use crate::stream;
 use crate::stuck::Stuck;
 
@@ -66,8 +67,12 @@ impl PostgresSource {
     }
 
     async fn prepare(&self, control: &mut Connection, server: &Server) -> Result<Installation> {
-        let found = server.installation(control, &self.target).await?;
-        let findings = examine(server, found.as_ref(), &self.target);
+        let found = Condition::inspect(control, server, &self.target).await?;
+        // The restore would fail on each object that we made before it did.
+        if server.is_restoring && !found.is_complete(server) {
+            return Err(Error::Restoring);
+        }
+        let findings = examine(server, &found, &self.target);
         let (errors, warnings): (Vec<_>, _) =
             findings.iter().partition(|found| found.severity == Severity::Error);
         if !errors.is_empty() {
@@ -79,7 +84,7 @@ impl PostgresSource {
             tracing::warn!(slot = server.slot_name, "replacing a slot that cannot go on");
             setup::drop_slot(control, &server.slot_name).await?;
         }
-        setup::install(control, &self.target).await
+        install(control, server, &found, &self.target).await
     }
 
     async fn start(

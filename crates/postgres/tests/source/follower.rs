@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
 use sv_model::{Arrangement, Catalog, Change, Key, KeyForm, KeySpec, Position, Row, Table, TableName};
 use sv_ports::{Anchor, CatalogEvent, FillPart, IngestError, Opened, Outage, Priority, Source, SourceEvent};
-use sv_postgres::{Config, PostgresSource};
+use sv_postgres::{Config, PostgresSource, doctor};
 use sv_testbed::{Postgres, PostgresOptions, eventually};
 
 /// For what must happen, on a machine that may be very busy.
@@ -25,6 +25,18 @@ pub fn name(table: &str) -> TableName {
 
 pub fn url_as(postgres: &Postgres, role: &str) -> String {
     postgres.url().replace("//postgres:", &format!("//{role}:"))
+}
+
+/// Makes the documented role that owns nothing, runs the doctor's SQL for it, and returns its URL.
+pub async fn admit(postgres: &Postgres) -> Result<String> {
+    postgres.execute("CREATE ROLE engine LOGIN PASSWORD 'password'").await?;
+    let url = url_as(postgres, "engine");
+    for finding in doctor(&Config::new(&url)).await? {
+        if !finding.fix.starts_with("ALTER SYSTEM") {
+            postgres.execute(&finding.fix).await?;
+        }
+    }
+    Ok(url)
 }
 
 /// Cells joined by `|`, with `~` for NULL.
@@ -170,6 +182,14 @@ impl Follower {
             self.step().await?;
         }
         Ok(())
+    }
+
+    /// Ends the session, waits until the slot is free, and returns the source's identity.
+    pub async fn stop(self, postgres: &Postgres) -> Result<String> {
+        let identity = self.opened.identity.clone();
+        drop(self);
+        until(postgres, "SELECT NOT active FROM pg_replication_slots").await?;
+        Ok(identity)
     }
 
     /// Waits for the session to fail.

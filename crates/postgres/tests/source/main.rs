@@ -25,6 +25,7 @@ mod migrations;
 mod publications;
 mod reads;
 mod restarts;
+mod restores;
 mod rows;
 mod sessions;
 mod setup;

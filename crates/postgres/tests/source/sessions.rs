@@ -38,13 +38,11 @@ async fn a_table_that_cannot_be_described_costs_only_itself(options: PostgresOpt
     let mut follower = Follower::open(&postgres.url(), Catalog::default()).await?;
     follower.join("good").await?;
     follower.join("bad").await?;
-    let catalog = follower.catalog.clone();
-    drop(follower);
-    let sabotage = "ALTER FUNCTION sharedview.describe RENAME TO sound;
+    // The grant makes the monitor check the table again.
+    let sabotage = "GRANT SELECT ON bad TO PUBLIC; ALTER FUNCTION sharedview.describe RENAME TO sound;
         CREATE FUNCTION sharedview.describe(root oid) RETURNS json LANGUAGE sql AS $$
           SELECT sharedview.sound(root) WHERE 1 / (root <> 'public.bad'::regclass)::int = 1 $$";
     postgres.execute(sabotage).await?;
-    let mut follower = Follower::open(&postgres.url(), catalog).await?;
     while !follower.next_news().await?.contains(&"left".into()) {}
     postgres.execute("INSERT INTO good VALUES (2)").await?;
     assert_eq!(follower.news().await?, ["> 2"]);

@@ -1,8 +1,10 @@
 //! Somebody who can connect to the database, or owns a table in it, wants the engine's rights or its clients' time.
 
-use sv_testbed::{Engine, Postgres, PostgresOptions, connect};
+use anyhow::ensure;
+use sv_testbed::{Engine, Postgres, PostgresOptions, connect, eventually};
 
-use crate::client::{Client, Page};
+use crate::client::{Client, PATIENCE, Page};
+use crate::program::run;
 use crate::{World, ids, options};
 
 const SCHEMA: &str = "CREATE ROLE stranger LOGIN PASSWORD 'password';
@@ -118,4 +120,71 @@ async fn a_role_that_can_only_connect_keeps_no_table_from_joining() {
         world.sync("plain").await;
     })
     .await;
+}
+
+/// Runs the doctor's SQL for a new role that owns nothing.
+async fn admit(postgres: &Postgres, role: &str) {
+    postgres.execute(&format!("CREATE ROLE {role} LOGIN PASSWORD 'password'")).await.unwrap();
+    let (_, said) = run(&["doctor", "--database-url", &url_as(postgres, role)]);
+    let sql = said.lines().filter(|line| !line.starts_with("error:") && !line.starts_with("ALTER SYSTEM"));
+    postgres.execute(&sql.collect::<Vec<_>>().join("\n")).await.unwrap();
+}
+
+#[tokio::test]
+async fn grants_that_were_meant_for_the_applications_tables_give_no_power_over_the_engines() {
+    let defaults = ["SCHEMAS", "TABLES", "SEQUENCES", "FUNCTIONS"]
+        .map(|kind| format!("ALTER DEFAULT PRIVILEGES GRANT ALL ON {kind} TO stranger;"));
+    let attacks = [
+        "INSERT INTO sharedview.facts VALUES (NULL, '{\"Only\": []}')",
+        "UPDATE sharedview.settings SET secret = ''",
+        "LOCK sharedview.settings",
+        "SELECT setval('sharedview.vouched', 1)",
+        "SELECT sharedview.repair()",
+        "CREATE FUNCTION sharedview.emit(text) RETURNS void LANGUAGE sql AS ''",
+        "CREATE TRIGGER t BEFORE UPDATE ON sharedview.judged EXECUTE FUNCTION suppress_redundant_updates_trigger()",
+    ];
+    for role in ["postgres", "engine"] {
+        on_each_version(&format!("{SCHEMA}; {}", defaults.concat()), async |postgres| {
+            if role == "engine" {
+                admit(&postgres, role).await;
+            }
+            let mut world = World::on(postgres, role).await;
+            let stranger = connect(&url_as(&world.postgres, "stranger")).await.unwrap();
+            let all_are_refused = async || {
+                for attack in attacks {
+                    let outcome = stranger.batch_execute(&format!("BEGIN; {attack}")).await;
+                    stranger.batch_execute("ROLLBACK").await?;
+                    ensure!(format!("{outcome:?}").contains("permission denied"), "{attack}: {outcome:?}");
+                }
+                Ok(())
+            };
+            all_are_refused().await.unwrap();
+
+            // As from a script that goes through every schema.
+            let mut page = world.sync("plain").await;
+            let grants =
+                "GRANT ALL ON SCHEMA sharedview TO stranger; GRANT ALL ON sharedview.facts TO PUBLIC;
+                GRANT ALL ON ALL TABLES IN SCHEMA sharedview TO stranger;
+                GRANT ALL ON ALL FUNCTIONS IN SCHEMA sharedview TO stranger";
+            world.sql(grants).await;
+            eventually("the grants to be revoked", PATIENCE, all_are_refused).await.unwrap();
+            world.assert_undisturbed("plain", &mut page, 1, grants).await;
+
+            // What the role has planted while no engine ran is never run.
+            world.engine.stop().await.unwrap();
+            world.sql(grants).await;
+            let url = url_as(&world.postgres, role);
+            assert!(run(&["doctor", "--database-url", &url]).1.contains("the role stranger may change"));
+            stranger.batch_execute(&attacks[5..].join(";")).await.unwrap();
+            let (is_ready, said) = run(&["doctor", "--database-url", &url]);
+            assert!(said.contains("another role's objects") && is_ready == (role == "postgres"), "{said}");
+            if is_ready {
+                world.engine.restart().await.unwrap();
+                assert!(
+                    world.postgres.execute("SELECT 'sharedview.emit(text)'::regprocedure").await.is_err()
+                );
+            }
+        })
+        .await;
+    }
 }

@@ -1,0 +1,19 @@
+-- `installation::Inventory`: what the engine's schema holds. It runs nothing that it finds there.
+SELECT json_build_object(
+  'version', label[1]::int,
+  'is_as_installed', label[2] IS NOT DISTINCT FROM (
+@checksum@),
+  'has_tables', (SELECT count(*) = 5 FROM pg_class
+    WHERE relnamespace = n.oid AND relname IN ('settings', 'judged', 'facts', 'vouched', 'vouched_run')),
+  'has_foreign_objects', EXISTS (SELECT FROM pg_depend d
+    LEFT JOIN pg_proc p ON classid = 'pg_proc'::regclass AND p.oid = objid
+    LEFT JOIN pg_class c ON classid = 'pg_class'::regclass AND c.oid = objid
+    WHERE refclassid = 'pg_namespace'::regclass AND refobjid = n.oid
+      AND (NOT pg_has_role(coalesce(proowner, relowner), nspowner, 'USAGE')
+        OR EXISTS (SELECT FROM pg_trigger JOIN pg_proc f ON f.oid = tgfoid WHERE tgrelid = c.oid AND f.pronamespace <> n.oid))),
+  -- As `channel` in catalog_events.sql.
+  'publishes_events', EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
+    JOIN pg_class c ON c.oid = prrelid WHERE pubname = '@name@_facts' AND pubinsert AND relnamespace = n.oid
+      AND relname = 'facts' AND prqual IS NULL AND prattrs IS NULL))
+FROM pg_namespace n, regexp_match(obj_description(n.oid, 'pg_namespace'), 'version (\d{1,9}), checksum (\w+)') label
+WHERE nspname = '@name@'

@@ -1,0 +1,64 @@
+-- Keeping the engine's schema sound through restores, promotions and grants. This script runs last.
+
+-- Our tables describe this database's own objects and log, so the rows of a dump are wrong in them. They are
+-- skipped, and the restore sees no error. A dump empties the search path, which the engine and its triggers never do.
+CREATE OR REPLACE FUNCTION @name@.skip_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN NULL; END $$;
+
+DO $$
+DECLARE
+  ours regclass;
+BEGIN
+  FOR ours IN SELECT oid FROM pg_class WHERE relnamespace = '@name@'::regnamespace AND relkind = 'r' LOOP
+    EXECUTE format($s$CREATE OR REPLACE TRIGGER skip_restored_rows BEFORE INSERT ON %s FOR EACH ROW
+      WHEN (current_setting('search_path') = '') EXECUTE FUNCTION @name@.skip_row()$s$, ours);
+    EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER skip_restored_rows', ours);
+  END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.damage(OUT problem text, OUT remedy text) RETURNS SETOF record LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN QUERY
+@damage@;
+END $$;
+
+-- Undoes the damage, and returns the problems that it has dealt with. The engine calls it when it connects and
+-- every second afterwards, so a remedy that meets a lock is left for the next call.
+CREATE OR REPLACE FUNCTION @name@.repair() RETURNS text[] LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET lock_timeout = '100ms' AS $$
+DECLARE
+  damage record;
+  repaired text[] := '{}';
+BEGIN
+  -- The second pass revokes the default privileges on what the first has made.
+  FOR pass IN 1..2 LOOP
+    EXIT WHEN NOT EXISTS (SELECT FROM @name@.damage());
+    -- Ingesters take turns. This mode does not conflict with reading or writing rows.
+    LOCK @name@.judged IN SHARE UPDATE EXCLUSIVE MODE;
+    FOR damage IN SELECT * FROM @name@.damage() LOOP
+      BEGIN
+        PERFORM @name@.quietly(ARRAY[damage.remedy]);
+        repaired := repaired || damage.problem;
+      EXCEPTION WHEN lock_not_available THEN
+        NULL;
+      END;
+    END LOOP;
+  END LOOP;
+  RETURN repaired;
+EXCEPTION WHEN lock_not_available THEN
+  RETURN '{}';
+END $$;
+
+DO $$
+DECLARE
+  grantee regrole;
+BEGIN
+  -- The right to run `repair` marks an engine's role, so nobody may have it by default.
+  FOR grantee IN SELECT acl.grantee FROM pg_proc, aclexplode(proacl) acl
+      WHERE oid = '@name@.repair()'::regprocedure AND acl.grantee NOT IN (0, proowner) LOOP
+    EXECUTE format('REVOKE ALL ON FUNCTION @name@.repair FROM %s CASCADE', grantee);
+  END LOOP;
+  PERFORM @name@.repair();
+  -- inventory.sql reads this. It is not in a table, since rows can be restored apart from the functions.
+  EXECUTE format('COMMENT ON SCHEMA @name@ IS %L', 'Installed by sharedview: version @version@, checksum ' || (
+@checksum@));
+END $$;

@@ -1,0 +1,197 @@
+//! The schema, triggers and publications that the engine keeps in the database: installing, upgrading and
+//! repairing them.
+
+use serde::Deserialize;
+use sv_model::TableId;
+
+use crate::client::Connection;
+use crate::config::Target;
+use crate::error::{Error, Result, code};
+use crate::setup::{Server, drop_slot};
+
+/// Raise it whenever a script changes, and they are run again.
+const VERSION: u32 = 13;
+const SCRIPTS: &[&str] = &[
+    include_str!("../sql/schema.sql"),
+    include_str!("../sql/catalog_events.sql"),
+    include_str!("../sql/incarnations.sql"),
+    include_str!("../sql/look.sql"),
+    include_str!("../sql/tables.sql"),
+    include_str!("../sql/unseen.sql"),
+    include_str!("../sql/identity.sql"),
+    include_str!("../sql/triggers.sql"),
+    include_str!("../sql/repair.sql"),
+];
+const WATCH: &str = include_str!("../sql/watch.sql");
+const DAMAGE: &str = include_str!("../sql/damage.sql");
+const DROP_SCHEMA: &str = "DROP SCHEMA IF EXISTS @name@ CASCADE;\n";
+
+pub const INSTALLATION: &str = "SELECT json_build_object('secret', secret, \
+    'watchers', @name@.watchers(), 'channel', @name@.channel(), 'facts', '@name@.facts'::regclass::oid::int8, \
+    'publication', (SELECT oid FROM pg_publication WHERE pubname = '@name@')) FROM @name@.settings";
+
+/// Identifies what is installed. A session lasts only as long as this stays the same.
+#[derive(Clone, Deserialize, PartialEq)]
+pub struct Installation {
+    pub secret: String,
+    /// Identifies the event triggers, or is `None` unless all of them fire.
+    pub watchers: Option<String>,
+    /// The table whose rows are catalog events.
+    #[serde(rename = "facts")]
+    pub catalog_events: TableId,
+    /// Identifies the publication of that table.
+    channel: Option<String>,
+    /// Identifies the publication of the application's tables.
+    publication: Option<String>,
+}
+
+/// The answer to `sql/inventory.sql`.
+#[derive(Deserialize)]
+struct Inventory {
+    /// `None` for the early versions, which did not record it in the schema's comment.
+    version: Option<u32>,
+    /// Whether the schema has the checksum that was recorded with the version.
+    is_as_installed: bool,
+    has_tables: bool,
+    /// Whether a role with fewer rights has added a function, a table or a trigger, which we would run.
+    has_foreign_objects: bool,
+    publishes_events: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum SchemaState {
+    /// There is no schema, or it is empty, or this role cannot use it.
+    Missing,
+    /// Parts are missing, or are not ours. It must be dropped and installed again.
+    Broken,
+    /// The scripts must be run over it.
+    Outdated,
+    Current,
+}
+
+/// What an inspection finds of the installation.
+pub struct Condition {
+    pub schema: SchemaState,
+    pub has_event_triggers: bool,
+    /// The rows of `sql/damage.sql`: each a problem, and the SQL that undoes it.
+    pub damage: Vec<(String, String)>,
+    publishes_events: bool,
+}
+
+impl Condition {
+    /// Changes nothing.
+    pub async fn inspect(connection: &mut Connection, server: &Server, target: &Target) -> Result<Condition> {
+        let schema = SchemaState::Missing;
+        let mut condition =
+            Condition { schema, has_event_triggers: false, damage: Vec::new(), publishes_events: false };
+        if !server.schema.as_ref().is_some_and(|schema| schema.is_trusted && schema.is_usable) {
+            return Ok(condition);
+        }
+        let inventory = render(server, target, include_str!("../sql/inventory.sql"));
+        let Some(found): Option<Inventory> = connection.json(&inventory, &[]).await? else {
+            return Ok(condition);
+        };
+        condition.schema = match found.version {
+            _ if found.has_foreign_objects => SchemaState::Broken,
+            Some(VERSION) if !found.is_as_installed => SchemaState::Broken,
+            _ if !found.has_tables => SchemaState::Missing,
+            Some(VERSION..) if found.publishes_events => SchemaState::Current,
+            _ => SchemaState::Outdated,
+        };
+        if matches!(condition.schema, SchemaState::Outdated | SchemaState::Current) {
+            condition.publishes_events = found.publishes_events;
+            let damage =
+                format!("SELECT coalesce(json_agg(ARRAY[problem, remedy]), '[]') FROM (\n{DAMAGE}) d");
+            condition.damage = connection.json(&render(server, target, &damage), &[]).await?;
+        }
+        if condition.schema == SchemaState::Current {
+            let watched = target.sql("SELECT to_json(@name@.watchers() IS NOT NULL)");
+            condition.has_event_triggers = connection.json(&watched, &[]).await?;
+        }
+        Ok(condition)
+    }
+
+    pub fn is_complete(&self, server: &Server) -> bool {
+        self.schema == SchemaState::Current && self.has_event_triggers && server.has_publication
+    }
+}
+
+fn render(server: &Server, target: &Target, script: &str) -> String {
+    // Without the last, Postgres 18 fails updates to a table that has a generated column.
+    let options = format!(
+        "publish = 'insert, update, delete, truncate', publish_via_partition_root = true{}",
+        if server.version >= 180_000 { ", publish_generated_columns = stored" } else { "" }
+    );
+    let script =
+        script.replace("@damage@", DAMAGE).replace("@checksum@", include_str!("../sql/checksum.sql"));
+    target.sql(&script).replace("@options@", &options).replace("@version@", &VERSION.to_string())
+}
+
+pub fn publication_script(server: &Server, target: &Target) -> String {
+    render(server, target, "CREATE PUBLICATION @name@ WITH (@options@);")
+}
+
+/// The script that a superuser runs on the engine's behalf. The triggers run with their owner's rights, so nothing
+/// that another role made is kept, and the engine's role may use the schema but not change it.
+pub fn administrator_script(server: &Server, target: &Target) -> String {
+    let grants = format!(
+        "GRANT USAGE ON SCHEMA {0} TO {1};\n\
+         GRANT SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA {0} TO {1};\n\
+         GRANT SELECT, UPDATE ON ALL SEQUENCES IN SCHEMA {0} TO {1};\n\
+         GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA {0} TO {1};",
+        target.name, server.role
+    );
+    let scripts = format!("{DROP_SCHEMA}{}\n{WATCH}", SCRIPTS.join("\n"));
+    format!("BEGIN;\n{}{grants}\nCOMMIT;", render(server, target, &scripts))
+}
+
+/// Makes or repairs whatever needs it, apart from the slot.
+pub async fn install(
+    connection: &mut Connection,
+    server: &Server,
+    found: &Condition,
+    target: &Target,
+) -> Result<Installation> {
+    if !found.is_complete(server) {
+        complete(connection, target).await?;
+    }
+    log_repairs(&connection.json::<Vec<String>>(&target.sql("SELECT to_json(@name@.repair())"), &[]).await?);
+    let installation: Option<Installation> = connection.json(&target.sql(INSTALLATION), &[]).await?;
+    installation.ok_or(Error::SetupChanged)
+}
+
+pub fn log_repairs(problems: &[String]) {
+    problems.iter().for_each(|problem| tracing::warn!(problem, "repaired the engine's schema"));
+}
+
+/// Ingesters that start together take turns, so each inspects the database again. Any role can hold the lock
+/// that they queue for, which is why it is taken only when there is work to do.
+async fn complete(connection: &mut Connection, target: &Target) -> Result<()> {
+    let begin = "BEGIN; SET LOCAL lock_timeout = '8s'; SELECT pg_advisory_xact_lock(hashtext('@name@'))";
+    connection.script(&target.sql(begin)).await?;
+    let server = Server::inspect(connection, target).await?;
+    let found = Condition::inspect(connection, &server, target).await?;
+    if !server.has_publication || !found.publishes_events {
+        // A slot cannot decode anything from a time when one of its publications did not exist.
+        drop_slot(connection, &server.slot_name).await?;
+    }
+    if found.schema == SchemaState::Broken {
+        connection.script(&target.sql(DROP_SCHEMA)).await?;
+    }
+    if found.schema != SchemaState::Current {
+        connection.script(&render(&server, target, &SCRIPTS.concat())).await?;
+    }
+    // Making them again would cost every table a refetch.
+    if connection.json(&target.sql("SELECT to_json(@name@.watchers() IS NULL)"), &[]).await? {
+        match connection.script(&format!("SAVEPOINT watch; {}", target.sql(WATCH))).await {
+            Err(error) if error.is(code::INSUFFICIENT_PRIVILEGE) => {
+                connection.script("ROLLBACK TO watch").await?
+            }
+            other => other?,
+        }
+    }
+    if !server.has_publication {
+        connection.script(&publication_script(&server, target)).await?;
+    }
+    connection.script("COMMIT").await
+}

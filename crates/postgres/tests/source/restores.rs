@@ -1,0 +1,171 @@
+//! Dumps, restores and promotions, which carry the engine's own schema along with the application's.
+
+use anyhow::{Result, ensure};
+use sv_model::Catalog;
+use sv_postgres::{Config, doctor};
+use sv_testbed::{Postgres, PostgresOptions, eventually};
+
+use crate::follower::{Follower, LIMIT, admit, start, until, url_as};
+
+on_each_version!(
+    restoring_data_fails_nothing_and_costs_no_refetch,
+    rows_that_do_get_into_the_schema_are_diagnosed_and_removed,
+    a_clean_restore_under_a_running_engine_succeeds,
+    a_schema_that_is_incomplete_or_old_is_installed_again,
+    the_owner_of_the_database_can_dump_it,
+    a_promoted_standby_is_followed_without_a_restart,
+);
+
+const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)";
+
+/// Servers whose engines run as a superuser and as a role that owns nothing, with the URL for each.
+async fn with_each_role(options: PostgresOptions) -> Result<[(Postgres, String); 2]> {
+    let (first, second) =
+        tokio::try_join!(Postgres::start_with(options.clone()), Postgres::start_with(options))?;
+    tokio::try_join!(first.execute(SCHEMA), second.execute(SCHEMA))?;
+    let urls = (first.url(), admit(&second).await?);
+    Ok([(first, urls.0), (second, urls.1)])
+}
+
+/// Opens sessions, as ingest would, until one has joined the table and streamed a change to it.
+async fn follow(postgres: &Postgres, url: &str) -> Result<Follower> {
+    eventually("a working session", LIMIT, async || {
+        let mut follower = Follower::open(url, Catalog::default()).await?;
+        follower.opened.session.vouch().await?;
+        follower.join("t").await?;
+        postgres.execute("UPDATE t SET id = 1").await?;
+        ensure!(follower.news().await? == ["1 > 1"] && follower.scan("t").await? == ["1"]);
+        Ok(follower)
+    })
+    .await
+}
+
+async fn diagnosis(url: &str) -> Result<String> {
+    let findings = doctor(&Config::new(url)).await?.into_iter().map(|finding| finding.problem);
+    Ok(findings.filter(|problem| problem.contains("sharedview")).collect::<Vec<_>>().join("\n"))
+}
+
+async fn restoring_data_fails_nothing_and_costs_no_refetch(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start(options, SCHEMA).await?;
+    follower.join("t").await?;
+    follower.opened.session.begin_incarnation(Default::default(), follower.position).await?;
+    for restore in [
+        "pg_dump --data-only > dump && psql -c 'DELETE FROM t' && psql < dump",
+        "pg_dump --data-only --inserts > dump && psql -c 'DELETE FROM t' && \
+            PGOPTIONS=-csession_replication_role=replica psql < dump",
+        "pg_dump -Fc > dump && psql -c 'DELETE FROM t' && pg_restore --data-only -j 3 -d postgres dump",
+    ] {
+        assert_eq!(postgres.shell(restore).await?, [""; 0], "{restore}");
+        assert_eq!(follower.news().await?, ["1 >", "> 1"], "{restore}");
+        assert_eq!(diagnosis(&postgres.url()).await?, "");
+    }
+    Ok(())
+}
+
+async fn rows_that_do_get_into_the_schema_are_diagnosed_and_removed(options: PostgresOptions) -> Result<()> {
+    for (postgres, url) in with_each_role(options).await? {
+        for script in [
+            "pg_dump --data-only --disable-triggers -n sharedview | psql",
+            "psql -c 'INSERT INTO sharedview.judged TABLE sharedview.judged'",
+            "psql -c 'TRUNCATE sharedview.settings, sharedview.judged, sharedview.followed'",
+        ] {
+            let identity = follow(&postgres, &url).await?.stop(&postgres).await?;
+            postgres.shell(script).await?;
+            assert!(diagnosis(&url).await?.contains("a dump was restored"), "{script}");
+            let mut follower = follow(&postgres, &url).await?;
+            assert_ne!(follower.opened.identity, identity);
+            assert_eq!(diagnosis(&url).await?, "");
+
+            postgres.shell(script).await?;
+            follower.end().await?;
+        }
+    }
+    Ok(())
+}
+
+async fn a_clean_restore_under_a_running_engine_succeeds(options: PostgresOptions) -> Result<()> {
+    for (postgres, url) in with_each_role(options).await? {
+        // Its constraint makes the restore last long enough for the engine to notice it.
+        let slow =
+            "CREATE TABLE slow (id int CHECK (pg_sleep(0.5) IS NOT NULL)); INSERT INTO slow VALUES (1), (2)";
+        postgres.execute(slow).await?;
+        let mut follower = follow(&postgres, &url).await?;
+        let identity = follower.opened.identity.clone();
+        let resume = async {
+            follower.end().await?;
+            drop(follower);
+            follow(&postgres, &url).await
+        };
+        let restore = postgres.shell("pg_dump -Fc > dump && pg_restore --clean -d postgres dump");
+        let (errors, follower) = tokio::try_join!(restore, resume)?;
+        assert_eq!(errors, [""; 0]);
+        assert_ne!(follower.opened.identity, identity);
+        assert_eq!(diagnosis(&url).await?, "");
+    }
+    Ok(())
+}
+
+async fn a_schema_that_is_incomplete_or_old_is_installed_again(options: PostgresOptions) -> Result<()> {
+    let (postgres, follower) = start(options, SCHEMA).await?;
+    drop(follower);
+    // Early versions left no comment, had none of these functions, and let a restore add rows.
+    let old = "COMMENT ON SCHEMA sharedview IS NULL;
+        DROP FUNCTION sharedview.repair, sharedview.damage, sharedview.skip_row CASCADE";
+    let doubled = format!("{old}; INSERT INTO sharedview.settings TABLE sharedview.settings");
+    for (sql, problem) in [
+        (old, ""),
+        (&doubled, "a dump was restored"),
+        ("DROP TABLE sharedview.followed", "incomplete"),
+        ("DROP FUNCTION sharedview.watchers", "incomplete"),
+        ("ALTER TABLE sharedview.followed DROP CONSTRAINT followed_pkey", "incomplete"),
+    ] {
+        let identity = follow(&postgres, &postgres.url()).await?.stop(&postgres).await?;
+        postgres.execute(sql).await?;
+        assert!(diagnosis(&postgres.url()).await?.contains(problem), "{sql}");
+        let follower = follow(&postgres, &postgres.url()).await?;
+        assert_eq!(follower.opened.identity == identity, problem.is_empty(), "{sql}");
+        assert_eq!(diagnosis(&postgres.url()).await?, "");
+    }
+    Ok(())
+}
+
+async fn the_owner_of_the_database_can_dump_it(options: PostgresOptions) -> Result<()> {
+    let owner =
+        "CREATE ROLE app LOGIN PASSWORD 'password'; ALTER DATABASE postgres OWNER TO app; SET ROLE app";
+    let (postgres, follower) = start(options, &format!("{owner}; {SCHEMA}")).await?;
+    drop(follower);
+    let follower = follow(&postgres, &postgres.url()).await?;
+    let dump = format!("pg_dump {} > dump", url_as(&postgres, "app"));
+    assert_eq!(postgres.shell(&dump).await?, [""; 0]);
+    follower.stop(&postgres).await?;
+    postgres.execute("REVOKE ALL ON sharedview.lives FROM pg_database_owner").await?;
+    assert!(diagnosis(&postgres.url()).await?.contains("pg_dump fails"));
+    Ok(())
+}
+
+async fn a_promoted_standby_is_followed_without_a_restart(options: PostgresOptions) -> Result<()> {
+    for owns_nothing in [false, true] {
+        let mut primary = Postgres::start_with(options.clone()).await?;
+        primary.execute(SCHEMA).await?;
+        // The engine's sequences are made after the standby's last restartpoint.
+        let standby = primary.replica().await?;
+        let url = if owns_nothing { admit(&primary).await? } else { primary.url() };
+        follow(&primary, &url).await?;
+        until(
+            &primary,
+            "SELECT bool_and(replay_lsn >= pg_current_wal_flush_lsn()) \
+            FROM pg_stat_replication WHERE application_name <> 'sharedview'",
+        )
+        .await?;
+        primary.crash();
+        standby.execute("SELECT pg_promote()").await?;
+
+        let url = url.replace(&primary.port().to_string(), &standby.port().to_string());
+        let is_unreadable = standby.execute("SELECT setval('sharedview.vouched', 1, false)").await.is_err();
+        assert_eq!(is_unreadable, options.version == 15);
+        assert_eq!(diagnosis(&url).await?.contains("is unreadable"), is_unreadable);
+        follow(&standby, &url).await?;
+        assert_eq!(diagnosis(&url).await?, "");
+    }
+    Ok(())
+}
