@@ -6,11 +6,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use sv_model::{DecodeError, format};
 use sv_ports::{LogError, Register, ShardSet};
 use tokio::time::sleep;
 
 use crate::Roster;
-use crate::wire::{Announcement, Holdings, Secret};
+use crate::wire::{Announcement, Holdings, Secret, WireError};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
@@ -59,14 +60,20 @@ impl MemberList<'_> {
             return Ok(false);
         }
         let sealed: Vec<_> = next.iter().map(|node| self.secret.seal(node)).collect();
-        let value = postcard::to_stdvec(&sealed).expect("plain data encodes");
-        self.register.swap(revision, value.into()).await.map(|()| true)
+        self.register.swap(revision, format::encode(&sealed).into()).await.map(|()| true)
     }
 
     async fn read(&self) -> Result<(u64, Vec<Announcement>), LogError> {
         let (revision, value) = self.register.read().await?;
-        let sealed: Vec<Bytes> = postcard::from_bytes(&value).unwrap_or_default();
-        let listed: Vec<_> = sealed.iter().filter_map(|node| self.secret.open(node).ok()).collect();
+        let sealed: Vec<Bytes> = format::decode(&value).unwrap_or_default();
+        let mut listed = Vec::new();
+        for node in sealed {
+            match self.secret.open(&node) {
+                // That node may have history that no other has, so the list must be neither trusted nor rewritten.
+                Err(WireError::Unreadable(error @ DecodeError::Unsupported(_))) => return Err(error.into()),
+                opened => listed.extend(opened),
+            }
+        }
         self.roster.expect(&listed);
         Ok((revision, listed))
     }

@@ -53,6 +53,7 @@ impl Node {
             leading: self.ingester.as_ref().map(|ingester| (ingester.leads)()),
             shards: status.map(|status| Holdings { kept: status.kept, complete: status.complete }),
             leaving: self.leaving.load(Ordering::Relaxed),
+            unknown: Default::default(),
         }
     }
 

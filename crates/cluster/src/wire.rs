@@ -5,13 +5,13 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sv_model::{Arrangement, Position, TableId, TableName};
+use sv_model::{Arrangement, DecodeError, Position, TableId, TableName, UnknownFields, format};
 use sv_ports::{FillPart, FillRequest, IngestError, NodeId, Page, Priority, Read, ShardSet, StoreError};
 
-/// The range of versions that this build speaks. A release that changes a message raises `VERSION` and
-/// goes on speaking the one before, so that nodes can be upgraded one at a time.
-pub const VERSION: u8 = 2;
-pub const OLDEST_VERSION: u8 = 2;
+/// The range of versions that this build speaks. A new field or variant needs no new version: see
+/// `docs/formats.md`. Only a change to the framing or the encoding does.
+pub const VERSION: u8 = 3;
+pub const OLDEST_VERSION: u8 = 3;
 
 /// A message holds about a page, but always at least one change, however large its rows are.
 pub const MAX_FRAME_BYTES: usize = 512 << 20;
@@ -60,6 +60,8 @@ pub enum Reply {
     IngestFailed(IngestError),
     /// `None` from a node that has no place in the log.
     Silent(Option<bool>),
+    /// The request is from a build that the receiver cannot read.
+    Unreadable(String),
 }
 
 /// What a store or ingest node tells everyone about itself, twice a second.
@@ -73,6 +75,9 @@ pub struct Announcement {
     pub shards: Option<Holdings>,
     /// It is about to stop, and should be given nothing new.
     pub leaving: bool,
+    /// Nodes copy each other's announcements into the member list.
+    #[serde(flatten)]
+    pub unknown: UnknownFields,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -87,19 +92,15 @@ pub const ANNOUNCE_EVERY: Duration = Duration::from_millis(500);
 pub enum WireError {
     #[error("a message of {0} bytes is over the limit of {MAX_FRAME_BYTES}")]
     TooLarge(usize),
-    #[error("a message is damaged")]
-    Damaged,
-    #[error(
-        "a node announces itself in version {0}, and this one reads {OLDEST_VERSION} to {VERSION}: upgrade the older one"
-    )]
-    Version(u8),
+    #[error(transparent)]
+    Unreadable(#[from] DecodeError),
     #[error("a node announces itself with another peer secret")]
     Forged,
 }
 
 /// The message after its length, in four bytes.
 pub fn frame(message: &impl Serialize) -> Result<Bytes, WireError> {
-    let mut frame = postcard::to_extend(message, vec![0; 4]).expect("plain data encodes");
+    let mut frame = format::append(vec![0; 4], message);
     let length = frame.len() - 4;
     if length > MAX_FRAME_BYTES {
         return Err(WireError::TooLarge(length));
@@ -128,7 +129,7 @@ impl Frames {
             return Err(WireError::TooLarge(length));
         }
         let Some(body) = rest.get(..length) else { return Ok(None) };
-        let message = postcard::from_bytes(body).map_err(|_| WireError::Damaged)?;
+        let message = format::decode(body)?;
         self.0.advance(4 + length);
         Ok(Some(message))
     }
@@ -149,21 +150,19 @@ impl Secret {
 
     /// A signature, the version, and the announcement.
     pub fn seal(&self, announcement: &Announcement) -> Bytes {
-        let body = postcard::to_extend(announcement, vec![VERSION]).expect("plain data encodes");
+        let body = format::append(vec![VERSION], announcement);
         [self.sign(b"announcement", &body).as_bytes(), &body[..]].concat().into()
     }
 
     pub fn open(&self, sealed: &[u8]) -> Result<Announcement, WireError> {
-        let (signature, body) = sealed.split_first_chunk::<32>().ok_or(WireError::Damaged)?;
+        let (signature, body) = sealed.split_first_chunk::<32>().ok_or(DecodeError::Damaged)?;
         if self.sign(b"announcement", body) != *signature {
             return Err(WireError::Forged);
         }
         match body {
-            [OLDEST_VERSION..=VERSION, rest @ ..] => {
-                postcard::from_bytes(rest).map_err(|_| WireError::Damaged)
-            }
-            [version, ..] => Err(WireError::Version(*version)),
-            [] => Err(WireError::Damaged),
+            [OLDEST_VERSION..=VERSION, rest @ ..] => Ok(format::decode(rest)?),
+            [version, ..] => Err(DecodeError::version(*version, VERSION).into()),
+            [] => Err(DecodeError::Damaged.into()),
         }
     }
 }

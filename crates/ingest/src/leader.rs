@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use bytes::Bytes;
 use metrics::{counter, gauge, histogram};
 use sv_model::{Batch, Checkpoint, Position};
 use sv_ports::{Anchor, Birth, Opened, Publisher, SourceEvent, SourceSession, watch};
@@ -26,7 +27,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// Batches that wait until the source has proved itself: the stretch that was broadcast but not saved.
 struct Unproven {
     proof: Proof,
-    batches: Vec<Batch>,
+    /// Each is encoded.
+    batches: Vec<Bytes>,
     bytes: usize,
     spill: Spill,
 }
@@ -178,7 +180,7 @@ impl Leader {
         self.term.session.vouch().await?;
         if let Some(Unproven { batches, spill, .. }) = self.unproven.take() {
             for batch in spill.into_runs().flatten().chain(batches.into_iter().map(Ok)) {
-                self.publish(batch?).await?;
+                self.publish(Batch::decode(&batch?).map_err(std::io::Error::other)?).await?;
             }
         }
         self.flush().await?;
@@ -224,7 +226,7 @@ impl Leader {
         let bytes = batch.bytes();
         if let Some(unproven) = &mut self.unproven {
             unproven.bytes += bytes;
-            unproven.batches.push(batch);
+            unproven.batches.push(batch.encode());
             if unproven.bytes > self.config.transaction_memory_bytes {
                 unproven
                     .spill

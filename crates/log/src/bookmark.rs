@@ -8,13 +8,21 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::format::{Tip, seal, unseal};
 
 /// A length, a sealed tip with its stamp, and padding. It never grows, so that a full disk can still take it.
-const BYTES: usize = 128;
+const BYTES: usize = 512;
+const LENGTH_BYTES: usize = 2;
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    tip: Tip,
+    stamp: Option<u64>,
+}
 
 pub struct Bookmark {
     file: File,
@@ -35,9 +43,9 @@ impl Bookmark {
         file.set_len(BYTES as u64)?;
         let mut bytes = [0; BYTES];
         file.read_exact_at(&mut bytes, 0)?;
-        let found: Option<(Tip, Option<u64>)> =
-            bytes[1..].get(..bytes[0].into()).and_then(|sealed| unseal(sealed).ok());
-        let found = found.map(|(tip, its)| (tip, is_untouched && stamp.is_some() && its == stamp));
+        let length = u16::from_le_bytes([bytes[0], bytes[1]]);
+        let found = bytes[LENGTH_BYTES..].get(..length.into()).and_then(|sealed| unseal(sealed).ok());
+        let found = found.map(|it: Contents| (it.tip, is_untouched && stamp.is_some() && it.stamp == stamp));
         let bookmark = Bookmark { file, stamp };
         // Opening it has made it look untouched.
         if let Some((tip, false)) = found {
@@ -51,8 +59,8 @@ impl Bookmark {
     }
 
     fn write_stamped(&self, tip: Tip, stamp: Option<u64>) {
-        let sealed = seal(&(tip, stamp));
-        if self.file.write_all_at(&[&[sealed.len() as u8], &sealed[..]].concat(), 0).is_err() {
+        let sealed = seal(&Contents { tip, stamp });
+        if self.file.write_all_at(&[&(sealed.len() as u16).to_le_bytes(), &sealed[..]].concat(), 0).is_err() {
             metrics::counter!("sharedview_log_append_failures_total").increment(1);
         }
     }

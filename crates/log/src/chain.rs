@@ -132,35 +132,40 @@ async fn listen(
     bookmark: Arc<OnceLock<Bookmark>>,
 ) {
     let mut assembler = Assembler::default();
-    let mut unreadable = 0u64;
-    while let Some(message) = messages.next().await {
-        match unseal(&message) {
-            Ok(Broadcast::Pulse { sender } | Broadcast::Links { sender, .. }) if sender == own_id => {}
-            Ok(Broadcast::Pulse { .. }) => _ = pulses.fetch_add(1, Ordering::Relaxed),
-            Ok(Broadcast::Forked(epoch)) => heard.send_modify(|heard| heard.forked = Some(epoch)),
-            Ok(Broadcast::Links { tip, part, .. }) => {
-                let links: Vec<Link> = assembler.push(&part).unwrap_or_default();
+    let mut take = |broadcast| {
+        match broadcast {
+            Broadcast::Pulse { sender } | Broadcast::Links { sender, .. } if sender == own_id => {}
+            Broadcast::Pulse { .. } => _ = pulses.fetch_add(1, Ordering::Relaxed),
+            Broadcast::Forked(epoch) => heard.send_modify(|heard| heard.forked = Some(epoch)),
+            Broadcast::Links { tip, part, .. } => {
+                let mut links: Result<Vec<Link>, _> = assembler.push(&part).map(Option::unwrap_or_default);
                 heard.send_modify(|heard| {
                     heard.note(tip);
-                    links.into_iter().for_each(|link| heard.push(Arrival::new(link, None)));
+                    let links = links.iter_mut().flat_map(std::mem::take);
+                    links.for_each(|link| heard.push(Arrival::new(link, None)));
                 });
                 if let Some(bookmark) = bookmark.get() {
                     let furthest = heard.borrow().tip(tip.epoch);
                     bookmark.write(furthest.unwrap_or(tip));
                 }
+                links?;
             }
-            Ok(Broadcast::Repair(part)) => {
-                let links: Vec<Link> = Assembler::default().push(&part).unwrap_or_default();
+            Broadcast::Repair(part) => {
+                let links: Vec<Link> = Assembler::default().push(&part)?.unwrap_or_default();
                 heard.send_modify(|heard| heard.repairs.add(&links));
             }
-            Err(error) => {
-                // A leader that speaks a newer format is still a leader, and must not be evicted.
-                pulses.fetch_add(matches!(error, DecodeError::Version(_)).into(), Ordering::Relaxed);
-                if unreadable.is_multiple_of(1024) {
-                    tracing::error!(%error, "cannot read a broadcast");
-                }
-                unreadable += 1;
+        }
+        Ok(())
+    };
+    let mut unreadable = 0u64;
+    while let Some(message) = messages.next().await {
+        if let Err(error) = unseal(&message).and_then(&mut take) {
+            // A leader that speaks a newer format is still a leader, and must not be evicted.
+            pulses.fetch_add((error != DecodeError::Damaged).into(), Ordering::Relaxed);
+            if unreadable.is_multiple_of(1024) {
+                tracing::error!(%error, "cannot read a broadcast");
             }
+            unreadable += 1;
         }
     }
 }

@@ -374,7 +374,7 @@ async fn ask_leader(network: &dyn Network, (epoch, after): (Epoch, Mark)) -> Opt
                 return Some(Found::Nothing);
             }
         };
-        let links = assembler.push(&part);
+        let links = assembler.push(&part).ok()?;
         if part.last {
             return links.map(Found::Links);
         }

@@ -3,13 +3,15 @@
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sv_model::{Batch, DecodeError, Epoch, Incarnation, Mark, Position};
+use sv_model::{Batch, DecodeError, Epoch, Incarnation, Mark, Position, format};
 use sv_ports::Anchor;
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 /// Room for everything in a message or record but its piece.
 const ENVELOPE_BYTES: usize = 1024;
+/// Room for everything in an encoded link but its batch.
+const LINK_BYTES: usize = 384;
 /// Postgres's largest row, old and new, fits.
 const MAX_PAYLOAD_BYTES: usize = 3 << 30;
 
@@ -84,7 +86,7 @@ impl Link {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of::<Link>() + self.encoded.len()
+        LINK_BYTES + self.encoded.len()
     }
 }
 
@@ -171,7 +173,7 @@ pub fn piece_bytes(message_bytes: usize) -> usize {
 
 /// Never returns nothing, since no encoding is empty.
 pub fn split(payload: &impl Serialize, message_bytes: usize) -> Vec<Part> {
-    let whole = Bytes::from(postcard::to_stdvec(payload).expect("plain data encodes"));
+    let whole = Bytes::from(format::encode(payload));
     let checksum = xxh3_64(&whole);
     let pieces = whole.chunks(piece_bytes(message_bytes));
     let count = pieces.len();
@@ -192,24 +194,35 @@ pub struct Assembler {
 }
 
 impl Assembler {
-    pub fn push<T: DeserializeOwned>(&mut self, part: &Part) -> Option<T> {
+    /// Returns the payload with its last part. It fails only if the payload is intact, and from a build that
+    /// this one cannot read.
+    pub fn push<T: DeserializeOwned>(&mut self, part: &Part) -> Result<Option<T>, DecodeError> {
         if part.index == 0 {
             self.bytes = Vec::new();
         } else if (part.checksum, part.index) != self.expected || self.bytes.len() > MAX_PAYLOAD_BYTES {
-            return None;
+            return Ok(None);
         }
         self.expected = (part.checksum, part.index.saturating_add(1));
         self.bytes.extend_from_slice(&part.piece);
         if !part.last {
-            return None;
+            return Ok(None);
         }
         let whole = std::mem::take(self).bytes;
-        (xxh3_64(&whole) == part.checksum).then(|| postcard::from_bytes(&whole).ok())?
+        if xxh3_64(&whole) == part.checksum { unless_damaged(format::decode(&whole)) } else { Ok(None) }
+    }
+}
+
+/// What is damaged counts as missing. What a newer build wrote does not: a reader that took it for lost would
+/// order a refetch, and an ingester would begin a new epoch.
+pub fn unless_damaged<T>(decoded: Result<T, DecodeError>) -> Result<Option<T>, DecodeError> {
+    match decoded {
+        Err(DecodeError::Damaged) => Ok(None),
+        decoded => decoded.map(Some),
     }
 }
 
 pub fn seal(message: &impl Serialize) -> Bytes {
-    let mut sealed = postcard::to_extend(message, vec![FORMAT]).expect("plain data encodes");
+    let mut sealed = format::append(vec![FORMAT], message);
     sealed.extend(xxh3_64(&sealed).to_le_bytes());
     sealed.into()
 }
@@ -218,8 +231,8 @@ pub fn seal(message: &impl Serialize) -> Bytes {
 pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T, DecodeError> {
     match sealed.split_last_chunk() {
         Some((body, checksum)) if xxh3_64(body) == u64::from_le_bytes(*checksum) => match body {
-            [FORMAT, message @ ..] => postcard::from_bytes(message).map_err(|_| DecodeError::Damaged),
-            [format, ..] => Err(DecodeError::Version(*format)),
+            [FORMAT, message @ ..] => format::decode(message),
+            [version, ..] => Err(DecodeError::version(*version, FORMAT)),
             [] => Err(DecodeError::Damaged),
         },
         _ => Err(DecodeError::Damaged),
@@ -228,6 +241,8 @@ pub fn unseal<T: DeserializeOwned>(sealed: &[u8]) -> Result<T, DecodeError> {
 
 #[cfg(test)]
 mod tests {
+    use sv_fixtures::{golden, sample};
+
     use super::*;
 
     #[test]
@@ -236,7 +251,10 @@ mod tests {
         let parts = split(&payload, 2048);
         let assemble = |order: &[usize]| {
             let mut assembler = Assembler::default();
-            order.iter().filter_map(|index| assembler.push::<String>(&parts[*index])).collect::<Vec<_>>()
+            order
+                .iter()
+                .filter_map(|index| assembler.push::<String>(&parts[*index]).unwrap())
+                .collect::<Vec<_>>()
         };
         assert_eq!(assemble(&[0, 1, 0, 1, 1, 2, 2]), [payload]);
         assert!(assemble(&[0, 2, 1]).is_empty());
@@ -250,6 +268,52 @@ mod tests {
         assert!(matches!(unseal::<u8>(&sealed), Err(DecodeError::Damaged)));
         sealed.truncate(2);
         sealed.extend(xxh3_64(&sealed).to_le_bytes());
-        assert!(matches!(unseal::<u8>(&sealed), Err(DecodeError::Version(9))));
+        assert_eq!(unseal::<u8>(&sealed), Err(DecodeError::version(9u8, FORMAT)));
+    }
+
+    /// Every number is as long as it can be.
+    fn link() -> Link {
+        let anchor = Anchor { position: Position(u64::MAX - 1), xid: u32::MAX, committed_at: i64::MAX };
+        let (epoch, to) = (Epoch { number: u32::MAX, ..sample::EPOCH }, Mark::whole(Position(u64::MAX)));
+        let (from, incarnation) = (Mark::whole(anchor.position), Incarnation(u64::MAX));
+        let (tip, encoded) = (Tip { epoch, to, anchor }, Bytes::from_static(b"a batch"));
+        Link {
+            from,
+            previous: Some(anchor),
+            tip,
+            incarnation,
+            source_head: anchor.position,
+            decoded_bytes: u32::MAX,
+            encoded,
+        }
+    }
+
+    fn part() -> Part {
+        Part { checksum: u64::MAX, index: u32::MAX, last: true, piece: Bytes::from_static(b"a piece") }
+    }
+
+    fn record(payload: Payload) -> Record {
+        let catalog = Some(Pointer { start: u64::MAX - 1, checksum: u64::MAX });
+        let summary = Summary { tip: link().tip, source: "7312345678901234567/16384,1".into(), catalog };
+        Record { summary, payload, start: u64::MAX, part: part() }
+    }
+
+    #[test]
+    fn other_builds_can_read_and_extend_every_message() {
+        let Tip { epoch, to: after, .. } = link().tip;
+        let links = Broadcast::Links { sender: 1, tip: link().tip, part: part() };
+        let others = (Broadcast::Pulse { sender: 1 }, Broadcast::Forked(epoch), Broadcast::Repair(part()));
+        golden::check("log-broadcasts", &(links, others));
+        golden::check("log-links", &vec![link()]);
+        golden::check("log-question", &Question { epoch, after, index: 2 });
+        golden::check("log-answers", &[Answer::Lacking, Answer::Part(part()), Answer::Broadcast]);
+        golden::check("log-records", &[Payload::Links, Payload::Catalog].map(record));
+        assert_eq!(unseal(&golden::bytes("log-seal", &seal(&7u8))), Ok(7u8));
+    }
+
+    #[test]
+    fn the_envelopes_fit_in_the_room_that_is_left_for_them() {
+        assert!(format::encode(&link()).len() <= link().bytes());
+        assert!(seal(&record(Payload::Catalog)).len() <= ENVELOPE_BYTES / 2);
     }
 }

@@ -21,7 +21,6 @@ mod disk;
 mod follower;
 mod format;
 mod heard;
-pub mod memory;
 mod overrun;
 mod publisher;
 mod repairer;

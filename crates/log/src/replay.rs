@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use sv_model::{Batch, Catalog, Checkpoint, DecodeError, Epoch, Mark};
+use sv_model::{Batch, Catalog, Checkpoint, Epoch, Mark};
 use sv_ports::{LogError, Outage, Place};
 
-use crate::format::{Assembler, Link, Payload, Pointer, Record, Summary, Tip, unseal};
+use crate::format::{Assembler, Link, Payload, Pointer, Record, Summary, Tip, unless_damaged, unseal};
 use crate::{Freshness, Records, Stored};
 
 /// How many records are fetched at once, so that replay outruns the log on a slow network.
@@ -31,13 +31,8 @@ pub enum Replay {
     Lost,
 }
 
-/// A damaged record counts as missing. One from a newer build does not: nothing may be concluded from it.
 fn open(stored: &Stored) -> Result<Option<Record>, LogError> {
-    match unseal(&stored.bytes) {
-        Ok(record) => Ok(Some(record)),
-        Err(DecodeError::Damaged) => Ok(None),
-        Err(error) => Err(Outage::Misconfigured(error.to_string()).into()),
-    }
+    Ok(unless_damaged(unseal(&stored.bytes))?)
 }
 
 /// The last sequence, and what its record says if it is intact.
@@ -64,7 +59,7 @@ async fn catalog(records: &dyn Records, pointer: Pointer) -> Result<Option<Arc<C
     while let Some(stored) = records.first_from(sequence, Freshness::Latest).await? {
         match open(&stored)? {
             Some(Record { part, .. }) if part.checksum == pointer.checksum => {
-                let catalog = assembler.push(&part);
+                let catalog = assembler.push(&part)?;
                 if part.last {
                     return Ok(catalog);
                 }
@@ -148,15 +143,17 @@ pub async fn before(
         }
     };
     let mut assembler = Assembler::default();
-    let links =
-        stream::iter(first..=*payload.end()).map(fetch).buffered(WINDOW as usize).map_ok(move |record| {
-            let record = record.filter(|record| record.payload == Payload::Links);
-            let links = record.and_then(|record| assembler.push::<Vec<Link>>(&record.part));
-            stream::iter(links.into_iter().flatten().map(Ok))
-        });
-    Ok(links.try_flatten().try_filter_map(move |link| {
+    let mut assemble = move |record: Option<Record>| {
+        let record = record.filter(|record| record.payload == Payload::Links);
+        let links = record.map_or(Ok(None), |record| assembler.push::<Vec<Link>>(&record.part))?;
+        Ok(stream::iter(links.into_iter().flatten().map(Ok)))
+    };
+    let records = stream::iter(first..=*payload.end()).map(fetch).buffered(WINDOW as usize);
+    let links = records.and_then(move |record| ready(assemble(record))).try_flatten();
+    Ok(links.try_filter_map(move |link| {
         let is_ours = link.tip.epoch == epoch && lineage.includes(link.incarnation, link.tip.to.position);
-        ready(Ok((is_ours && link.from < mark).then(|| link.decode().ok()).flatten()))
+        let batch = if is_ours && link.from < mark { unless_damaged(link.decode()) } else { Ok(None) };
+        ready(batch.map_err(LogError::from))
     }))
 }
 
@@ -178,7 +175,7 @@ pub async fn read_on(
             }
             sequence = stored.sequence + 1;
             let Some(record) = open(&stored)?.filter(|it| it.payload == Payload::Links) else { continue };
-            let Some(links) = assembler.push::<Vec<Link>>(&record.part) else { continue };
+            let Some(links) = assembler.push::<Vec<Link>>(&record.part)? else { continue };
             for link in links {
                 if link.tip.epoch != epoch || link.from > mark {
                     break 'reading;

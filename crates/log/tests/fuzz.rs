@@ -7,15 +7,15 @@
 #[path = "log/script.rs"]
 mod script;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use peak_alloc::PeakAlloc;
 use rand::prelude::*;
 use script::Writer;
+use sv_fixtures::fuzz::mutate_value;
+use sv_fixtures::{MemoryLog, golden, sample};
 use sv_log::Config;
-use sv_log::memory::Memory;
 use sv_model::*;
 use sv_ports::{Log, LogEvent, LogWriter};
 use xxhash_rust::xxh3::xxh3_64;
@@ -34,7 +34,8 @@ fn mutate(random: &mut SmallRng, original: &[u8]) -> Vec<u8> {
         let at = random.random_range(0..=reach);
         let end = (at + random.random_range(0..4)).min(bytes.len());
         let patch = match random.random_range(0..5) {
-            0 => vec![0xff, 0xff, 0xff, 0xff, 0x0f],
+            0 if random.random() => vec![0xff, 0xff, 0xff, 0xff, 0x0f],
+            0 => vec![*[0xc6, 0xdb, 0xdd, 0xdf].choose(random).unwrap(), 0xff, 0xff, 0xff, 0xff],
             1 => [vec![0xff; 9], vec![1]].concat(),
             2 => vec![random.random_range(0..3); end - at],
             3 => (at..end).map(|_| random.random()).collect(),
@@ -45,58 +46,15 @@ fn mutate(random: &mut SmallRng, original: &[u8]) -> Vec<u8> {
     bytes
 }
 
-fn sample_batch() -> Batch {
-    let column = Column {
-        slot: 0,
-        name: "mood".into(),
-        ty: Type {
-            name: "mood".into(),
-            qualifier: None,
-            oid: 9,
-            kind: TypeKind::Enum(vec!["ok".into()]),
-            dimensions: 0,
-            modifier: -1,
-        },
-        not_null: true,
-        collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
-        schema_version: Position(1),
-        altered_at: Position::default(),
-        unavailable: None,
-        indexed: true,
-        distinct: Some(3),
-    };
-    let (id, name) = (TableId(1), TableName { schema: "public".into(), name: "tasks".into() });
-    let deleted_shapes = [(1, Position(1))].into();
-    let table = Table {
-        id,
-        name,
-        schema_version: Position(1),
-        columns: vec![column],
-        primary_key: vec![0],
-        deleted_shapes,
-        name_changes: Default::default(),
-    };
-    let catalog = Arc::new(Catalog { tables: [(id, Arc::new(table))].into(), ..Catalog::default() });
-    let row = || Some(Row::new([Some(&b"12"[..]), None, Some(b"some text")]));
-    let transaction = |position| Transaction {
-        position: Position(position),
-        xid: 7,
-        committed_at: 1 << 50,
-        catalog: (position == 20).then(|| catalog.clone()),
-        changes: vec![Change { table: id, old: row(), new: row() }; 2].into(),
-    };
-    let [from, to] = [10, 30].map(|position| Mark { position: Position(position), changes: 2 });
-    Batch { epoch: Epoch::default(), from, to, transactions: [10, 20, 30].map(transaction).into() }
-}
-
 fn batches(random: &mut SmallRng, inputs: usize) {
-    let plain = postcard::to_stdvec(&sample_batch()).unwrap();
-    let envelope = |body: &[u8]| [&[2], &xxh3_64(body).to_le_bytes()[..], body].concat();
+    let plain = golden::open_batch(&sample::batch().encode());
+    let envelope = |body: &[u8]| [&[3], &xxh3_64(body).to_le_bytes()[..], body].concat();
     let compressed = lz4_flex::compress_prepend_size(&plain);
-    assert_eq!(envelope(&compressed), sample_batch().encode());
+    assert_eq!(envelope(&compressed), sample::batch().encode());
     let (mut accepted, mut worst) = (0, 0);
     for index in 0..inputs {
-        let input = match index % 2 {
+        let input = match index % 3 {
+            2 => golden::seal_batch(&mutate_value(random, &plain)),
             0 => envelope(&lz4_flex::compress_prepend_size(&mutate(random, &plain))),
             _ => envelope(&mutate(random, &compressed)),
         };
@@ -120,7 +78,7 @@ fn batches(random: &mut SmallRng, inputs: usize) {
 
 /// Whatever the saved log holds, a reader's stream is a chain, and looking at it ends.
 async fn records(random: &mut SmallRng, inputs: usize) {
-    let memory = Memory::new(0);
+    let memory = MemoryLog::new(0);
     memory.medium().max_message_bytes = 2048;
     let mut writer =
         Writer::take_over(&*memory.chain(Config { seed: 0, ..Config::default() })).await.unwrap();
@@ -131,7 +89,10 @@ async fn records(random: &mut SmallRng, inputs: usize) {
     for _ in 0..inputs {
         let mut records = intact.clone();
         let record = records.values_mut().choose(random).unwrap();
-        let mut body = mutate(random, &record[..record.len() - 8]);
+        let mut body = match random.random() {
+            true => mutate(random, &record[..record.len() - 8]),
+            false => [&record[..1], &mutate_value(random, &record[1..])].concat(),
+        };
         body.extend(xxh3_64(&body).to_le_bytes());
         *record = body.into();
         memory.medium().records = records;

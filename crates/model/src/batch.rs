@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Catalog, Epoch, KeySpec, Mark, Position, Row, TableId, Xid};
+use crate::{Catalog, DecodeError, Epoch, KeySpec, Mark, Position, Row, TableId, Xid, format};
 
 /// What one transaction did to one primary key, with whole rows. If both are there they have the same key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,7 +38,7 @@ impl Change {
 }
 
 /// A transaction, or the part of one that falls in a batch.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Transaction {
     pub position: Position,
     pub xid: Xid,
@@ -54,7 +54,7 @@ pub struct Transaction {
 }
 
 /// Everything in the log in `(from, to]`. With `from == to` it only says that the source is still there.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Batch {
     pub epoch: Epoch,
     pub from: Mark,
@@ -64,22 +64,31 @@ pub struct Batch {
 }
 
 /// All that a reader needs to start following the log just after a position.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Checkpoint {
     pub epoch: Epoch,
     pub position: Position,
     pub catalog: Arc<Catalog>,
 }
 
-#[derive(Debug, thiserror::Error)]
-pub enum DecodeError {
-    #[error("batch format {0} is not one that this build reads ({FORMAT}): upgrade this node")]
-    Version(u8),
-    #[error("the batch is damaged")]
-    Damaged,
+/// A batch as it is encoded, before compression.
+#[derive(Serialize, Deserialize)]
+struct Encoded<'a> {
+    epoch: Epoch,
+    from: Mark,
+    to: Mark,
+    /// The [packed](format::packed) list of `(position, xid, committed_at, changes)`.
+    #[serde(serialize_with = "as_bytes")]
+    transactions: &'a [u8],
+    /// The catalogs of the few transactions that have one, by index into that list.
+    catalogs: Vec<(usize, Arc<Catalog>)>,
 }
 
-const FORMAT: u8 = 2;
+fn as_bytes<S: serde::Serializer>(bytes: &[u8], output: S) -> Result<S::Ok, S::Error> {
+    output.serialize_bytes(bytes)
+}
+
+const FORMAT: u8 = 3;
 /// LZ4 cannot expand its input by more than this, so a larger claimed size is a lie.
 const MAX_EXPANSION: usize = 255;
 /// No more room than this is made for a list before its items have been seen.
@@ -116,45 +125,34 @@ impl Batch {
 
     /// The form for wires and disks: a format number, a checksum, and the compressed batch.
     pub fn encode(&self) -> Bytes {
-        let body = lz4_flex::compress_prepend_size(&postcard::to_stdvec(self).expect("plain data encodes"));
+        let mut packed = postcard::to_extend(&self.transactions.len(), Vec::with_capacity(self.bytes()));
+        for Transaction { position, xid, committed_at, changes, .. } in &self.transactions {
+            packed = packed
+                .and_then(|packed| postcard::to_extend(&(position, xid, committed_at, changes), packed));
+        }
+        let transactions = &packed.expect("plain data encodes");
+        let indexed = self.transactions.iter().enumerate();
+        let catalogs = indexed.filter_map(|(index, it)| Some((index, it.catalog.clone()?))).collect();
+        let encoded = Encoded { epoch: self.epoch, from: self.from, to: self.to, transactions, catalogs };
+        let plain = format::append(Vec::with_capacity(transactions.len() + 256), &encoded);
+        let body = lz4_flex::compress_prepend_size(&plain);
         [&[FORMAT], &xxh3_64(&body).to_le_bytes()[..], &body[..]].concat().into()
     }
 
     pub fn decode(encoded: &[u8]) -> Result<Batch, DecodeError> {
-        let (&format, rest) = encoded.split_first().ok_or(DecodeError::Damaged)?;
-        if format != FORMAT {
-            return Err(DecodeError::Version(format));
+        let (&version, rest) = encoded.split_first().ok_or(DecodeError::Damaged)?;
+        if version != FORMAT {
+            return Err(DecodeError::version(version, FORMAT));
         }
-        let decode = || {
-            let (checksum, body) = rest.split_first_chunk()?;
-            let (size, block) = lz4_flex::block::uncompressed_size(body).ok()?;
-            let intact = xxh3_64(body) == u64::from_le_bytes(*checksum);
-            if !intact || size > block.len() * MAX_EXPANSION {
-                return None;
-            }
-            Batch::parse(&lz4_flex::decompress(block, size).ok()?.into()).ok()
-        };
-        decode().filter(Batch::is_well_formed).ok_or(DecodeError::Damaged)
-    }
-
-    /// Reads what the derived `Serialize` wrote, but leaves the rows where they lie: every node reads every
-    /// batch, and wants almost none of them. Whoever keeps a row must take [`Row::detached`].
-    fn parse(bytes: &Bytes) -> postcard::Result<Batch> {
-        let input = &mut postcard::Deserializer::from_bytes(bytes);
-        let row = |encoded: Option<&[u8]>| encoded.map(|encoded| Row::from_encoded(bytes.slice_ref(encoded)));
-        let (epoch, from, to, count): (_, _, _, usize) = Deserialize::deserialize(&mut *input)?;
-        let mut transactions = Vec::with_capacity(count.min(TRUSTED_COUNT));
-        for _ in 0..count {
-            let (position, xid, committed_at, catalog, count): (_, _, _, _, usize) =
-                Deserialize::deserialize(&mut *input)?;
-            let mut changes = SmallVec::with_capacity(count.min(TRUSTED_COUNT));
-            for _ in 0..count {
-                let (table, old, new) = Deserialize::deserialize(&mut *input)?;
-                changes.push(Change { table, old: row(old), new: row(new) });
-            }
-            transactions.push(Transaction { position, xid, committed_at, catalog, changes });
+        let plain = decompress(rest).ok_or(DecodeError::Damaged)?;
+        let Encoded { epoch, from, to, transactions, catalogs } = format::decode(&plain)?;
+        let mut transactions = unpack(&plain.slice_ref(transactions)).map_err(|_| DecodeError::Damaged)?;
+        for (index, catalog) in catalogs {
+            transactions.get_mut(index).ok_or(DecodeError::Damaged)?.catalog = Some(catalog);
         }
-        Ok(Batch { epoch, from, to, transactions })
+        Some(Batch { epoch, from, to, transactions })
+            .filter(Batch::is_well_formed)
+            .ok_or(DecodeError::Damaged)
     }
 
     /// Readers rely on these without checking.
@@ -168,6 +166,33 @@ impl Batch {
             && self.transactions.is_sorted_by(|earlier, later| earlier.position < later.position)
             && self.transactions.iter().all(fits)
     }
+}
+
+/// `None` unless the checksum in front is right.
+fn decompress(checked: &[u8]) -> Option<Bytes> {
+    let (checksum, body) = checked.split_first_chunk()?;
+    let (size, block) = lz4_flex::block::uncompressed_size(body).ok()?;
+    let intact = xxh3_64(body) == u64::from_le_bytes(*checksum) && size <= block.len() * MAX_EXPANSION;
+    intact.then(|| lz4_flex::decompress(block, size).ok().map(Bytes::from))?
+}
+
+/// The rows stay slices of `packed`, because every node reads every batch and wants almost none of them.
+/// Whoever keeps a row must take [`Row::detached`].
+fn unpack(packed: &Bytes) -> postcard::Result<Vec<Transaction>> {
+    let input = &mut postcard::Deserializer::from_bytes(packed);
+    let row = |encoded: Option<&[u8]>| encoded.map(|encoded| Row::from_encoded(packed.slice_ref(encoded)));
+    let count = usize::deserialize(&mut *input)?;
+    let mut transactions = Vec::with_capacity(count.min(TRUSTED_COUNT));
+    for _ in 0..count {
+        let (position, xid, committed_at, count): (_, _, _, usize) = Deserialize::deserialize(&mut *input)?;
+        let mut changes = SmallVec::with_capacity(count.min(TRUSTED_COUNT));
+        for _ in 0..count {
+            let (table, old, new) = Deserialize::deserialize(&mut *input)?;
+            changes.push(Change { table, old: row(old), new: row(new) });
+        }
+        transactions.push(Transaction { position, xid, committed_at, catalog: None, changes });
+    }
+    Ok(transactions)
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, KeySpec, Lineage, NameChanges, Position, Row, Slot};
+use crate::{Key, KeySpec, Lineage, NameChanges, Position, Row, Slot, UnknownFields};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
@@ -16,6 +16,8 @@ pub struct Catalog {
     pub arrangements: BTreeMap<ArrangementId, (Arrangement, Position)>,
     /// It changes with the first transaction of each incarnation.
     pub lineage: Arc<Lineage>,
+    #[serde(flatten)]
+    pub unknown: UnknownFields,
 }
 
 impl Catalog {
@@ -55,6 +57,8 @@ pub struct Table {
     pub deleted_shapes: BTreeMap<u64, Position>,
     #[serde(default)]
     pub name_changes: NameChanges,
+    #[serde(flatten)]
+    pub unknown: UnknownFields,
 }
 
 impl Table {
@@ -115,6 +119,8 @@ pub struct Column {
     pub indexed: bool,
     /// An estimate of the number of different values.
     pub distinct: Option<u64>,
+    #[serde(flatten)]
+    pub unknown: UnknownFields,
 }
 
 impl Column {
@@ -190,6 +196,7 @@ pub struct Arrangement {
 pub struct ArrangementId(pub u64);
 
 impl Arrangement {
+    /// Disks and plans depend on it, so a new field must be left out of the encoding while it has its default.
     pub fn id(&self) -> ArrangementId {
         let hash = blake3::hash(&postcard::to_stdvec(self).expect("plain data encodes"));
         ArrangementId(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes")))

@@ -3,7 +3,7 @@
 use std::borrow::{Borrow, Cow};
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use crate::row::write_cell;
@@ -39,7 +39,7 @@ fn trim_end(text: &[u8], byte: u8) -> &[u8] {
 }
 
 /// Cells encoded as in a [`Row`]. Keys order by their bytes: the same on every node, though not SQL's order.
-#[derive(Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Key(SmallVec<[u8; 16]>);
 
 impl Key {
@@ -76,6 +76,19 @@ impl Clone for Key {
     // The derived clone would copy byte by byte.
     fn clone(&self) -> Key {
         Key::from_encoded(&self.0)
+    }
+}
+
+/// As one byte string. The derived form would be a list of numbers.
+impl Serialize for Key {
+    fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
+        output.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Key {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Key, D::Error> {
+        <&[u8]>::deserialize(input).map(Key::from_encoded)
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod batch;
 mod catalog;
+pub mod format;
 mod key;
 mod lineage;
 mod names;
@@ -9,10 +10,11 @@ mod position;
 mod read;
 mod row;
 
-pub use batch::{Batch, Change, Checkpoint, DecodeError, Transaction};
+pub use batch::{Batch, Change, Checkpoint, Transaction};
 pub use catalog::{
     Arrangement, ArrangementId, Catalog, Collation, Column, Table, TableId, TableName, Type, TypeKind,
 };
+pub use format::{DecodeError, UnknownFields};
 pub use key::{Group, Key, KeyForm, KeySpec};
 pub use lineage::{Incarnation, Lineage};
 pub use names::NameChanges;

@@ -49,6 +49,7 @@ pub struct Item {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Page {
     /// In [`Cursor`] order.
+    #[serde(with = "crate::format::packed")]
     pub items: Vec<Item>,
     /// Set if the answer may go on. The page then holds everything up to and including this cursor, which
     /// is later than the one in the request.

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use serde::{Deserialize, Serialize};
-use sv_model::{Batch, Catalog, Checkpoint, Epoch, Mark, Position, Transaction, Xid};
+use sv_model::{Batch, Catalog, Checkpoint, DecodeError, Epoch, Mark, Position, Transaction, Xid};
 
 use crate::Outage;
 
@@ -27,6 +27,12 @@ pub enum LogError {
     /// The writer must stop, and begin again from [`LogWriter::tail`].
     #[error("the log is not where this writer left it: {0}")]
     Superseded(Conflict),
+}
+
+impl From<DecodeError> for LogError {
+    fn from(error: DecodeError) -> LogError {
+        Outage::Misconfigured(error.to_string()).into()
+    }
 }
 
 /// What a writer found in place of its own last record.

@@ -12,6 +12,7 @@ pub struct Read {
     /// The reader's. After a restore, it and the store may hold different histories for a moment.
     pub incarnation: Incarnation,
     /// Ascending and distinct, and no key has a NULL. There may be tens of thousands.
+    #[serde(with = "sv_model::format::packed")]
     pub groups: Vec<Group>,
     pub want: Want,
     /// How far the reader has followed the log, if that is past what it wants. Old rows are made from new

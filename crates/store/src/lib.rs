@@ -8,6 +8,14 @@
 //! disk      the seam: a directory, or memory for the simulation
 //! ```
 
+// A unit test cannot use the fixtures crate's disk, which implements the traits of the library proper.
+#[cfg(test)]
+extern crate self as sv_store;
+#[cfg(test)]
+#[allow(dead_code)]
+#[path = "../../../tools/testing/fixtures/src/disk.rs"]
+mod memory_disk;
+
 mod config;
 mod disk;
 mod history;
@@ -15,5 +23,5 @@ mod node;
 mod replica;
 
 pub use config::Config;
-pub use disk::{DirectoryDisk, Disk, DiskError, MemoryDisk, Volume, Writes};
+pub use disk::{DirectoryDisk, Disk, DiskError, Visit, Volume, Writes};
 pub use node::StoreNode;

@@ -15,7 +15,7 @@ use sv_ports::{NodeId, Priority};
 use tokio::time::timeout;
 
 use super::{CALL_WINDOW_BYTES, CONNECTION_WINDOW_BYTES, Credentials, HTTP2_FRAME_BYTES, describe, messages};
-use crate::wire::{Request, frame};
+use crate::wire::{Reply, Request, frame};
 use crate::{Announcement, Replies, Transport, Unreachable};
 
 /// A peer that has calls outstanding is pinged after this much silence.
@@ -82,7 +82,10 @@ impl Transport for Dialer {
             let body = Full::new(frame(&request).map_err(|error| error.to_string())?);
             let request = hyper::Request::post("http://peer/").body(body).expect("the request is constant");
             let response = connection.await?.send_request(request).await.map_err(describe)?;
-            Ok(messages(response.into_body()))
+            Ok(messages(response.into_body()).map(|reply| match reply? {
+                Reply::Unreadable(reason) => Err(format!("it cannot read the call: {reason}")),
+                reply => Ok(reply),
+            }))
         };
         let unreachable = move |reason: String| Unreachable(format!("cannot reach {address}: {reason}"));
         call.try_flatten_stream().map_err(unreachable).boxed()

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::handshake::Socket;
 use super::{CALL_WINDOW_BYTES, CONNECTION_WINDOW_BYTES, Credentials, HTTP2_FRAME_BYTES, describe, messages};
 use crate::Node;
-use crate::wire::frame;
+use crate::wire::{Reply, frame};
 
 /// A caller that is silent for twice this long loses its calls, and with them any source connection.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -115,8 +115,12 @@ async fn answer(socket: Box<dyn Socket>, node: Arc<Node>) {
     let service = service_fn(move |call: hyper::Request<Incoming>| {
         let node = node.clone();
         async move {
-            let request = pin!(messages(call.into_body())).next().await.ok_or("the call is empty")??;
-            let replies = node.answer(request).map(|reply| frame(&reply).map(Frame::data));
+            let request = pin!(messages(call.into_body())).next().await.ok_or("the call is empty")?;
+            let replies = match request {
+                Ok(request) => node.answer(request),
+                Err(reason) => futures::stream::iter([Reply::Unreadable(reason)]).boxed(),
+            };
+            let replies = replies.map(|reply| frame(&reply).map(Frame::data));
             Ok::<_, String>(hyper::Response::new(StreamBody::new(replies)))
         }
     });

@@ -8,11 +8,11 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use sv_cluster::wire::*;
 use sv_cluster::{Node, Roster};
+use sv_fixtures::fuzz::{mutate, mutate_value};
 use sv_model::Position;
 use sv_ports::*;
 
 use crate::model::*;
-use crate::mutate::mutate;
 
 fn seeds(random: &mut StdRng, announcement: &Announcement, secret: &Secret) -> Vec<Bytes> {
     let mut history = History::default();
@@ -46,8 +46,14 @@ async fn no_input_makes_a_decoder_panic_or_passes_for_an_announcement() {
     let announcement = Node::new(NodeId(1), "host:1".into(), None, None, roster).announcement();
     let (seeds, mut decoded) = (seeds(random, &announcement, &secret), 0);
     for _ in 0..inputs {
-        let mut input = seeds[random.random_range(0..seeds.len())].to_vec();
-        (0..random.random_range(1..4)).for_each(|_| mutate(random, &mut input));
+        let seed = random.random_range(0..seeds.len());
+        let mut input = seeds[seed].to_vec();
+        // The last seed is signed, and the others are frames.
+        if seed + 1 < seeds.len() && random.random_ratio(1, 3) {
+            input = [&input[..4], &mutate_value(random, &input[4..])].concat();
+        } else {
+            (0..random.random_range(1..4)).for_each(|_| mutate(random, &mut input));
+        }
         assert!(
             secret.open(&input).is_ok_and(|opened| opened == announcement) || secret.open(&input).is_err()
         );

@@ -30,6 +30,7 @@ pub fn catalog(schema_version: Position) -> Arc<Catalog> {
         primary_key: vec![0],
         deleted_shapes: BTreeMap::new(),
         name_changes: Default::default(),
+        unknown: Default::default(),
     };
     let arrangements = [(arrangement().id(), (arrangement(), schema_version))].into();
     Arc::new(Catalog { tables: [(TABLE, Arc::new(table))].into(), arrangements, ..Catalog::default() })

@@ -87,7 +87,9 @@ async fn only_a_caller_with_the_secret_and_the_same_tls_gets_through() {
 
 #[tokio::test]
 async fn an_impostor_learns_nothing_and_a_version_too_new_is_named() {
-    for (version, reason) in [(2, "the same peer secret"), (9, "peer versions 9 to 9")] {
+    for (version, reason) in
+        [(sv_cluster::wire::VERSION, "the same peer secret"), (9, "peer versions 9 to 9")]
+    {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (mut to, ..) = start(credentials("hunter2", None)).await;
         to.address = listener.local_addr().unwrap().to_string();

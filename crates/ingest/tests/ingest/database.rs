@@ -41,6 +41,7 @@ pub fn column(slot: Slot) -> Column {
         unavailable: None,
         indexed: false,
         distinct: None,
+        unknown: Default::default(),
     }
 }
 
@@ -53,6 +54,7 @@ pub fn tasks() -> Table {
         primary_key: vec![0],
         deleted_shapes: Default::default(),
         name_changes: Default::default(),
+        unknown: Default::default(),
     }
 }
 

@@ -101,7 +101,7 @@ async fn a_leader_that_was_paused_while_beginning_an_epoch_cannot_begin_it_later
 #[tokio::test(start_paused = true)]
 async fn another_installation_on_the_same_slot_waits_its_turn() {
     let (world, leader, _reader) = World::running(config()).await;
-    let log = sv_log::memory::Memory::new(0).chain(Default::default());
+    let log = sv_fixtures::MemoryLog::new(0).chain(Default::default());
     let stranger = Ingester::start(config(), world.database.connection(9), log);
     sleep(seconds(120)).await;
     assert!(leader.is_leader());

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use sv_fixtures::MemoryLog;
 use sv_ingest::{Config, Ingester};
-use sv_log::memory::Memory;
 use sv_model::*;
 use sv_ports::*;
 use tokio::sync::watch;
@@ -82,14 +82,19 @@ impl Reader {
 
 pub struct World {
     pub database: Database,
-    pub memory: Memory,
+    pub memory: MemoryLog,
     pub config: Config,
     processes: std::cell::Cell<u64>,
 }
 
 impl World {
     pub fn new(config: Config) -> World {
-        World { database: Database::default(), memory: Memory::new(config.seed), config, processes: 0.into() }
+        World {
+            database: Database::default(),
+            memory: MemoryLog::new(config.seed),
+            config,
+            processes: 0.into(),
+        }
     }
 
     /// A leader (process 1) and a reader (process 2) that has seen `tasks` join.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use sv_log::memory::Memory;
+use sv_fixtures::MemoryLog;
 use sv_model::{Lineage, Mark, Position};
 use sv_ports::{Log, LogError, LogWriter};
 
@@ -27,7 +27,7 @@ async fn before(
 #[tokio::test(start_paused = true)]
 async fn a_few_stretches_lead_back_to_the_epochs_beginning_or_the_oldest_record() {
     for row_bytes in [100, 10_000] {
-        let memory = Memory::new(0);
+        let memory = MemoryLog::new(0);
         memory.medium().max_message_bytes = 4096;
         let log = process(&memory, 1);
         Writer::take_over(&*log).await.unwrap().save(50).await;
@@ -53,7 +53,7 @@ async fn a_few_stretches_lead_back_to_the_epochs_beginning_or_the_oldest_record(
 
 #[tokio::test(start_paused = true)]
 async fn a_log_that_is_behind_lost_or_of_another_history_does_not_say_that_nothing_is_kept() {
-    let memory = Memory::new(0);
+    let memory = MemoryLog::new(0);
     let log = process(&memory, 1);
     let mut writer = Writer::take_over(&*log).await.unwrap();
     writer.save(9).await;

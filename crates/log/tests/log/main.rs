@@ -5,3 +5,4 @@ mod disk;
 mod repair;
 mod saving;
 mod script;
+mod upgrade;

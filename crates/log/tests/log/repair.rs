@@ -2,20 +2,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::prelude::*;
-use sv_log::memory::Memory;
+use sv_fixtures::MemoryLog;
 use sv_log::{Chain, Config};
 use sv_ports::{LogEvent, LogWriter};
 use tokio::time::{Instant, sleep};
 
 use crate::script::*;
 
-pub fn process(memory: &Memory, seed: u64) -> Arc<Chain> {
+pub fn process(memory: &MemoryLog, seed: u64) -> Arc<Chain> {
     memory.chain(Config { seed, ..Config::default() })
 }
 
 /// A writer in process 1 and a reader in process 2, both at position 20.
-async fn pair() -> (Memory, Writer, Reader) {
-    let memory = Memory::new(0);
+async fn pair() -> (MemoryLog, Writer, Reader) {
+    let memory = MemoryLog::new(0);
     let mut writer = Writer::take_over(&*process(&memory, 1)).await.unwrap();
     let mut reader = Reader::new(&*process(&memory, 2), None);
     reader.start().await;

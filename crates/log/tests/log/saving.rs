@@ -1,7 +1,7 @@
 use std::time::Duration;
 
+use sv_fixtures::MemoryLog;
 use sv_log::Config;
-use sv_log::memory::Memory;
 use sv_model::Position;
 use sv_ports::{Log, LogError, LogWriter};
 use tokio::time::sleep;
@@ -11,7 +11,7 @@ use crate::script::*;
 
 #[tokio::test(start_paused = true)]
 async fn an_epoch_cannot_be_begun_on_stale_knowledge() {
-    let memory = Memory::new(0);
+    let memory = MemoryLog::new(0);
     let (sleeper, other) = (process(&memory, 1), process(&memory, 2));
     for _ in 0..2 {
         let stale = sleeper.tail().await.unwrap();
@@ -25,7 +25,7 @@ async fn an_epoch_cannot_be_begun_on_stale_knowledge() {
 
 #[tokio::test(start_paused = true)]
 async fn the_writer_of_an_old_epoch_is_stopped_and_cannot_take_readers_back() {
-    let memory = Memory::new(0);
+    let memory = MemoryLog::new(0);
     let (log, readers) = (process(&memory, 1), process(&memory, 3));
     let mut old = Writer::take_over(&*process(&memory, 2)).await.unwrap();
     let mut reader = Reader::new(&*readers, old.place());
@@ -43,7 +43,7 @@ async fn the_writer_of_an_old_epoch_is_stopped_and_cannot_take_readers_back() {
 
 #[tokio::test(start_paused = true)]
 async fn a_successor_knows_what_was_broadcast_and_not_saved() {
-    let memory = Memory::new(0);
+    let memory = MemoryLog::new(0);
     let standby = process(&memory, 2);
     let mut writer = Writer::take_over(&*process(&memory, 1)).await.unwrap();
     writer.save(14).await;
@@ -60,7 +60,7 @@ async fn a_successor_knows_what_was_broadcast_and_not_saved() {
 #[tokio::test(start_paused = true)]
 async fn a_lost_end_is_written_again_if_the_leader_still_has_it() {
     for (row_bytes, recovers) in [(100, true), (500_000, false)] {
-        let memory = Memory::new(0);
+        let memory = MemoryLog::new(0);
         let mut writer = Writer::take_over(&*process(&memory, 1)).await.unwrap();
         writer.save(3).await;
         let (place, records) = (writer.place(), memory.medium().records.clone());
@@ -78,7 +78,7 @@ async fn a_lost_end_is_written_again_if_the_leader_still_has_it() {
 
 #[tokio::test(start_paused = true)]
 async fn old_records_are_trimmed_but_the_end_outlives_any_stop() {
-    let memory = Memory::new(0);
+    let memory = MemoryLog::new(0);
     let config = |seed| Config { seed, max_age: Duration::from_secs(16), ..Config::default() };
     let mut writer = Writer::take_over(&*memory.chain(config(1))).await.unwrap();
     let mut places = Vec::new();
@@ -98,7 +98,7 @@ async fn old_records_are_trimmed_but_the_end_outlives_any_stop() {
 
 #[tokio::test(start_paused = true)]
 async fn a_log_without_its_catalog_cannot_be_continued() {
-    let memory = Memory::new(0);
+    let memory = MemoryLog::new(0);
     Writer::take_over(&*process(&memory, 1)).await.unwrap().save(15).await;
     let last = memory.medium().records.pop_last().unwrap();
     memory.medium().records = [last].into();

@@ -39,6 +39,7 @@ pub fn table(id: u32, name: &str, columns: &[&str]) -> Table {
             unavailable: None,
             indexed: false,
             distinct: None,
+            unknown: Default::default(),
         }
     };
     Table {
@@ -49,6 +50,7 @@ pub fn table(id: u32, name: &str, columns: &[&str]) -> Table {
         primary_key: vec![0],
         deleted_shapes: Default::default(),
         name_changes: Default::default(),
+        unknown: Default::default(),
     }
 }
 

@@ -77,6 +77,7 @@ fn table(id: u32, name: &str, columns: &[&str]) -> Table {
         unavailable: None,
         indexed: true,
         distinct: None,
+        unknown: Default::default(),
     };
     Table {
         id: TableId(id),
@@ -86,6 +87,7 @@ fn table(id: u32, name: &str, columns: &[&str]) -> Table {
         primary_key: vec![0],
         deleted_shapes: BTreeMap::new(),
         name_changes: Default::default(),
+        unknown: Default::default(),
     }
 }
 

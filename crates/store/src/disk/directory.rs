@@ -13,12 +13,13 @@ use fjall::compaction::Leveled;
 use fjall::config::FilterPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::{Mutex, RwLock};
+use sv_model::DecodeError;
 
 use super::write_behind::WriteBehind;
 use super::{Disk, DiskError, Visit, Volume, Writes};
 
-/// Covers everything in the directory, the encoding of the catalog included.
-const FORMAT: u32 = 4;
+/// It changes only with the layout of the directory. The records in it grow by the rules in `docs/formats.md`.
+const FORMAT: u32 = 5;
 const FORMAT_PREFIX: &str = "sharedview store format ";
 const DEFAULT_CACHE_BYTES: u64 = 64 << 20;
 const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
@@ -60,7 +61,7 @@ impl DirectoryDisk {
         };
         match String::from_utf8_lossy(&text).trim().strip_prefix(FORMAT_PREFIX).map(str::parse) {
             Some(Ok(FORMAT)) => Ok(()),
-            Some(Ok(found)) => Err(DiskError::Version { found, supported: FORMAT }),
+            Some(Ok(found)) => Err(DecodeError::version::<u32>(found, FORMAT).into()),
             _ => Err(DiskError::Corrupt("the format marker is unreadable".into())),
         }
     }

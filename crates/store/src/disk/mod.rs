@@ -2,7 +2,6 @@
 
 mod directory;
 mod fail_stop;
-mod memory;
 mod write_behind;
 
 use std::collections::BTreeMap;
@@ -12,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use directory::DirectoryDisk;
 pub use fail_stop::FailStop;
-pub use memory::MemoryDisk;
+use sv_model::DecodeError;
 
 /// The longest key that the map takes.
 pub const MAX_KEY_BYTES: usize = 65_000;
@@ -24,11 +23,12 @@ pub enum DiskError {
     /// Nothing on the disk can be trusted.
     #[error("the store's disk is damaged: {0}")]
     Corrupt(String),
+    /// The disk is intact, so it is left as it is.
     #[error(
-        "the store's disk has format {found}, and this build reads format {supported}: run a build that \
-         reads it, or empty the data directory"
+        "another build wrote the store's disk, and this one cannot read it ({0}): run that build, or empty the \
+         data directory"
     )]
-    Version { found: u32, supported: u32 },
+    Unsupported(String),
     #[error("the store's disk failed: {0}")]
     Io(String),
 }
@@ -36,6 +36,15 @@ pub enum DiskError {
 impl From<postcard::Error> for DiskError {
     fn from(error: postcard::Error) -> DiskError {
         DiskError::Corrupt(error.to_string())
+    }
+}
+
+impl From<DecodeError> for DiskError {
+    fn from(error: DecodeError) -> DiskError {
+        match error {
+            DecodeError::Unsupported(what) => DiskError::Unsupported(what),
+            DecodeError::Damaged => DiskError::Corrupt(error.to_string()),
+        }
     }
 }
 

@@ -160,7 +160,7 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
-    use crate::MemoryDisk;
+    use crate::memory_disk::MemoryDisk;
 
     fn first(volume: &dyn Volume, keys: Range<u8>, limit: usize) -> Vec<(u8, u8)> {
         let mut found = Vec::new();

@@ -180,7 +180,7 @@ impl History {
         segments.sort_by_key(|(file, _)| *file);
         let end = from.end.unwrap_or_else(|| self.segments.read().next_file);
         for (file, segment) in segments.into_iter().filter(|(file, _)| (from.file..end).contains(file)) {
-            for block in if file == from.file { from.block } else { 0 }.. {
+            for block in if file == from.file { from.block } else { 0 }..u32::MAX {
                 let mut records = segment.read(&self.files, block)?;
                 if records.first().is_none_or(|first| first.position > through) {
                     break;

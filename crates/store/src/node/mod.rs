@@ -71,7 +71,7 @@ impl StoreNode {
         let shards = watch::Sender::new(config.shards);
         let context = Arc::new(Context { config, disk, log, ingest, peers, shards });
         let recovered = match supervise::recover(&context).await {
-            Err(error @ (DiskError::Version { .. } | DiskError::Io(_))) => return Err(error),
+            Err(error @ (DiskError::Unsupported(_) | DiskError::Io(_))) => return Err(error),
             other => other,
         };
         let found = match &recovered {

@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sv_model::{Epoch, Group, Incarnation};
+use sv_model::format::{self, packed};
+use sv_model::{DecodeError, Epoch, Group, Incarnation};
 use sv_ports::{NodeId, Outage, Read, Shard, ShardSet, StoreError};
 use tokio::time::timeout;
 
@@ -15,19 +16,27 @@ use super::session::{Lane, Session};
 use crate::history::{Bookmark, Record};
 use crate::replica::{Inventory, Wanted};
 
-/// The first byte of every message. Any change to the types below needs a new one.
-const VERSION: u8 = 3;
+/// The first byte of every message. The types below grow by the rules in `docs/formats.md`, without a new one.
+const VERSION: u8 = 4;
 const TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+struct Call {
+    epoch: Epoch,
+    incarnation: Incarnation,
+    lane: Lane,
+    request: Request,
+}
 
 /// Each has its own type of reply.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// A [`Holding`] for each group.
-    Holdings(Vec<Group>),
+    Holdings(#[serde(with = "packed")] Vec<Group>),
     /// A page, from resident groups only.
     Read(Read),
     /// The sender has filled these from the source, and the receiver should hold them too. No reply.
-    Offer(Vec<Group>),
+    Offer(#[serde(with = "packed")] Vec<Group>),
     /// An [`Inventory`].
     Inventory,
     /// An [`Export`].
@@ -48,6 +57,7 @@ pub enum Holding {
 
 #[derive(Serialize, Deserialize)]
 pub struct Export {
+    #[serde(with = "packed")]
     pub records: Vec<Record>,
     pub next: Option<Bookmark>,
     /// As it was after the records were read.
@@ -59,6 +69,7 @@ pub struct Export {
 /// Groups are numbered in the order in which they came to be resident.
 #[derive(Serialize, Deserialize)]
 pub struct Listing {
+    #[serde(with = "packed")]
     pub groups: Vec<Group>,
     pub next: u64,
     /// Whether there may be some from `next` on already.
@@ -81,18 +92,19 @@ fn peer_failed(error: impl ToString) -> StoreError {
 }
 
 fn encode(message: &impl Serialize) -> Bytes {
-    postcard::to_io(message, vec![VERSION]).expect("plain data encodes").into()
+    format::append(vec![VERSION], message).into()
 }
 
 fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T, StoreError> {
-    match message.split_first() {
-        Some((&VERSION, body)) => postcard::from_bytes(body).map_err(peer_failed),
-        _ => {
-            let problem = format!("a store peer does not speak version {VERSION}: upgrade the older node");
-            tracing::error!(found = message.first(), problem);
-            Err(Outage::Misconfigured(problem).into())
-        }
-    }
+    let decoded = match message.split_first() {
+        Some((&VERSION, body)) => format::decode(body),
+        Some((&version, _)) => Err(DecodeError::version(version, VERSION)),
+        None => Err(DecodeError::Damaged),
+    };
+    decoded.map_err(|error| {
+        tracing::error!(%error, "cannot read a message from a store peer");
+        Outage::Peer(error.to_string()).into()
+    })
 }
 
 pub async fn ask<T: DeserializeOwned>(
@@ -101,7 +113,8 @@ pub async fn ask<T: DeserializeOwned>(
     lane: Lane,
     request: Request,
 ) -> Result<T, PeerError> {
-    let request = encode(&(session.replica.epoch, session.replica.incarnation(), lane, request));
+    let (epoch, incarnation) = (session.replica.epoch, session.replica.incarnation());
+    let request = encode(&Call { epoch, incarnation, lane, request });
     let call = session.context.peers.ask(node, lane != Lane::Copy, request);
     let reply = timeout(TIMEOUT, call).await.map_err(peer_failed)?.map_err(peer_failed)?;
     decode::<Result<T, PeerError>>(&reply)?
@@ -109,7 +122,7 @@ pub async fn ask<T: DeserializeOwned>(
 
 pub async fn answer(session: Option<Arc<Session>>, request: &[u8]) -> Bytes {
     let reply = async {
-        let (epoch, incarnation, lane, request): (Epoch, Incarnation, Lane, Request) = decode(request)?;
+        let Call { epoch, incarnation, lane, request } = decode(request)?;
         let session = session.ok_or(StoreError::Unavailable(Outage::NotResident))?;
         if session.replica.epoch != epoch {
             return Err(PeerError::Nothing);

@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use sv_model::{ArrangementId, Batch, Catalog, Change, Group, Mark, Position, Row, Slot, Transaction};
+use sv_model::{
+    ArrangementId, Batch, Catalog, Change, Group, Mark, Position, Row, Slot, Transaction, format,
+};
 use sv_ports::{Anchor, Shard, group_hash};
 
-use super::save::ROWS_MARK;
+use super::save::{ROWS_MARK, RowsMark};
 use super::space::row_key;
 use super::{Coverage, Replica};
 use crate::disk::{DiskError, Writes};
@@ -181,8 +183,8 @@ impl Replica {
         if writes.is_empty() {
             return Ok(());
         }
-        let reached = (mark.max(self.rows_ready_at()), self.incarnation());
-        writes.insert(ROWS_MARK.into(), Some(postcard::to_stdvec(&reached)?.into()));
+        let reached = RowsMark { mark: mark.max(self.rows_ready_at()), incarnation: self.incarnation() };
+        writes.insert(ROWS_MARK.into(), Some(format::encode(&reached).into()));
         self.volume.write(writes)
     }
 }

@@ -66,6 +66,7 @@ pub struct Coverage {
     last: Option<Anchor>,
     pub catalog: Arc<Catalog>,
     /// By shard, with `None` for one that is not kept.
+    #[serde(with = "sv_model::format::packed")]
     ranges: Arc<[Option<Range>]>,
 }
 

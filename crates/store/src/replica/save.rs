@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use sv_model::{Checkpoint, Epoch, Incarnation, Mark};
+use sv_model::{Checkpoint, DecodeError, Epoch, Incarnation, Mark, format};
 use sv_ports::{Shard, ShardSet};
 
 use super::apply::Writer;
@@ -33,10 +33,25 @@ pub struct Saved {
     uptime: Duration,
 }
 
+/// How far the resident rows on disk have followed the log. It is written together with them.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct RowsMark {
+    pub mark: Mark,
+    pub incarnation: Incarnation,
+}
+
 impl Saved {
+    /// It is compressed, because the catalog in it repeats the names of its fields for every column.
     fn write(&self, volume: &dyn Volume) -> Result<(), DiskError> {
-        volume.write(Writes::from([(SAVED.into(), Some(postcard::to_stdvec(self)?.into()))]))?;
+        let record = lz4_flex::compress_prepend_size(&format::encode(self));
+        volume.write(Writes::from([(SAVED.into(), Some(record.into()))]))?;
         volume.sync()
+    }
+
+    fn read(volume: &dyn Volume) -> Result<Option<Saved>, DiskError> {
+        let Some(record) = volume.get(SAVED)? else { return Ok(None) };
+        let record = lz4_flex::decompress_size_prepended(&record).map_err(|_| DecodeError::Damaged)?;
+        Ok(Some(format::decode(&record)?))
     }
 }
 
@@ -61,8 +76,7 @@ impl Replica {
 
     /// `None` if nothing was ever saved on the volume.
     pub fn recover(volume: Arc<dyn Volume>, config: &Config) -> Result<Option<Replica>, DiskError> {
-        let Some(saved) = volume.get(SAVED)? else { return Ok(None) };
-        Replica::open(volume, config, postcard::from_bytes(&saved)?).map(Some)
+        Saved::read(&*volume)?.map(|saved| Replica::open(volume, config, saved)).transpose()
     }
 
     fn open(volume: Arc<dyn Volume>, config: &Config, mut saved: Saved) -> Result<Replica, DiskError> {
@@ -78,11 +92,10 @@ impl Replica {
             ControlFlow::Continue(())
         })?;
         used.sort_unstable();
-        let rows: Option<(Mark, Incarnation)> =
-            volume.get(ROWS_MARK)?.map(|it| postcard::from_bytes(&it)).transpose()?;
+        let rows: Option<RowsMark> = volume.get(ROWS_MARK)?.map(|it| format::decode(&it)).transpose()?;
         // Rows that are a whole incarnation of the source ahead of the history may be of one that the log never reaches.
-        let astray = rows.is_some_and(|(_, incarnation)| !coverage.catalog.lineage.knows(incarnation));
-        let rows_mark = rows.filter(|_| !astray).map_or(coverage.mark, |(mark, _)| mark);
+        let astray = rows.is_some_and(|rows| !coverage.catalog.lineage.knows(rows.incarnation));
+        let rows_mark = rows.filter(|_| !astray).map_or(coverage.mark, |rows| rows.mark);
         let replica = Replica {
             epoch: saved.epoch,
             rows_ready_at: Mutex::new(rows_mark),

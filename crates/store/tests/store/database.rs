@@ -74,6 +74,7 @@ fn table(id: TableId) -> Arc<Table> {
         unavailable: None,
         indexed: true,
         distinct: None,
+        unknown: Default::default(),
     };
     Arc::new(Table {
         id,
@@ -83,6 +84,7 @@ fn table(id: TableId) -> Arc<Table> {
         primary_key: vec![0],
         deleted_shapes: BTreeMap::new(),
         name_changes: Default::default(),
+        unknown: Default::default(),
     })
 }
 

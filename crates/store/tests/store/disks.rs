@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_ports::{NoPeers, StoreError};
-use sv_store::{Config, DirectoryDisk, DiskError, StoreNode};
+use sv_fixtures::golden;
+use sv_ports::{NoPeers, StoreCopy, StoreError};
+use sv_store::{Config, DirectoryDisk, Disk, DiskError, StoreNode};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -44,8 +45,39 @@ async fn a_directory_in_use_or_in_another_format_is_a_clear_error() {
     assert!(start_error(folder.path()).await.unwrap().to_string().contains("another process"));
     cluster.stop(0).await;
     fs::write(folder.path().join("format"), "sharedview store format 999\n").unwrap();
-    assert!(matches!(start_error(folder.path()).await, Some(DiskError::Version { found: 999, .. })));
+    assert!(
+        matches!(start_error(folder.path()).await, Some(DiskError::Unsupported(what)) if what.contains("999"))
+    );
     assert!(folder.path().join("rows").exists());
+}
+
+/// Gives the saved record a field, as a newer build would have.
+fn grow_saved_record(path: &Path, field: &str) {
+    let (volume, mut saved) = (DirectoryDisk::new(path).open().unwrap(), Vec::new());
+    let mut take = |_: &[u8], value: &[u8]| {
+        let grown = golden::with_field(&lz4_flex::decompress_size_prepended(value).unwrap(), field).pop();
+        saved = lz4_flex::compress_prepend_size(&grown.unwrap());
+        std::ops::ControlFlow::Break(())
+    };
+    volume.scan(&b"s"[..]..&b"t"[..], &mut take).unwrap();
+    volume.write([(b"s".to_vec(), Some(saved.into()))].into()).and_then(|()| volume.sync()).unwrap();
+}
+
+#[tokio::test]
+async fn a_newer_build_s_disk_is_used_unless_it_has_a_critical_field_and_is_never_wiped() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = on(folder.path()).await;
+    cluster.check_rows(0, &by_a(0..2)).await.unwrap();
+    cluster.stop(0).await;
+    grow_saved_record(folder.path(), "from_the_future");
+    cluster.start(0).await;
+    cluster.settle(0).await;
+    assert!(cluster.call(0, async |node| node.status()).await.unwrap().resident_groups > 0);
+    cluster.stop(0).await;
+    grow_saved_record(folder.path(), "!from_the_future");
+    for _ in 0..2 {
+        assert!(start_error(folder.path()).await.unwrap().to_string().contains("!from_the_future"));
+    }
 }
 
 /// Damages the nth file, and says whether there was one and whether the node was rebuilt.

@@ -6,12 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::prelude::*;
+use sv_fixtures::fuzz::{mutate, mutate_value};
+use sv_fixtures::golden;
 use sv_ports::{ShardSet, StoreCopy, Want};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
 use crate::database::*;
-use crate::mutate::mutate;
 use crate::peers::pair;
 
 fn inputs() -> u64 {
@@ -19,6 +20,9 @@ fn inputs() -> u64 {
 }
 
 fn damaged(random: &mut StdRng, message: &[u8]) -> Bytes {
+    if random.random() {
+        return [&message[..1], &mutate_value(random, &message[1..])].concat().into();
+    }
     let mut message = message.to_vec();
     (0..random.random_range(1..3)).for_each(|_| mutate(random, &mut message));
     message.into()
@@ -47,9 +51,8 @@ async fn no_request_stops_a_node_or_changes_its_answers() {
     for _ in 0..inputs() {
         let request = requests.choose(random).unwrap();
         let request = damaged(random, request);
-        // After its version, a reply says whether it is `Ok`.
-        answered +=
-            u64::from(cluster.call(0, async |node| node.answer(request).await).await.unwrap()[1] == 0);
+        let reply = cluster.call(0, async |node| node.answer(request).await).await.unwrap();
+        answered += u64::from(golden::parse(&reply[1..]).as_map().unwrap()[0].0.as_str() == Some("Ok"));
     }
     println!("{answered} of {} requests to a store were answered", inputs());
     assert!(answered > inputs() / 20 && answered < inputs() * 19 / 20);

@@ -5,8 +5,6 @@ mod database;
 mod disks;
 mod fuzz;
 mod model;
-#[path = "../../../cluster/tests/cluster/mutate.rs"]
-mod mutate;
 mod peers;
 mod salvage;
 mod scenarios;

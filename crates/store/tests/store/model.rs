@@ -10,9 +10,10 @@ use futures::future::join_all;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
+use sv_fixtures::MemoryDisk;
 use sv_model::{Group, Position, Row};
 use sv_ports::{Item, Priority, Shard, ShardSet, StoreError, Want};
-use sv_store::{Config, DirectoryDisk, Disk, MemoryDisk};
+use sv_store::{Config, DirectoryDisk, Disk};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use sv_fixtures::MemoryDisk;
 use sv_ports::{NoPeers, Priority, Read, Shard, ShardSet, StoreCopy, StoreError, Want};
-use sv_store::{Config, Disk, MemoryDisk, StoreNode};
+use sv_store::{Config, Disk, StoreNode};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::Cluster;

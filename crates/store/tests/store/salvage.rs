@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use sv_fixtures::MemoryDisk;
 use sv_ports::{ShardSet, StoreError};
-use sv_store::{Config, Disk, MemoryDisk};
+use sv_store::{Config, Disk};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;

@@ -6,9 +6,10 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
+use sv_fixtures::MemoryDisk;
 use sv_model::{Position, Row};
 use sv_ports::{CopyStatus, NodeId, Peers, Priority, Shard, ShardSet, StoreCopy, StoreError, Want};
-use sv_store::{Config, MemoryDisk, StoreNode};
+use sv_store::{Config, StoreNode};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;

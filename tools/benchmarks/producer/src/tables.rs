@@ -123,6 +123,7 @@ pub fn describe(world: &World, name: &TableName) -> Option<Table> {
             unavailable: None,
             indexed: name.ends_with("id"),
             distinct: Some(distinct.into()),
+            unknown: Default::default(),
         }
     };
     Some(Table {
@@ -133,5 +134,6 @@ pub fn describe(world: &World, name: &TableName) -> Option<Table> {
         primary_key,
         deleted_shapes: Default::default(),
         name_changes: Default::default(),
+        unknown: Default::default(),
     })
 }

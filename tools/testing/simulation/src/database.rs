@@ -298,6 +298,7 @@ pub fn describe(table: usize, state: &State) -> Table {
         unavailable,
         indexed: true,
         distinct,
+        unknown: Default::default(),
     };
     let column = |slot: usize| {
         let name = COLUMNS.get(slot).map_or(format!("added{slot}"), |name| name.to_string());
@@ -315,5 +316,6 @@ pub fn describe(table: usize, state: &State) -> Table {
         primary_key: vec![0],
         deleted_shapes,
         name_changes: Default::default(),
+        unknown: Default::default(),
     }
 }

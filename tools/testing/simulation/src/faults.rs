@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::prelude::*;
+use sv_fixtures::MemoryDisk;
 use sv_model::Position;
 use sv_ports::NodeId;
-use sv_store::MemoryDisk;
 
 use crate::database::Database;
 use crate::incarnations::Backup;

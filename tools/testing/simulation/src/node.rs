@@ -6,11 +6,12 @@ use std::time::Duration;
 use rand::prelude::*;
 use sv_cluster::wire::Secret;
 use sv_cluster::{Cluster, HotGroups, Node, Roster};
+use sv_fixtures::MemoryDisk;
 use sv_ingest::Ingester;
 use sv_log::Chain;
 use sv_ports::{NodeId, StoreCopy};
 use sv_serve::Serve;
-use sv_store::{MemoryDisk, StoreNode};
+use sv_store::StoreNode;
 
 use crate::network::Port;
 use crate::process::{Process, Running};

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::prelude::*;
+use sv_fixtures::MemoryDisk;
 use sv_model::Position;
 use sv_ports::{NodeId, Shard, StoreCopy};
-use sv_store::MemoryDisk;
 
 use crate::client::{Audience, Client};
 use crate::counters::{Counters, Counts, take_panic};

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use rand::prelude::*;
-use sv_log::memory::Memory;
+use sv_fixtures::MemoryLog;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -49,8 +49,8 @@ pub struct World {
     pub cancellations: Cancellations,
     pub database: Mutex<Database>,
     pub bus: Mutex<Bus>,
-    pub records: Memory,
-    pub member_list: Memory,
+    pub records: MemoryLog,
+    pub member_list: MemoryLog,
     pub salvage: Mutex<Salvage>,
 }
 
@@ -59,8 +59,8 @@ impl World {
         let mut random = StdRng::seed_from_u64(seed);
         Arc::new(World {
             database: Mutex::new(Database::new(StdRng::from_rng(&mut random))),
-            records: Memory::new(seed),
-            member_list: Memory::new(seed),
+            records: MemoryLog::new(seed),
+            member_list: MemoryLog::new(seed),
             random: Mutex::new(random),
             elapsed_ms: AtomicU64::new(0),
             digest: Mutex::default(),

@@ -1,0 +1,91 @@
+//! Nodes of different builds read each other's calls and announcements.
+
+use bytes::Bytes;
+use sv_cluster::wire::*;
+use sv_fixtures::{golden, sample};
+use sv_model::{Incarnation, Position, TableId, format};
+use sv_ports::*;
+
+fn cursor() -> Cursor {
+    Cursor { position: Position(8), group: sample::group("1"), primary_key: sample::group("2").key }
+}
+
+fn announcement() -> Announcement {
+    let shards = Some(Holdings { kept: ShardSet::ALL, complete: [Shard(70)].into_iter().collect() });
+    let (id, address, unknown) = (NodeId(7), "host:1".into(), Default::default());
+    Announcement { id, address, leading: Some(true), shards, leaving: false, unknown }
+}
+
+#[test]
+fn other_builds_can_read_and_extend_every_request() {
+    let (epoch, incarnation, arrangement) = (sample::EPOCH, Incarnation(4), sample::arrangement());
+    let read = |want, priority| Read {
+        epoch,
+        incarnation,
+        groups: vec![sample::group("1"), sample::group("2")],
+        want,
+        heard: Position(10),
+        after: Some(cursor()),
+        limit_bytes: 1 << 20,
+        priority,
+    };
+    let (keys, priority) = (vec![cursor().primary_key], Priority::FirstSync);
+    let requests = vec![
+        Request::Read(read(Want::Rows { at: Position(8) }, Priority::Move)),
+        Request::ReadResident(read(
+            Want::Changes { after: Position(7), through: Position(9) },
+            Priority::Resume,
+        )),
+        Request::Copy { urgent: true, request: Bytes::from_static(b"opaque") },
+        Request::Join(sample::table_name()),
+        Request::Arrange(vec![arrangement.clone()]),
+        Request::DeleteShape(TableId(1), Some(2)),
+        Request::Head,
+        Request::Fill(FillRequest { epoch, incarnation, arrangement, keys, priority }),
+        Request::Silence,
+    ];
+    golden::check("peer-requests", &requests);
+}
+
+#[test]
+fn other_builds_can_read_and_extend_every_reply() {
+    let (old, new) = (Some(sample::row("1")), Some(sample::row("2")));
+    let items = vec![Item { position: Position(8), group: 1, xid: 2, old, new }];
+    let replies = vec![
+        Reply::Page(Page { items, more: Some(cursor()), filled_bytes: 3 }),
+        Reply::StoreFailed(StoreError::TooOld),
+        Reply::StoreFailed(StoreError::Awaited),
+        Reply::StoreFailed(StoreError::Invalid("too large".into())),
+        Reply::StoreFailed(Outage::Behind.into()),
+        Reply::Copy(Bytes::from_static(b"opaque")),
+        Reply::Position(Position(9)),
+        Reply::Fill(FillPart::Rows(vec![sample::row("1")])),
+        Reply::Fill(FillPart::End { visible_through: Position(4), watermark: Position(5) }),
+        Reply::IngestFailed(IngestError::NotLeader),
+        Reply::IngestFailed(Outage::TableLocked(sample::table_name()).into()),
+        Reply::Silent(Some(true)),
+        Reply::Unreadable("why".into()),
+    ];
+    golden::check("peer-replies", &replies);
+}
+
+#[test]
+fn other_builds_can_read_extend_and_pass_on_an_announcement() {
+    golden::check("announcement", &announcement());
+    let secret = Secret::new("secret");
+    assert_eq!(
+        secret.open(&golden::bytes("announcement-sealed", &secret.seal(&announcement()))),
+        Ok(announcement())
+    );
+
+    let grown = golden::with_field(&format::encode(&announcement()), "from_the_future").pop().unwrap();
+    let passed_on = secret.open(&secret.seal(&format::decode(&grown).unwrap())).unwrap();
+    assert_eq!(golden::parse(&format::encode(&passed_on)), golden::parse(&grown));
+}
+
+/// Every node must place a group alike.
+#[test]
+fn a_group_keeps_its_hash() {
+    let hash = group_hash(&sample::group("1")).to_be_bytes();
+    assert_eq!(golden::bytes("group-hash", &hash), hash);
+}

@@ -1,0 +1,50 @@
+//! Builds of different ages read each other's batches, and what an old one passes on loses nothing.
+
+use std::sync::Arc;
+
+use sv_fixtures::{golden, sample};
+use sv_model::*;
+
+#[test]
+fn other_builds_can_read_and_extend_a_batch() {
+    let recode = |plain: &[u8]| Ok(golden::open_batch(&Batch::decode(&golden::seal_batch(plain))?.encode()));
+    golden::check_encoded("batch", &golden::open_batch(&sample::batch().encode()), recode);
+    let sealed = golden::bytes("batch-sealed", &sample::batch().encode());
+    assert_eq!(Batch::decode(&sealed), Ok(sample::batch()));
+}
+
+#[test]
+fn a_catalog_keeps_the_fields_that_a_newer_build_gave_it_and_its_tables_and_columns() {
+    let survives = |message: &Vec<u8>| {
+        let catalog: Arc<Catalog> = format::decode(message).unwrap();
+        golden::parse(&format::encode(&catalog)) == golden::parse(message)
+    };
+    let grown = golden::with_field(&format::encode(&sample::catalog()), "from_the_future");
+    assert_eq!(grown.into_iter().filter(survives).count(), 4, "the catalog, a table and two columns");
+}
+
+#[test]
+fn an_unknown_variant_is_refused_by_name() {
+    let mut catalog = golden::parse(&format::encode(&sample::catalog()));
+    golden::visit(&mut catalog, &mut |value| {
+        if value.as_str() == Some("Padded") {
+            *value = "Lowercase".into();
+        }
+    });
+    let error = format::decode::<Catalog>(&golden::write(&catalog)).unwrap_err();
+    assert!(matches!(&error, DecodeError::Unsupported(what) if what.contains("`Lowercase`")), "{error}");
+}
+
+/// Disks file groups under this hash.
+#[test]
+fn an_arrangement_keeps_its_id() {
+    let id = sample::arrangement().id().0.to_be_bytes();
+    assert_eq!(golden::bytes("arrangement-id", &id), id);
+}
+
+#[test]
+fn deep_nesting_is_refused_before_it_fills_the_stack() {
+    let nested = [&[0x81, 0xa1, b'x'][..], &[0x91; 100_000], &[0]].concat();
+    assert_eq!(format::decode::<Catalog>(&nested), Err(DecodeError::Damaged));
+    assert_eq!(format::decode::<Mark>(&nested), Err(DecodeError::Damaged));
+}
