@@ -16,6 +16,7 @@ SELECT json_build_object(
   'has_publication', EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@'),
   'is_restoring', EXISTS (SELECT FROM pg_stat_get_activity(NULL)
     WHERE datid = db.oid AND application_name = 'pg_restore' AND pg_has_role(usesysid, db.datdba, 'MEMBER')),
+  'all_tables_publication', (SELECT min(pubname::text) FROM pg_publication WHERE puballtables AND pubname NOT LIKE 'sharedview%'),
   'schema', (SELECT json_build_object(
       -- We run its functions, so its owner can do whatever we can.
       'is_trusted', nspowner = me.oid OR owner.rolsuper OR NOT me.rolsuper AND nspowner = db.datdba,

@@ -27,6 +27,8 @@ pub struct Server {
     pub max_slots: i64,
     pub free_slots: i64,
     pub has_publication: bool,
+    /// Someone else's publication `FOR ALL TABLES`, which takes in the engine's own tables too.
+    pub all_tables_publication: Option<String>,
     /// Whether an administrator is running `pg_restore` on this database.
     pub is_restoring: bool,
     pub schema: Option<Schema>,

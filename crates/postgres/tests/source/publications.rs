@@ -64,6 +64,8 @@ async fn a_table_is_refused_if_its_whole_rows_would_break_another_publication(
         let findings = doctor(&Config::new(url_as(&postgres, "engine"))).await?;
         let harmful = format!("public.{table} REPLICA IDENTITY FULL");
         assert!(findings.iter().any(|found| found.problem.contains("the publication other")), "{conflict}");
+        let is_warned = findings.iter().any(|found| found.problem.contains("subscriber"));
+        assert_eq!(is_warned, conflict.contains("ALL TABLES"), "{conflict}");
         assert!(!findings.iter().any(|found| found.fix.contains(&harmful)), "{conflict}");
         undo(&postgres).await?;
     }
