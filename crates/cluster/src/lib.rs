@@ -22,7 +22,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use sv_ports::{NodeId, Peers, Shard};
+use sv_ports::{Health, NodeId, Outage, Peers, Shard};
 
 pub use hot::HotGroups;
 pub use node::{Ingester, Node};
@@ -65,6 +65,14 @@ impl Cluster {
             roster.suspect(id);
         };
         self.transport.call(to, request).inspect_err(failed).boxed()
+    }
+
+    async fn ask_health(&self, member: &Announcement, request: Request) -> Health {
+        match self.call(member, request).next().await {
+            Some(Ok(Reply::Health(health))) => health,
+            Some(Err(Unreachable(reason))) => Outage::Peer(reason).into(),
+            _ => Outage::Peer(format!("{} did not report its health", member.address)).into(),
+        }
     }
 }
 

@@ -132,6 +132,8 @@ impl Node {
                 Reply::Silent(status.frontier.map(|_| status.silent))
             }
             (Request::Silence, None, _) => Reply::Silent(Some(self.roster.is_quiet())),
+            (Request::StoreHealth, Some(store), _) => Reply::Health(store.health().await),
+            (Request::IngestHealth, _, Ok(ingest)) => Reply::Health(ingest.health().await),
             (Request::Join(table), _, Ok(ingest)) => position(ingest.join(table).await),
             (Request::Arrange(arrangements), _, Ok(ingest)) => position(ingest.arrange(arrangements).await),
             (Request::DeleteShape(table, query), _, Ok(ingest)) => {

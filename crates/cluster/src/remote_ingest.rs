@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use sv_model::{Arrangement, Position, TableId, TableName};
-use sv_ports::{Fill, FillRequest, Ingest, IngestError, Outage};
+use sv_ports::{Fill, FillRequest, Health, Ingest, IngestError, Outage};
 use tokio::time::{Instant, sleep};
 
 use crate::wire::{Reply, Request};
@@ -80,5 +81,26 @@ impl Ingest for Cluster {
             Err(Unreachable(reason)) => Err(Outage::Peer(reason).into()),
         });
         Ok(parts.boxed())
+    }
+
+    async fn health(&self) -> Health {
+        let mut members = self.roster.ingesters();
+        if members
+            .first()
+            .is_some_and(|first| first.leading == Some(true) && !self.roster.is_silent(first.id))
+        {
+            members.truncate(1);
+        }
+        let answers =
+            join_all(members.iter().map(|member| self.ask_health(member, Request::IngestHealth))).await;
+        // With no leader, an ingester that has tried to lead knows why it could not.
+        let vagueness = |health: &Health| match health.outage {
+            None => 0,
+            Some(Outage::Peer(_)) => 2,
+            Some(Outage::NoLeader) => 3,
+            Some(_) => 1,
+        };
+        let unknown = || Outage::Peer("no ingest node is known".into()).into();
+        answers.into_iter().min_by_key(vagueness).unwrap_or_else(unknown)
     }
 }

@@ -258,7 +258,7 @@ impl Roster {
         self.until(|| self.is_silent(id)).await;
     }
 
-    fn is_silent(&self, id: NodeId) -> bool {
+    pub(crate) fn is_silent(&self, id: NodeId) -> bool {
         self.member(id).is_none_or(|(_, silent)| silent)
     }
 

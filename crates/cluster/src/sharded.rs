@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::{BoxFuture, join, join_all, try_join_all};
+use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use sv_ports::{NodeId, Outage, Page, Read, Shard, Store, StoreError};
+use sv_ports::{Health, NodeId, Outage, Page, Read, Shard, Store, StoreError};
 use tokio::time::sleep;
 
 use crate::merge::{Part, merge, narrow};
@@ -56,6 +57,27 @@ impl Store for Cluster {
             parts => parts?,
         };
         merge(&read, parts)
+    }
+
+    /// One working node is enough, since it is given the shards of the others. While all is well, one is asked.
+    async fn health(&self) -> Health {
+        let ask = async |member: Member| self.ask_health(&member, Request::StoreHealth).await;
+        let mut members = self.roster.stores();
+        members.sort_by_key(|member| (self.roster.is_silent(member.id), member.id.0 ^ self.id.0));
+        let Some(first) = members.first().cloned() else {
+            return Outage::Peer("no store node is known".into()).into();
+        };
+        let health = ask(first).await;
+        if health.outage.is_none() {
+            return health;
+        }
+        let mut others: FuturesUnordered<_> = members.into_iter().skip(1).map(ask).collect();
+        while let Some(other) = others.next().await {
+            if other.outage.is_none() {
+                return other;
+            }
+        }
+        health
     }
 
     async fn is_log_silent(&self) -> bool {

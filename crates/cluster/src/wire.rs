@@ -6,7 +6,9 @@ use bytes::{Buf, Bytes, BytesMut};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sv_model::{Arrangement, DecodeError, Position, TableId, TableName, UnknownFields, format};
-use sv_ports::{FillPart, FillRequest, IngestError, NodeId, Page, Priority, Read, ShardSet, StoreError};
+use sv_ports::{
+    FillPart, FillRequest, Health, IngestError, NodeId, Page, Priority, Read, ShardSet, StoreError,
+};
 
 /// The range of versions that this build speaks. A new field or variant needs no new version: see
 /// `docs/formats.md`. Only a change to the framing or the encoding does.
@@ -34,6 +36,8 @@ pub enum Request {
     Fill(FillRequest),
     /// Whether a store node has stopped hearing the log, or an ingester NATS. It does not go through NATS, which may be why.
     Silence,
+    IngestHealth,
+    StoreHealth,
 }
 
 impl Request {
@@ -45,6 +49,7 @@ impl Request {
             Request::Fill(fill) => fill.priority,
             Request::Copy { urgent: false, .. } => Priority::FirstSync,
             Request::Copy { urgent: true, .. } | Request::Silence | Request::Head => Priority::Move,
+            Request::IngestHealth | Request::StoreHealth => Priority::Move,
             Request::Join(_) | Request::Arrange(_) | Request::DeleteShape(..) => Priority::Move,
         }
     }
@@ -62,6 +67,7 @@ pub enum Reply {
     Silent(Option<bool>),
     /// The request is from a build that the receiver cannot read.
     Unreadable(String),
+    Health(Health),
 }
 
 /// What a store or ingest node tells everyone about itself, twice a second.

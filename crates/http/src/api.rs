@@ -43,8 +43,8 @@ pub trait Node: Send + Sync + 'static {
     /// `None` on a node without the serve role, which answers only for its health and metrics.
     fn serving(&self) -> Option<(Serve, Arc<dyn Ingest>)>;
 
-    /// `Err` with the reason, and the fix if there is one, unless every role is doing its work.
-    fn health(&self) -> Result<(), String>;
+    /// `Ok` with any warnings while the node is doing its work. Otherwise `Err` with the reason, and any fix.
+    fn health(&self) -> Result<Vec<String>, String>;
 
     /// In Prometheus's text format.
     fn metrics(&self) -> String;
@@ -247,7 +247,12 @@ impl Api {
         let (status, reason) = match self.node.health() {
             _ if self.leaving.load(Ordering::Relaxed) => ("draining", "this node is shutting down".into()),
             Err(reason) => ("waiting", reason),
-            Ok(()) => return reply::json(StatusCode::OK, &json!({ "status": "active" })),
+            Ok(none) if none.is_empty() => {
+                return reply::json(StatusCode::OK, &json!({ "status": "active" }));
+            }
+            Ok(warnings) => {
+                return reply::json(StatusCode::OK, &json!({ "status": "active", "warnings": warnings }));
+            }
         };
         reply::json(StatusCode::SERVICE_UNAVAILABLE, &json!({ "status": status, "reason": reason }))
     }

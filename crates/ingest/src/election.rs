@@ -10,11 +10,11 @@ use metrics::counter;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use sv_model::Position;
-use sv_ports::{Birth, IngestError, LogError, LogWriter, Opened, Saved, Source, SourceEvent, watch};
+use sv_ports::{Birth, IngestError, LogError, LogWriter, Opened, Outage, Saved, Source, SourceEvent, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::continuity::{Break, Proof};
-use crate::ingester::Role;
+use crate::ingester::{Failures, Role};
 use crate::leader::Leader;
 use crate::{Config, incarnations};
 
@@ -28,29 +28,38 @@ pub const NAME_TAKEN: &str = "the engine of another database is using this log. 
 /// Why an ingester stopped leading, or could not start.
 pub enum Stop {
     Broken(Break),
-    Failed(String),
+    Failed(Outage),
+    /// The engine of another database is writing this log.
+    NameTaken,
 }
 
 impl From<IngestError> for Stop {
     fn from(error: IngestError) -> Stop {
-        Stop::Failed(error.to_string())
+        match error {
+            IngestError::Unavailable(outage) => Stop::Failed(outage),
+            other => Stop::Failed(Outage::Source(other.to_string())),
+        }
     }
 }
 
 impl From<LogError> for Stop {
     fn from(error: LogError) -> Stop {
-        Stop::Failed(error.to_string())
+        Stop::Failed(Outage::Log(error.to_string()))
     }
 }
 
 impl From<io::Error> for Stop {
     fn from(error: io::Error) -> Stop {
-        Stop::Failed(format!("cannot spill a large transaction to disk: {error}"))
+        Stop::Failed(Outage::Disk(format!("cannot spill a large transaction to disk: {error}")))
     }
 }
 
 pub async fn next_events(opened: &mut Opened) -> Result<Vec<SourceEvent>, Stop> {
-    Ok(opened.events.next().await.ok_or(Stop::Failed("the source ended its stream".into()))??)
+    Ok(opened
+        .events
+        .next()
+        .await
+        .ok_or_else(|| Stop::Failed(Outage::Source("the source ended its stream".into())))??)
 }
 
 /// An ingester's whole incarnation: it stands by, leads, and after any failure stands by again.
@@ -59,6 +68,7 @@ pub struct Contender {
     source: Arc<dyn Source>,
     log: Arc<dyn LogWriter>,
     role: watch::Sender<Role>,
+    failures: watch::Sender<Failures>,
     random: StdRng,
     /// Evictions since another ingester was last heard. Each doubles the wait for the next, since
     /// whoever keeps taking the slot back is alive, though not on this log.
@@ -71,9 +81,10 @@ impl Contender {
         source: Arc<dyn Source>,
         log: Arc<dyn LogWriter>,
         role: watch::Sender<Role>,
+        failures: watch::Sender<Failures>,
     ) -> Contender {
         let random = StdRng::seed_from_u64(config.seed);
-        Contender { config: Arc::new(config), source, log, role, random, evictions: 0 }
+        Contender { config: Arc::new(config), source, log, role, failures, random, evictions: 0 }
     }
 
     pub async fn run(mut self) {
@@ -81,9 +92,14 @@ impl Contender {
         loop {
             let started = Instant::now();
             let reason = match self.serve().await {
-                Err(Stop::Broken(reason)) => reason.into(),
+                Err(Stop::Broken(reason)) => Outage::Source(reason.into()),
                 Err(Stop::Failed(reason)) => reason,
+                Err(Stop::NameTaken) => {
+                    self.failures.send_modify(|failures| failures.is_name_taken = true);
+                    Outage::Misconfigured(NAME_TAKEN.into())
+                }
             };
+            self.failures.send_modify(|failures| failures.latest = Some((Instant::now(), reason.clone())));
             if !matches!(&*self.role.borrow(), Role::Failing(known) if *known == reason) {
                 tracing::warn!(%reason, "ingest stopped, and will try again");
             }
@@ -153,7 +169,7 @@ impl Contender {
         let pulses = self.log.pulses_heard();
         sleep(4 * PULSE).await;
         // A single one may be that of a standby of our own.
-        if self.log.pulses_heard() > pulses + 1 { Err(Stop::Failed(NAME_TAKEN.into())) } else { Ok(()) }
+        if self.log.pulses_heard() > pulses + 1 { Err(Stop::NameTaken) } else { Ok(()) }
     }
 
     fn patience(&mut self) -> Duration {
@@ -217,14 +233,6 @@ impl Contender {
         births: Vec<Birth>,
     ) -> Leader {
         let (config, session) = (self.config.clone(), opened.session.clone());
-        Leader::new(
-            config,
-            session,
-            self.log.resume(saved, head),
-            self.role.clone(),
-            &saved.checkpoint,
-            proof,
-            births,
-        )
+        Leader::new(config, session, self.log.resume(saved, head), self.role.clone(), saved, proof, births)
     }
 }

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use sv_model::{Arrangement, Epoch, Position, TableId, TableName};
-use sv_ports::{Fill, FillRequest, Ingest, IngestError, LogWriter, Source, watch};
+use sv_ports::{
+    Fill, FillRequest, Health, Ingest, IngestError, LogWriter, Outage, Source, SourceHealth, watch,
+};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::election::{Contender, NAME_TAKEN};
 use crate::term::Term;
@@ -15,6 +17,8 @@ use crate::{Config, Policy, fills};
 
 /// How long a request waits for an ingester that is about to lead.
 const START_PATIENCE: Duration = Duration::from_secs(2);
+/// A failure that is older than this is no longer offered as the reason for a standstill.
+const FAILURE_MEMORY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Status {
@@ -24,19 +28,28 @@ pub enum Status {
     Standby,
     Leading(Epoch),
     /// It keeps trying. The message says what is wrong, and how to fix it where the source knows.
-    Failing(String),
+    Failing(Outage),
 }
 
 pub enum Role {
     Starting,
     Standby,
     Leading(Arc<Term>),
-    Failing(String),
+    Failing(Outage),
+}
+
+/// What has gone wrong so far. It outlasts the [`Role`], which changes with every new attempt.
+#[derive(Default)]
+pub struct Failures {
+    pub latest: Option<(Instant, Outage)>,
+    pub is_name_taken: bool,
 }
 
 /// Leads or stands by until it is dropped.
 pub struct Ingester {
     role: watch::Receiver<Role>,
+    failures: watch::Sender<Failures>,
+    source: Arc<dyn Source>,
     policy: Policy,
     _contender: JoinSet<()>,
 }
@@ -44,10 +57,10 @@ pub struct Ingester {
 impl Ingester {
     pub fn start(config: Config, source: Arc<dyn Source>, log: Arc<dyn LogWriter>) -> Arc<Ingester> {
         let (sender, role) = watch::channel(Role::Starting);
-        let policy = config.policy.clone();
+        let (policy, failures) = (config.policy.clone(), watch::Sender::default());
         let mut contender = JoinSet::new();
-        contender.spawn(Contender::new(config, source, log, sender).run());
-        Arc::new(Ingester { role, policy, _contender: contender })
+        contender.spawn(Contender::new(config, source.clone(), log, sender, failures.clone()).run());
+        Arc::new(Ingester { role, failures, source, policy, _contender: contender })
     }
 
     pub fn status(&self) -> Status {
@@ -70,11 +83,7 @@ impl Ingester {
 
     /// Returns, with the fix, if the log turns out to be that of another database's engine.
     pub async fn misplaced(&self) -> &'static str {
-        let taken = |role: &Role| matches!(role, Role::Failing(reason) if reason == NAME_TAKEN);
-        if self.role.clone().wait_for(taken).await.is_err() {
-            std::future::pending().await
-        }
-        NAME_TAKEN
+        self.failures.until(|failures| failures.is_name_taken.then_some(NAME_TAKEN)).await
     }
 
     async fn term(&self) -> Result<Arc<Term>, IngestError> {
@@ -115,5 +124,26 @@ impl Ingest for Ingester {
         let term = self.term().await?;
         self.policy.check_table(&term.catalog(), request.arrangement.table)?;
         fills::fill(term, request)
+    }
+
+    async fn health(&self) -> Health {
+        let SourceHealth { delay, reads } = self.source.health();
+        let has_advanced = match &*self.role.borrow() {
+            Role::Standby => return Outage::NoLeader.into(),
+            Role::Failing(outage) => return outage.clone().into(),
+            Role::Leading(term) if term.is_delivering(delay.is_none()) => return reads,
+            Role::Leading(term) => term.has_advanced(),
+            Role::Starting => false,
+        };
+        let unexplained =
+            || Outage::Delayed("the leader is sorting a large transaction, or cannot save the log".into());
+        let delay = delay.unwrap_or_else(unexplained);
+        // An attempt that has yet to get further than the last one is likely to end as that did.
+        match &self.failures.borrow().latest {
+            Some((at, failure)) if !has_advanced && at.elapsed() < FAILURE_MEMORY => {
+                Outage::Source(format!("{delay}; the last attempt ended with: {failure}")).into()
+            }
+            _ => delay.into(),
+        }
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use metrics::{counter, gauge, histogram};
 use sv_model::{Batch, Checkpoint, Position};
-use sv_ports::{Anchor, Birth, Opened, Publisher, SourceEvent, SourceSession, watch};
+use sv_ports::{Anchor, Birth, Opened, Publisher, Saved, SourceEvent, SourceSession, watch};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep_until};
 
@@ -59,14 +59,13 @@ impl Leader {
         session: Arc<dyn SourceSession>,
         publisher: Box<dyn Publisher>,
         role: watch::Sender<Role>,
-        checkpoint: &Checkpoint,
+        saved: &Saved,
         proof: Option<Proof>,
         births: Vec<Birth>,
     ) -> Leader {
-        let Checkpoint { epoch, position, catalog } = checkpoint.clone();
-        let netting =
-            Netting::new(catalog.clone(), config.transaction_memory_bytes, config.spill_directory.clone());
-        let published = watch::Sender::new(Published::new(position, catalog));
+        let Checkpoint { epoch, position, catalog } = saved.checkpoint.clone();
+        let netting = Netting::new(catalog, config.transaction_memory_bytes, config.spill_directory.clone());
+        let published = watch::Sender::new(Published::new(saved));
         let last_birth = births.last().map(|birth| birth.after);
         Leader {
             term: Term::new(config.clone(), epoch, last_birth, session, published.subscribe()),

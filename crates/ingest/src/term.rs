@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::join;
 use parking_lot::Mutex;
 use sv_model::{
     Arrangement, ArrangementId, Batch, Catalog, Epoch, Incarnation, Position, TableId, TableName,
 };
-use sv_ports::{CatalogEvent, IngestError, Outage, SharedReading, SourceSession, watch};
+use sv_ports::{CatalogEvent, IngestError, Outage, Saved, SharedReading, SourceSession, watch};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -18,9 +20,12 @@ use crate::fills::Fills;
 use crate::flights::Flights;
 
 const PATIENCE: Duration = Duration::from_secs(30);
-const JOINS_AT_ONCE: usize = 4;
-/// With the above, this bounds what clients can make the source do by naming tables that it lacks.
-const REFUSAL_PAUSE: Duration = Duration::from_millis(20);
+/// This many joins may start in each turn, which bounds what clients can make the source do by naming tables that
+/// it lacks. A join does not keep its turn, since it may wait long for the application's transactions.
+const JOINS_PER_TURN: usize = 4;
+const JOIN_TURN: Duration = Duration::from_millis(20);
+/// After this long without progress, the leader reports that it is not delivering.
+const STANDSTILL: Duration = Duration::from_millis(1500);
 const HEAD_INTERVAL: Duration = Duration::from_millis(10);
 
 /// How far the log has been broadcast.
@@ -30,15 +35,33 @@ pub struct Published {
     /// A position from which the catalog has been as it is.
     catalog_at: Position,
     last_transaction: Position,
+    /// The furthest that this leader or an earlier one is known to have broadcast.
+    furthest: Position,
+    /// When this leader last got further than that, and when it last published anything.
+    advanced_at: Option<Instant>,
+    published_at: Option<Instant>,
 }
 
 impl Published {
-    pub fn new(frontier: Position, catalog: Arc<Catalog>) -> Published {
-        Published { frontier, catalog, catalog_at: frontier, last_transaction: frontier }
+    pub fn new(saved: &Saved) -> Published {
+        let frontier = saved.checkpoint.position;
+        Published {
+            frontier,
+            catalog: saved.checkpoint.catalog.clone(),
+            catalog_at: frontier,
+            last_transaction: frontier,
+            furthest: saved.broadcast,
+            advanced_at: None,
+            published_at: None,
+        }
     }
 
     pub fn advance(&mut self, batch: &Batch) {
         self.frontier = batch.to.frontier();
+        self.published_at = Some(Instant::now());
+        if self.frontier > self.furthest {
+            (self.furthest, self.advanced_at) = (self.frontier, self.published_at);
+        }
         for transaction in &batch.transactions {
             self.last_transaction = transaction.position;
             if let Some(catalog) = &transaction.catalog {
@@ -85,7 +108,7 @@ impl Term {
             fills: Fills::new(&config),
             hurried: watch::Sender::default(),
             joins: Flights::new(),
-            joining: Semaphore::new(JOINS_AT_ONCE),
+            joining: Semaphore::new(JOINS_PER_TURN),
             arrangings: Flights::new(),
             deletions: Flights::new(),
             usage: Mutex::default(),
@@ -100,6 +123,18 @@ impl Term {
 
     pub fn catalog(&self) -> Arc<Catalog> {
         self.published.borrow().catalog.clone()
+    }
+
+    /// Whether commits are getting through. Heartbeats alone show that only if the source has nothing to send.
+    pub fn is_delivering(&self, source_is_idle: bool) -> bool {
+        let published = self.published.borrow();
+        let latest = if source_is_idle { published.published_at } else { published.advanced_at };
+        latest.is_some_and(|at| at.elapsed() < STANDSTILL)
+    }
+
+    /// Whether it has got further than the leaders before it.
+    pub fn has_advanced(&self) -> bool {
+        self.published.borrow().advanced_at.is_some()
     }
 
     /// The incarnation of the source that answers queries, once the log has come to it.
@@ -156,16 +191,13 @@ impl Term {
         }
         let term = self.clone();
         let key = name.clone();
-        let join = async move {
+        let work = async move {
             let permit = term.joining.acquire().await;
-            if let Err(error) = term.while_leading(term.session.join(name.clone())).await {
-                sleep(REFUSAL_PAUSE).await;
-                return Err(error);
-            }
-            drop(permit);
+            let turn = sleep(JOIN_TURN).map(|()| drop(permit));
+            join(turn, term.while_leading(term.session.join(name.clone()))).await.1?;
             term.until(|published| published.catalog.table_named(&name).is_some()).await
         };
-        self.joins.share(key, join).await
+        self.joins.share(key, work).await
     }
 
     pub async fn arrange(self: Arc<Self>, wanted: Vec<Arrangement>) -> Result<Position, IngestError> {

@@ -11,18 +11,21 @@ use metrics::{counter, gauge, histogram};
 use parking_lot::Mutex;
 use serde::Serialize;
 use sv_model::{Catalog, Epoch, Mark, Position};
-use sv_ports::{Conflict, LogError, watch};
+use sv_ports::{Conflict, LogError, Outage, watch};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::backlog::Backlog;
 use crate::chain::Shared;
-use crate::format::{Payload, Pointer, Record, Summary, piece_bytes, seal, split};
+use crate::format::{Link, Payload, Pointer, Record, Summary, piece_bytes, seal, split};
 use crate::{Freshness, Records, replay};
 
 const RETRY: Duration = Duration::from_millis(100);
 /// An idle writer looks this often whether the saved log is still there.
 const IDLE_CHECK: Duration = Duration::from_secs(1);
+/// The writer checks this often that the saved catalog is still there. An operator's purge, or a limit on the
+/// stream, drops the oldest records without asking, and no reader can start without the catalog.
+const CATALOG_CHECK: Duration = Duration::from_secs(2);
 /// A server that has just been elected can answer from the past for a moment.
 const LOSS_SIGHTINGS: u32 = 3;
 
@@ -59,6 +62,7 @@ struct SavedCatalog {
     pointer: Pointer,
     at: Instant,
     bytes_since: u64,
+    checked: Instant,
 }
 
 pub struct Appender {
@@ -123,6 +127,7 @@ impl Appender {
                     if failures.is_multiple_of(32) {
                         tracing::warn!(%error, "cannot save the log yet, so the slot is not acknowledged");
                     }
+                    self.shared.report_outage(Outage::Log(format!("cannot save the log: {error}")));
                     failures += 1;
                     sleep(RETRY).await;
                 }
@@ -160,6 +165,7 @@ impl Appender {
             return Ok(Step::Lost(Conflict::Truncated));
         }
         released.send_modify(|released| *released = Ok(tip.releases()));
+        self.restore_catalog(&mut end).await?;
         let Some((links, catalog)) = group else {
             self.end = Some(end);
             return Ok(Step::Idle);
@@ -183,6 +189,24 @@ impl Appender {
         Ok(Step::Appended)
     }
 
+    /// Writes the catalog again if it has gone missing, with an empty payload that points to it.
+    async fn restore_catalog(&mut self, end: &mut End) -> Result<(), LogError> {
+        let is_due = |saved: &&mut SavedCatalog| {
+            end.summary.catalog == Some(saved.pointer) && saved.checked.elapsed() >= CATALOG_CHECK
+        };
+        let Some(saved) = self.catalog.as_mut().filter(is_due) else { return Ok(()) };
+        let records = &*self.shared.records;
+        if replay::catalog(records, saved.pointer).await?.is_none() {
+            tracing::warn!("the saved log has lost its catalog, perhaps to a purge: writing it again");
+            let pointer = end.append(records, Payload::Catalog, &saved.catalog, end.summary.clone()).await?;
+            let summary = Summary { catalog: Some(pointer), ..end.summary.clone() };
+            end.append(records, Payload::Links, &Vec::<Link>::new(), summary).await?;
+            saved.pointer = pointer;
+        }
+        saved.checked = Instant::now();
+        Ok(())
+    }
+
     async fn save_catalog(
         &mut self,
         end: &mut End,
@@ -202,7 +226,13 @@ impl Appender {
         }
         let unchanged = end.summary.clone();
         let pointer = end.append(&*self.shared.records, Payload::Catalog, &catalog, unchanged).await?;
-        self.catalog = Some(SavedCatalog { catalog, pointer, at: Instant::now(), bytes_since: coming_bytes });
+        self.catalog = Some(SavedCatalog {
+            catalog,
+            pointer,
+            at: Instant::now(),
+            bytes_since: coming_bytes,
+            checked: Instant::now(),
+        });
         if self.milestones.back().is_none_or(|(at, _)| at.elapsed() >= config.max_age / 16) {
             self.milestones.push_back((Instant::now(), pointer.start));
         }

@@ -10,11 +10,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
+use parking_lot::Mutex;
 use sv_model::{Batch, Checkpoint, DecodeError, Epoch, Mark, Position};
 use sv_ports::{
-    Anchor, Log, LogError, LogEvent, LogWriter, Place, Publisher, Saved, SharedReading, Tail, watch,
+    Anchor, Log, LogError, LogEvent, LogWriter, Outage, Place, Publisher, Saved, SharedReading, Tail, watch,
 };
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::appender::End;
@@ -28,6 +30,8 @@ use crate::{Freshness, Network, Records, replay};
 
 /// Each reading fetches a whole record, and every client of a dead node may ask for one at once.
 const EPOCH_READING_INTERVAL: Duration = Duration::from_millis(100);
+/// It is longer than any one attempt takes to fail.
+const OUTAGE_MEMORY: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -58,6 +62,8 @@ pub struct Shared {
     pub heard: watch::Sender<Heard>,
     /// Only an ingester has one.
     pub bookmark: Arc<OnceLock<Bookmark>>,
+    /// The latest failure to read or save the log. Whoever meets one tries again, and so renews it.
+    outage: Mutex<Option<(Instant, Outage)>>,
     pulses: Arc<AtomicU64>,
     current_epoch: SharedReading<Result<Option<Epoch>, LogError>>,
     _listener: JoinSet<()>,
@@ -77,11 +83,25 @@ impl Shared {
             ));
         }
         let current_epoch = SharedReading::new(EPOCH_READING_INTERVAL);
-        Shared { config, records, network, heard, bookmark, pulses, current_epoch, _listener: listener }
+        Shared {
+            config,
+            records,
+            network,
+            heard,
+            bookmark,
+            outage: Mutex::default(),
+            pulses,
+            current_epoch,
+            _listener: listener,
+        }
     }
 
     pub fn id(&self) -> u64 {
         self.config.seed
+    }
+
+    pub fn report_outage(&self, outage: Outage) {
+        *self.outage.lock() = Some((Instant::now(), outage));
     }
 
     pub fn report_fork(&self, epoch: Epoch) {
@@ -108,6 +128,11 @@ impl Chain {
         let chain = Chain::new(Arc::new(records), None, Config { save_interval: Duration::ZERO, ..config });
         chain.keep_bookmark(directory.as_ref())?;
         Ok(chain)
+    }
+
+    /// What has lately kept this process from reading or saving the log.
+    pub fn outage(&self) -> Option<Outage> {
+        self.0.outage.lock().clone().filter(|(at, _)| at.elapsed() < OUTAGE_MEMORY).map(|(_, outage)| outage)
     }
 
     /// Lets an ingester remember, when it is restarted, what it had heard.

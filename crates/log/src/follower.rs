@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use metrics::counter;
 use sv_model::{Batch, Catalog, Checkpoint, Epoch, Lineage, Mark};
-use sv_ports::{Anchor, LogError, LogEvent, Place, watch};
+use sv_ports::{Anchor, LogError, LogEvent, Outage, Place, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::chain::Shared;
@@ -109,6 +109,7 @@ impl Follower {
                     Ok(None) => {}
                     Err(reason) => {
                         tracing::error!(reason, "cannot follow the log");
+                        self.shared.report_outage(Outage::Log(format!("cannot follow the log: {reason}")));
                         self.repaired.clear();
                         self.shared.heard.send_modify(|heard| heard.repairs = Repairs::default());
                         sleep(STUCK).await;
@@ -255,6 +256,7 @@ impl Follower {
             if self.failures % 32 == 8 {
                 tracing::warn!(%error, "cannot replay the log");
             }
+            self.shared.report_outage(Outage::Log(error.to_string()));
             Found::Nothing
         })
     }
@@ -357,7 +359,9 @@ impl Attempt<'_> {
         if self.place.is_some_and(|(epoch, mark)| epoch == summary.tip.epoch && start <= mark) {
             return Ok(Found::Nothing);
         }
-        Ok(replay::checkpoint(records, &summary).await?.map_or(Found::Nothing, Found::Start))
+        let lost =
+            || Outage::Log("the saved log has lost its catalog, which the leader will write again".into());
+        Ok(Found::Start(replay::checkpoint(records, &summary).await?.ok_or_else(lost)?))
     }
 }
 

@@ -53,7 +53,7 @@ pub async fn checkpoint(records: &dyn Records, summary: &Summary) -> Result<Opti
     Ok(catalog.map(|catalog| Checkpoint { epoch, position, catalog }))
 }
 
-async fn catalog(records: &dyn Records, pointer: Pointer) -> Result<Option<Arc<Catalog>>, LogError> {
+pub async fn catalog(records: &dyn Records, pointer: Pointer) -> Result<Option<Arc<Catalog>>, LogError> {
     let mut assembler = Assembler::default();
     let mut sequence = pointer.start;
     while let Some(stored) = records.first_from(sequence, Freshness::Latest).await? {

@@ -5,7 +5,7 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use sv_model::{Arrangement, Epoch, Incarnation, Key, Position, Priority, Row, TableId, TableName};
 
-use crate::Outage;
+use crate::{Health, Outage};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum IngestError {
@@ -58,4 +58,9 @@ pub trait Ingest: Send + Sync + 'static {
     async fn head(&self) -> Result<Position, IngestError>;
 
     async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError>;
+
+    /// Whether commits are reaching the log and rows can be read. It asks nothing of the source.
+    async fn health(&self) -> Health {
+        Health::default()
+    }
 }

@@ -7,6 +7,7 @@
 //!              └────── Ingest ──────────────┴─Store─┘
 //! ```
 
+mod health;
 mod ingest;
 mod log;
 mod outage;
@@ -16,6 +17,7 @@ mod source;
 mod store;
 pub mod watch;
 
+pub use health::{Health, SourceHealth};
 pub use ingest::{Fill, FillPart, FillRequest, Ingest, IngestError};
 pub use log::{
     Anchor, Conflict, Log, LogError, LogEvent, LogWriter, Place, Publisher, Register, Saved, Tail,

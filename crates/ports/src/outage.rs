@@ -15,6 +15,9 @@ pub enum Outage {
     /// The database is unreachable, or failed a statement.
     #[error("{0}")]
     Source(String),
+    /// The database is connected and answers, but its commits are held up, as behind a very large transaction.
+    #[error("{0}")]
+    Delayed(String),
     /// The saved log is unreachable, or failed a request.
     #[error("{0}")]
     Log(String),
@@ -50,6 +53,7 @@ impl Outage {
     pub fn summary(&self) -> &'static str {
         match self {
             Outage::Misconfigured(_) | Outage::Source(_) | Outage::NoLeader => "the database is unavailable",
+            Outage::Delayed(_) => "changes from the database are delayed",
             Outage::Log(_) => "the log is unavailable",
             Outage::Peer(_) => "another node is unavailable",
             Outage::Disk(_) | Outage::NotResident | Outage::Abandoned => "the store is unavailable",

@@ -10,7 +10,7 @@ use sv_model::{
     TableName,
 };
 
-use crate::{Anchor, Fill, IngestError, Priority, Saved};
+use crate::{Anchor, Fill, IngestError, Priority, Saved, SourceHealth};
 
 /// Something that all nodes must agree on. It travels through the source's own log, so that every
 /// ingester finds it at the same position.
@@ -92,6 +92,11 @@ pub trait Source: Send + Sync + 'static {
     /// Takes the slot, which is the leader lock: [`IngestError::NotLeader`] if another ingester has it.
     /// With `evict`, that ingester's stream is ended first. Dropping the result gives the slot up.
     async fn open(&self, evict: bool) -> Result<Opened, IngestError>;
+
+    /// What the source has lately observed of its open session, or of the attempt to open one.
+    fn health(&self) -> SourceHealth {
+        SourceHealth::default()
+    }
 }
 
 #[async_trait]

@@ -4,7 +4,7 @@ use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use sv_model::{Cursor, Epoch, Group, Incarnation, Lineage, Page, Position, Priority, Want};
 
-use crate::Outage;
+use crate::{Health, Outage};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
@@ -53,6 +53,11 @@ pub enum StoreError {
 pub trait Store: Send + Sync + 'static {
     /// A position that is too new is waited for. Nothing is ever rounded.
     async fn read(&self, read: Read) -> Result<Page, StoreError>;
+
+    /// Whether any store node is following the log and answers.
+    async fn health(&self) -> Health {
+        Health::default()
+    }
 
     /// Whether most store nodes, or else all ingesters, say that they hear nothing, and no store node hears the
     /// log. Then probably no serve node does.

@@ -46,7 +46,16 @@ BEGIN
   IF joining IS NULL THEN
     PERFORM @name@.refuse(format('the table %I.%I does not exist', schema_name, table_name));
   END IF;
-  PERFORM @name@.refuse(coalesce(@name@.unfit(joining), @name@.unreadable(joining)));
+  PERFORM @name@.refuse(@name@.unfit(joining));
+  IF @name@.unreadable(joining) IS NOT NULL THEN
+    -- The fix names the engine's role, so it is for the operator alone. The clients of a table that has been synced
+    -- before are told to come back, and a table that the engine could never read is not on offer.
+    IF EXISTS (SELECT FROM @name@.followed WHERE member = joining UNION ALL SELECT FROM pg_publication_rel
+        JOIN pg_publication p ON p.oid = prpubid WHERE pubname = '@name@' AND prrelid = joining) THEN
+      RAISE USING ERRCODE = 'SV002', MESSAGE = @name@.unreadable(joining);
+    END IF;
+    PERFORM @name@.refuse(format('the engine may not read %s. `sharedview doctor` prints the SQL that allows it', joining::regclass));
+  END IF;
   IF @name@.is_detaching(joining) THEN
     RAISE object_in_use USING MESSAGE = format('%s cannot join until DETACH PARTITION ends, or is finalized', joining::regclass);
   END IF;

@@ -1,21 +1,24 @@
 //! What is wrong with a database, and the SQL that fixes it.
 
+use serde::Deserialize;
 use sv_ports::IngestError;
 
-use crate::client::Connection;
+use crate::client::{Connection, array, settings};
 use crate::config::{Config, Target};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::installation::{Condition, SchemaState, administrator_script, publication_script};
 use crate::setup::Server;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub enum Severity {
     /// The engine will not start.
     Error,
     Warning,
+    /// It needs no action.
+    Note,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct Finding {
     pub severity: Severity,
     pub problem: String,
@@ -26,13 +29,48 @@ pub struct Finding {
 /// Changes nothing. With no findings, the engine can do everything that it promises.
 pub async fn doctor(config: &Config) -> Result<Vec<Finding>, IngestError> {
     let target = config.validate()?;
-    let mut connection = Connection::open(&target.address).await?;
+    let mut connection = match Connection::open(&target.address).await {
+        Ok(connection) => connection,
+        Err(error) => return Ok(vec![unchecked(Severity::Error, "the engine cannot connect", &error)]),
+    };
     let server = Server::inspect(&mut connection, &target).await?;
     let installation = Condition::inspect(&mut connection, &server, &target).await?;
     let mut findings = examine(&server, &installation, &target);
-    findings.extend(examine_tables(&mut connection, &target).await?);
+    match examine_tables(&mut connection, &target).await {
+        // The next check says who has the lock.
+        Err(error) if error.is_contention() => {
+            findings.push(unchecked(Severity::Warning, "the tables cannot be checked", &error))
+        }
+        found => findings.extend(found?),
+    }
+    findings.extend(examine_sessions(&mut connection, &target, config).await?);
+    // A running engine may have the last walsender that the server allows.
+    if server.may_replicate
+        && server.slot.as_ref().is_none_or(|slot| slot.holder.is_none())
+        && let Err(error) = Connection::open_for_replication(&target.address).await
+    {
+        findings.push(unchecked(Severity::Error, "the engine cannot connect for replication", &error));
+    }
     findings.sort_by_key(|finding| finding.severity);
     Ok(findings)
+}
+
+fn unchecked(severity: Severity, what: &str, error: &Error) -> Finding {
+    let fix = "-- correct that, and run the doctor again".into();
+    Finding { severity, problem: format!("{what}: {error}"), fix }
+}
+
+async fn examine_sessions(
+    connection: &mut Connection,
+    target: &Target,
+    config: &Config,
+) -> Result<Vec<Finding>> {
+    // Besides the pool there are the stream, the gate and the monitor.
+    let connections = (config.read_connections + 3).to_string();
+    let overridden = array(settings::all().map(|(name, _)| name.to_lowercase()));
+    connection
+        .json(&target.sql(include_str!("../sql/doctor_sessions.sql")), &[&connections, &overridden])
+        .await
 }
 
 /// Whether Postgres would take our walsender for a synchronous standby. Commits would then wait for our

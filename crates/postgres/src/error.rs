@@ -7,16 +7,20 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub mod code {
     /// Raised by our own functions, with the fix in the message.
     pub const REFUSED: &str = "SV001";
+    /// The same, for a table that could be synced until an operator took a right away.
+    pub const RIGHT_REVOKED: &str = "SV002";
     /// The whole class, such as a key that is not valid for its type.
     pub const DATA_EXCEPTION: &str = "22";
     pub const INVALID_BYTES: &str = "22021";
     pub const UNTRANSLATABLE: &str = "22P05";
     pub const INVALID_AUTHORIZATION: &str = "28";
+    pub const INVALID_PASSWORD: &str = "28P01";
     pub const NO_SUCH_DATABASE: &str = "3D000";
     pub const DEADLOCK: &str = "40P01";
     pub const INSUFFICIENT_PRIVILEGE: &str = "42501";
     pub const UNDEFINED_OBJECT: &str = "42704";
     pub const DUPLICATE_OBJECT: &str = "42710";
+    pub const TOO_MANY_CONNECTIONS: &str = "53300";
     /// The whole class, such as a message of over 1 GB.
     pub const LIMIT_EXCEEDED: &str = "54";
     pub const OBJECT_IN_USE: &str = "55006";
@@ -38,7 +42,7 @@ pub enum Error {
     Timeout,
     #[error("Postgres ended the replication stream")]
     StreamEnded,
-    #[error("the replication connection has gone silent")]
+    #[error("the replication connection to Postgres has gone silent")]
     StreamSilent,
     #[error("the engine's setup in the database has changed")]
     SetupChanged,
@@ -57,6 +61,11 @@ pub enum Error {
     /// The work was given up because another part of the session failed.
     #[error("the source was lost: {0}")]
     SessionEnded(IngestError),
+    #[error("{0} is locked by a long transaction")]
+    TableLocked(TableName),
+    /// An earlier failure, which is passed on without another attempt.
+    #[error(transparent)]
+    Outage(Outage),
     #[error("another ingester has the slot")]
     SlotTaken,
 }
@@ -75,6 +84,18 @@ impl Error {
             || matches!(self, Error::Server { message, .. } if message.starts_with(too_long))
     }
 
+    pub fn into_outage(self) -> Outage {
+        match self {
+            Error::Server { code, message } if code == code::RIGHT_REVOKED => Outage::Misconfigured(message),
+            Error::Misconfigured(message) => Outage::Misconfigured(message),
+            Error::TableChanged(_) => Outage::Stale,
+            Error::TableLocked(table) => Outage::TableLocked(table),
+            Error::Abandoned => Outage::Abandoned,
+            Error::Outage(outage) => outage,
+            other => Outage::Source(other.to_string()),
+        }
+    }
+
     /// Whether we gave way to the application, and may try again.
     pub fn is_contention(&self) -> bool {
         self.is(code::LOCK_NOT_AVAILABLE) || self.is(code::DEADLOCK)
@@ -85,11 +106,9 @@ impl From<Error> for IngestError {
     fn from(error: Error) -> IngestError {
         match error {
             Error::Server { code, message } if code == code::REFUSED => IngestError::Invalid(message),
-            Error::Misconfigured(message) => Outage::Misconfigured(message).into(),
-            Error::TableChanged(_) => Outage::Stale.into(),
-            Error::Abandoned => Outage::Abandoned.into(),
+
             Error::SlotTaken => IngestError::NotLeader,
-            other => Outage::Source(other.to_string()).into(),
+            other => other.into_outage().into(),
         }
     }
 }

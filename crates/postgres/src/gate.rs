@@ -30,6 +30,11 @@ const LONGEST_REST: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_millis(2);
 const LOOK: &str = "SELECT @name@.pass($1, $2, $3)";
 
+/// Why events are held, as health reports it.
+const COMMIT_INVISIBLE: &str = "a commit that may be a migration is in the WAL but is not visible yet: \
+    check that the synchronous standbys are up";
+const CATALOG_LOCKED: &str = "a system catalog, or a table of the engine's own, is locked: see pg_locks";
+
 /// Events, and how much of the stream they came from.
 #[derive(Default)]
 pub struct Decoded {
@@ -185,12 +190,17 @@ impl Looker<'_> {
                     let is_doubtful =
                         |event: &_| matches!(event, SourceEvent::Begin(it) if look.may_have_missed(it.xid));
                     if !events.iter().any(is_doubtful) {
+                        self.session.symptoms.lock().gate = None;
                         return Ok(Instant::now() + rest);
                     }
+                    self.session.symptoms.lock().gate = Some(COMMIT_INVISIBLE);
                     sleep(rest.max(RETRY)).await;
                 }
                 // Such as a `VACUUM FULL` of the catalog.
-                Err(error) if error.is_contention() => sleep(RETRY).await,
+                Err(error) if error.is_contention() => {
+                    self.session.symptoms.lock().gate = Some(CATALOG_LOCKED);
+                    sleep(RETRY).await;
+                }
                 Err(error) => return Err(error),
             }
         }

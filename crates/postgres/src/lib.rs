@@ -8,6 +8,7 @@
 //! - `session` joins tables and commits catalog events, and `read` fills groups, both through `pool`.
 //! - `visibility` relates snapshots to positions, and `monitor` watches what the stream cannot show.
 //! - `incarnations` notes in Postgres how far its history was broadcast. A crash loses that, and `restarts` finds the crash.
+//! - `locks` keeps a locked table from delaying the others, and `symptoms` collects what health reports.
 //! - `client` speaks the wire protocol.
 
 mod client;
@@ -19,6 +20,7 @@ mod error;
 mod gate;
 mod incarnations;
 mod installation;
+mod locks;
 mod message;
 mod monitor;
 mod pgoutput;
@@ -30,6 +32,7 @@ mod setup;
 mod source;
 mod stream;
 mod stuck;
+mod symptoms;
 mod visibility;
 
 pub use config::Config;

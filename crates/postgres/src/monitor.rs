@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use serde::Deserialize;
-use sv_model::{Table, TableId};
+use sv_model::{Position, Table, TableId};
 use tokio::time::sleep;
 
 use crate::client::{Connection, answered, array};
@@ -16,6 +16,7 @@ use crate::doctor::counts_us_as_standby;
 use crate::error::{Error, Result};
 use crate::installation::{INSTALLATION, Installation, log_repairs};
 use crate::session::Shared;
+use crate::symptoms::Walsender;
 use crate::visibility::Snapshot;
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -31,8 +32,34 @@ struct Survey {
     synchronous_standbys: String,
     retained_bytes: Option<i64>,
     lag_bytes: Option<i64>,
-    walsender_is_busy: bool,
+    /// `None` if it is gone. The values are those of `pg_stat_activity`.
+    walsender: Option<Activity>,
+    /// The end of the flushed WAL.
+    head: Position,
     fingerprints: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct Activity {
+    wait_event_type: Option<String>,
+    wait_event: Option<String>,
+}
+
+impl Activity {
+    fn is_working(&self) -> bool {
+        matches!(self.wait_event_type.as_deref(), None | Some("IO" | "LWLock"))
+    }
+
+    fn state(&self, unsent_bytes: u64) -> Walsender {
+        // The flushed WAL can end inside a record, which the walsender cannot send yet.
+        let awaits_wal =
+            self.wait_event.as_ref().is_some_and(|it| it.eq_ignore_ascii_case("WalSenderWaitForWal"));
+        match self.wait_event_type.as_deref() {
+            _ if awaits_wal || unsent_bytes == 0 => Walsender::CaughtUp,
+            Some("Lock") => Walsender::Blocked,
+            _ => Walsender::Behind(unsent_bytes),
+        }
+    }
 }
 
 pub fn spawn(connection: Connection, session: Arc<Shared>) {
@@ -113,9 +140,13 @@ impl Monitor<'_> {
             return Err(Error::SetupChanged);
         }
         self.session.doubts.lock().settle(&survey.snapshot);
-        // Decoding a huge transaction can keep it from answering for a long time.
-        if survey.walsender_is_busy {
-            self.session.unanswered.store(0, Ordering::Relaxed);
+        if let Some(walsender) = &survey.walsender {
+            let unsent_bytes = survey.head.0.saturating_sub(self.session.decoded.borrow().0);
+            self.session.symptoms.lock().note_walsender(walsender.state(unsent_bytes));
+            // Decoding a huge transaction can keep it from answering for a long time.
+            if walsender.is_working() {
+                self.session.unanswered.store(0, Ordering::Relaxed);
+            }
         }
 
         self.checked.retain(|table, _| catalog.tables.contains_key(table));

@@ -1,14 +1,25 @@
 //! The one bounded pool. Scans cannot crowd out first syncs, and neither can crowd out moves.
+//!
+//! Postgres may refuse new connections while the old ones still work: after a password has been changed, or at a
+//! connection limit. The pool then goes on with those that it has.
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use sv_ports::{Health, Outage};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::client::Connection;
+use crate::client::{Connection, answered};
 use crate::config::{Config, Target};
-use crate::error::Result;
+use crate::error::{Error, Result};
+use crate::locks::DO_NOT_WAIT_FOR_LOCKS;
+
+/// After Postgres has refused a connection, the pool does not ask for another for this long.
+const RECONNECT_PAUSE: Duration = Duration::from_millis(500);
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Each lane is inside the next: a scan needs a permit of all three.
 #[derive(Clone, Copy)]
@@ -21,14 +32,41 @@ pub enum Lane {
 pub struct Pool {
     target: Arc<Target>,
     lanes: [Arc<Semaphore>; 3],
-    idle: Arc<Mutex<Vec<Connection>>>,
+    connections: Arc<Connections>,
+    /// Connections are opened one at a time. At a connection limit, Postgres may refuse all that arrive together.
+    connecting: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct Connections {
+    state: Mutex<State>,
+    returned: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    idle: Vec<Connection>,
+    leased: usize,
+    /// When and why the last attempt to connect failed, if it did.
+    refusal: Option<(Instant, Outage)>,
+}
+
+impl State {
+    fn drop_closed(&mut self) {
+        self.idle.retain_mut(Connection::is_reusable);
+    }
 }
 
 impl Pool {
     pub fn new(target: Arc<Target>, config: &Config) -> Pool {
         let ordinary = config.read_connections - config.move_connections;
         let sizes = [config.scan_connections, ordinary, config.read_connections];
-        Pool { target, lanes: sizes.map(|size| Arc::new(Semaphore::new(size))), idle: Arc::default() }
+        Pool {
+            target,
+            lanes: sizes.map(|size| Arc::new(Semaphore::new(size))),
+            connections: Arc::default(),
+            connecting: Default::default(),
+        }
     }
 
     pub async fn lease(&self, lane: Lane) -> Result<Lease> {
@@ -36,19 +74,83 @@ impl Pool {
         for semaphore in &self.lanes[lane as usize..] {
             permits.push(semaphore.clone().acquire_owned().await.expect("it is never closed"));
         }
-        let reused = std::iter::from_fn(|| self.idle.lock().pop())
-            .find_map(|mut connection| connection.is_reusable().then_some(connection));
-        let connection = match reused {
-            Some(connection) => connection,
-            None => Connection::open(&self.target.address).await?,
+        let connection = Some(self.take_connection().await?);
+        Ok(Lease { connection, connections: self.connections.clone(), _permits: permits })
+    }
+
+    /// An idle connection, or a new one, or else the next that is returned. It counts as leased.
+    async fn take_connection(&self) -> Result<Connection> {
+        let mut turn_to_connect = None;
+        loop {
+            let returned = self.connections.returned.notified();
+            let was_refused = {
+                let state = &mut *self.connections.state.lock();
+                state.drop_closed();
+                if let Some(connection) = state.idle.pop() {
+                    state.leased += 1;
+                    return Ok(connection);
+                }
+                match state.refusal.as_ref().filter(|(at, _)| at.elapsed() < RECONNECT_PAUSE) {
+                    Some((_, outage)) if state.leased == 0 => return Err(Error::Outage(outage.clone())),
+                    recent => recent.is_some(),
+                }
+            };
+            if was_refused {
+                turn_to_connect = None;
+                _ = timeout(RECONNECT_PAUSE, returned).await;
+            } else if turn_to_connect.is_none() {
+                tokio::select! {
+                    () = returned => {}
+                    turn = self.connecting.lock() => turn_to_connect = Some(turn),
+                }
+            } else if let Some(connection) = self.connect().await {
+                self.connections.state.lock().leased += 1;
+                return Ok(connection);
+            }
+        }
+    }
+
+    /// Records a failure as the pool's `refusal`.
+    async fn connect(&self) -> Option<Connection> {
+        let open = async {
+            let mut connection = Connection::open(&self.target.address).await?;
+            answered(connection.script(DO_NOT_WAIT_FOR_LOCKS)).await.map(|()| connection)
         };
-        Ok(Lease { connection: Some(connection), idle: self.idle.clone(), _permits: permits })
+        let opened = open.await.map_err(Error::into_outage);
+        let refusal = opened.as_ref().err().map(|outage| (Instant::now(), outage.clone()));
+        let earlier = std::mem::replace(&mut self.connections.state.lock().refusal, refusal);
+        if let (Err(outage), None) = (&opened, earlier) {
+            tracing::warn!(%outage, "cannot open another connection to Postgres");
+        }
+        opened.ok()
+    }
+
+    /// Finds out when a refusal has ended. Requests would not, since a load balancer sends none to a failing node.
+    pub async fn probe(&self) -> Result<()> {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            if self.connections.state.lock().refusal.is_some() {
+                let _turn = self.connecting.lock().await;
+                self.connect().await;
+            }
+        }
+    }
+
+    /// A refusal is an outage only once no connection is left.
+    pub fn health(&self) -> Health {
+        let state = &mut *self.connections.state.lock();
+        let Some((_, outage)) = state.refusal.clone() else { return Health::default() };
+        state.drop_closed();
+        match state.idle.len() + state.leased {
+            0 => outage.into(),
+            _ => Health { outage: None, warnings: vec![outage] },
+        }
     }
 }
 
 pub struct Lease {
     connection: Option<Connection>,
-    idle: Arc<Mutex<Vec<Connection>>>,
+    connections: Arc<Connections>,
     _permits: Vec<OwnedSemaphorePermit>,
 }
 
@@ -69,8 +171,10 @@ impl DerefMut for Lease {
 impl Drop for Lease {
     fn drop(&mut self) {
         // One that was left in the middle of a statement is closed, which frees its locks.
-        if self.is_reusable() {
-            self.idle.lock().extend(self.connection.take());
-        }
+        let reusable = self.connection.take_if(Connection::is_reusable);
+        let state = &mut *self.connections.state.lock();
+        state.idle.extend(reusable);
+        state.leased -= 1;
+        self.connections.returned.notify_one();
     }
 }

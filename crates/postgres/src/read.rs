@@ -10,7 +10,7 @@ use serde::Deserialize;
 use sv_model::{Column, Key, KeySpec, Position, Row, Table, TypeKind};
 use sv_ports::{Fill, FillPart, IngestError, Priority};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::client::{Connection, array, quote};
 use crate::decoder::{Layout, available};
@@ -61,6 +61,9 @@ pub async fn start(
         _ if columns.iter().any(|column| column.indexed) => Lane::Ordinary,
         _ => Lane::Scan,
     };
+    if !session.locked.lock().admit(table.id, Instant::now()) {
+        return Err(Error::TableLocked(table.name.clone()));
+    }
     let lease = session.during(session.pool.lease(lane)).await?;
     metrics::counter!("sharedview_source_groups_read_total").increment(keys.len() as u64);
 
@@ -72,8 +75,19 @@ pub async fn start(
     let mut read = Read { session: session.clone(), table, by, columns, keys, parts };
     // A task of its own, so that the connection is given back even if the fill is never polled.
     tokio::spawn(async move {
-        let end = session.during(read.run(lease)).await;
-        let _ = read.parts.send(end.map_err(IngestError::from)).await;
+        let end = match session.during(read.run(lease)).await {
+            Err(error) if error.is_contention() => {
+                session.locked.lock().note_locked(read.table.id, Instant::now());
+                Err(Error::TableLocked(read.table.name.clone()))
+            }
+            end => {
+                session.locked.lock().note_free(read.table.id);
+                end
+            }
+        };
+        let end = end.map_err(IngestError::from);
+        session.symptoms.lock().note_request(&read.table.name, end.as_ref().err());
+        let _ = read.parts.send(end).await;
     });
     Ok(futures::stream::poll_fn(move |context| receiver.poll_recv(context)).boxed())
 }

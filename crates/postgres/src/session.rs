@@ -8,8 +8,8 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use sv_model::{Arrangement, Catalog, Epoch, Incarnation, Key, Position, Table, TableName};
-use sv_ports::{CatalogEvent, Fill, IngestError, Outage, Past, Priority, Saved, SourceSession};
-use tokio::sync::watch;
+use sv_ports::{CatalogEvent, Fill, IngestError, Outage, Past, Priority, Saved, SourceHealth, SourceSession};
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -17,7 +17,9 @@ use crate::client::answered;
 use crate::config::Target;
 use crate::error::{Error, Result, code};
 use crate::installation::Installation;
+use crate::locks::LockedTables;
 use crate::pool::{Lane, Pool};
+use crate::symptoms::Symptoms;
 use crate::visibility::Doubts;
 use crate::{incarnations, read};
 
@@ -25,6 +27,11 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the application may be queued behind one attempt to lock its table, in milliseconds. The longest
 /// is under Postgres's `deadlock_timeout`, so that in a deadlock it is the engine that gives way.
 const PATIENCE: [u64; 5] = [50, 100, 200, 400, 500];
+/// Only this many joins wait for a lock at a time, since each keeps a connection. The others give way sooner.
+const PATIENT_JOINS: usize = 2;
+const IMPATIENT_LOCK_TIMEOUT: &str = "10ms";
+/// For everything but reads. It is over `deadlock_timeout`, after which autovacuum gives way.
+const LOCK_TIMEOUT: &str = "2s";
 
 /// What was true when the slot was taken, and must stay so for as long as the session lasts.
 pub struct Tenure {
@@ -54,6 +61,9 @@ pub struct Shared {
     pub unanswered: AtomicU32,
     /// Whether the leader may broadcast what it is given.
     pub vouches: AtomicBool,
+    pub locked: Mutex<LockedTables>,
+    pub symptoms: Mutex<Symptoms>,
+    patient_joins: Semaphore,
     ended: CancellationToken,
     reason: OnceLock<IngestError>,
 }
@@ -70,6 +80,9 @@ impl Shared {
             doubts: Mutex::new(Doubts::new(tenure.start)),
             unanswered: AtomicU32::new(0),
             vouches: AtomicBool::new(false),
+            locked: Mutex::default(),
+            symptoms: Mutex::default(),
+            patient_joins: Semaphore::new(PATIENT_JOINS),
             ended: CancellationToken::new(),
             reason: OnceLock::new(),
             tenure,
@@ -92,14 +105,36 @@ impl Shared {
     }
 
     pub async fn call<T: DeserializeOwned>(&self, lane: Lane, sql: &str, parameters: &[&str]) -> Result<T> {
-        let call = async { self.pool.lease(lane).await?.json(&self.target.sql(sql), parameters).await };
+        let call = async {
+            let mut connection = self.pool.lease(lane).await?;
+            connection.set_next_lock_timeout(LOCK_TIMEOUT)?;
+            connection.json(&self.target.sql(sql), parameters).await
+        };
         self.during(answered(call)).await
+    }
+
+    pub fn health(&self) -> SourceHealth {
+        let (symptoms, mut reads) = (self.symptoms.lock(), self.pool.health());
+        reads.warnings.extend(symptoms.failed_tables());
+        SourceHealth { delay: symptoms.delay(), reads }
+    }
+
+    /// Adds the table to the publication, and returns its oid.
+    async fn publish(&self, table: &TableName, patience: u64) -> Result<u32> {
+        let (turn, patience) = (self.patient_joins.try_acquire(), format!("{patience}ms"));
+        let (lock_timeout, patience) = match turn {
+            Ok(_) => (LOCK_TIMEOUT, &*patience),
+            Err(_) => (IMPATIENT_LOCK_TIMEOUT, IMPATIENT_LOCK_TIMEOUT),
+        };
+        let mut connection = self.pool.lease(Lane::Ordinary).await?;
+        connection.set_next_lock_timeout(lock_timeout)?;
+        let sql = self.target.sql("SELECT @name@.publish($1, $2, $3)");
+        connection.json(&sql, &[&table.schema, &table.name, patience]).await
     }
 
     /// False if the table was disturbed on the way.
     async fn try_join(&self, table: &TableName, patience: u64) -> Result<bool> {
-        let parameters = [&*table.schema, &*table.name, &format!("{patience}ms")];
-        let oid: u32 = self.call(Lane::Ordinary, "SELECT @name@.publish($1, $2, $3)", &parameters).await?;
+        let oid = self.during(answered(self.publish(table, patience))).await?;
         let oid = [&*oid.to_string()];
         let types = "SELECT to_json(concat(@name@.type_versions($1)))";
         let types: String = self.call(Lane::Ordinary, types, &oid).await?;
@@ -140,14 +175,16 @@ impl SourceSession for Session {
     }
 
     async fn join(&self, table: TableName) -> Result<(), IngestError> {
-        match timeout(JOIN_TIMEOUT, self.0.join(&table)).await {
+        let outcome = match timeout(JOIN_TIMEOUT, self.0.join(&table)).await {
             // Such as a zero byte.
             Ok(Err(error)) if error.is(code::INVALID_BYTES) || error.is(code::UNTRANSLATABLE) => {
                 Err(IngestError::Invalid(format!("the table {table} does not exist")))
             }
-            Ok(outcome) => Ok(outcome?),
-            Err(_) => Err(Outage::TableLocked(table).into()),
-        }
+            Ok(outcome) => outcome.map_err(IngestError::from),
+            Err(_) => Err(Outage::TableLocked(table.clone()).into()),
+        };
+        self.0.symptoms.lock().note_request(&table, outcome.as_ref().err());
+        outcome
     }
 
     async fn emit(&self, catalog_event: Option<CatalogEvent>) -> Result<(), IngestError> {

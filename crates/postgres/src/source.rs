@@ -1,10 +1,10 @@
 //! Taking the slot.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use sv_ports::{IngestError, Opened, Source};
+use sv_ports::{IngestError, Opened, Outage, Source, SourceHealth};
 
 use crate::client::{Connection, answered};
 use crate::config::{Config, Target};
@@ -24,16 +24,33 @@ pub struct PostgresSource {
     /// A standby keeps one connection, to ask whether the slot is free.
     waiting: Mutex<Option<Connection>>,
     stuck: Stuck,
+    stage: Mutex<Stage>,
+}
+
+/// How far the latest attempt to take the slot has come.
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Connecting,
+    CreatingSlot,
+    Open(Weak<Shared>),
 }
 
 impl PostgresSource {
     /// Checks the configuration, but does not connect.
     pub fn new(config: Config) -> Result<PostgresSource, IngestError> {
         let target = Arc::new(config.validate()?);
-        Ok(PostgresSource { config, target, waiting: Mutex::default(), stuck: Stuck::default() })
+        Ok(PostgresSource {
+            config,
+            target,
+            waiting: Mutex::default(),
+            stuck: Stuck::default(),
+            stage: Mutex::default(),
+        })
     }
 
     async fn take_slot(&self, evict: bool) -> Result<Opened> {
+        *self.stage.lock() = Stage::Connecting;
         let kept = self.waiting.lock().take().and_then(|mut kept| kept.is_reusable().then_some(kept));
         let mut control = match kept {
             Some(connection) => connection,
@@ -53,6 +70,7 @@ impl PostgresSource {
         }
         let installation = answered(self.prepare(&mut control, &server)).await?;
         if answered(Server::inspect(&mut control, &self.target)).await?.slot.is_none() {
+            *self.stage.lock() = Stage::CreatingSlot;
             setup::create_slot(&mut control, &server.slot_name).await?;
         }
         let (replication, tenure) =
@@ -63,6 +81,9 @@ impl PostgresSource {
             Arc::new(Shared::new(self.target.clone(), Pool::new(self.target.clone(), &self.config), tenure));
         let events = stream::spawn(replication, session.clone(), self.stuck.clone());
         monitor::spawn(control, session.clone());
+        let probed = session.clone();
+        tokio::spawn(async move { probed.during(probed.pool.probe()).await });
+        *self.stage.lock() = Stage::Open(Arc::downgrade(&session));
         Ok(Opened { identity, start, events, session: Arc::new(Session(session)) })
     }
 
@@ -128,6 +149,18 @@ impl Source for PostgresSource {
             let lost_race = error.is(code::OBJECT_IN_USE) || error.is(code::DUPLICATE_OBJECT);
             if lost_race { IngestError::NotLeader } else { error.into() }
         })
+    }
+
+    fn health(&self) -> SourceHealth {
+        let delay = match &*self.stage.lock() {
+            Stage::Open(session) if let Some(session) = session.upgrade() => return session.health(),
+            Stage::CreatingSlot => {
+                "Postgres creates the replication slot only once every write transaction that \
+                is now open has ended: look for an old one in pg_stat_activity"
+            }
+            _ => "connecting to Postgres",
+        };
+        SourceHealth { delay: Some(Outage::Source(delay.into())), ..SourceHealth::default() }
     }
 }
 

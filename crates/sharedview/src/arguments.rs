@@ -11,7 +11,7 @@ use humantime::parse_duration;
 use sv_model::TableName;
 use sv_query::{Query, Shape};
 
-use crate::cluster::{ClusterArguments, StatusArguments};
+use crate::cluster::{ClusterArguments, NatsArguments, StatusArguments};
 
 /// Keeps live, filtered subsets of Postgres rows flowing to Electric clients.
 #[derive(Parser)]
@@ -27,12 +27,20 @@ pub enum Command {
     Serve(Box<ServeArguments>),
     /// Show the roles, position, lag and load of each node of a cluster.
     Status(StatusArguments),
-    /// Check a database, and print the SQL that fixes it.
-    Doctor(SourceArguments),
+    /// Check a database, and with --nats the saved log, and print the SQL that fixes it.
+    Doctor(DoctorArguments),
     /// Show how a query is routed, which views it shares, and which indexes the source lacks for it.
     Explain(ExplainArguments),
     /// Remove the engine's slot, publication and triggers from a database.
     Uninstall(SourceArguments),
+}
+
+#[derive(Args)]
+pub struct DoctorArguments {
+    #[command(flatten)]
+    pub source: SourceArguments,
+    #[command(flatten)]
+    pub nats: NatsArguments,
 }
 
 /// None of these is `Debug`, so that no secret can be logged by accident.

@@ -2,10 +2,12 @@
 
 use anyhow::{Context, Result, ensure};
 use sv_model::Catalog;
+use sv_ports::{LogWriter, Tail};
 use sv_postgres::{Config, Finding, Severity};
 use sv_query::{Query, Shape};
 
-use crate::arguments::{ExplainArguments, SourceArguments};
+use crate::arguments::{DoctorArguments, ExplainArguments, SourceArguments};
+use crate::cluster::NatsArguments;
 
 impl SourceArguments {
     pub fn config(&self) -> Result<Config> {
@@ -24,14 +26,33 @@ impl SourceArguments {
 
 /// What it prints can be run as SQL.
 #[tokio::main(flavor = "current_thread")]
-pub async fn doctor(source: &SourceArguments) -> Result<()> {
-    let findings = sv_postgres::doctor(&source.config()?).await?;
+pub async fn doctor(DoctorArguments { source, nats }: &DoctorArguments) -> Result<()> {
+    let mut findings = sv_postgres::doctor(&source.config()?).await?;
+    if nats.nats.is_some() {
+        findings.extend(examine_log(nats, &source.name).await);
+    }
     for Finding { severity, problem, fix } in &findings {
         println!("-- {severity:?}: {}\n{fix}\n", problem.replace(['\n', '\r'], "\n-- "));
     }
     ensure!(findings.iter().all(|finding| finding.severity != Severity::Error), "this database is not ready");
     println!("-- This database is ready.");
     Ok(())
+}
+
+async fn examine_log(nats: &NatsArguments, name: &str) -> Option<Finding> {
+    let tail = async { anyhow::Ok(nats.connect(name, false).await?.log(Default::default()).tail().await?) };
+    let (severity, problem, fix) = match tail.await {
+        Ok(Tail { revision: 1.., saved: None }) => (
+            Severity::Warning,
+            "the saved log has lost its catalog or its last record, so no node can start from it".to_owned(),
+            "-- an ingester that is still leading mends it. One that starts now begins an epoch, and clients refetch",
+        ),
+        Ok(_) => return None,
+        Err(error) => {
+            (Severity::Error, error.to_string(), "-- check --nats, and that JetStream has a leader")
+        }
+    };
+    Some(Finding { severity, problem, fix: fix.into() })
 }
 
 #[tokio::main(flavor = "current_thread")]

@@ -3,6 +3,7 @@
 mod arguments;
 mod cluster;
 mod database;
+mod health;
 mod process;
 mod roles;
 mod serve;
@@ -21,7 +22,7 @@ fn main() -> ExitCode {
     let outcome = match Arguments::parse().command {
         Command::Serve(arguments) => serve::run(&arguments),
         Command::Status(arguments) => cluster::print_status(&arguments),
-        Command::Doctor(source) => database::doctor(&source),
+        Command::Doctor(arguments) => database::doctor(&arguments),
         Command::Explain(arguments) => database::explain(&arguments),
         Command::Uninstall(source) => database::uninstall(&source),
     };

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use sv_ingest::{Ingester, Status};
+use sv_ingest::Ingester;
 use sv_log::Chain;
-use sv_ports::{Ingest, Log, LogWriter, NoPeers, Peers, ShardSet, Store, StoreCopy};
+use sv_ports::{Ingest, Log, LogWriter, NoPeers, Peers, ShardSet, Store};
 use sv_postgres::PostgresSource;
 use sv_serve::Serve;
 use sv_store::{DirectoryDisk, StoreNode};
 
 use crate::arguments::ServeArguments;
+use crate::health::HealthCheck;
 
 /// The roles that this process runs.
 #[derive(Clone)]
@@ -23,31 +24,19 @@ pub struct Roles {
 
 impl Roles {
     /// All three, around a log on this process's own disk.
-    pub async fn start(arguments: &ServeArguments) -> Result<Roles> {
+    pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck>)> {
         let log = Chain::on_disk(arguments.data_dir.join("log"), log_config(arguments));
         let log = log.context("cannot open the log in --data-dir")?;
         let ingester = start_ingest(arguments, log.clone())?;
         let shards = Some(ShardSet::ALL);
         let store = start_store(arguments, shards, log.clone(), ingester.clone(), Arc::new(NoPeers)).await?;
-        let serve = start_serve(arguments, log, store.clone(), ingester.clone());
-        Ok(Roles { serve: Some((serve, ingester.clone())), ingester: Some(ingester), store: Some(store) })
-    }
-
-    /// A node that can serve is healthy, whatever its other roles are doing, since load balancers are the
-    /// ones who ask. When it cannot, the source's complaint is the likeliest cause, and has the fix.
-    pub fn health(&self) -> Result<(), String> {
-        let ingest = self.ingester.as_ref().map(|ingester| ingester.status());
-        let serve = self.serve.as_ref().map(|(serve, _)| serve.health());
-        match (serve, ingest) {
-            (Some(Ok(())), _) => Ok(()),
-            (_, Some(Status::Failing(reason))) => Err(reason),
-            (Some(Err(refusal)), _) => Err(refusal.to_string()),
-            (None, Some(Status::Starting)) => Err("ingest is starting".into()),
-            _ if self.store.as_ref().is_some_and(|store| store.status().frontier.is_none()) => {
-                Err("the store has not found its place in the log yet".into())
-            }
-            _ => Ok(()),
-        }
+        let serve = start_serve(arguments, log.clone(), store.clone(), ingester.clone());
+        let roles = Roles {
+            serve: Some((serve, ingester.clone())),
+            ingester: Some(ingester.clone()),
+            store: Some(store.clone()),
+        };
+        Ok((roles.clone(), HealthCheck::start(roles, log, None, ingester, store)))
     }
 
     pub async fn stop(&self) {

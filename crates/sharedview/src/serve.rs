@@ -12,6 +12,7 @@ use sv_serve::Serve;
 
 use crate::arguments::{AccessArguments, ServeArguments, check_secret_length};
 use crate::cluster::{self, Membership};
+use crate::health::HealthCheck;
 use crate::roles::Roles;
 use crate::{process, telemetry};
 
@@ -41,11 +42,11 @@ async fn serve(arguments: &ServeArguments) -> Result<()> {
     let config = http_config(arguments)?;
     let metrics = telemetry::start_metrics()?;
 
-    let (roles, membership) = match arguments.cluster.nats.nats {
-        None => (Roles::start(arguments).await?, None),
-        Some(_) => cluster::start(arguments).await.map(|(roles, membership)| (roles, Some(membership)))?,
+    let (roles, health, membership) = match arguments.cluster.nats.nats {
+        None => Roles::start(arguments).await.map(|(roles, health)| (roles, health, None))?,
+        Some(_) => cluster::start(arguments).await.map(|(roles, health, it)| (roles, health, Some(it)))?,
     };
-    let node = Arc::new(Node { roles, membership, metrics });
+    let node = Arc::new(Node { roles, health, membership, metrics });
     let server = Server::bind(address, tls, config, access, node.clone());
     let server = server.with_context(|| format!("cannot listen on {listen}"))?;
     tracing::info!(address = %server.address()?, version = env!("CARGO_PKG_VERSION"), "listening");
@@ -116,6 +117,7 @@ fn access(arguments: &AccessArguments) -> Result<Access> {
 
 struct Node {
     roles: Roles,
+    health: Arc<HealthCheck>,
     membership: Option<Membership>,
     metrics: PrometheusHandle,
 }
@@ -125,9 +127,8 @@ impl sv_http::Node for Node {
         self.roles.serve.clone()
     }
 
-    fn health(&self) -> Result<(), String> {
-        self.roles.health()?;
-        self.membership.as_ref().map_or(Ok(()), |membership| membership.health(&self.roles))
+    fn health(&self) -> Result<Vec<String>, String> {
+        self.health.verdict()
     }
 
     fn metrics(&self) -> String {

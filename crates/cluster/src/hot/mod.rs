@@ -15,7 +15,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use sv_model::{Epoch, Group, Incarnation, Position};
-use sv_ports::{Log, LogError, LogEvent, Page, Place, Priority, Read, Store, StoreError, Want};
+use sv_ports::{Health, Log, LogError, LogEvent, Page, Place, Priority, Read, Store, StoreError, Want};
 use tokio::time::Instant;
 
 use crate::merge::{Part, merge, narrow};
@@ -95,6 +95,10 @@ impl Store for HotGroups {
             parts.push(Part { groups: far, page: self.inner.read(rest).await? });
         }
         merge(&read, parts)
+    }
+
+    async fn health(&self) -> Health {
+        self.inner.health().await
     }
 
     async fn is_log_silent(&self) -> bool {

@@ -74,7 +74,9 @@ async fn a_leader_that_is_cut_off_from_the_log_is_evicted_and_stays_out() {
     reader.transaction(world.database.commit([write("", "1 a")])).await;
     sleep(seconds(60)).await;
     assert!(standby.is_leader());
-    assert!(matches!(leader.status(), Status::Failing(reason) if reason.contains("the log is unavailable")));
+    assert!(
+        matches!(leader.status(), Status::Failing(reason) if reason.to_string().contains("the log is unavailable"))
+    );
     assert_eq!((reader.epochs(), world.database.calls("evict")), (1, 1));
 }
 

@@ -7,6 +7,7 @@ mod continuity;
 mod database;
 mod election;
 mod fills;
+mod health;
 mod netting;
 mod requests;
 mod world;

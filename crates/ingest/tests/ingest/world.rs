@@ -106,7 +106,7 @@ impl World {
         (world, leader, reader)
     }
 
-    fn chain(&self) -> Arc<sv_log::Chain> {
+    pub fn chain(&self) -> Arc<sv_log::Chain> {
         self.processes.set(self.processes.get() + 1);
         self.memory.chain(sv_log::Config { seed: self.processes.get(), ..Default::default() })
     }

@@ -92,6 +92,17 @@ impl Connection {
 
     /// Parameters and results are text. The statement commits by itself.
     pub async fn send_statement(&mut self, sql: &str, parameters: &[impl AsRef<str>]) -> Result<()> {
+        self.queue_statement(sql, parameters)?;
+        frontend::sync(&mut self.output);
+        self.flush().await
+    }
+
+    /// Applies to the next statement only, and shares its round trip.
+    pub fn set_next_lock_timeout(&mut self, lock_timeout: &str) -> Result<()> {
+        self.queue_statement("SELECT WHERE set_config('lock_timeout', $1, true) IS NULL", &[lock_timeout])
+    }
+
+    fn queue_statement(&mut self, sql: &str, parameters: &[impl AsRef<str>]) -> Result<()> {
         self.idle = false;
         frontend::parse("", sql, None, &mut self.output)?;
         let write = |parameter: &str, output: &mut BytesMut| {
@@ -100,9 +111,7 @@ impl Connection {
         };
         frontend::bind("", "", None, parameters.iter().map(AsRef::as_ref), write, None, &mut self.output)
             .map_err(|_| Error::ParametersTooLarge)?;
-        frontend::execute("", 0, &mut self.output)?;
-        frontend::sync(&mut self.output);
-        self.flush().await
+        Ok(frontend::execute("", 0, &mut self.output)?)
     }
 
     pub async fn send_copy_data(&mut self, data: &[u8]) -> Result<()> {

@@ -46,12 +46,7 @@ impl Connection {
             }
             Ok(connection)
         };
-        answered(open).await.map_err(|error: Error| {
-            if error.is(code::INVALID_AUTHORIZATION) || error.is(code::NO_SUCH_DATABASE) {
-                return Error::Misconfigured(format!("{error}: check the database URL and pg_hba.conf"));
-            }
-            error
-        })
+        answered(open).await.map_err(with_fix)
     }
 
     async fn authenticate(&mut self, address: &Address, binding: Option<Vec<u8>>) -> Result<()> {
@@ -109,4 +104,25 @@ async fn open_socket(address: &Address, rest: Duration) -> Result<(Connection, O
         None => (Box::new(socket) as Box<dyn Socket>, None),
     };
     Ok((Connection::new(socket, steering), binding))
+}
+
+/// Marks the refusals that an operator must act on, and adds what to do.
+fn with_fix(error: Error) -> Error {
+    let fixes = [
+        (
+            code::INVALID_PASSWORD,
+            "put the role's current password in the database URL, and restart the engine",
+        ),
+        (
+            code::INVALID_AUTHORIZATION,
+            "check that the role may log in, and that pg_hba.conf admits it from this host",
+        ),
+        (code::NO_SUCH_DATABASE, "check the database URL"),
+        (code::INSUFFICIENT_PRIVILEGE, "grant the role CONNECT on the database, and REPLICATION"),
+        (code::TOO_MANY_CONNECTIONS, "raise the limit that it names, or lower --read-connections"),
+    ];
+    match fixes.iter().find(|(code, _)| error.is(code)) {
+        Some((_, fix)) => Error::Misconfigured(format!("{error}. Fix: {fix}")),
+        None => error,
+    }
 }

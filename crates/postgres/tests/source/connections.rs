@@ -4,16 +4,18 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures::future::try_join_all;
 use sv_model::Catalog;
 use sv_ports::Source;
-use sv_postgres::{Config, PostgresSource};
+use sv_postgres::{Config, PostgresSource, doctor};
 use sv_testbed::{Postgres, PostgresOptions};
 use tokio::time::sleep;
 
-use crate::follower::{Follower, refusal, url_as};
+use crate::follower::{Follower, refusal, until, url_as};
 
 on_each_version!(
     no_setting_of_the_role_breaks_a_session,
+    the_engine_works_within_a_connection_limit_and_the_doctor_reports_it,
     channel_binding_works_with_every_signature_algorithm,
     a_replaced_root_certificate_is_used_without_a_restart,
 );
@@ -54,6 +56,27 @@ async fn no_setting_of_the_role_breaks_a_session(options: PostgresOptions) -> Re
     sleep(Duration::from_millis(1500)).await;
     assert_eq!(follower.news().await?.len(), 40_000);
     assert!(!postgres.log().contains("terminating connection"), "{}", postgres.log());
+    Ok(())
+}
+
+async fn the_engine_works_within_a_connection_limit_and_the_doctor_reports_it(
+    options: PostgresOptions,
+) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let schema = "CREATE ROLE app LOGIN REPLICATION PASSWORD 'password' CONNECTION LIMIT 5;
+        ALTER ROLE app SET statement_timeout = '1s'; ALTER DATABASE postgres OWNER TO app;
+        DO $$ BEGIN EXECUTE format('ALTER ROLE app VALID UNTIL %L', now() + interval '1 day'); END $$;
+        SET ROLE app; CREATE TABLE t (id int PRIMARY KEY)";
+    postgres.execute(schema).await?;
+    let config = Config::new(url_as(&postgres, "app"));
+    let findings = format!("{:?}", doctor(&config).await?);
+    for expected in ["ALTER ROLE app CONNECTION LIMIT", "password of app expires", "statement_timeout=1s"] {
+        assert!(findings.contains(expected), "{findings}");
+    }
+    let follower = Follower::open(&config.url, Catalog::default()).await?;
+    // The gate and the monitor must have their connections before the pool takes the rest.
+    until(&postgres, "SELECT count(*) = 3 FROM pg_stat_activity WHERE usename = 'app'").await?;
+    try_join_all((0..100).map(|_| follower.opened.session.head())).await?;
     Ok(())
 }
 

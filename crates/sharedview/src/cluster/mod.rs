@@ -16,11 +16,12 @@ use sv_ports::{Ingest, Log, NodeId, Store};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
-pub use arguments::ClusterArguments;
 use arguments::Role;
+pub use arguments::{ClusterArguments, NatsArguments};
 pub use status::{StatusArguments, print_status};
 
 use crate::arguments::{ServeArguments, check_secret_length};
+use crate::health::HealthCheck;
 use crate::roles::{Roles, log_config, start_ingest, start_serve, start_store};
 
 /// How long the other roles wait for ingest to find out whether the log is that of this node's database.
@@ -29,20 +30,11 @@ const INGEST_FIRST: Duration = Duration::from_secs(3);
 /// This process's place in the cluster.
 pub struct Membership {
     node: Arc<Node>,
-    roster: Arc<Roster>,
     handover_timeout: Duration,
     _tasks: JoinSet<()>,
 }
 
 impl Membership {
-    pub fn health(&self, roles: &Roles) -> Result<(), String> {
-        match roles.serve {
-            Some(_) if !self.roster.has_seen_every_shard() => Err("waiting for store nodes".into()),
-            None if self.roster.is_cut_off() => Err("this node is cut off from NATS".into()),
-            _ => Ok(()),
-        }
-    }
-
     pub async fn leave(&self) {
         if tokio::time::timeout(self.handover_timeout, self.node.leave()).await.is_err() {
             tracing::warn!("stopping with the only complete copy of some shards");
@@ -50,7 +42,7 @@ impl Membership {
     }
 }
 
-pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Membership)> {
+pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck>, Membership)> {
     let flags = &arguments.cluster;
     let credentials = credentials(arguments)?;
     let (listener, address) = listener(arguments).await?;
@@ -76,13 +68,14 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Membership)> {
     }
     if flags.has(Role::Serve) {
         let (log, store): (Arc<dyn Log>, Arc<dyn Store>) = match flags.hot_group_bytes.as_u64() {
-            0 => (log, cluster.clone()),
+            0 => (log.clone(), cluster.clone()),
             bytes => {
-                let hot = HotGroups::new(cluster.clone(), log, bytes as usize);
+                let hot = HotGroups::new(cluster.clone(), log.clone(), bytes as usize);
                 (hot.clone(), hot)
             }
         };
-        roles.serve = Some((start_serve(arguments, log, store, cluster.clone()), cluster as Arc<dyn Ingest>));
+        roles.serve =
+            Some((start_serve(arguments, log, store, cluster.clone()), cluster.clone() as Arc<dyn Ingest>));
     }
 
     let ingester = roles.ingester.clone();
@@ -98,9 +91,12 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Membership)> {
         tasks.spawn(net::listen(listener, credentials, node.clone()));
         tasks.spawn(channel.clone().announce(node.clone()));
     }
-    let (reported, reporter) = (roles.clone(), node.clone());
-    tasks.spawn(channel.report(move || status::of(reported.clone(), reporter.announcement())));
-    Ok((roles, Membership { node, roster, handover_timeout: flags.handover_timeout, _tasks: tasks }))
+    let health = HealthCheck::start(roles.clone(), log, Some(roster), cluster.clone(), cluster);
+    let (reported, checked, reporter) = (roles.clone(), health.clone(), node.clone());
+    tasks.spawn(
+        channel.report(move || status::of(reported.clone(), checked.verdict(), reporter.announcement())),
+    );
+    Ok((roles, health, Membership { node, handover_timeout: flags.handover_timeout, _tasks: tasks }))
 }
 
 /// A proxy knows `--secret`, so that alone must never admit a peer.

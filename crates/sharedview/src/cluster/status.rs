@@ -59,7 +59,7 @@ pub struct NodeStatus {
     cores: f64,
 }
 
-pub async fn of(roles: Roles, announcement: Announcement) -> NodeStatus {
+pub async fn of(roles: Roles, health: Result<Vec<String>, String>, announcement: Announcement) -> NodeStatus {
     let (began, used) = (Instant::now(), processor_time());
     let store = roles.store.as_ref().map(|store| store.status());
     let serve = roles.serve.as_ref().map(|(serve, _)| serve.status());
@@ -72,7 +72,7 @@ pub async fn of(roles: Roles, announcement: Announcement) -> NodeStatus {
     sleep_until(began + SAMPLE).await;
     let names =
         [("ingest", roles.ingester.is_some()), ("store", store.is_some()), ("serve", serve.is_some())];
-    let health = roles.health().map(|()| if announcement.leaving { "leaving" } else { "active" });
+    let health = health.map(|_| if announcement.leaving { "leaving" } else { "active" });
     NodeStatus {
         id: format!("{:016x}", announcement.id.0),
         version: env!("CARGO_PKG_VERSION").to_owned(),

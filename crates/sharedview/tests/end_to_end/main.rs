@@ -3,6 +3,7 @@
 mod bad_input;
 mod cluster;
 mod electric_client;
+mod health;
 mod large;
 mod migrations;
 mod mirror;

@@ -20,7 +20,7 @@ use session::Session;
 use supervise::Supervisor;
 use sv_model::Epoch;
 use sv_ports::{
-    CopyStatus, Ingest, Log, Outage, Page, Peers, Read, ShardSet, Store, StoreCopy, StoreError, watch,
+    CopyStatus, Health, Ingest, Log, Outage, Page, Peers, Read, ShardSet, Store, StoreCopy, StoreError, watch,
 };
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
@@ -109,6 +109,23 @@ impl Drop for StoreNode {
 impl Store for StoreNode {
     async fn read(&self, read: Read) -> Result<Page, StoreError> {
         self.session(read.epoch).await?.read(read, true).await
+    }
+
+    async fn health(&self) -> Health {
+        let outage = match (self.supervisor.current.get(), self.supervisor.disk_error.lock().as_ref()) {
+            (Some(session), _) => {
+                session.is_silent().then(|| Outage::Log("the store gets nothing from the log".into()))
+            }
+            (None, Some(error)) => Some(Outage::Disk(format!("the store is out of service: {error}"))),
+            (None, None) => Some(Outage::Log("the store has not found its place in the log yet".into())),
+        };
+        Health { outage, warnings: Vec::new() }
+    }
+
+    /// A serve role asks this store directly only in a single process. While that is connected to the source, its
+    /// clients would wait just as long anywhere else. Once it is not, it may be the one that is cut off.
+    async fn is_log_silent(&self) -> bool {
+        matches!(self.supervisor.context.ingest.health().await.outage, None | Some(Outage::Delayed(_)))
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use parking_lot::Mutex;
 use sv_model::{Checkpoint, Mark};
 use sv_ports::{LogEvent, watch};
 use tokio::time::{Instant, sleep};
@@ -48,6 +49,8 @@ async fn create(context: &Context, start: Checkpoint) -> Result<Replica, DiskErr
 pub struct Supervisor {
     pub context: Arc<Context>,
     pub current: watch::Sender<Option<Arc<Session>>>,
+    /// Why the disk was last closed, until it is open again.
+    pub disk_error: Mutex<Option<DiskError>>,
     stopping: watch::Sender<bool>,
     ended: watch::Sender<bool>,
 }
@@ -57,6 +60,7 @@ impl Supervisor {
         Supervisor {
             context,
             current: watch::Sender::default(),
+            disk_error: Mutex::default(),
             stopping: watch::Sender::default(),
             ended: watch::Sender::default(),
         }
@@ -110,6 +114,7 @@ impl Supervisor {
     async fn repair(&self, error: DiskError, then: impl Future<Output = Ending>) -> Ending {
         tracing::error!(%error, "the store is out of service until its disk works again");
         metrics::counter!("sharedview_store_disk_failures_total").increment(1);
+        *self.disk_error.lock() = Some(error.clone());
         if let DiskError::Corrupt(_) = error {
             let disk = self.context.disk.clone();
             if let Err(error) = self.context.blocking(move || disk.wipe()).await {
@@ -126,6 +131,7 @@ impl Supervisor {
     async fn serve(&self, replica: Replica, events: Events) -> Ending {
         let session = Session::new(self.context.clone(), replica);
         handover::gain(&session).await;
+        *self.disk_error.lock() = None;
         self.current.send_replace(Some(session.clone()));
         let ending = tokio::select! {
             biased;

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
 
 use crate::process::{Process, Scratch, tail};
 use crate::{Proxy, eventually, free_port, http_get, install};
@@ -146,6 +148,19 @@ impl Nats {
             let outcome = eventually("JetStream", Duration::from_secs(120), healthy).await;
             outcome.with_context(|| tail(&self.log_path(index), 20))?;
         }
+        Ok(())
+    }
+
+    /// Drops all but a stream's last few messages, as `nats stream purge --keep` does.
+    pub async fn purge(&self, stream: &str, keep: u64) -> Result<()> {
+        let (mut socket, request) =
+            (TcpStream::connect(("127.0.0.1", self.port(0))).await?, format!("{{\"keep\":{keep}}}"));
+        let publish = format!("PUB $JS.API.STREAM.PURGE.{stream} reply {}\r\n{request}", request.len());
+        socket.write_all(format!("CONNECT {{}}\r\nSUB reply 1\r\n{publish}\r\n").as_bytes()).await?;
+        let mut lines = BufReader::new(socket).lines();
+        while !lines.next_line().await?.context("NATS hung up")?.starts_with("MSG") {}
+        let reply = lines.next_line().await?.unwrap_or_default();
+        ensure!(reply.contains("\"success\":true"), "{reply}");
         Ok(())
     }
 

@@ -1,0 +1,29 @@
+//! What a role reports about itself, for `/v1/health` and the log.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Outage;
+
+/// The state at one moment. It is for whoever asks to decide how long an outage must last before it matters.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Health {
+    /// Why the role is not doing its work, if it is not.
+    pub outage: Option<Outage>,
+    /// Problems that affect only some requests, or none yet.
+    pub warnings: Vec<Outage>,
+}
+
+impl From<Outage> for Health {
+    fn from(outage: Outage) -> Health {
+        Health { outage: Some(outage), warnings: Vec::new() }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct SourceHealth {
+    /// `None` if the stream has reached the end of the source's log. Otherwise this is what it is waiting for,
+    /// which is a problem only if the position stands still: a busy source is never at the end for long.
+    pub delay: Option<Outage>,
+    /// Whether rows can be read.
+    pub reads: Health,
+}

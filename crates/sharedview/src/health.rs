@@ -1,0 +1,187 @@
+//! Whether this node is doing its work, and if not, why.
+//!
+//! A node notices by itself that the log has gone silent. It cannot see the cause, nor a failure that leaves the
+//! log's heartbeats flowing, such as a replication stream that dies at the same transaction every time. So it
+//! also asks the leading ingester and the store, wherever they run.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sv_cluster::Roster;
+use sv_ingest::Status;
+use sv_log::Chain;
+use sv_ports::{Health, Ingest, Outage, Store, StoreCopy};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::roles::Roles;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// An outage elsewhere fails the health check once it has lasted this long. A failover is over sooner, and must
+/// not take every node out of the load balancer.
+const TOLERANCE: Duration = Duration::from_secs(5);
+const LOG_INTERVAL: Duration = Duration::from_secs(10);
+const CUT_OFF_FROM_NATS: &str = "this node is cut off from NATS";
+
+pub struct HealthCheck {
+    roles: Roles,
+    log: Arc<Chain>,
+    /// `None` outside a cluster.
+    roster: Option<Arc<Roster>>,
+    ingest: Mutex<Report>,
+    store: Mutex<Report>,
+    own_store: Mutex<Report>,
+}
+
+/// Another role's latest answer.
+#[derive(Clone, Default)]
+struct Report {
+    health: Health,
+    /// The start of the present unbroken run of outages.
+    failing_since: Option<Instant>,
+}
+
+impl Report {
+    fn has_lasted(&self) -> bool {
+        self.failing_since.is_some_and(|since| since.elapsed() >= TOLERANCE)
+    }
+}
+
+impl HealthCheck {
+    /// `ingest` and `store` are the ways by which this node reaches those roles, here or on other nodes.
+    pub fn start(
+        roles: Roles,
+        log: Arc<Chain>,
+        roster: Option<Arc<Roster>>,
+        ingest: Arc<dyn Ingest>,
+        store: Arc<dyn Store>,
+    ) -> Arc<HealthCheck> {
+        let (ingest_report, store_report, own_store) = Default::default();
+        let check = Arc::new(HealthCheck {
+            roles,
+            log,
+            roster,
+            ingest: ingest_report,
+            store: store_report,
+            own_store,
+        });
+        let this = check.clone();
+        tokio::spawn(async move {
+            // A node that only ingests answers for itself, and a standby is not to blame for the leader.
+            let ask_ingest = async || match &this.roles.ingester {
+                Some(own) if this.is_ingest_only() && own.status() == Status::Standby => Health::default(),
+                Some(own) if this.is_ingest_only() => own.health().await,
+                _ => ingest.health().await,
+            };
+            let ask_own_store = async || match &this.roles.store {
+                Some(own) => own.health().await,
+                None => Health::default(),
+            };
+            // A serve node needs some store node to work, which need not be its own.
+            let ask_store = async || match this.roles.serve {
+                Some(_) => store.health().await,
+                None => ask_own_store().await,
+            };
+            tokio::join!(
+                poll(&this.ingest, ask_ingest),
+                poll(&this.store, ask_store),
+                poll(&this.own_store, ask_own_store),
+                this.log_changes(),
+            )
+        });
+        check
+    }
+
+    /// `Ok` with any warnings, or `Err` with the reason. Both are for the operator.
+    pub fn verdict(&self) -> Result<Vec<String>, String> {
+        let (ingest, store) = (self.ingest.lock().clone(), self.store.lock().clone());
+        let own_status = self.roles.ingester.as_ref().map(|ingester| ingester.status());
+
+        // If only the way to the ingester is broken, the log's silence will tell whether that matters.
+        let is_ingest_down = ingest.has_lasted() && !matches!(ingest.health.outage, Some(Outage::Peer(_)));
+        let own_failure = match own_status {
+            Some(Status::Failing(outage)) => Some(outage),
+            _ => None,
+        };
+        let symptom = self.symptom();
+        if symptom.is_none() && !is_ingest_down && !store.has_lasted() {
+            let lasting = [&ingest, &*self.own_store.lock()]
+                .map(|it| it.health.outage.clone().filter(|_| it.has_lasted()));
+            let minor = lasting.into_iter().chain([own_failure, self.log.outage()]).flatten();
+            return Ok(distinct(minor.chain(ingest.health.warnings).map(|outage| outage.to_string())));
+        }
+        // From the source downstream, since the first is the likeliest cause of the rest.
+        let causes = [own_failure, ingest.health.outage, self.log.outage(), store.health.outage];
+        let causes = causes.into_iter().flatten().map(|outage| outage.to_string());
+        let nats = self.is_cut_off_from_nats().then(|| CUT_OFF_FROM_NATS.to_owned());
+        Err(distinct(nats.into_iter().chain(causes).chain(symptom)).join("; "))
+    }
+
+    /// What this node sees for itself. A node that can serve is healthy whatever its other roles are doing, since
+    /// load balancers are the ones who ask.
+    fn symptom(&self) -> Option<String> {
+        if let Some((serve, _)) = &self.roles.serve {
+            let lacks_shards = self.roster.as_ref().is_some_and(|roster| !roster.has_seen_every_shard());
+            let refusal = serve.health().err().map(|refusal| refusal.to_string());
+            return refusal.or(lacks_shards.then(|| "waiting for store nodes".into()));
+        }
+        match self.roles.ingester.as_ref().map(|ingester| ingester.status()) {
+            Some(Status::Failing(outage)) => Some(outage.to_string()),
+            Some(Status::Starting) => Some("ingest is starting".into()),
+            _ if self.roles.store.as_ref().is_some_and(|store| store.status().frontier.is_none()) => {
+                Some("the store is not open".into())
+            }
+            _ => self.is_cut_off_from_nats().then(|| CUT_OFF_FROM_NATS.into()),
+        }
+    }
+
+    fn is_ingest_only(&self) -> bool {
+        self.roles.serve.is_none() && self.roles.store.is_none()
+    }
+
+    fn is_cut_off_from_nats(&self) -> bool {
+        self.roster.as_ref().is_some_and(|roster| roster.is_cut_off())
+    }
+
+    /// Logs the reason while the node is unhealthy, so that nobody has to ask for it.
+    async fn log_changes(&self) {
+        let mut logged = None::<Instant>;
+        sleep(TOLERANCE).await;
+        loop {
+            match self.verdict() {
+                Err(reason) if logged.is_none_or(|at| at.elapsed() > LOG_INTERVAL) => {
+                    tracing::warn!(%reason, "this node is not healthy");
+                    logged = Some(Instant::now());
+                }
+                Ok(_) if logged.take().is_some() => tracing::info!("this node is healthy again"),
+                _ => {}
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+async fn poll<F: Future<Output = Health>>(report: &Mutex<Report>, ask: impl Fn() -> F) {
+    loop {
+        let asked = Instant::now();
+        let silent = |_| Outage::Peer("another node does not answer".into()).into();
+        let health = timeout(ANSWER_TIMEOUT, ask()).await.unwrap_or_else(silent);
+        {
+            let report = &mut *report.lock();
+            report.failing_since = health.outage.as_ref().map(|_| report.failing_since.unwrap_or(asked));
+            report.health = health;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// In their order.
+fn distinct(texts: impl Iterator<Item = String>) -> Vec<String> {
+    texts.fold(Vec::new(), |mut kept, text| {
+        if !kept.contains(&text) {
+            kept.push(text);
+        }
+        kept
+    })
+}
