@@ -23,8 +23,8 @@ use crate::problem::Problem;
 
 /// An anonymous connection that is charged more than this is closed at once.
 const MAX_CONNECTION_BYTES: usize = 256 << 10;
-/// An anonymous connection that has sent more than this is closed politely, after its next response. The
-/// longest request that we accept still fits in what remains.
+/// An anonymous connection that has sent more than this is closed politely, after its next response. A request
+/// of 60 KiB still fits in what remains.
 const MAX_RECEIVED_BYTES: usize = 16 << 10;
 /// About what a queued response takes besides its body.
 const RESPONSE_BYTES: usize = 2048;
@@ -171,11 +171,11 @@ impl Caller {
     }
 
     /// What an anonymous connection sends is charged for good, since HTTP/2's header table can keep any part of
-    /// it alive. It counts twice, for the copy that is made when it is decoded.
+    /// it alive. The decoded copy is charged too, and Huffman coding lets that be 8/5 of the size.
     pub fn charge_for_input(&self, bytes: usize) {
         if self.is_anonymous() {
             self.received.fetch_add(bytes, Relaxed);
-            self.charge(2 * bytes);
+            self.charge(bytes + bytes * 8 / 5);
         }
     }
 

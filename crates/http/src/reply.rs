@@ -33,6 +33,8 @@ pub const JSON: HeaderValue = HeaderValue::from_static("application/json");
 const NO_STORE: HeaderValue = HeaderValue::from_static("no-store");
 
 const CURSOR_SECONDS: u64 = 20;
+/// A longer `If-None-Match` is ignored, since it is copied before its sender has authenticated.
+const MAX_TAGS_BYTES: usize = 4096;
 
 pub fn value(text: impl Display) -> HeaderValue {
     HeaderValue::try_from(text.to_string()).expect("our own headers are printable")
@@ -71,7 +73,9 @@ impl Wishes {
         };
         Wishes {
             gzip: text(header::ACCEPT_ENCODING).is_some_and(|codings| codings.split(',').any(accepts_gzip)),
-            if_none_match: text(header::IF_NONE_MATCH).map(str::to_owned),
+            if_none_match: text(header::IF_NONE_MATCH)
+                .filter(|tags| tags.len() <= MAX_TAGS_BYTES)
+                .map(str::to_owned),
             public: false,
         }
     }

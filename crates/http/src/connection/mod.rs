@@ -23,7 +23,7 @@ const BUFFER_BYTES: usize = 96 << 10;
 /// What an anonymous connection is charged for the fixed buffers of each protocol.
 const TLS_BYTES: usize = 12 << 10;
 const HTTP1_BYTES: usize = 24 << 10;
-const HTTP2_BYTES: usize = 56 << 10;
+const HTTP2_BYTES: usize = 40 << 10;
 
 trait Transport: AsyncRead + AsyncWrite + Unpin + Send + 'static {
     fn socket(&self) -> &Leased;

@@ -60,7 +60,15 @@ fn attacks() -> Vec<(&'static str, Vec<u8>)> {
     let parked = |stream| get(stream, MINE, &[&token[..], &many_headers].concat());
     let params: String = (0..1000).map(|number| format!("&params[{number}]=")).collect();
     let unfinished_post = frame(1, 4, 1, &[&[0x83][..], &header_block(MINE, &token)[1..]].concat());
+    // In HPACK's Huffman code, five zero bits are the digit 0.
+    let mut zeros = string(&"\0".repeat(58_000));
+    zeros[0] |= 0x80;
+    let block = header_block(MINE, &[&token[..], &[0], &string("if-none-match"), &zeros].concat());
+    let mut parts = block.chunks(16_384);
+    let mut compressed = frame(1, 1, 1, parts.next().unwrap());
+    compressed.extend(parts.flat_map(|part| frame(9, 0, 1, part)).chain(frame(9, 4, 1, &[])));
     let over_http2 = [
+        ("a compressed header", compressed),
         ("unknown keys", on_every_stream(parked)),
         ("long URLs", on_every_stream(|stream| get(stream, &format!("{MINE}{params}"), &token))),
         ("unread metrics", on_every_stream(|stream| get(stream, "/metrics", &[]))),
@@ -86,10 +94,15 @@ async fn a_connection_that_has_not_authenticated_holds_at_most_256_kib() {
     for (name, bytes) in attacks() {
         world.engine.restart().await.unwrap();
         let before = world.engine.peak_memory_bytes().unwrap();
-        let _held = join_all((0..CONNECTIONS).map(|_| send(world.engine.port(), &bytes))).await;
-        sleep(Duration::from_secs(1)).await;
+        // They are spaced out, so that the peak is what connections hold and not what the allocator has yet to reuse.
+        let attack = async |number| {
+            sleep(Duration::from_millis(5 * number)).await;
+            send(world.engine.port(), &bytes).await
+        };
+        let _held = join_all((0..CONNECTIONS).map(attack)).await;
+        sleep(Duration::from_millis(700)).await;
         let each = (world.engine.peak_memory_bytes().unwrap() - before) / CONNECTIONS;
-        println!("FIGURE {name}: {} KiB a connection", each >> 10);
+        println!("{name}: {} KiB a connection", each >> 10);
         failed.extend((each > 256 << 10).then_some((name, each)));
     }
     assert_eq!(failed, []);
