@@ -1,5 +1,5 @@
-//! A map that may grow to millions of keys under the node's lock. One table of that size would stop every
-//! subscriber for a second each time that it doubled, so a large one is split, and grows a part at a time.
+//! A hash map that may grow to millions of keys. One table of that size would stop the engine for a second
+//! each time that it doubled, so a large one is split into parts that grow separately.
 
 use std::collections::hash_map::Entry;
 use std::hash::BuildHasher;
@@ -8,14 +8,14 @@ use foldhash::fast::FixedState;
 use smallvec::{SmallVec, smallvec};
 use sv_model::Key;
 
-use crate::Map;
+use crate::ids::Map;
 
 const SPLIT_AT: usize = 100_000;
 const PARTS: usize = 256;
 
-pub(crate) struct KeyMap<V>(SmallVec<[Map<Key, V>; 1]>);
+pub struct KeyMap<V>(SmallVec<[Map<Key, V>; 1]>);
 
-pub(crate) type Entries<V> = std::iter::Flatten<smallvec::IntoIter<[Map<Key, V>; 1]>>;
+pub type Entries<V> = std::iter::Flatten<smallvec::IntoIter<[Map<Key, V>; 1]>>;
 
 impl<V> Default for KeyMap<V> {
     fn default() -> KeyMap<V> {
@@ -48,9 +48,13 @@ impl<V> KeyMap<V> {
         self.0[part].entry(key)
     }
 
-    pub fn remove(&mut self, key: &Key) {
-        let part = self.part(key.encoded());
-        self.0[part].remove(key);
+    pub fn remove(&mut self, key: &[u8]) -> Option<V> {
+        let part = self.part(key);
+        self.0[part].remove(key)
+    }
+
+    pub fn retain(&mut self, mut keep: impl FnMut(&Key, &V) -> bool) {
+        self.0.iter_mut().for_each(|part| part.retain(|key, value| keep(key, value)));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -77,7 +81,7 @@ mod tests {
         numbers.clone().for_each(|number| _ = map.entry(key(number)).or_insert(number));
         assert_eq!((map.0.len(), map.iter().count()), (PARTS, numbers.len()));
         assert!(numbers.clone().all(|number| map.get(key(number).encoded()) == Some(&number)));
-        numbers.for_each(|number| map.remove(&key(number)));
+        numbers.for_each(|number| _ = map.remove(key(number).encoded()));
         assert!(map.is_empty());
     }
 }

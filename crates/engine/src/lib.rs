@@ -1,40 +1,67 @@
-//! The core: shared multi-version views, holds, routing and the exact decision. It has no I/O, clock or
-//! runtime.
+//! The engine: it turns the log and the store's answers into each subscription's stream.
 //!
-//! No inner query's result is ever stored. What is stored is a `view` for each *key* that some inner
-//! query reaches, in a `family` that all plans and parameters share. A [`Probe`] answers for an inner
-//! query by following references between them:
+//! It is a state machine, [`Engine::step`], with no I/O, clock, lock or task of its own. The serve crate drives it.
+//!
+//! A subscription's stream is a pure function of its query and the log. The engine computes that function once for
+//! each *plan*, treating the plan's subscriptions as one more relation to join against:
 //!
 //! ```text
-//! projects(user 7) = ⋃ projects_of_team[t]  for t in teams_of_user[7]
+//! view deltas ──► rows of the values that flipped ─┐
+//!                                                  ├─► route each row ─► decide ─► events
+//! changed rows ────────────────────────────────────┘
 //! ```
 //!
-//! `cover` walks those references forwards, to find what a subscription needs loaded. [`Routing`] walks
-//! them backwards, to find whom a change may concern. `moves` finds the groups whose rows a transaction
-//! may have moved, and `decision` says what became of each row.
+//! The modules are best read in this order. Each imports only from those before it.
+//!
+//! | | |
+//! |---|---|
+//! | `progress`, `event`, `interface` | The order of a stream, its events, and the engine's inputs and effects. |
+//! | `views`, `probe` | Subqueries are answered from shared, multi-version views. |
+//! | `reach`, `routing`, `plans` | The walk from subscriptions to views, and back from rows to subscriptions. |
+//! | `moves`, `moved_rows` | The rows that a change to a view may have moved. |
+//! | `evaluation` | The exact decision for one subscription. |
+//! | `live`, `pipelines` | The first schedule for those steps, which follows the log. |
+//! | `cohort`, `catch_up` | The second, which reads the store's history for clients that are behind. |
+//! | `first_sync` | A subscription's rows at one position. |
+//! | `engine` | Dispatch, failures and the passing of time. |
+//!
+//! `tests/stories` shows the behaviour as scripts, with the effects that each input has.
 
-mod cover;
-mod decision;
-mod family;
-mod holds;
+mod budget;
+mod bundle;
+mod catch_up;
+mod cohort;
+mod context;
+mod empty_groups;
+mod engine;
+mod evaluation;
+mod event;
+mod first_sync;
+mod ids;
+mod index;
+mod interface;
 mod key_map;
+mod live;
+mod loads;
+mod moved_rows;
 mod moves;
+mod pipelines;
+mod plan;
+mod plans;
 mod probe;
+mod progress;
+mod reach;
+mod reads;
 mod routing;
-mod set;
-mod versions;
-mod view;
+mod scan;
+mod scheduler;
+mod subscriptions;
 mod views;
 
-pub use cover::{Cover, Missing};
-pub use decision::{Operation, Reach};
-pub use family::{SharedPlan, Support};
-pub use holds::Hold;
-pub use probe::{Probe, Reader, UNCOVERED};
-pub use routing::{PathId, PlanId, Routing, SubscriptionId};
-pub use view::ViewId;
-pub use views::{Touch, ViewChange, Views};
-
-/// Hashing has a fixed seed so that a simulation replays exactly.
-pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
-pub type Set<T> = std::collections::HashSet<T, foldhash::fast::FixedState>;
+pub use engine::Engine;
+pub use event::{Candidate, Event, Operation};
+pub use ids::{Map, ReadId, RequestId, SubscriptionId};
+pub use interface::{
+    Counters, Effect, Ending, Identity, Input, Limits, ReadFailure, ReadRequest, Reason, Statistics, TICK,
+};
+pub use progress::Progress;

@@ -1,44 +1,50 @@
-//! Inner queries, answered for one subscription at one position by following references between views.
+//! Subqueries, answered for one subscription at one position by following references between views.
+//!
+//! A probe finds views through the values that they contain, so it cannot notice that one is missing. Every
+//! view that the subscription reaches must therefore have been hydrated first.
 
-use sv_model::{Key, Position, Row};
-use sv_query::{EvalError, Keys, Params, SelectId, Subqueries};
+use sv_model::{Group, Key, Position, Row};
+use sv_query::{EvalError, Keys, Params, Plan, SelectId, Subqueries};
 
-use crate::view::{Supports, View};
-use crate::{PathId, SharedPlan, Views};
+use crate::ids::PathId;
+use crate::plan::SharedPlan;
+use crate::views::{Supports, View, Views};
 
-/// A read fell outside a view's `since` and `upper`. Covering first rules that out, and this is the
-/// second check: the alternative is a wrong answer.
-pub const UNCOVERED: EvalError = EvalError("a view does not cover the position");
+/// The second check, behind hydration: a view was read at a position for which it cannot answer. Giving up
+/// costs one client a retry, where going on would give it a wrong answer.
+pub const NOT_HYDRATED: EvalError = EvalError("a view is not hydrated at the position");
 
-/// Up to this many, it is not worth looking for a smaller side to work from.
+/// With this few on one side of a join, it is not worth counting the other.
 const FEW: usize = 8;
 
 /// One subscription's way into the views.
 #[derive(Clone, Copy)]
 pub struct Reader<'a> {
-    pub(crate) views: &'a Views,
-    pub(crate) plan: &'a SharedPlan,
-    pub(crate) params: &'a Params,
+    pub views: &'a Views,
+    pub plan: &'a SharedPlan,
+    pub params: &'a Params,
 }
 
 impl<'a> Reader<'a> {
     pub fn at(self, position: Position) -> Probe<'a> {
+        assert!(position <= self.views.frontier(), "the views have not reached {position}");
         Probe { reader: self, position }
     }
 
-    pub(crate) fn view(self, path: PathId, key: &Key, position: Position) -> Result<&'a View, EvalError> {
-        let view = self.views.view(self.plan.family(path), key);
-        view.filter(|view| view.covers(position) && position <= self.views.upper).ok_or(UNCOVERED)
+    /// Whether the value entered or left the subquery's result at a position.
+    pub fn flipped(self, select: SelectId, value: &Key, position: Position) -> Result<bool, EvalError> {
+        Ok(self.at(position.before()).contains(select, value)?
+            != self.at(position).contains(select, value)?)
     }
 }
 
 #[derive(Clone, Copy)]
 pub struct Probe<'a> {
-    pub(crate) reader: Reader<'a>,
+    reader: Reader<'a>,
     position: Position,
 }
 
-type Test<'t, T> = &'t mut dyn FnMut(&T) -> Result<bool, EvalError>;
+type Test<'t> = &'t mut dyn FnMut(&Key) -> Result<bool, EvalError>;
 
 fn any<T>(
     items: impl IntoIterator<Item = T>,
@@ -47,41 +53,78 @@ fn any<T>(
     items.into_iter().map(&mut test).find(|outcome| *outcome != Ok(false)).unwrap_or(Ok(false))
 }
 
-impl Probe<'_> {
-    /// Whether the row is in the result of `select`.
-    pub(crate) fn matches(&self, select: SelectId, row: &Row) -> Result<bool, EvalError> {
+impl<'a> Probe<'a> {
+    /// Whether the row is in the subscription's result.
+    pub fn includes(&self, row: &Row) -> Result<bool, EvalError> {
+        self.matches(Plan::OUTER, row)
+    }
+
+    /// Whether an included row is sent under this group. Under `OR` several access paths can reach one row,
+    /// and it is sent under the first of their groups. That rule needs no memory of what has been sent, so it
+    /// holds across pages and across nodes.
+    pub fn sends_under(&self, group: &Group, row: &Row) -> Result<bool, EvalError> {
+        if let Some(index) = self.reader.plan.only_index() {
+            return Ok(*index.by.encoded_key(row) == *group.key.encoded());
+        }
+        let mut first = None;
+        for path in &self.reader.plan.outer().paths {
+            let own = Group { arrangement: path.index.arrangement, key: path.index.by.key(row) };
+            let is_earlier = first.as_ref().is_none_or(|first| own < *first);
+            if is_earlier && !own.key.has_null() && self.reaches(path.keys, &own.key)? {
+                first = Some(own);
+            }
+        }
+        Ok(first.as_ref() == Some(group))
+    }
+
+    /// Visits the groups that hold the subscription's rows, some perhaps more than once.
+    pub fn each_group(&self, mut visit: impl FnMut(Group)) -> Result<(), EvalError> {
+        for path in &self.reader.plan.outer().paths {
+            self.any_key(path.keys, &mut |key| {
+                visit(Group { arrangement: path.index.arrangement, key: key.clone() });
+                Ok(false)
+            })?;
+        }
+        Ok(())
+    }
+
+    pub fn view(&self, path: PathId, key: &Key) -> Result<&'a View, EvalError> {
+        let view = self.reader.views.find(self.reader.plan.family(path), key);
+        view.filter(|view| view.is_hydrated_at(self.position)).ok_or(NOT_HYDRATED)
+    }
+
+    fn matches(&self, select: SelectId, row: &Row) -> Result<bool, EvalError> {
         self.reader.plan.plan.selects[select].matches(row, self.reader.params, self)
     }
 
-    /// Whether any key that the path reaches passes the test.
-    pub(crate) fn any_key(&self, keys: Keys, test: Test<'_, Key>) -> Result<bool, EvalError> {
+    /// Whether any of the keys passes the test.
+    fn any_key(&self, keys: Keys, test: Test<'_>) -> Result<bool, EvalError> {
         match keys {
             Keys::Constant(constant) => any(self.reader.params.keys(constant), test),
             Keys::Values(child) => self.any_value(child, &mut |key| Ok(!key.has_null() && test(key)?)),
         }
     }
 
-    fn any_value(&self, select: SelectId, test: Test<'_, Key>) -> Result<bool, EvalError> {
-        any(self.reader.plan.paths(select), |(id, path)| {
-            self.any_key(path.keys, &mut |key| {
-                let view = self.reader.view(id, key, self.position)?;
-                any(view.values.iter(), |(value, supports)| {
-                    Ok(self.supported(select, supports)? && test(value)?)
+    fn any_value(&self, select: SelectId, test: Test<'_>) -> Result<bool, EvalError> {
+        any(self.reader.plan.paths_of(select), |path| {
+            self.any_key(self.reader.plan.path(path).keys, &mut |key| {
+                any(self.view(path, key)?.values.iter(), |(value, supports)| {
+                    Ok(self.is_supported(select, supports)? && test(value)?)
                 })
             })
         })
     }
 
-    fn supported(&self, select: SelectId, supports: &Supports) -> Result<bool, EvalError> {
+    /// Whether one of the rows behind a value is present and passes the subscription's part of the filter.
+    fn is_supported(&self, select: SelectId, supports: &Supports) -> Result<bool, EvalError> {
         any(supports.iter().filter(|(_, versions)| versions.present_at(self.position)), |(rest, _)| {
             rest.as_deref().map_or(Ok(true), |row| self.matches(select, row))
         })
     }
 
-    /// Whether the path's view of `key` holds the value.
-    fn holds(&self, path: PathId, key: &Key, value: &Key) -> Result<bool, EvalError> {
-        let supports = self.reader.view(path, key, self.position)?.values.get(value.encoded());
-        supports.map_or(Ok(false), |supports| self.supported(path.select, supports))
+    fn view_contains(&self, path: PathId, key: &Key, value: &Key) -> Result<bool, EvalError> {
+        let supports = self.view(path, key)?.values.get(value.encoded());
+        supports.map_or(Ok(false), |supports| self.is_supported(self.reader.plan.select_of(path), supports))
     }
 
     fn reaches(&self, keys: Keys, key: &Key) -> Result<bool, EvalError> {
@@ -91,36 +134,37 @@ impl Probe<'_> {
         }
     }
 
-    /// Works from the smaller side: the keys that this subscription reaches, or those that hold the value.
-    fn path_contains(&self, path: PathId, keys: Keys, value: &Key) -> Result<bool, EvalError> {
+    /// Works from the smaller side: the views that this subscription reaches, or those that have the value.
+    fn path_contains(&self, path: PathId, value: &Key) -> Result<bool, EvalError> {
         let Reader { views, plan, params } = self.reader;
+        let keys = plan.path(path).keys;
         if let Keys::Constant(constant) = keys
             && params.keys(constant).len() <= FEW
         {
-            return any(params.keys(constant), |key| self.holds(path, key, value));
+            return any(params.keys(constant), |key| self.view_contains(path, key, value));
         }
-        let holders = views.families[plan.family(path)].holders.get(value.encoded());
+        let holders = views.holders(plan.family(path)).get(value.encoded());
         let mut budget = holders.size_hint().0;
         if budget > FEW {
             let mut found = false;
             let stopped = self.any_key(keys, &mut |key| {
                 budget -= 1;
-                found = self.holds(path, key, value)?;
+                found = self.view_contains(path, key, value)?;
                 Ok(found || budget == 0)
             })?;
             if found || !stopped {
                 return Ok(found);
             }
         }
-        any(holders.filter_map(|id| views.views.get(id)), |view| {
-            Ok(self.reaches(keys, &view.key)? && self.holds(path, &view.key, value)?)
+        any(holders.filter_map(|id| views.get(id)), |view| {
+            Ok(self.reaches(keys, &view.key)? && self.view_contains(path, &view.key, value)?)
         })
     }
 }
 
 impl Subqueries for Probe<'_> {
     fn contains(&self, select: SelectId, value: &Key) -> Result<bool, EvalError> {
-        any(self.reader.plan.paths(select), |(id, path)| self.path_contains(id, path.keys, value))
+        any(self.reader.plan.paths_of(select), |path| self.path_contains(path, value))
     }
 
     fn any(&self, select: SelectId, test: &mut dyn FnMut(&Key) -> bool) -> Result<bool, EvalError> {

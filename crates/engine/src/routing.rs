@@ -1,329 +1,187 @@
-//! The backward walk: from a key to the views that held it, and so to the subscriptions that reach it.
+//! The backward walk: from a row's key to the views that had that value, and on to the subscriptions.
 //!
-//! It may over-deliver, since it ignores positions and filters. It never misses a covered subscription.
+//! Think of a plan's subscriptions as one more relation, whose columns are their constants. Routing joins rows
+//! against it. It ignores positions and filters, so it may find a subscription that the row does not concern,
+//! but it never misses one whose views are hydrated.
 
-use std::borrow::Cow;
-use std::collections::BTreeMap;
-use std::hash::Hash;
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use slotmap::SlotMap;
-use sv_model::{Change, Key, KeySpec, Row, TableId};
-use sv_query::{Digest, Keys, Params, Plan, SelectId};
+use smallvec::SmallVec;
+use sv_model::Key;
+use sv_query::{Keys, Params, Plan};
 
-use crate::family::FamilyId;
-use crate::set::Index;
-use crate::{Map, SharedPlan, ViewChange, Views};
+use crate::budget::{Budget, cheaper_of};
+use crate::bundle::Bundle;
+use crate::ids::{Map, PathId, SubscriptionId, ViewId};
+use crate::index::Index;
+use crate::plan::SharedPlan;
+use crate::reach::{Reach, ViewKey, constants};
+use crate::views::{View, Views};
 
-slotmap::new_key_type! {
-    pub struct PlanId;
-    pub struct SubscriptionId;
+/// Some of a plan's subscriptions, indexed by their constants. This is all that a subscription adds to routing.
+pub struct Subscribers {
+    /// By [`PathId`].
+    by_key: Vec<Index<SubscriptionId>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct PathId {
-    pub select: SelectId,
-    pub(crate) path: usize,
-}
-
-struct Routes {
-    plan: Arc<SharedPlan>,
-    subscriptions: usize,
-    /// By select and path: who has each constant key. This is all that a subscription adds.
-    by_key: Vec<Vec<Index<SubscriptionId>>>,
-}
-
-#[derive(Default)]
-pub struct Routing {
-    plans: SlotMap<PlanId, Routes>,
-    by_digest: Map<Digest, PlanId>,
-    /// The plans that every change to a table must be tried on.
-    by_table: Map<TableId, Vec<PlanId>>,
-    /// The others, whose subscriptions have groups of their own. An app that builds its filters as it
-    /// goes may have thousands, so they are found by those groups' keys.
-    by_group: Map<TableId, BTreeMap<KeySpec, Index<PlanId>>>,
-    by_family: Map<FamilyId, Vec<(PlanId, PathId)>>,
-}
-
-type Visit<'v> = &'v mut dyn FnMut(SubscriptionId) -> ControlFlow<()>;
-
-impl Routing {
-    /// The shared form of a plan. It lives until its last subscription is removed.
-    pub fn share(&mut self, views: &mut Views, plan: Plan) -> PlanId {
-        *self.by_digest.entry(plan.digest).or_insert_with(|| {
-            let indexes = |select: &sv_query::Select| select.paths.iter().map(|_| Index::default()).collect();
-            let by_key = plan.selects.iter().map(indexes).collect();
-            let plan = Arc::new(views.attach(Arc::new(plan)));
-            let id = self.plans.insert(Routes { plan: plan.clone(), subscriptions: 0, by_key });
-            if !plan.has_own_groups() {
-                self.by_table.entry(plan.plan.table.id).or_default().push(id);
-            }
-            for (path, _) in plan.all_paths().filter(|(path, _)| path.select != Plan::OUTER) {
-                self.by_family.entry(plan.family(path)).or_default().push((id, path));
-            }
-            id
-        })
+impl Subscribers {
+    pub fn new(plan: &SharedPlan) -> Subscribers {
+        Subscribers { by_key: plan.all_paths().map(|_| Index::default()).collect() }
     }
 
-    pub fn plan(&self, id: PlanId) -> Option<&Arc<SharedPlan>> {
-        self.plans.get(id).map(|routes| &routes.plan)
-    }
-
-    pub fn plans(&self) -> impl Iterator<Item = (PlanId, &Arc<SharedPlan>)> {
-        self.plans.iter().map(|(id, routes)| (id, &routes.plan))
-    }
-
-    /// Returns whether it is the plan's first.
-    pub fn add(&mut self, id: PlanId, params: &Params, subscription: SubscriptionId) -> bool {
-        let routes = &mut self.plans[id];
-        let groups = self.by_group.entry(routes.plan.plan.table.id).or_default();
-        routes.each_key(params, |index, key, own| {
-            if let Some(by) = own.filter(|_| index.count(key) == 0) {
-                groups.entry(by.clone()).or_default().insert(key, id);
-            }
-            index.insert(key, subscription);
-        });
-        routes.subscriptions += 1;
-        routes.subscriptions == 1
-    }
-
-    /// It touches no view: those that nobody reaches any more are found by [`Routing::sweep`].
-    pub fn remove(&mut self, views: &mut Views, id: PlanId, params: &Params, subscription: SubscriptionId) {
-        let routes = &mut self.plans[id];
-        let groups = self.by_group.entry(routes.plan.plan.table.id).or_default();
-        routes.each_key(params, |index, key, own| {
-            index.remove(key, subscription);
-            if let Some(plans) = own.filter(|_| index.count(key) == 0).and_then(|by| groups.get_mut(by)) {
-                plans.remove(key, id);
-            }
-        });
-        routes.subscriptions -= 1;
-        if routes.subscriptions == 0 {
-            groups.retain(|_, plans| !plans.is_empty());
-            self.by_group.retain(|_, groups| !groups.is_empty());
-            let plan = self.plans.remove(id).expect("just seen").plan;
-            self.by_digest.remove(&plan.plan.digest);
-            forget(&mut self.by_table, plan.plan.table.id, |other| *other == id);
-            for family in plan.families.iter().flatten() {
-                forget(&mut self.by_family, *family, |(other, _)| *other == id);
-            }
-            views.detach(&plan);
+    pub fn add(&mut self, plan: &SharedPlan, id: SubscriptionId, params: &Params) {
+        for path in plan.all_paths() {
+            constants(plan, path, params).iter().for_each(|key| self.by_key[path.0].insert(key, id));
         }
     }
 
-    /// Each change, by its number, with each plan that it may concern, in order. Nearly all concern none.
-    /// It goes an index at a time: lookups that follow one another closely wait for memory together, so
-    /// they cost about the same when an index has outgrown the processor's cache.
-    pub fn sift<'c>(
-        &self,
-        views: &Views,
-        changes: impl Iterator<Item = &'c Change> + Clone,
-    ) -> Vec<(usize, PlanId)> {
-        let mut tables: Vec<TableId> = changes.clone().map(|change| change.table).collect();
-        tables.sort_unstable();
-        tables.dedup();
-        let mut found = Vec::new();
-        for table in tables {
-            let changes: Vec<_> = changes.clone().enumerate().filter(|(_, it)| it.table == table).collect();
-            for (by, plans) in self.by_group.get(&table).into_iter().flatten() {
-                for (number, key) in keys_in(plans, &changes, by) {
-                    found.extend(plans.get(&key).map(|plan| (number, plan)));
-                }
-            }
-            for &id in self.by_table.get(&table).into_iter().flatten() {
-                found
-                    .extend(self.plans[id].sift(views, &changes).into_iter().map(|(number, _)| (number, id)));
-            }
+    pub fn remove(&mut self, plan: &SharedPlan, id: SubscriptionId, params: &Params) {
+        for path in plan.all_paths() {
+            constants(plan, path, params).iter().for_each(|key| self.by_key[path.0].remove(key, id));
         }
-        found.sort_unstable();
-        found.dedup();
-        found
     }
 
-    pub fn paths_to(&self, change: &ViewChange) -> &[(PlanId, PathId)] {
-        self.by_family.get(&change.family).map_or(&[], Vec::as_slice)
+    pub fn has(&self, path: PathId, key: &Key) -> bool {
+        self.by_key[path.0].has(key.encoded())
+    }
+}
+
+/// Which subscription is to decide which bundle.
+pub type Posts = Vec<(SubscriptionId, Arc<Bundle>)>;
+
+#[derive(Clone, Copy)]
+pub struct Router<'a> {
+    pub views: &'a Views,
+    pub plan: &'a SharedPlan,
+    pub subscribers: &'a Subscribers,
+    /// If the subscribers are only some of the plan's, these are their views. The walk keeps to them, so that
+    /// one client's catch-up does not visit the other 40,000 members of its team.
+    pub within: Option<&'a Reach>,
+}
+
+impl<'a> Router<'a> {
+    /// The path's views that have had the value.
+    pub fn holders(self, path: PathId, value: &Key) -> impl Iterator<Item = (ViewId, &'a View)> {
+        let all = self.views.holders(self.plan.family(path)).get(value.encoded());
+        let ours = self.within.map(|reach| reach.of_path(path));
+        let (few, all) = match ours {
+            Some(ours) if ours.len() < all.size_hint().0 => (Some(ours), None),
+            _ => (None, Some(all.filter(move |id| ours.is_none_or(|ours| ours.contains(id))))),
+        };
+        let view = move |id| Some((id, self.views.get(id)?));
+        let few = few.into_iter().flatten().copied().filter_map(view);
+        few.filter(|(_, view)| view.values.get(value.encoded()).is_some())
+            .chain(all.into_iter().flatten().filter_map(view))
     }
 
-    /// The plan's subscriptions that may include any of the rows, each once.
-    pub fn route_rows<'r>(
-        &self,
-        views: &Views,
-        id: PlanId,
-        rows: impl Iterator<Item = &'r Row> + Clone,
-    ) -> Vec<SubscriptionId> {
-        let mut found = Vec::new();
-        for (path, outer) in self.plan(id).into_iter().flat_map(|plan| plan.paths(Plan::OUTER)) {
-            let keys: Vec<Key> = rows.clone().map(|row| outer.index.by.key(row)).collect();
-            found.extend(self.route_keys(views, id, path, keys.iter().collect()));
-        }
-        found.sort_unstable();
-        found.dedup();
-        found
-    }
-
-    /// The subscriptions whose path may reach any of the keys. It goes a level at a time, so that a team's
-    /// members are listed once however many of its projects there are among the keys.
-    pub fn route_keys<'k>(
-        &self,
-        views: &'k Views,
-        id: PlanId,
-        path: PathId,
-        mut keys: Vec<&'k Key>,
-    ) -> Vec<SubscriptionId> {
-        let Some(routes) = self.plans.get(id) else { return Vec::new() };
-        keys.sort_unstable();
-        keys.dedup();
-        match routes.keys(path) {
-            Keys::Constant(_) => {
-                keys.iter().flat_map(|key| routes.by_key[path.select][path.path].get(key.encoded())).collect()
-            }
+    /// Whether the walk from a key of the outer query gets past its first step. For most changes it does not.
+    #[inline]
+    pub fn may_concern(self, path: PathId, key: &[u8]) -> bool {
+        match self.plan.path(path).keys {
+            Keys::Constant(_) => self.subscribers.by_key[path.0].has(key),
             Keys::Values(child) => {
-                let behind =
-                    |inner| keys.iter().flat_map(|key| routes.holders(views, inner, key.encoded())).collect();
-                routes
-                    .plan
-                    .paths(child)
-                    .flat_map(|(inner, _)| self.route_keys(views, id, inner, behind(inner)))
-                    .collect()
+                self.plan.paths_of(child).any(|inner| self.views.holders(self.plan.family(inner)).has(key))
             }
         }
     }
 
-    /// The plan's subscriptions that a change may concern, perhaps more than once.
-    pub fn route_change(&self, views: &Views, id: PlanId, change: &Change) -> Vec<SubscriptionId> {
-        let mut found = Vec::new();
-        let Some(routes) = self.plans.get(id) else { return found };
-        for (path, outer) in routes.plan.paths(Plan::OUTER) {
-            for key in change.keys(&outer.index.by) {
-                let _ = routes.walk(views, path, &key, &mut |subscription| {
-                    found.push(subscription);
-                    ControlFlow::Continue(())
-                });
-            }
-        }
-        found
-    }
-
-    /// The subscriptions whose path may reach `key`, perhaps more than once, stopping at `limit`.
-    pub fn route_key(
-        &self,
-        views: &Views,
-        id: PlanId,
+    /// Visits the subscriptions that may reach a key by a path, some more than once, until a visit returns `None`.
+    pub fn walk(
+        self,
         path: PathId,
         key: &Key,
-        limit: usize,
-    ) -> Vec<SubscriptionId> {
-        let mut found = Vec::new();
-        if let Some(routes) = self.plans.get(id) {
-            let _ = routes.walk(views, path, key.encoded(), &mut |subscription| {
-                found.push(subscription);
-                if found.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-            });
-        }
-        found
-    }
-
-    /// Looks at the next `count` views, and abandons those from which the walk finds nobody. Counting
-    /// references instead would make a subscription's cost depend on the size of its views.
-    pub fn sweep(&self, views: &mut Views, count: usize) {
-        for _ in 0..count.min(views.rota.len()) {
-            let Some(id) = views.rota.pop_front() else { break };
-            let Some(view) = views.views.get(id) else { continue };
-            let reaches = |&(plan, path): &(PlanId, PathId)| {
-                self.plans[plan]
-                    .walk(views, path, view.key.encoded(), &mut |_| ControlFlow::Break(()))
-                    .is_break()
-            };
-            if self.by_family.get(&view.family).is_some_and(|users| users.iter().any(reaches)) {
-                views.rota.push_back(id);
-            } else {
-                views.abandon(id);
-            }
-        }
-    }
-}
-
-fn forget<K: Eq + Hash + Copy, T>(map: &mut Map<K, Vec<T>>, key: K, gone: impl Fn(&T) -> bool) {
-    if let Some(members) = map.get_mut(&key) {
-        members.retain(|member| !gone(member));
-        if members.is_empty() {
-            map.remove(&key);
-        }
-    }
-}
-
-type NumberedKeys<'c> = Vec<(usize, Cow<'c, [u8]>)>;
-
-/// Those of the changes' keys that the index has. They are all made first, so that nothing comes between the lookups.
-fn keys_in<'c, T: Copy + Eq + Hash>(
-    index: &Index<T>,
-    changes: &[(usize, &'c Change)],
-    by: &KeySpec,
-) -> NumberedKeys<'c> {
-    let mut keys = Vec::with_capacity(changes.len());
-    for (number, change) in changes {
-        change.keys(by).for_each(|key| keys.push((*number, key)));
-    }
-    keys.retain(|(_, key)| index.has(key));
-    keys
-}
-
-impl Routes {
-    /// The keys from which the walk gets past its first step.
-    fn sift<'c>(&self, views: &Views, changes: &[(usize, &'c Change)]) -> NumberedKeys<'c> {
-        let mut found = Vec::new();
-        for (path, outer) in self.plan.paths(Plan::OUTER) {
-            let by = &outer.index.by;
-            match outer.keys {
-                Keys::Constant(_) => found.extend(keys_in(&self.by_key[path.select][path.path], changes, by)),
-                Keys::Values(child) => self.plan.paths(child).for_each(|(inner, _)| {
-                    found.extend(keys_in(&views.families[self.plan.family(inner)].holders, changes, by))
-                }),
-            }
-        }
-        found
-    }
-
-    /// A key that names one of the subscription's own groups comes with its columns.
-    fn each_key(
-        &mut self,
-        params: &Params,
-        mut act: impl FnMut(&mut Index<SubscriptionId>, &Key, Option<&KeySpec>),
-    ) {
-        for (id, path) in self.plan.all_paths() {
-            if let Keys::Constant(constant) = path.keys {
-                let own = (id.select == Plan::OUTER && self.plan.has_own_groups()).then_some(&path.index.by);
-                params
-                    .keys(constant)
-                    .iter()
-                    .for_each(|key| act(&mut self.by_key[id.select][id.path], key, own));
-            }
-        }
-    }
-
-    fn keys(&self, path: PathId) -> Keys {
-        self.plan.plan.selects[path.select].paths[path.path].keys
-    }
-
-    /// The keys of the path's views that have held the value.
-    fn holders<'v>(
-        &self,
-        views: &'v Views,
-        path: PathId,
-        value: &[u8],
-    ) -> impl Iterator<Item = &'v Key> + use<'v> {
-        let holders = views.families[self.plan.family(path)].holders.get(value);
-        holders.filter_map(|id| views.views.get(id)).map(|view| &view.key)
-    }
-
-    fn walk(&self, views: &Views, path: PathId, key: &[u8], visit: Visit<'_>) -> ControlFlow<()> {
-        match self.keys(path) {
-            Keys::Constant(_) => self.by_key[path.select][path.path].get(key).try_for_each(visit),
-            Keys::Values(child) => self.plan.paths(child).try_for_each(|(inner, _)| {
-                self.holders(views, inner, key)
-                    .try_for_each(|key| self.walk(views, inner, key.encoded(), visit))
+        visit: &mut dyn FnMut(SubscriptionId) -> Option<()>,
+    ) -> Option<()> {
+        match self.plan.path(path).keys {
+            Keys::Constant(_) => self.subscribers.by_key[path.0].get(key.encoded()).try_for_each(visit),
+            Keys::Values(child) => self.plan.paths_of(child).try_for_each(|inner| {
+                self.holders(inner, key).try_for_each(|(_, view)| self.walk(inner, &view.key, visit))
             }),
         }
+    }
+
+    pub fn any_reader(self, (path, key): (PathId, &Key), test: impl Fn(SubscriptionId) -> bool) -> bool {
+        self.walk(path, key, &mut |id| (!test(id)).then_some(())).is_none()
+    }
+
+    /// The subscriptions that may read a view, each once, unless at `cost` apiece they exceed the budget.
+    pub fn readers(
+        self,
+        (path, key): &ViewKey,
+        cost: usize,
+        budget: &mut Budget,
+    ) -> Option<Vec<SubscriptionId>> {
+        let mut found = Vec::new();
+        self.walk(*path, key, &mut |id| {
+            found.push(id);
+            budget.spend(cost)
+        })?;
+        found.sort_unstable();
+        found.dedup();
+        Some(found)
+    }
+
+    pub fn all_readers(self, view: &ViewKey) -> Vec<SubscriptionId> {
+        self.readers(view, 0, &mut Budget::unlimited()).expect("the budget is unlimited")
+    }
+
+    /// Routes rows that were changed. Each bundle is of one group.
+    pub fn route_changed(self, bundles: &[Arc<Bundle>]) -> Posts {
+        self.route(bundles, &mut Budget::unlimited()).expect("the budget is unlimited")
+    }
+
+    /// Routes rows that a change to a view may have moved. They concern only subscriptions that both read the
+    /// view and reach the row, and either of those sets can be the small one. A user who joins a team of
+    /// 40,000 is the only reader of the changed view. A project that is given to that team has a hundred
+    /// assignees.
+    pub fn route_moved(self, view: &ViewKey, bundles: &[Arc<Bundle>]) -> Posts {
+        let all = Bundle::union(bundles.into());
+        let to_readers = |budget: &mut Budget| {
+            Some(self.readers(view, all.rows(), budget)?.into_iter().map(|id| (id, all.clone())).collect())
+        };
+        cheaper_of(2 * all.rows() + 16, to_readers, |budget| self.route(bundles, budget))
+    }
+
+    fn route(self, bundles: &[Arc<Bundle>], budget: &mut Budget) -> Option<Posts> {
+        let mut posts = Posts::new();
+        for path in self.plan.paths_of(Plan::OUTER) {
+            let arrangement = self.plan.path(path).index.arrangement;
+            let own = bundles.iter().filter(|bundle| bundle.group().arrangement == arrangement);
+            let keyed = own.map(|bundle| (&bundle.group().key, bundle.clone())).collect();
+            self.join(path, keyed, budget, &mut posts)?;
+        }
+        Some(posts)
+    }
+
+    /// Goes a level at a time and unites the bundles that meet in a view, so that a team's members are listed
+    /// once however many of its projects have changed rows.
+    fn join(
+        self,
+        path: PathId,
+        keyed: Vec<(&Key, Arc<Bundle>)>,
+        budget: &mut Budget,
+        posts: &mut Posts,
+    ) -> Option<()> {
+        let Keys::Values(child) = self.plan.path(path).keys else {
+            for (key, bundle) in keyed {
+                for id in self.subscribers.by_key[path.0].get(key.encoded()) {
+                    budget.spend(bundle.rows())?;
+                    posts.push((id, bundle.clone()));
+                }
+            }
+            return Some(());
+        };
+        for inner in self.plan.paths_of(child) {
+            let mut by_view = Map::<ViewId, (&Key, SmallVec<[Arc<Bundle>; 1]>)>::default();
+            for (key, bundle) in &keyed {
+                for (id, view) in self.holders(inner, key) {
+                    budget.spend(1)?;
+                    by_view.entry(id).or_insert((&view.key, SmallVec::new())).1.push(bundle.clone());
+                }
+            }
+            let united = by_view.into_values().map(|(key, parts)| (key, Bundle::union(parts)));
+            self.join(inner, united.collect(), budget, posts)?;
+        }
+        Some(())
     }
 }

@@ -237,6 +237,8 @@ async fn first_news(
         patient = chunk.is_some();
         let chunk = match chunk {
             Some(chunk) => chunk,
+            // A request that is not live may be told that it is up to date only at the node's position.
+            None if mode == Mode::CatchUp => feed.next().await?,
             None => feed.now().await?,
         };
         let end = match (chunk.events.last(), chunk.through) {

@@ -23,7 +23,7 @@ pub use plan::{AccessPath, Index, Keys, Plan, Select, SelectId, Subqueries, Term
 pub use query::{Origin, Query, QueryError, Replica, Shape};
 
 /// An error that Postgres would raise too, such as a division by zero, or a row that we cannot judge exactly.
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 #[error("{0}")]
 pub struct EvalError(pub &'static str);
 

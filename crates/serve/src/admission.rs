@@ -1,10 +1,13 @@
 //! Decides whether a client may continue from the handle and offset that it brought, must refetch, or is
 //! refused. The HTTP layer and the simulation both answer every request through [`admit`].
 
+use sv_engine::Identity;
 use sv_model::{Incarnation, Position, TableId};
 use sv_query::{QueryError, Shape};
 
-use crate::{Identity, Refusal, Serve, Subscription};
+use crate::refusal::Refusal;
+use crate::serve::Serve;
+use crate::subscription::Subscription;
 
 /// Says which rows a client holds. Any node can judge a handle, since it refers to no stored state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,148 +1,145 @@
-//! One client's place in a subscription's stream.
+//! One client's place in a subscription's stream. It reads the subscription's tail if that reaches back far
+//! enough, and otherwise asks the engine for a page of catch-up. Both give the same events in the same order, so
+//! it can change from one to the other anywhere, even inside a transaction.
 
 use std::sync::Arc;
 
+use sv_engine::{Event, Input, Progress};
 use sv_model::Position;
-use sv_ports::Priority;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::sync::oneshot;
 
-use crate::catch_up::{Caught, Within};
-use crate::tail::Found;
-use crate::{Chunk, Refusal, Subscription};
+use crate::client::Client;
+use crate::refusal::Refusal;
+use crate::state::CaughtUp;
+use crate::tail::{Chunk, Found};
 
-/// It pins a page at most while the client is not reading.
 pub struct Feed {
-    subscription: Subscription,
-    /// The client has everything up to here.
-    position: Position,
-    /// How far it is through the next transaction, if that takes several chunks.
-    within: Option<Box<Within>>,
-    current: bool,
-    /// A pull has turns that others wait for, so it must go on even if nobody polls the feed. It is made by
-    /// a copy of the feed, which then takes this one's place.
-    pulling: Option<AbortOnDropHandle<Result<(Chunk, Feed), Refusal>>>,
+    client: Client,
+    progress: Progress,
+    /// The node's frontier when the feed began, or last fell behind. No chunk short of it is `current`.
+    head: Position,
+    is_current: bool,
+    /// A catch-up goes on even while nobody polls the feed, since other clients may be sharing it.
+    catching_up: Option<oneshot::Receiver<Result<CaughtUp, Refusal>>>,
+}
+
+/// What a caller is prepared to wait for.
+#[derive(Clone, Copy, PartialEq)]
+enum Until {
+    /// The next change.
+    News,
+    /// Some progress towards the head.
+    Progress,
+    /// Only a catch-up.
+    Nothing,
 }
 
 impl Feed {
-    pub(crate) fn new(subscription: Subscription, position: Position) -> Feed {
-        Feed { subscription, position, within: None, current: false, pulling: None }
-    }
-
-    /// Returns at once while there is anything to catch up on, and in any case until it has returned a
-    /// chunk that is `current`. After that it waits for changes. It is cancel-safe. An error ends the feed.
-    pub async fn next(&mut self) -> Result<Chunk, Refusal> {
-        while self.current {
-            let shared = &self.subscription.shared;
-            let changed = shared.changed.notified();
-            self.subscription.node.hearing.keeps_clients()?;
-            let found = shared.tail.lock().after(self.position)?;
-            match found {
-                Found::Nothing => changed.await,
-                Found::Events(chunk) => {
-                    drop(changed);
-                    return Ok(self.pass(chunk));
-                }
-                Found::Behind => break,
-            }
+    pub(crate) fn new(client: Client, after: Position) -> Feed {
+        Feed {
+            head: client.head(),
+            client,
+            progress: Progress::Through(after),
+            is_current: false,
+            catching_up: None,
         }
-        self.catch_up().await
     }
 
-    /// Like `next`, but never waits for changes: an idle feed gives an empty chunk at the node's frontier.
-    /// It fails if the node is cut off from the log.
+    /// Returns as soon as it has made any progress, until it has returned a chunk that is `current`. After that it
+    /// waits for changes. It is cancel-safe. An error ends the feed.
+    pub async fn next(&mut self) -> Result<Chunk, Refusal> {
+        self.advance(if self.is_current { Until::News } else { Until::Progress }).await
+    }
+
+    /// For a live client's heartbeat. An idle feed gives an empty chunk that goes as far as its subscription has
+    /// come, which is short of the frontier while a move's rows are being read. It fails if the node is cut off
+    /// from the log.
     pub async fn now(&mut self) -> Result<Chunk, Refusal> {
-        self.subscription.node.health()?;
-        self.catch_up().await
+        self.client.node.health()?;
+        self.advance(Until::Nothing).await
     }
 
     /// Whether no node hears the log. The client should stay, though it cannot be told that it is up to date.
     pub fn is_waiting_for_log(&self) -> bool {
-        let hearing = &self.subscription.node.hearing;
+        let hearing = &self.client.node.hearing;
         hearing.hears().is_err() && hearing.keeps_clients().is_ok()
     }
 
-    async fn catch_up(&mut self) -> Result<Chunk, Refusal> {
-        self.subscription.node.hearing.keeps_clients()?;
-        if self.pulling.is_none() {
-            if let Some(chunk) = self.in_tail()? {
-                return Ok(self.pass(chunk));
-            }
-            self.begin_pull();
-        }
-        let pulled = self.pulling.as_mut().expect("just begun").await;
-        self.pulling = None;
-        let (chunk, feed) = pulled.map_err(|_| Refusal::unavailable("this node is shutting down"))??;
-        *self = feed;
-        Ok(self.pass(chunk))
-    }
-
-    fn begin_pull(&mut self) {
-        let mut feed = Feed { within: self.within.clone(), ..self.subscription.follow(self.position) };
-        let pull = async move {
-            let node = feed.subscription.node.clone();
-            let chunk = node.hearing.unless_let_go(feed.pull()).await?;
-            Ok((chunk, feed))
-        };
-        (self.current, self.pulling) = (false, Some(AbortOnDropHandle::new(tokio::spawn(pull))));
-    }
-
-    /// See [`Subscription::give_way`].
+    /// A pause between the slices of a long response, during which other clients' changes go first.
     pub async fn give_way(&self) {
-        self.subscription.give_way().await;
+        self.client.node.give_way().await;
     }
 
-    fn pass(&mut self, chunk: Chunk) -> Chunk {
-        self.position = chunk.through.unwrap_or(self.position);
-        self.current = chunk.current;
-        chunk
-    }
-
-    /// Everything up to the subscription's own position, if the tail has it.
-    fn in_tail(&self) -> Result<Option<Chunk>, Refusal> {
-        if self.within.is_some() {
-            return Ok(None);
+    async fn advance(&mut self, until: Until) -> Result<Chunk, Refusal> {
+        let Client { node, shared } = &self.client;
+        while self.catching_up.is_none() {
+            let changed = shared.changed.notified();
+            node.hearing.keeps_clients()?;
+            shared.is_open()?;
+            let found = if until == Until::News {
+                shared.tail.lock().after(&self.progress)
+            } else {
+                self.to_frontier()
+            };
+            match found {
+                Found::Events(events, reached, is_newest) => {
+                    let is_current =
+                        is_newest && (until != Until::Progress || reached.complete() >= self.head);
+                    if is_current || reached > self.progress {
+                        drop(changed);
+                        return Ok(self.pass(events, reached, is_current));
+                    }
+                    node.submit(|state| state.step(Input::Await(shared.id)));
+                    changed.await;
+                }
+                Found::Nothing => changed.await,
+                Found::Behind => break,
+            }
         }
-        // The lock keeps the follower from moving the position and the tail apart.
-        let state = self.subscription.node.state.read();
-        let mut chunk = match self.subscription.shared.tail.lock().after(self.position)? {
-            Found::Events(chunk) => chunk,
-            Found::Nothing => Chunk { events: Arc::default(), through: Some(self.position), current: true },
-            Found::Behind => return Ok(None),
+        // It is boxed because an idle client keeps this future in memory.
+        Box::pin(self.catch_up()).await
+    }
+
+    /// What the tail has, and beyond that the stretch in which the subscription is known to have had no events.
+    fn to_frontier(&self) -> Found {
+        // The lock keeps the driver from moving the position and the tail apart.
+        let state = self.client.node.state.read();
+        let found = self.client.shared.tail.lock().after(&self.progress);
+        let Some(position) = state.engine.position_of(self.client.shared.id) else { return Found::Behind };
+        let position = Progress::Through(position);
+        match found {
+            Found::Events(events, reached, true) => Found::Events(events, reached.max(position), true),
+            // A catch-up has taken the client into a transaction that live delivery has yet to finish.
+            Found::Nothing if position < self.progress && self.is_inside_transaction() => Found::Behind,
+            Found::Nothing => Found::Events(Arc::default(), position.max(self.progress.clone()), true),
+            other => other,
+        }
+    }
+
+    fn is_inside_transaction(&self) -> bool {
+        matches!(self.progress, Progress::Within(_))
+    }
+
+    async fn catch_up(&mut self) -> Result<Chunk, Refusal> {
+        let Client { node, shared } = &self.client;
+        let answer = match &mut self.catching_up {
+            Some(answer) => answer,
+            None => {
+                self.client.reach(self.progress.complete()).await?;
+                (self.head, self.is_current) = (self.client.head(), false);
+                self.catching_up.insert(node.submit(|state| state.catch_up(shared, self.progress.clone()))?)
+            }
         };
-        if chunk.current {
-            chunk.through = chunk.through.max(state.position_of(self.subscription.shared.id));
-        }
-        Ok(Some(chunk))
+        let outcome = self.client.answer(answer).await;
+        self.catching_up = None;
+        let (events, reached) = outcome?;
+        let is_current = matches!(reached, Progress::Through(position) if position >= self.head);
+        Ok(self.pass(events, reached, is_current))
     }
 
-    async fn pull(&mut self) -> Result<Chunk, Refusal> {
-        // Clients take turns, because the first will often leave what the others came for.
-        let Subscription { node, shared } = &self.subscription;
-        let priority = node.state.read().priority(shared, self.position);
-        let crowd = if priority == Priority::Move { &shared.catching_up } else { &shared.resuming }.join();
-        let mut pulled = crowd.lock().await;
-        loop {
-            if let Some(chunk) = self.in_tail()? {
-                return Ok(chunk);
-            }
-            if let Some(chunk) = pulled.after(self.position).filter(|_| self.within.is_none()) {
-                return Ok(chunk);
-            }
-            let Caught { events, through, within } =
-                self.subscription.catch_up(self.position, self.within.as_deref()).await?;
-            let whole = self.within.is_none() && within.is_none();
-            let fitted = whole && self.subscription.keep(self.position, through, &events);
-            if fitted && let Some(chunk) = self.in_tail()? {
-                return Ok(chunk);
-            }
-            if whole && through == self.position {
-                continue;
-            }
-            if whole {
-                pulled.keep(self.position, through, &events, Arc::strong_count(&crowd) - 1);
-            }
-            (self.position, self.within) = (through, within.map(Box::new));
-            return Ok(Chunk { events, through: self.within.is_none().then_some(through), current: false });
-        }
+    fn pass(&mut self, events: Arc<[Event]>, reached: Progress, current: bool) -> Chunk {
+        assert!(reached >= self.progress, "a feed never goes back");
+        (self.progress, self.is_current) = (reached, current);
+        Chunk { events, through: (!self.is_inside_transaction()).then(|| self.progress.complete()), current }
     }
 }

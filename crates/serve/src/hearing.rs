@@ -1,16 +1,15 @@
 //! Whether the node hears the log, and so whether its clients would be better off on another.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use sv_ports::Store;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Refusal;
-use crate::node::Node;
+use crate::refusal::Refusal;
 
 const CHECKS: Duration = Duration::from_millis(100);
 /// After this much silence, and then as often, the node asks whether the store hears the log.
@@ -71,14 +70,18 @@ impl Hearing {
 
 /// While nobody hears the log, clients stay. Sent away, they would all reconnect at once and bring their
 /// subscriptions to nodes that lack them, which takes far longer to get over than the outage.
-pub(crate) async fn watch(node: Arc<Node>) -> Infallible {
-    let (hearing, limit) = (&node.hearing, node.config.silence);
+pub(crate) async fn watch(
+    hearing: &Hearing,
+    store: &dyn Store,
+    limit: Duration,
+    wake_clients: impl Fn(),
+) -> Infallible {
     let excused = Mutex::new(Instant::now());
     let ask = async {
         loop {
             sleep(ASK_AFTER).await;
             let is_in_doubt = hearing.silence() > ASK_AFTER && hearing.keeps_clients().is_ok();
-            if is_in_doubt && timeout(2 * ASK_AFTER, node.store.is_log_silent()).await == Ok(true) {
+            if is_in_doubt && timeout(2 * ASK_AFTER, store.is_log_silent()).await == Ok(true) {
                 *excused.lock() = Instant::now();
             }
         }
@@ -97,7 +100,8 @@ pub(crate) async fn watch(node: Arc<Node>) -> Infallible {
             // When the log comes back, the node has as long again to mend its gap.
             if excused.lock().elapsed() > limit && !hearing.alone.swap(true, Ordering::Relaxed) {
                 drop(last);
-                let_clients_go(&node);
+                hearing.let_go.notify_waiters();
+                wake_clients();
             }
         }
     };
@@ -106,14 +110,4 @@ pub(crate) async fn watch(node: Arc<Node>) -> Infallible {
         never = ask => never,
         never = judge => never,
     }
-}
-
-fn let_clients_go(node: &Node) {
-    node.hearing.let_go.notify_waiters();
-    let subscriptions = &node.state.read().subscriptions;
-    if !subscriptions.is_empty() {
-        tracing::warn!("other nodes may hear the log: letting clients go");
-    }
-    // Idle clients wait on their subscriptions alone, so that a delivery takes no lock that all of them share.
-    subscriptions.values().for_each(|entry| entry.shared.changed.notify_waiters());
 }

@@ -8,8 +8,6 @@ use std::collections::VecDeque;
 
 use sv_model::{Position, Xid};
 
-use crate::Subscription;
-
 const MAX_SKIPPED: usize = 128;
 
 /// Every transaction below `next` is included, except those that may be `running`.
@@ -40,20 +38,10 @@ impl Committed {
     }
 
     /// Ids that were skipped by the time a table `joined` are its earlier writers, which the join waited for.
-    fn snapshot(&self, joined: Position) -> Option<Snapshot> {
+    pub fn snapshot(&self, joined: Position) -> Option<Snapshot> {
         let next = self.next?;
         let running = self.skipped.iter().filter(|(xid, at)| *at > joined && *xid < next);
         Some(Snapshot { next, running: running.map(|(xid, _)| *xid).collect() })
-    }
-}
-
-impl Subscription {
-    /// [`Subscription::head`], and the transactions there, unless the node has yet to see one.
-    pub fn head_with_snapshot(&self) -> (Position, Option<Snapshot>) {
-        let joined = self.plan().tables.iter().map(|table| table.schema_version).max().unwrap_or_default();
-        // The lock keeps the follower from moving the two apart.
-        let state = self.node.state.read();
-        (self.head(), state.committed.snapshot(joined).filter(|_| state.epoch == self.identity().epoch))
     }
 }
 

@@ -1,80 +1,146 @@
-//! Everything behind the node's lock, and how subscriptions enter and leave it.
+//! The engine, with the bookkeeping that turns its effects into what clients see. All of it is behind one lock.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use slotmap::SlotMap;
-use sv_engine::{Map, PlanId, Routing, SubscriptionId, ViewId, Views};
-use sv_model::{Arrangement, Catalog, Checkpoint, Epoch, Position};
-use sv_ports::Priority;
+use slotmap::SecondaryMap;
+use sv_engine::{
+    Effect, Engine, Event, Input, Map, Progress, ReadFailure, ReadId, Reason, RequestId, SubscriptionId,
+};
+use sv_model::{Arrangement, Batch, Checkpoint, Cursor, Page, Position, Row};
+use sv_ports::StoreError;
 use sv_query::{Digest, Params, Plan};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use crate::config::Config;
 use crate::delays::Delays;
-use crate::live::{Live, Queues};
-use crate::load::Loading;
-use crate::moved::Moves;
+use crate::reads::Order;
+use crate::refusal::Refusal;
+use crate::shared::Shared;
 use crate::snapshot::Committed;
-use crate::subscription::Shared;
-use crate::upkeep::Tails;
-use crate::{Config, Identity, Refusal};
 
-#[derive(Default)]
+/// Tails are long enough for a client to come back for its next long poll, even from a struggling node.
+const TAIL_AGE: Duration = Duration::from_secs(15);
+/// The memory of one delivery's place in a tail, apart from its events.
+const DELIVERY_BYTES: usize = 96;
+/// A write to a socket costs about as much as encoding this many rows.
+const WRITE_COST: usize = 16;
+
+pub struct SyncPage {
+    pub rows: Vec<Row>,
+    pub more: Option<Cursor>,
+}
+
+/// A page of catch-up, and where it leads.
+pub(crate) type CaughtUp = (Arc<[Event]>, Progress);
+type Receiver<T> = oneshot::Receiver<Result<T, Refusal>>;
+
+/// Where the answer to a request goes. The client may have gone by then.
+enum Reply {
+    FirstSync(oneshot::Sender<Result<SyncPage, Refusal>>),
+    CatchUp(oneshot::Sender<Result<CaughtUp, Refusal>>, Progress),
+}
+
+struct Entry {
+    name: Digest,
+    shared: Arc<Shared>,
+    idle_since: Option<Instant>,
+}
+
 pub(crate) struct State {
-    pub epoch: Epoch,
-    pub catalog: Arc<Catalog>,
-    /// Whether part of a large transaction has been applied.
-    pub mid_transaction: bool,
-    /// The frontier of a lease ago. A client that has stayed connected is past it.
-    pub recent: Position,
+    pub engine: Engine,
+    /// The engine's time counts from here.
+    started: Instant,
+    subscriptions: SecondaryMap<SubscriptionId, Entry>,
+    by_name: Map<Digest, SubscriptionId>,
+    /// All subscriptions, in the order in which they are next checked for having clients.
+    to_check: VecDeque<SubscriptionId>,
+    requests: Map<RequestId, (Arc<Shared>, Reply)>,
+    last_request: u64,
+    /// The deliveries in all tails, oldest first, each with its size.
+    deliveries: VecDeque<(Instant, SubscriptionId, usize)>,
+    pub tail_bytes: usize,
+    /// The events that were last added to a tail. The next tail often shares them.
+    last_events: Arc<[Event]>,
     pub committed: Committed,
     pub delays: Delays,
-    pub views: Views,
-    pub routing: Routing,
-    pub subscriptions: SlotMap<SubscriptionId, Entry>,
-    /// What their constants take, which a count cannot bound: a list may have thousands of items.
-    pub constant_bytes: usize,
-    by_name: Map<Digest, SubscriptionId>,
-    /// All subscriptions, in the order in which upkeep next asks whether they still have clients.
-    pub rota: VecDeque<SubscriptionId>,
-    pub queues: Queues,
-    pub moves: Moves,
-    pub tails: Tails,
-    pub loading: Map<ViewId, Loading>,
+    /// Reads that the driver has yet to start or cancel.
+    pub orders: Vec<Order>,
     /// Arrangements of new plans, which ingest has yet to hear are in use.
     pub to_renew: Vec<Arrangement>,
-}
-
-pub(crate) struct Entry {
-    name: Digest,
-    pub plan: PlanId,
-    pub shared: Arc<Shared>,
-    pub live: Option<Live>,
-    pub idle_since: Option<Instant>,
-}
-
-/// A key is kept in the parameters, and again in routing's indexes.
-fn constant_bytes(params: &Params) -> usize {
-    6 * params.bytes()
+    /// The work, in rows, that clients have been woken for since the driver last let them run.
+    pub woken: usize,
 }
 
 impl State {
-    pub fn catalog(&self) -> (Epoch, Arc<Catalog>) {
-        (self.epoch, self.catalog.clone())
+    pub fn new(config: &Config) -> State {
+        let (subscriptions, by_name, to_check, requests, last_request, deliveries, tail_bytes) =
+            Default::default();
+        let (last_events, committed, delays, orders, to_renew, woken) = Default::default();
+        let (engine, started) = (Engine::new(config.limits()), Instant::now());
+        State {
+            engine,
+            started,
+            subscriptions,
+            by_name,
+            to_check,
+            requests,
+            last_request,
+            deliveries,
+            tail_bytes,
+            last_events,
+            committed,
+            delays,
+            orders,
+            to_renew,
+            woken,
+        }
+    }
+
+    /// Gives the engine an input, and carries out the effects.
+    pub fn step(&mut self, input: Input) {
+        let now = Instant::now();
+        for effect in self.engine.step(now - self.started, input) {
+            self.carry_out(effect, now, None);
+        }
+    }
+
+    pub fn start(&mut self, checkpoint: Checkpoint) {
+        (self.committed, self.delays) = Default::default();
+        self.step(Input::Start(checkpoint));
+    }
+
+    pub fn follow(&mut self, batch: Arc<Batch>) {
+        for transaction in batch.transactions.iter().filter(|it| it.position <= batch.to.frontier()) {
+            self.committed.note(transaction.xid, transaction.position);
+        }
+        self.delays.arrived(&batch);
+        self.step(Input::Batch(batch));
+    }
+
+    pub fn take_page(&mut self, read: ReadId, asker: Option<SubscriptionId>, page: Page) {
+        if let Some(entry) = asker.and_then(|id| self.subscriptions.get(id)) {
+            entry.shared.source_bytes.fetch_add(page.filled_bytes, Relaxed);
+        }
+        self.step(Input::Page { read, page });
+    }
+
+    pub fn read_failed(&mut self, read: ReadId, failure: ReadFailure, error: &StoreError) {
+        let now = Instant::now();
+        for effect in self.engine.step(now - self.started, Input::ReadFailed { read, failure }) {
+            self.carry_out(effect, now, Some(error));
+        }
     }
 
     pub fn find(&self, name: Digest) -> Option<Arc<Shared>> {
         self.by_name.get(&name).map(|id| self.subscriptions[*id].shared.clone())
     }
 
-    /// Only a client that has been live on this node, and lately, reads in the lane of moves.
-    pub fn priority(&self, shared: &Shared, from: Position) -> Priority {
-        if from < shared.began.max(self.recent) { Priority::Resume } else { Priority::Move }
-    }
-
     pub fn subscribe(
         &mut self,
-        config: &Config,
         name: Digest,
         query: u64,
         plan: Plan,
@@ -83,113 +149,168 @@ impl State {
         if let Some(shared) = self.find(name) {
             return Ok(shared);
         }
-        if self.subscriptions.len() >= config.max_subscriptions || self.constant_bytes > config.view_bytes / 2
-        {
+        let mut effects = self
+            .engine
+            .step(self.started.elapsed(), Input::Subscribe { query, plan: Box::new(plan), params });
+        let Some(Effect::Subscribed { subscription, identity, plan, is_new_plan }) = effects.pop() else {
             return Err(Refusal::unavailable("this node has too many subscriptions"));
-        }
-        self.constant_bytes += constant_bytes(&params);
-        let (identity, began) = (self.identity(query, &plan), self.views.upper());
-        let plan_id = self.routing.share(&mut self.views, plan);
-        let plan = self.routing.plan(plan_id).expect("just shared").clone();
-        let id = self.subscriptions.insert_with_key(|id| {
-            if self.routing.add(plan_id, &params, id) {
-                self.to_renew.extend(plan.plan.arrangements());
-            }
-            let (tail, changed, catching_up, resuming, used, source_bytes) = Default::default();
-            let lineage = self.catalog.lineage.clone();
-            let shared = Arc::new(Shared {
-                id,
-                identity,
-                lineage,
-                plan,
-                params,
-                began,
-                tail,
-                changed,
-                catching_up,
-                resuming,
-                used,
-                source_bytes,
-            });
-            Entry { name, plan: plan_id, shared, live: None, idle_since: None }
-        });
-        self.by_name.insert(name, id);
-        self.rota.push_back(id);
-        Ok(self.subscriptions[id].shared.clone())
-    }
-
-    fn identity(&self, query: u64, plan: &Plan) -> Identity {
-        let table = self.catalog.tables.get(&plan.table.id);
-        Identity::new(
-            self.epoch,
-            query,
-            plan,
-            table.and_then(|table| table.deleted_shapes.get(&query)).copied(),
-        )
-    }
-
-    /// Removes the subscription, and gives any clients that it has the refusal.
-    pub fn end(&mut self, id: SubscriptionId, refusal: &Refusal) {
-        let Some(Entry { name, plan, shared, .. }) = self.subscriptions.remove(id) else { return };
-        self.by_name.remove(&name);
-        self.constant_bytes -= constant_bytes(&shared.params);
-        self.routing.remove(&mut self.views, plan, &shared.params, id);
-        shared.tail.lock().ended = Some(Box::new(refusal.clone()));
-        shared.changed.notify_waiters();
-    }
-
-    /// Forgets every subscription and view.
-    pub fn clear(&mut self, upper: Position, refusal: &Refusal) {
-        for id in std::mem::take(&mut self.rota) {
-            self.end(id, refusal);
-        }
-        self.views.restart(upper);
-    }
-
-    pub fn start(&mut self, checkpoint: Checkpoint) {
-        // Even after a change of epoch: asking again is what finds out whether this one is current.
-        self.clear(checkpoint.position, &Refusal::unavailable("this node is starting again from the log"));
-        (self.epoch, self.catalog, self.mid_transaction) = (checkpoint.epoch, checkpoint.catalog, false);
-        (self.recent, self.committed, self.delays) = Default::default();
-    }
-
-    /// Ends the subscriptions that the new catalog makes wrong, and disturbs no others.
-    pub fn migrate(&mut self, catalog: Arc<Catalog>) {
-        let before = std::mem::replace(&mut self.catalog, catalog);
-        let is_new_incarnation = before.lineage.current() != self.catalog.lineage.current();
-        let judge = |plan: &Plan| {
-            // Its clients come back for a handle that names the new incarnation.
-            if is_new_incarnation {
-                return Some(Refusal::unavailable("the database or the engine has restarted"));
-            }
-            // Each of its clients comes back to a plan of its own, and its handle decides.
-            if plan.may_lose_a_name(&before, &self.catalog) {
-                return Some(Refusal::unavailable("a migration may have changed what a name means"));
-            }
-            if !plan.holds_in(&self.catalog) {
-                return Some(Refusal::Refetch("schema"));
-            }
-            let arranged =
-                plan.arrangements().iter().all(|a| self.catalog.arrangements.contains_key(&a.id()));
-            (!arranged).then(|| Refusal::unavailable("an arrangement was dropped"))
         };
-        let broken: Map<PlanId, Refusal> =
-            self.routing.plans().filter_map(|(id, plan)| Some((id, judge(&plan.plan)?))).collect();
-        let deletions = self.catalog.tables.values().any(|table| {
-            before.tables.get(&table.id).is_some_and(|before| before.deleted_shapes != table.deleted_shapes)
-        });
-        if broken.is_empty() && !deletions {
-            return;
+        if is_new_plan {
+            self.to_renew.extend(plan.arrangements());
         }
-        let deleted = Refusal::Refetch("deleted");
-        let fate = |Entry { plan, shared, .. }: &Entry| {
-            let changed = || self.identity(shared.identity.query, &shared.plan.plan) != shared.identity;
-            broken.get(plan).or_else(|| changed().then_some(&deleted))
-        };
-        let ended: Vec<_> =
-            self.subscriptions.iter().filter_map(|(id, entry)| Some((id, fate(entry)?))).collect();
-        for (id, refusal) in ended {
-            self.end(id, refusal);
+        let shared =
+            Arc::new(Shared::new(subscription, identity, self.engine.catalog().lineage.clone(), plan));
+        self.subscriptions.insert(subscription, Entry { name, shared: shared.clone(), idle_since: None });
+        self.by_name.insert(name, subscription);
+        self.to_check.push_back(subscription);
+        Ok(shared)
+    }
+
+    pub fn first_sync(
+        &mut self,
+        shared: &Arc<Shared>,
+        at: Position,
+        after: Option<Cursor>,
+    ) -> Result<Receiver<SyncPage>, Refusal> {
+        let (reply, answer) = oneshot::channel();
+        let request = self.register(shared, Reply::FirstSync(reply))?;
+        self.step(Input::FirstSync { request, subscription: shared.id, at, after });
+        Ok(answer)
+    }
+
+    pub fn catch_up(&mut self, shared: &Arc<Shared>, from: Progress) -> Result<Receiver<CaughtUp>, Refusal> {
+        let (reply, answer) = oneshot::channel();
+        let request = self.register(shared, Reply::CatchUp(reply, from.clone()))?;
+        self.step(Input::CatchUp { request, subscription: shared.id, from });
+        Ok(answer)
+    }
+
+    fn register(&mut self, shared: &Arc<Shared>, reply: Reply) -> Result<RequestId, Refusal> {
+        shared.is_open()?;
+        self.last_request += 1;
+        self.requests.insert(RequestId(self.last_request), (shared.clone(), reply));
+        Ok(RequestId(self.last_request))
+    }
+
+    /// `error` is that of the read whose failure caused the effect.
+    fn carry_out(&mut self, effect: Effect, now: Instant, error: Option<&StoreError>) {
+        match effect {
+            Effect::Subscribed { .. } => unreachable!("only `subscribe` causes it"),
+            Effect::Live { subscription, since } => {
+                self.subscriptions[subscription].shared.tail.lock().restart(Some(since))
+            }
+            Effect::Deliver { subscription, through, events } => {
+                self.deliver(subscription, through, events, now)
+            }
+            Effect::FellBehind { subscription, cause } => {
+                let shared = &self.subscriptions[subscription].shared;
+                shared.tail.lock().restart(None);
+                shared.changed.notify_waiters();
+                metrics::counter!("sharedview_pulls_forced_total", "reason" => cause).increment(1);
+            }
+            Effect::Ended { subscription, ending } => {
+                let Entry { name, shared, .. } =
+                    self.subscriptions.remove(subscription).expect("it ends once");
+                self.by_name.remove(&name);
+                shared.ended.get_or_init(|| Box::new(ending.into()));
+                shared.tail.lock().restart(None);
+                shared.changed.notify_waiters();
+            }
+            Effect::Read { read, request, delay } => self.orders.push(Order::Start { read, request, delay }),
+            Effect::CancelRead(read) => self.orders.push(Order::Cancel(read)),
+            Effect::Synced { request, rows, more } => {
+                let (_, Reply::FirstSync(reply)) = self.take_request(request) else {
+                    unreachable!("it asked for rows")
+                };
+                self.woken += rows.len();
+                _ = reply.send(Ok(SyncPage { rows, more }));
+            }
+            Effect::CaughtUp { request, events, reached } => {
+                let (shared, Reply::CatchUp(reply, from)) = self.take_request(request) else {
+                    unreachable!("it asked for events")
+                };
+                if let (Progress::Through(after), Progress::Through(through)) = (from, &reached) {
+                    let kept = shared.tail.lock().extend_back(after, *through, &events);
+                    kept.into_iter().for_each(|events| self.count_in_tail(shared.id, events, now));
+                }
+                self.woken += WRITE_COST + events.len();
+                _ = reply.send(Ok((events, reached)));
+            }
+            Effect::Refused { request, reason } => {
+                let (shared, reply) = self.take_request(request);
+                let refusal = match (shared.is_open(), error) {
+                    (Err(ended), _) => ended,
+                    (Ok(()), Some(error)) if reason == Reason::ReadFailed => error.clone().into(),
+                    (Ok(()), _) => reason.into(),
+                };
+                match reply {
+                    Reply::FirstSync(reply) => _ = reply.send(Err(refusal)),
+                    Reply::CatchUp(reply, _) => _ = reply.send(Err(refusal)),
+                }
+            }
         }
+    }
+
+    fn take_request(&mut self, request: RequestId) -> (Arc<Shared>, Reply) {
+        self.requests.remove(&request).expect("a request is answered once")
+    }
+
+    fn deliver(&mut self, id: SubscriptionId, through: Position, events: Arc<[Event]>, now: Instant) {
+        if let Some(first) = events.first() {
+            self.delays.handed_over(first.candidate.position);
+            self.subscriptions[id].shared.tail.lock().push(through, events.clone());
+            self.woken += self.subscriptions[id].shared.clients.load(Relaxed) * (WRITE_COST + events.len());
+            self.count_in_tail(id, events, now);
+        }
+        self.subscriptions[id].shared.changed.notify_waiters();
+    }
+
+    fn count_in_tail(&mut self, id: SubscriptionId, events: Arc<[Event]>, now: Instant) {
+        let is_shared = Arc::ptr_eq(&events, &self.last_events);
+        let bytes = DELIVERY_BYTES + if is_shared { 0 } else { events.iter().map(Event::charge).sum() };
+        self.deliveries.push_back((now, id, bytes));
+        self.tail_bytes += bytes;
+        self.last_events = events;
+    }
+
+    /// Trims the tails to their age and to a bound in bytes, oldest delivery first.
+    pub fn trim_tails(&mut self, limit_bytes: usize) {
+        let now = Instant::now();
+        while let Some(&(made, id, bytes)) = self.deliveries.front()
+            && (now - made > TAIL_AGE || self.tail_bytes > limit_bytes)
+        {
+            self.deliveries.pop_front();
+            self.tail_bytes -= bytes;
+            if let Some(entry) = self.subscriptions.get(id) {
+                entry.shared.tail.lock().forget_oldest();
+            }
+        }
+        if self.deliveries.is_empty() {
+            self.last_events = Arc::default();
+        }
+    }
+
+    /// Checks the next share of the subscriptions, and ends those that have had no client for `linger`.
+    pub fn end_idle_subscriptions(&mut self, shares: usize, linger: Duration) {
+        let now = Instant::now();
+        for _ in 0..self.to_check.len().div_ceil(shares) {
+            let id = self.to_check.pop_front().expect("the share is no more than all");
+            let Some(Entry { shared, idle_since, .. }) = self.subscriptions.get_mut(id) else { continue };
+            if shared.was_used.swap(false, Relaxed) || shared.clients.load(Relaxed) > 0 {
+                *idle_since = None;
+            } else if now - *idle_since.get_or_insert(now) >= linger {
+                self.step(Input::Unsubscribe(id));
+                continue;
+            }
+            self.to_check.push_back(id);
+        }
+    }
+
+    /// Idle clients wait on their own subscriptions alone, so that a delivery takes no lock that all of them share.
+    pub fn wake_all_clients(&self) {
+        if !self.subscriptions.is_empty() {
+            tracing::warn!("other nodes may hear the log: letting clients go");
+        }
+        self.subscriptions.values().for_each(|entry| entry.shared.changed.notify_waiters());
     }
 }

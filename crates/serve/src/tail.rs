@@ -1,85 +1,102 @@
-//! A subscription's last few seconds of events, as references. All its clients read the same tail, so a
-//! slow one has no queue to fill, and one that long-polls finds what it missed between polls.
+//! A subscription's last few seconds of events. All its clients read the same tail, so a slow client has no queue
+//! to fill, and one that long-polls finds what it missed between two polls.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use sv_engine::{Event, Progress};
 use sv_model::Position;
 
-use crate::{Chunk, Event, Refusal};
-
-/// A chunk made of several stops growing at this many events.
+/// A client is given at most this many of the tail's events at a time, which bounds what a stalled one keeps alive.
 const CHUNK_EVENTS: usize = 4096;
 
-#[derive(Default)]
-pub(crate) struct Tail {
-    /// It holds every event after this position that has been decided. `None` unless the subscription is live.
-    pub since: Option<Position>,
-    /// Events, and the position that they reach.
-    chunks: VecDeque<(Position, Arc<[Event]>)>,
-    pub ended: Option<Box<Refusal>>,
+/// The next part of a client's stream.
+#[derive(Clone, Debug)]
+pub struct Chunk {
+    /// In the order of the stream.
+    pub events: Arc<[Event]>,
+    /// With these events the client has everything up to here. `None` means that the chunk ends inside a
+    /// large transaction, so the response must go on. The chunk that finishes it may have no events.
+    pub through: Option<Position>,
+    /// Whether the client has caught up with the node. It implies `through`.
+    pub current: bool,
 }
 
 pub(crate) enum Found {
-    Events(Chunk),
+    /// The events, where they lead, and whether they are the newest.
+    Events(Arc<[Event]>, Progress, bool),
     Nothing,
     /// The tail does not reach back that far.
     Behind,
 }
 
+#[derive(Default)]
+pub(crate) struct Tail {
+    /// It has every event after this position that has been decided. It is `None` unless the subscription is live.
+    since: Option<Position>,
+    /// Each delivery's events, of which there is at least one, and the position that they reach.
+    deliveries: VecDeque<(Position, Arc<[Event]>)>,
+}
+
 impl Tail {
     pub fn restart(&mut self, since: Option<Position>) {
-        self.since = since;
-        self.chunks = VecDeque::new();
+        *self = Tail { since, deliveries: VecDeque::new() };
     }
 
     pub fn push(&mut self, through: Position, events: Arc<[Event]>) {
-        self.chunks.push_back((through, events));
+        self.deliveries.push_back((through, events));
     }
 
-    /// Adds what one client caught up on, so that others need not. Returns whether it fitted on.
-    pub fn extend_back(&mut self, after: Position, through: Position, events: &Arc<[Event]>) -> bool {
-        let fits = self.since == Some(through);
-        if fits {
-            self.since = Some(after);
-            if !events.is_empty() {
-                self.chunks.push_front((through, events.clone()));
-            }
-        }
-        fits
+    /// Adds what one client has caught up on, so that the subscription's other clients need not ask the store.
+    /// Returns the events that it took, if any.
+    pub fn extend_back(
+        &mut self,
+        after: Position,
+        through: Position,
+        events: &Arc<[Event]>,
+    ) -> Option<Arc<[Event]>> {
+        let since = self.since.filter(|since| after < *since && *since <= through)?;
+        self.since = Some(after);
+        let events = match events.partition_point(|event| event.candidate.position <= since) {
+            0 => return None,
+            older if older == events.len() => events.clone(),
+            older => events[..older].into(),
+        };
+        self.deliveries.push_front((since, events.clone()));
+        Some(events)
     }
 
     pub fn forget_oldest(&mut self) {
-        if let Some((through, _)) = self.chunks.pop_front() {
+        if let Some((through, _)) = self.deliveries.pop_front() {
             self.since = Some(through);
         }
-        if self.chunks.is_empty() {
-            self.chunks = VecDeque::new();
+        if self.deliveries.is_empty() {
+            self.deliveries = VecDeque::new();
         }
     }
 
-    pub fn after(&self, position: Position) -> Result<Found, Refusal> {
-        if let Some(refusal) = &self.ended {
-            return Err((**refusal).clone());
+    pub fn after(&self, progress: &Progress) -> Found {
+        if self.since.is_none_or(|since| since > progress.complete()) {
+            return Found::Behind;
         }
-        if self.since.is_none_or(|since| since > position) {
-            return Ok(Found::Behind);
+        let first = self.deliveries.partition_point(|(through, _)| *through <= progress.complete());
+        let (Some((_, oldest)), Some((newest, _))) = (self.deliveries.get(first), self.deliveries.back())
+        else {
+            return Found::Nothing;
+        };
+        let known = oldest.partition_point(|event| event.is_within(progress));
+        // Nearly always the client wants exactly the newest delivery, and shares it as it is.
+        if first + 1 == self.deliveries.len() && known == 0 && oldest.len() <= CHUNK_EVENTS {
+            return Found::Events(oldest.clone(), Progress::Through(*newest), true);
         }
-        let first = self.chunks.partition_point(|(through, _)| *through <= position);
-        let mut rest = self.chunks.range(first..);
-        let Some((mut through, mut events)) = rest.next().cloned() else { return Ok(Found::Nothing) };
-        // Nearly always the client wants exactly the newest chunk, and shares it as it is.
-        if rest.len() > 0 || events[0].candidate.position <= position {
-            let mut joined: Vec<Event> =
-                events.iter().filter(|e| e.candidate.position > position).cloned().collect();
-            while joined.len() < CHUNK_EVENTS
-                && let Some((later, more)) = rest.next()
-            {
-                joined.extend_from_slice(more);
-                through = *later;
-            }
-            events = joined.into();
-        }
-        Ok(Found::Events(Chunk { events, through: Some(through), current: rest.len() == 0 }))
+        let later = self.deliveries.range(first + 1..).flat_map(|(_, events)| events.iter());
+        let mut rest = oldest[known..].iter().chain(later);
+        let events: Arc<[Event]> = rest.by_ref().take(CHUNK_EVENTS).cloned().collect();
+        let reached = match (events.last(), rest.next()) {
+            (Some(last), Some(next)) if last.candidate.position == next.candidate.position => last.progress(),
+            (Some(last), Some(_)) => Progress::Through(last.candidate.position),
+            _ => return Found::Events(events, Progress::Through(*newest), true),
+        };
+        Found::Events(events, reached, false)
     }
 }

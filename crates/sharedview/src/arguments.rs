@@ -230,7 +230,7 @@ pub struct LimitArguments {
     #[arg(long, env = "SHAREDVIEW_VIEW_BYTES", value_name = "SIZE", default_value = "2GiB", value_parser = size)]
     pub view_bytes: usize,
     /// Memory for recent changes. Beyond it, clients that are behind read them from the store.
-    #[arg(long, env = "SHAREDVIEW_BUFFER_BYTES", value_name = "SIZE", default_value = "64MiB", value_parser = size)]
+    #[arg(long, env = "SHAREDVIEW_BUFFER_BYTES", value_name = "SIZE", default_value = "128MiB", value_parser = size)]
     pub buffer_bytes: usize,
     /// The least time between batches of the log. A longer one trades latency for fewer writes to sockets.
     #[arg(long, env = "SHAREDVIEW_BATCH_INTERVAL", value_name = "TIME", default_value = "10ms", value_parser = period)]

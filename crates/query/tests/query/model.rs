@@ -36,7 +36,7 @@ impl<'a> Model<'a> {
             let rows = &rows[&select.table];
             model.answers = rows.iter().map(|row| model.judge(id, row)).collect();
             let values = rows.iter().zip(&model.answers).filter(|(_, answer)| **answer != Ok(false));
-            let values = values.map(|(row, answer)| answer.clone().map(|_| select.output.key(row))).collect();
+            let values = values.map(|(row, answer)| answer.map(|_| select.output.key(row))).collect();
             model.values.insert(id, values);
         }
         model

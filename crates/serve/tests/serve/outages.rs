@@ -63,7 +63,7 @@ async fn give_projects(world: &World, projects: std::ops::Range<i64>) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_moves_that_pile_up_while_the_store_is_away_are_read_once_each_and_together() {
+async fn the_moves_that_pile_up_while_the_store_is_away_are_read_together() {
     let (world, _serve, feeds) = assignees(500).await;
     let clients = feeds.into_iter().map(|feed| expect(feed, 5)).collect();
     world.0.lock().store_is_away = true;
@@ -75,7 +75,7 @@ async fn the_moves_that_pile_up_while_the_store_is_away_are_read_once_each_and_t
     pass_time(&world, 60).await;
     let (took, reads) = (last_of(clients).await - back, world.0.lock().reads);
     assert!(
-        took < 2 * SECOND && reads == 500 && refused < 6000,
+        took < 2 * SECOND && reads <= 130 && refused < 6000,
         "{took:?}, {reads} reads, {refused} refused"
     );
 }
@@ -145,6 +145,27 @@ async fn clients_that_resume_together_wait_for_as_long_as_the_queue_moves() {
     for user in 0..2000 {
         let subscription = serve.subscribe(&shape("tasks", &format!("assignee = {user}"))).await.unwrap();
         clients.push(expect(subscription.follow(left_at), 1));
+    }
+    pass_time(&world, 21).await;
+    last_of(clients).await;
+    // They are of one plan, so they read in cohorts of about a thousand.
+    let reads = world.0.lock().reads;
+    assert!(reads <= 3, "{reads}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_do_clients_who_share_no_plan() {
+    let world = kestrel();
+    let left_at = world.commit([]);
+    world.commit((0..2000).map(|user| put(TASKS, user, 7, user)));
+    let serve = world.serve(Config::default()).await;
+    limit_store(&world, 100, Duration::ZERO);
+    let mut clients = Vec::new();
+    for user in 0..2000 {
+        // The bits of the number choose the operators, which makes each filter a plan of its own.
+        let terms = (0..11).map(|bit| format!(" AND project {} 0", [">", ">="][user >> bit & 1]));
+        let filter = format!("assignee = {user}{}", String::from_iter(terms));
+        clients.push(expect(serve.subscribe(&shape("tasks", &filter)).await.unwrap().follow(left_at), 1));
     }
     pass_time(&world, 21).await;
     last_of(clients).await;

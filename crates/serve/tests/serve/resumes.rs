@@ -42,7 +42,7 @@ async fn a_sleeper_holds_up_neither_moves_nor_the_live_clients_of_its_subscripti
     sleep(SECOND / 10).await;
     assert_eq!(world.0.lock().move_reads, 0);
 
-    // A team whose view is not loaded cuts the subscription loose, so the client that stayed pulls too.
+    // The client that stayed now needs a view that is not loaded, and then the rows that it moves.
     world.commit([put(MEMBERS, 2, 2, 1), put(TEAM_PROJECTS, 2, 2, 8)]);
     assert_eq!(timeout(SECOND / 10, events_until_current(&mut stayed)).await, Ok(1));
     pass_time(&world, 20).await;
@@ -67,11 +67,12 @@ async fn a_client_that_stops_reading_in_a_catch_up_does_not_keep_its_turn() {
 #[tokio::test(start_paused = true)]
 async fn a_catch_up_that_is_interrupted_is_neither_begun_again_nor_sent_twice() {
     let world = kestrel();
+    let left_at = world.commit([]);
+    world.commit_in_parts([put(TASKS, 70, 7, 1), put(TASKS, 80, 8, 1)], 1);
     let serve = world.serve(Config::default()).await;
-    let mut feed = live(&serve, "assignee = 1").await;
+    let mut feed = serve.subscribe(&shape("tasks", "assignee = 1")).await.unwrap().follow(left_at);
     world.0.lock().delay = Some(Box::new(|| SECOND));
     world.0.lock().reads = 0;
-    world.commit_in_parts([put(TASKS, 70, 7, 1), put(TASKS, 80, 8, 1)], 1);
     assert!(timeout(SECOND / 2, feed.next()).await.is_err());
     pass_time(&world, 2).await;
     assert_eq!(world.0.lock().reads, 1);
@@ -92,6 +93,6 @@ async fn a_resume_with_rows_of_its_own_reads_no_more_for_having_missed_many_move
     let filter = format!("assignee = 1 AND {}", visible_to(1));
     let mut feed = serve.subscribe(&shape("tasks", &filter)).await.unwrap().follow(left_at);
     assert_eq!(events_until_current(&mut feed).await, 50 + 49);
-    // Two views are each loaded and extended. Then come its changes, and its rows at the end and at the first move.
-    assert_eq!(world.0.lock().reads, 7);
+    // Two views are each loaded and extended. Then come its changes, and its rows at the end.
+    assert_eq!(world.0.lock().reads, 6);
 }

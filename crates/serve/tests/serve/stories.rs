@@ -90,11 +90,12 @@ async fn a_flip_under_many_assignees_is_routed_by_its_rows_and_stays_in_order() 
     world.0.lock().reads = 0;
     world.0.lock().delay = Some(Box::new(|| Duration::from_secs(1)));
 
-    let flip = world.commit([put(TEAM_PROJECTS, 1, 1, 7)]);
+    let before_flip = world.0.lock().position;
+    world.commit([put(TEAM_PROJECTS, 1, 1, 7)]);
     world.commit([put(TASKS, 60, 6, 42)]);
     sleep(Duration::from_millis(10)).await;
     assert_eq!(received(&mut feeds[42]), []);
-    assert_eq!(feeds[0].now().await.unwrap().through, Some(flip.before()));
+    assert_eq!(feeds[0].now().await.unwrap().through, Some(before_flip));
 
     pass_time(&world, 2).await;
     assert_eq!(received(&mut feeds[42]), [(Operation::Insert, 70), (Operation::Insert, 60)]);
@@ -119,7 +120,7 @@ async fn clients_that_fail_over_together_share_the_work() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stalled_reader_is_cut_loose_so_that_history_levels_off() {
+async fn a_stalled_readers_hold_expires_so_that_history_levels_off() {
     let world = kestrel();
     world.commit([put(MEMBERS, 0, 1, 0), put(TEAM_PROJECTS, 0, 1, 6), put(TASKS, 60, 6, 0)]);
     let serve = world.serve(Config { lease: Duration::from_secs(5), ..Config::default() }).await;

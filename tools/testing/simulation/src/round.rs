@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use crate::run;
 
 /// Each with the counter that shows it.
-const RARE_PATHS: [(&str, &str); 20] = [
+const RARE_PATHS: [(&str, &str); 21] = [
     ("a transaction of several messages delivered twice", "simulation_transactions_compared"),
     ("a lease cut", "sharedview_evictions_total lease"),
     ("a group evicted from the store", "sharedview_store_evictions_total"),
@@ -21,10 +21,11 @@ const RARE_PATHS: [(&str, &str); 20] = [
     ("a refetch that only a handle could bring about", "simulation_refetches restored"),
     ("a refetch past the history", "simulation_refetches retention"),
     ("a refetch for a migration", "simulation_refetches shape_changed"),
-    ("a split transaction", "sharedview_pulls_forced_total large_transaction"),
+    ("a split transaction", "sharedview_split_transactions_total"),
+    ("live delivery out of memory", "sharedview_pulls_forced_total out_of_memory"),
     ("a shard copied", "sharedview_store_copied_changes_total"),
     ("history taken from the saved log", "sharedview_store_salvaged_changes_total"),
-    ("a deferred move", "sharedview_moves_deferred_total"),
+    ("a live move that read the store", "sharedview_moves_read_total"),
     ("a leader evicted", "sharedview_ingest_evictions_total"),
     ("a disk failure", "sharedview_store_disk_failures_total"),
     ("a hedge that won", "sharedview_hedges_won_total"),

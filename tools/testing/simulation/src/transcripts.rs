@@ -10,9 +10,6 @@ use sv_model::{Epoch, Incarnation, Position};
 use sv_ports::Cursor;
 use sv_serve::{Handle, Operation};
 
-/// While this is off, two deliveries of a transaction need only have the same messages, in any order.
-const SAME_ORDER: bool = false;
-
 /// What happened, and to the row with which id.
 pub type Message = (Operation, i64);
 
@@ -31,15 +28,7 @@ fn stream(Handle { identity, incarnation, .. }: Handle) -> Stream {
 }
 
 impl Transcripts {
-    pub fn transaction(
-        &mut self,
-        handle: Handle,
-        at: Position,
-        mut sent: Vec<Message>,
-    ) -> Result<(), String> {
-        if !SAME_ORDER {
-            sent.sort_by_key(|(_, id)| *id);
-        }
+    pub fn transaction(&mut self, handle: Handle, at: Position, sent: Vec<Message>) -> Result<(), String> {
         match self.transactions.entry((stream(handle), at)) {
             Entry::Vacant(first) => _ = first.insert(sent),
             Entry::Occupied(first) if *first.get() == sent => {

@@ -1,5 +1,7 @@
 //! Which way dependencies point, and what the inner crates may not use.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use crate::{File, assert_none, files};
 
 const MAX_LINES: usize = 500;
@@ -70,7 +72,18 @@ fn the_core_has_no_io_clock_or_runtime() {
     let is_runtime = |library: &String| RUNTIMES.iter().any(|runtime| library.starts_with(runtime));
     assert_none("the core depends on no runtime", libraries.filter(is_runtime));
 
-    let modules = ["std::time", "std::fs", "std::net", "std::io", "std::thread", "std::env"];
+    // A `Duration` is only a number. `Instant` and `SystemTime` read the clock.
+    let modules = [
+        "Instant",
+        "SystemTime",
+        "Mutex",
+        "RwLock",
+        "std::fs",
+        "std::net",
+        "std::io",
+        "std::thread",
+        "std::env",
+    ];
     let reaches_out = |line: &str, _: &str| modules.iter().any(|module| line.contains(module));
     assert_none("the core leaves the world to its callers", places(&sources(&CORE), reaches_out));
 }
@@ -83,6 +96,38 @@ fn the_roles_leave_no_order_to_chance() {
     assert_none("every select! starts with `biased;`", places(&files, is_unbiased));
     let is_tokios = |line: &str, _: &str| line.contains("tokio::sync::") && line.contains("watch");
     assert_none("use sv_ports::watch, since tokio's wakes at random", places(&files, is_tokios));
+}
+
+/// The names of the crate's top-level modules that a file imports.
+fn imports(file: &File) -> impl Iterator<Item = &str> {
+    let statements = file.text.split("crate::").skip(1);
+    statements.flat_map(|rest| match rest.strip_prefix('{') {
+        Some(list) => list.split('}').next().unwrap_or_default().split(',').map(str::trim).collect(),
+        None => vec![rest.split(|it: char| !it.is_alphanumeric() && it != '_').next().unwrap_or_default()],
+    })
+}
+
+#[test]
+fn the_engine_and_its_driver_have_no_circles_of_imports() {
+    for name in ["engine", "serve"] {
+        let (files, mut modules) = (sources(&[name]), BTreeMap::<&str, BTreeSet<&str>>::new());
+        for file in &files {
+            let top = file.path.iter().nth(3).and_then(|it| it.to_str()).unwrap().trim_end_matches(".rs");
+            modules.entry(top).or_default().extend(imports(file).filter(|other| *other != top));
+        }
+        // Anything that is not imported from its own module comes through `lib`, which imports every module.
+        let known: BTreeSet<_> = modules.keys().copied().collect();
+        let through_lib = modules.values().flatten().filter(|import| !known.contains(*import));
+        assert_none("import each item from the module that defines it", through_lib.map(|it| it.to_string()));
+        while let Some(leaf) = modules.iter().find(|(_, imports)| imports.is_empty()).map(|(leaf, _)| *leaf) {
+            modules.remove(leaf);
+            modules.values_mut().for_each(|imports| _ = imports.remove(leaf));
+        }
+        assert_none(
+            "these modules are in a circle, or import one",
+            modules.keys().map(|it| format!("{name}::{it}")),
+        );
+    }
 }
 
 #[test]

@@ -7,8 +7,10 @@ use std::collections::VecDeque;
 
 use sv_model::Position;
 
+use crate::progress::Span;
+
 #[derive(Default)]
-pub(crate) struct Versions {
+pub struct Versions {
     /// It can be negative while the view is loading.
     now: i32,
     /// Each change, oldest first, and the count before it. Boxed, since most values have none.
@@ -21,9 +23,26 @@ impl Versions {
         self.first_change_after(position).unwrap_or(self.now) > 0
     }
 
-    /// True if it is present at `position` or later, and perhaps if it was only touched later.
-    pub fn present_since(&self, position: Position) -> bool {
-        self.now > 0 || self.first_change_after(position).is_some()
+    /// True if it is present at either end of the span or in between, and perhaps if it only changed in it.
+    pub fn present_during(&self, span: Span) -> bool {
+        self.present_at(span.after) || self.changes_in(span).next().is_some()
+    }
+
+    pub fn present_throughout(&self, span: Span) -> bool {
+        self.present_at(span.after) && self.flips(span).next().is_none()
+    }
+
+    /// The positions at which the count rose from zero or fell to it.
+    pub fn flips(&self, span: Span) -> impl Iterator<Item = Position> {
+        let flipped = |(position, before): &(Position, i32)| (*before > 0) != self.present_at(*position);
+        self.changes_in(span).filter(flipped).map(|(position, _)| position)
+    }
+
+    fn changes_in(&self, span: Span) -> impl Iterator<Item = (Position, i32)> {
+        self.changes.iter().flat_map(move |changes| {
+            let first = changes.partition_point(|(at, _)| *at <= span.after);
+            changes.range(first..).copied().take_while(move |(at, _)| *at <= span.through)
+        })
     }
 
     fn first_change_after(&self, position: Position) -> Option<i32> {
@@ -87,6 +106,8 @@ mod tests {
             for at in 0..60 {
                 assert_eq!(versions.present_at(Position(at)), (10..50).contains(&at), "{order:?} at {at}");
             }
+            let whole = Span { after: Position(0), through: Position(60) };
+            assert!(versions.flips(whole).eq([Position(10), Position(50)]));
             versions.trim(Position(49));
             assert!(versions.present_at(Position(49)));
             versions.trim(Position(50));

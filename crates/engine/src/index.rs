@@ -1,12 +1,12 @@
-//! A reverse index. Most keys have one or two members and a few have tens of thousands, and removing a
-//! member must cost the same for both.
+//! A map from a key to a set of members. Most keys have one or two members and a few have tens of
+//! thousands, and removing a member must cost the same for both.
 
 use std::hash::Hash;
 
 use smallvec::SmallVec;
 use sv_model::Key;
 
-use crate::Set;
+use crate::ids::Set;
 use crate::key_map::KeyMap;
 
 const FEW: usize = 8;
@@ -16,7 +16,7 @@ enum Members<T> {
     Many(Box<Set<T>>),
 }
 
-pub(crate) struct Index<T>(KeyMap<Members<T>>);
+pub struct Index<T>(KeyMap<Members<T>>);
 
 impl<T> Default for Index<T> {
     fn default() -> Index<T> {
@@ -41,8 +41,8 @@ impl<T: Copy + Eq + Hash> Index<T> {
             Some(Members::Many(many)) => drop(many.remove(&member)),
             None => {}
         }
-        if self.count(key) == 0 {
-            self.0.remove(key);
+        if self.count(key.encoded()) == 0 {
+            self.0.remove(key.encoded());
         }
     }
 
@@ -50,8 +50,8 @@ impl<T: Copy + Eq + Hash> Index<T> {
         self.0.is_empty()
     }
 
-    pub fn count(&self, key: &Key) -> usize {
-        self.get(key.encoded()).size_hint().0
+    pub fn count(&self, key: &[u8]) -> usize {
+        self.get(key).size_hint().0
     }
 
     #[inline]

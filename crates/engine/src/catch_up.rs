@@ -1,0 +1,208 @@
+//! Forming cohorts from the clients that are behind.
+//!
+//! It works like group commit. A request is taken up at once if no similar cohort is running. Otherwise it waits
+//! for that one to end, with all the others that arrive meanwhile. The more clients are behind, the more of them
+//! share each read, so a wave of resumes takes fewer reads for each client than a trickle does.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use slotmap::SlotMap;
+use sv_model::Priority;
+
+use crate::budget::Budget;
+use crate::cohort::{Cohort, Member, pages_for};
+use crate::context::Context;
+use crate::ids::{CohortId, PlanId};
+use crate::interface::Reason;
+use crate::pipelines::Pipelines;
+use crate::scheduler::{Job, Task};
+
+const MOST_MEMBERS: usize = 1024;
+/// The pages that cohorts of one priority may be reading at once.
+const CONCURRENT_PAGES: usize = 128;
+/// Nobody waits longer than this for a similar cohort to end, apart from the wait for the next tick.
+const LONGEST_WAIT: Duration = Duration::from_millis(50);
+/// Clients within this many bytes of the log's end are all about as far behind.
+const SHORT_LAG: u64 = 16 << 20;
+
+/// Requests of the same class can share a cohort.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Class {
+    priority: Priority,
+    plan: PlanId,
+    /// The logarithm of the lag, so that a client that missed a second does not wait for one that missed a day.
+    lag: u32,
+}
+
+#[derive(Default)]
+struct Waiting {
+    /// Requests that may yet be joined by others.
+    gathered: VecDeque<Member>,
+    /// Members of an earlier cohort that must try again apart from the rest of it.
+    separated: Vec<Vec<Member>>,
+    /// The class's newest cohort, while it runs, and when it started.
+    newest: Option<(CohortId, Duration)>,
+    /// Whether the class is in its priority's queue.
+    is_queued: bool,
+}
+
+impl Waiting {
+    fn is_due(&self, now: Duration) -> bool {
+        let has_waited = self.newest.is_none_or(|(_, began)| now - began > LONGEST_WAIT);
+        !self.separated.is_empty() || self.gathered.len() >= if has_waited { 1 } else { MOST_MEMBERS }
+    }
+
+    fn take_cohort(&mut self) -> Vec<Member> {
+        let count = self.gathered.len().min(MOST_MEMBERS);
+        self.separated.pop().unwrap_or_else(|| self.gathered.drain(..count).collect())
+    }
+}
+
+/// The classes of one priority that take turns to start a cohort, and the pages that their cohorts are reading.
+#[derive(Default)]
+struct Queue {
+    classes: VecDeque<Class>,
+    pages: usize,
+}
+
+#[derive(Default)]
+pub struct CatchUps {
+    waiting: BTreeMap<Class, Waiting>,
+    queues: BTreeMap<Priority, Queue>,
+    running: SlotMap<CohortId, (Class, Cohort)>,
+    /// How many members there are in `waiting`.
+    waiting_count: usize,
+}
+
+impl CatchUps {
+    /// How many requests have had no answer yet.
+    pub fn count(&self) -> usize {
+        self.waiting_count + self.running.values().map(|(_, cohort)| cohort.count()).sum::<usize>()
+    }
+
+    pub fn priority_of(&self, id: CohortId) -> Option<Priority> {
+        self.running.get(id).map(|(class, _)| class.priority)
+    }
+
+    pub fn request(&mut self, context: &mut Context, member: Member) {
+        assert!(
+            member.from.begun() <= context.frontier(),
+            "the engine has not reached the client's position"
+        );
+        let Some(plan) = context.subscriptions.get(member.subscription).map(|it| it.plan) else {
+            return context.refuse(member.request, Reason::Ended);
+        };
+        if self.waiting_count >= 4 * context.limits.max_subscriptions {
+            return context.refuse(member.request, Reason::TooManyRequests);
+        }
+        let from = member.from.complete();
+        let lag = ((context.frontier().0 - from.0) / SHORT_LAG + 1).ilog2();
+        let class = Class { priority: context.priority_of(member.subscription, from), plan, lag };
+        self.waiting.entry(class).or_default().gathered.push_back(member);
+        self.waiting_count += 1;
+        context.counters.catch_ups += 1;
+        self.queue_if_due(context, class);
+    }
+
+    pub fn tick(&mut self, context: &mut Context) {
+        for class in Vec::from_iter(self.waiting.keys().copied()) {
+            self.queue_if_due(context, class);
+        }
+    }
+
+    fn queue_if_due(&mut self, context: &mut Context, class: Class) {
+        let Some(waiting) = self.waiting.get_mut(&class).filter(|it| !it.is_queued) else { return };
+        if waiting.is_due(context.now) {
+            waiting.is_queued = true;
+            self.queues.entry(class.priority).or_default().classes.push_back(class);
+            context.scheduler.wake(Task { plan: class.plan, job: Job::FormCohorts });
+        } else if waiting.gathered.is_empty() && waiting.newest.is_none() {
+            self.waiting.remove(&class);
+        }
+    }
+
+    /// Starts cohorts for as long as there is memory for their pages. Requests keep gathering until then.
+    pub fn form_cohorts(&mut self, context: &mut Context) {
+        let has_room = |queue: &&mut Queue| queue.pages < CONCURRENT_PAGES && !queue.classes.is_empty();
+        while let Some(queue) = self.queues.values_mut().find(has_room) {
+            let class = queue.classes.pop_front().expect("it is not empty");
+            let waiting = self.waiting.get_mut(&class).expect("a queued class has requests");
+            let mut members = waiting.take_cohort();
+            members.sort_by(|a, b| a.from.cmp(&b.from));
+            queue.pages += pages_for(members.len());
+            self.waiting_count -= members.len();
+            let id = self.running.insert_with_key(|id| {
+                let task = Task { plan: class.plan, job: Job::CatchUp(id) };
+                context.scheduler.wake(task);
+                (class, Cohort::new(task, class.priority, members, context.frontier()))
+            });
+            context.counters.cohorts += 1;
+            (waiting.newest, waiting.is_queued) = (Some((id, context.now)), false);
+            self.queue_if_due(context, class);
+        }
+    }
+
+    pub fn run(
+        &mut self,
+        context: &mut Context,
+        pipelines: &mut Pipelines,
+        id: CohortId,
+        budget: &mut Budget,
+    ) {
+        match self.running.get_mut(id).map(|(_, cohort)| cohort.run(context, pipelines, budget)) {
+            None | Some(Ok(false)) => {}
+            Some(Ok(true)) => self.end(context, id, |_, passed_over| vec![passed_over]),
+            Some(Err(reason)) => self.fail(context, id, reason, false),
+        }
+    }
+
+    /// Ends a cohort that cannot go on. If the cause may be particular to one member, as when only the oldest offset
+    /// is too old, its halves try again separately. A client is thus refused only for a fault in its own request.
+    pub fn fail(&mut self, context: &mut Context, id: CohortId, reason: Reason, is_particular: bool) {
+        self.end(context, id, |context, mut members| {
+            let is_same =
+                |it: &Member| (it.subscription, &it.from) == (members[0].subscription, &members[0].from);
+            if is_particular && !members.iter().all(is_same) {
+                let newer = members.split_off(members.len() / 2);
+                return vec![members, newer];
+            }
+            members.into_iter().for_each(|member| context.refuse(member.request, reason));
+            Vec::new()
+        });
+    }
+
+    /// `regroup` is given the members that have had no answer, and returns the cohorts in which they try again.
+    fn end(
+        &mut self,
+        context: &mut Context,
+        id: CohortId,
+        regroup: impl FnOnce(&mut Context, Vec<Member>) -> Vec<Vec<Member>>,
+    ) {
+        let Some((class, cohort)) = self.running.remove(id) else { return };
+        context.cancel_read(cohort.task());
+        self.queues.get_mut(&class.priority).expect("the cohort came from it").pages -= cohort.pages();
+        let waiting = self.waiting.entry(class).or_default();
+        waiting.newest.take_if(|(newest, _)| *newest == id);
+        for members in regroup(context, cohort.into_unanswered()).into_iter().filter(|it| !it.is_empty()) {
+            self.waiting_count += members.len();
+            waiting.separated.push(members);
+        }
+        self.queue_if_due(context, class);
+        context.scheduler.wake(Task { plan: class.plan, job: Job::FormCohorts });
+    }
+
+    /// Refuses all the requests of a plan whose last subscription has ended.
+    pub fn close(&mut self, context: &mut Context, plan: PlanId) {
+        let running =
+            Vec::from_iter(self.running.iter().filter(|(_, (it, _))| it.plan == plan).map(|(id, _)| id));
+        running.into_iter().for_each(|id| self.fail(context, id, Reason::Ended, false));
+        self.queues.values_mut().for_each(|queue| queue.classes.retain(|class| class.plan != plan));
+        for (_, waiting) in self.waiting.extract_if(.., |class, _| class.plan == plan) {
+            for member in waiting.gathered.into_iter().chain(waiting.separated.into_iter().flatten()) {
+                self.waiting_count -= 1;
+                context.refuse(member.request, Reason::Ended);
+            }
+        }
+    }
+}

@@ -1,0 +1,388 @@
+//! A page of catch-up for some clients of one plan, who read their stretch of history together.
+//!
+//! It takes the same steps as live delivery, with the same code for each. The only difference is that the changed
+//! rows come from the store's history instead of from the log:
+//!
+//! ```text
+//! hydrate ─► read the changed rows ─► locate and read the moved rows ─► route ─► decide
+//! ```
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use sv_model::{Cursor, Item, Page, Position, Priority, Row, Want};
+
+use crate::budget::Budget;
+use crate::bundle::{Bundle, Meter};
+use crate::context::{ATTEMPTS, Context};
+use crate::evaluation::Evaluation;
+use crate::event::{Candidate, Event};
+use crate::ids::{RequestId, SubscriptionId};
+use crate::interface::{Effect, ReadRequest, Reason};
+use crate::loads::Asker;
+use crate::moved_rows::{MovedRows, Writes};
+use crate::moves::Locator;
+use crate::pipelines::Pipelines;
+use crate::progress::{Progress, Span};
+use crate::reach::Reach;
+use crate::reads::Answer;
+use crate::routing::{Router, Subscribers};
+use crate::scheduler::Task;
+
+/// A cohort's page is as large as this many of its members' pages, at most.
+const MOST_PAGES: usize = 4;
+/// A candidate takes about this many times the memory of its row.
+const CANDIDATE_OVERHEAD: usize = 4;
+
+/// One client's request.
+pub struct Member {
+    pub request: RequestId,
+    pub subscription: SubscriptionId,
+    pub from: Progress,
+}
+
+pub struct Cohort {
+    task: Task,
+    priority: Priority,
+    /// Those that have not been answered, by subscription. Each list is in the order of `from`.
+    members: BTreeMap<SubscriptionId, Vec<Member>>,
+    /// Members that the page did not reach.
+    passed_over: Vec<Member>,
+    start: Progress,
+    /// The page goes at least this far, unless it is full.
+    target: Position,
+    pages: usize,
+    attempts: usize,
+    /// It is `None` until the members' views are hydrated.
+    reading: Option<Reading>,
+}
+
+struct Reading {
+    held_at: u64,
+    reach: Reach,
+    subscribers: Subscribers,
+    end: Progress,
+    stage: Stage,
+}
+
+enum Stage {
+    ChangedRows,
+    MovedRows {
+        changes: Vec<Arc<Candidate>>,
+        moved: Box<MovedRows>,
+    },
+    Deciding {
+        routed: BTreeMap<SubscriptionId, Vec<Arc<Bundle>>>,
+        running: Option<Evaluation>,
+        previous: Arc<[Event]>,
+    },
+}
+
+/// How much of the node's memory for catch-up a cohort of this size takes.
+pub fn pages_for(members: usize) -> usize {
+    members.min(MOST_PAGES)
+}
+
+impl Cohort {
+    /// The members must be in the order of `from`.
+    pub fn new(task: Task, priority: Priority, all: Vec<Member>, frontier: Position) -> Cohort {
+        let (start, pages) = (all[0].from.clone(), pages_for(all.len()));
+        // Inside a transaction that is larger than a page, the cohort reads nothing else.
+        let target = start.cursor().map_or(frontier, |cursor| cursor.position);
+        let mut members = BTreeMap::<_, Vec<_>>::new();
+        all.into_iter().for_each(|member| members.entry(member.subscription).or_default().push(member));
+        Cohort {
+            task,
+            priority,
+            members,
+            passed_over: Vec::new(),
+            start,
+            target,
+            pages,
+            attempts: 0,
+            reading: None,
+        }
+    }
+
+    pub fn task(&self) -> Task {
+        self.task
+    }
+
+    pub fn count(&self) -> usize {
+        self.members.values().map(Vec::len).sum()
+    }
+
+    pub fn pages(&self) -> usize {
+        self.pages
+    }
+
+    /// The members that have had no answer, in the order of `from`.
+    pub fn into_unanswered(self) -> Vec<Member> {
+        let mut members: Vec<_> = self.members.into_values().flatten().chain(self.passed_over).collect();
+        members.sort_by(|a, b| a.from.cmp(&b.from));
+        members
+    }
+
+    fn asker(&self) -> Asker {
+        let subscription = self.members.keys().next().copied().filter(|_| self.members.len() == 1);
+        Asker { task: self.task, priority: self.priority, subscription }
+    }
+
+    /// Returns true once the page has been given to every member that it reaches.
+    pub fn run(
+        &mut self,
+        context: &mut Context,
+        pipelines: &mut Pipelines,
+        budget: &mut Budget,
+    ) -> Result<bool, Reason> {
+        if context.reads.is_reading(self.task) {
+            return Ok(false);
+        }
+        let mut answer = context.reads.take(self.task);
+        if self.reading.take_if(|reading| context.has_expired(reading.held_at)).is_some() {
+            (self.attempts, answer) = (self.attempts + 1, None);
+        }
+        let mut reading = match self.reading.take() {
+            Some(reading) => reading,
+            None if self.attempts == ATTEMPTS => return Err(Reason::TooSlow),
+            None => match self.hydrate(context, pipelines, budget) {
+                Some(reading) => reading,
+                None => return Ok(false),
+            },
+        };
+        let is_done = self.advance(context, &mut reading, answer, budget);
+        self.reading = Some(reading);
+        Ok(is_done)
+    }
+
+    fn hydrate(
+        &self,
+        context: &mut Context,
+        pipelines: &mut Pipelines,
+        budget: &mut Budget,
+    ) -> Option<Reading> {
+        let (ids, span) = (
+            Vec::from_iter(self.members.keys().copied()),
+            Span { after: self.start.complete(), through: self.target },
+        );
+        let mut reach = pipelines.hydrate(context, (self.asker(), span), &ids, budget)?;
+        if self.start.cursor().is_some() {
+            reach.span = span;
+        }
+        let plan = context.plans.get(self.task.plan);
+        let mut subscribers = Subscribers::new(plan);
+        for id in ids {
+            context.subscriptions.get(id).iter().for_each(|it| subscribers.add(plan, id, &it.params));
+        }
+        let end = Progress::Through(reach.span.through);
+        Some(Reading { held_at: context.tick, reach, subscribers, end, stage: Stage::ChangedRows })
+    }
+
+    fn advance(
+        &mut self,
+        context: &mut Context,
+        reading: &mut Reading,
+        mut answer: Option<Answer>,
+        budget: &mut Budget,
+    ) -> bool {
+        if let Stage::ChangedRows = reading.stage {
+            if answer.is_none() && self.read_changes(context, reading, budget) {
+                return false;
+            }
+            let changes =
+                answer.take().map(|answer| self.take_changes(context, reading, answer)).unwrap_or_default();
+            reading.stage = self.locate(context, reading, changes, budget);
+        }
+        if let Stage::MovedRows { moved, .. } = &mut reading.stage {
+            if let Some(Answer { asked, page }) = answer {
+                moved.take_page(
+                    router(context, self.task, &reading.subscribers, &reading.reach),
+                    &asked,
+                    page,
+                    budget,
+                );
+            }
+            if context.read_next(self.asker(), moved.scan()) {
+                return false;
+            }
+            self.route(context, reading, budget);
+        }
+        self.decide(context, reading, budget)
+    }
+
+    /// Returns false if there is nothing to read.
+    fn read_changes(
+        &self,
+        context: &mut Context,
+        Reading { reach, .. }: &Reading,
+        budget: &mut Budget,
+    ) -> bool {
+        let (Span { after, through }, mut groups) = (reach.span, Vec::new());
+        if after == through {
+            return false;
+        }
+        let params = self.members.keys().filter_map(|id| Some(&context.subscriptions.get(*id)?.params));
+        reach.each_group(&context.views, context.plans.get(self.task.plan), params, |group| {
+            budget.charge(1);
+            if !context.empty.is_empty_from(&group, after) {
+                groups.push(group);
+            }
+        });
+        groups.sort_unstable();
+        groups.dedup();
+        if groups.is_empty() {
+            return false;
+        }
+        let request = ReadRequest {
+            groups: groups.into(),
+            want: Want::Changes { after, through },
+            after: self.start.cursor().cloned(),
+            limit_bytes: self.pages * context.limits.page_bytes,
+            priority: self.priority,
+            asker: None,
+        };
+        context.read(self.task, request);
+        true
+    }
+
+    fn take_changes(
+        &self,
+        context: &Context,
+        reading: &mut Reading,
+        Answer { asked, page }: Answer,
+    ) -> Vec<Arc<Candidate>> {
+        let (Page { items, more, .. }, table) = (page, &context.plans.get(self.task.plan).plan.table);
+        if let Some(cursor) = more {
+            reading.end = self.start.cut_at(cursor);
+        }
+        let candidate = |Item { position, group, xid, old, new }| {
+            let primary_key =
+                table.primary_key_of(new.as_ref().or(old.as_ref()).expect("a change has a row"));
+            let at = Cursor { position, group: asked[group as usize].clone(), primary_key };
+            Arc::new(Candidate::changed(
+                at,
+                xid,
+                old.as_ref().map(Row::detached),
+                new.as_ref().map(Row::detached),
+            ))
+        };
+        items.into_iter().map(candidate).filter(|change| reading.end.includes(change.order())).collect()
+    }
+
+    fn locate(
+        &mut self,
+        context: &mut Context,
+        reading: &Reading,
+        changes: Vec<Arc<Candidate>>,
+        budget: &mut Budget,
+    ) -> Stage {
+        let router = router(context, self.task, &reading.subscribers, &reading.reach);
+        let span = Span { after: self.start.complete(), through: reading.end.begun() };
+        let params = |id, position| {
+            let is_needed =
+                self.members.get(&id).is_some_and(|members| members[0].from.complete() < position);
+            Some(&context.subscriptions.get(id).filter(|_| is_needed)?.params)
+        };
+        let in_order = self.start.cursor().is_some();
+        let mut locator =
+            Locator { router, empty: &context.empty, span, params: &params, in_order, failed: Vec::new() };
+        let located: Vec<_> = reading
+            .reach
+            .changed_in(&context.views, span)
+            .map(|view| (view.clone(), locator.locate(&view)))
+            .collect();
+        budget.charge(4 * (changes.len() + located.iter().map(|(_, needs)| 1 + needs.len()).sum::<usize>()));
+        let (failed, writes) = (locator.failed, Writes::of(if located.is_empty() { &[] } else { &changes }));
+        let limit = CANDIDATE_OVERHEAD * self.pages * context.limits.page_bytes;
+        let moved = MovedRows::new(
+            router,
+            (self.start.clone(), reading.end.clone()),
+            located,
+            (&changes, writes),
+            limit,
+        );
+        failed.into_iter().for_each(|(id, error)| self.refuse(context, id, Reason::of_filter(error)));
+        Stage::MovedRows { changes, moved: Box::new(moved) }
+    }
+
+    fn route(&self, context: &Context, reading: &mut Reading, budget: &mut Budget) {
+        let Stage::MovedRows { mut changes, moved } =
+            std::mem::replace(&mut reading.stage, Stage::ChangedRows)
+        else {
+            unreachable!("the moved rows have just been read")
+        };
+        reading.end = moved.end().clone();
+        changes.retain(|change| reading.end.includes(change.order()));
+        let (router, meter) =
+            (router(context, self.task, &reading.subscribers, &reading.reach), Meter::default());
+        let mut routed = BTreeMap::<_, Vec<_>>::new();
+        for (id, bundle) in router
+            .route_changed(&Bundle::by_group(changes, &meter))
+            .into_iter()
+            .chain(moved.route(router, &meter))
+        {
+            budget.charge(2);
+            routed.entry(id).or_default().push(bundle);
+        }
+        reading.stage = Stage::Deciding { routed, running: None, previous: Arc::default() };
+    }
+
+    /// Decides once for each subscription, and gives each of its members the events that it lacks.
+    fn decide(
+        &mut self,
+        context: &mut Context,
+        Reading { end, stage, .. }: &mut Reading,
+        budget: &mut Budget,
+    ) -> bool {
+        let Stage::Deciding { routed, running, previous } = stage else {
+            unreachable!("the rows have been routed")
+        };
+        while let Some((&id, members)) = self.members.first_key_value() {
+            let new = || Evaluation::new(members[0].from.clone(), routed.remove(&id).into_iter().flatten());
+            let mut evaluation = running.take().unwrap_or_else(new);
+            let outcome = context.reader(id).map(|reader| evaluation.run(reader, budget));
+            match outcome {
+                None => self.refuse(context, id, Reason::Ended),
+                Some(Err(error)) => self.refuse(context, id, Reason::of_filter(error)),
+                Some(Ok(true)) => self.answer(context, id, &evaluation.finish(previous), end),
+                Some(Ok(false)) => {
+                    *running = Some(evaluation);
+                    context.scheduler.resume(self.task);
+                    return false;
+                }
+            }
+        }
+        true
+    }
+
+    fn answer(&mut self, context: &mut Context, id: SubscriptionId, events: &Arc<[Event]>, end: &Progress) {
+        for member in self.members.remove(&id).into_iter().flatten() {
+            if member.from > *end {
+                self.passed_over.push(member);
+                continue;
+            }
+            let events = match events.partition_point(|event| event.is_within(&member.from)) {
+                0 => events.clone(),
+                known => events[known..].into(),
+            };
+            context.effects.push(Effect::CaughtUp { request: member.request, events, reached: end.clone() });
+        }
+    }
+
+    fn refuse(&mut self, context: &mut Context, id: SubscriptionId, reason: Reason) {
+        self.members
+            .remove(&id)
+            .into_iter()
+            .flatten()
+            .for_each(|member| context.refuse(member.request, reason));
+    }
+}
+
+fn router<'a>(
+    context: &'a Context,
+    task: Task,
+    subscribers: &'a Subscribers,
+    reach: &'a Reach,
+) -> Router<'a> {
+    Router { views: &context.views, plan: context.plans.get(task.plan), subscribers, within: Some(reach) }
+}

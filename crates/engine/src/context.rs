@@ -1,0 +1,151 @@
+//! The state that live delivery, catch-up and first syncs all work on.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sv_model::{Catalog, Epoch, Mark, Position, Priority, Want};
+
+use crate::empty_groups::EmptyGroups;
+use crate::ids::{PlanId, RequestId, SubscriptionId};
+use crate::interface::{Counters, Effect, Limits, ReadRequest, Reason};
+use crate::loads::{Asker, Loads};
+use crate::plans::Plans;
+use crate::probe::Reader;
+use crate::reach::Reach;
+use crate::reads::Reads;
+use crate::routing::Router;
+use crate::scan::Scan;
+use crate::scheduler::{Scheduler, Task};
+use crate::subscriptions::Subscriptions;
+use crate::views::{Hold, Horizon, Views};
+
+/// A first sync or a catch-up whose holds have expired this many times is refused.
+pub const ATTEMPTS: usize = 3;
+
+pub struct Context {
+    pub limits: Limits,
+    /// The time that came with the current input.
+    pub now: Duration,
+    /// How many ticks there have been.
+    pub tick: u64,
+    pub horizon: Horizon,
+    pub epoch: Epoch,
+    pub catalog: Arc<Catalog>,
+    /// How much of the log has been applied.
+    pub mark: Mark,
+    pub views: Views,
+    pub empty: EmptyGroups,
+    pub plans: Plans,
+    pub subscriptions: Subscriptions,
+    pub reads: Reads,
+    pub loads: Loads,
+    pub scheduler: Scheduler,
+    /// Tasks that can go on only when the rest of a large transaction has arrived.
+    pub parked: Vec<Task>,
+    pub counters: Counters,
+    /// What the current step will return.
+    pub effects: Vec<Effect>,
+}
+
+impl Context {
+    pub fn new(limits: Limits) -> Context {
+        let (now, tick, horizon, epoch, catalog, views, empty, plans) = Default::default();
+        let (subscriptions, reads, loads, scheduler, parked, counters, effects) = Default::default();
+        let mark = Mark::whole(Position::default());
+        Context {
+            limits,
+            now,
+            tick,
+            horizon,
+            epoch,
+            catalog,
+            mark,
+            views,
+            empty,
+            plans,
+            subscriptions,
+            reads,
+            loads,
+            scheduler,
+            parked,
+            counters,
+            effects,
+        }
+    }
+
+    pub fn frontier(&self) -> Position {
+        self.mark.frontier()
+    }
+
+    pub fn router(&self, plan: PlanId) -> Router<'_> {
+        self.plans.router(&self.views, plan)
+    }
+
+    pub fn reader(&self, id: SubscriptionId) -> Option<Reader<'_>> {
+        let subscription = self.subscriptions.get(id)?;
+        Some(Reader {
+            views: &self.views,
+            plan: self.plans.get(subscription.plan),
+            params: &subscription.params,
+        })
+    }
+
+    /// Parks the task if the log is inside a transaction, and says whether it did.
+    pub fn park_until_commit(&mut self, task: Task) -> bool {
+        if !self.mark.is_whole() {
+            self.parked.push(task);
+        }
+        !self.mark.is_whole()
+    }
+
+    /// Holds the history of the views that were reached, for a lease from the current tick.
+    pub fn hold(&mut self, reach: &Reach) {
+        let hold = Hold { position: reach.span.after, tick: self.tick };
+        reach.views().for_each(|(_, id)| self.views.hold(id, hold));
+    }
+
+    /// Whether holds that were taken at a tick have expired, so that their views may have been trimmed.
+    pub fn has_expired(&mut self, held_at: u64) -> bool {
+        self.counters.holds_expired += u64::from(held_at < self.horizon.tick);
+        held_at < self.horizon.tick
+    }
+
+    /// Starts to hydrate the views that the walk found missing. The asker's task is woken when that has ended.
+    pub fn load(&mut self, asker: Asker, reach: Reach) {
+        assert!(self.mark.is_whole(), "views begin between transactions");
+        let (plan, from) = (self.plans.get(asker.task.plan), reach.span.after);
+        for (task, request) in
+            self.loads.start(&mut self.views, plan, reach.missing, (asker, from), &self.limits)
+        {
+            self.read(task, request);
+        }
+    }
+
+    /// Asks the store for a page. The task is woken when it has come.
+    pub fn read(&mut self, task: Task, request: ReadRequest) {
+        self.effects.push(self.reads.start(task, request, self.now));
+    }
+
+    /// Asks for a scan's next page of the outer table. Returns false if the scan is finished.
+    pub fn read_next(&mut self, Asker { task, priority, subscription }: Asker, scan: &Scan) -> bool {
+        let Some((groups, after)) = scan.next_read() else { return false };
+        self.empty.watch(&self.catalog, &groups, self.mark.position);
+        let (want, limit_bytes) = (Want::Rows { at: scan.at() }, self.limits.page_bytes);
+        self.read(task, ReadRequest { groups, want, after, limit_bytes, priority, asker: subscription });
+        true
+    }
+
+    pub fn cancel_read(&mut self, task: Task) {
+        self.effects.extend(self.reads.cancel(task));
+    }
+
+    pub fn refuse(&mut self, request: RequestId, reason: Reason) {
+        self.effects.push(Effect::Refused { request, reason });
+    }
+
+    /// Only a client that has been live on this node, and lately, reads as urgently as a move does.
+    pub fn priority_of(&self, id: SubscriptionId, from: Position) -> Priority {
+        let began = self.subscriptions.get(id).map(|subscription| subscription.began).unwrap_or_default();
+        if from < began.max(self.horizon.position) { Priority::Resume } else { Priority::Move }
+    }
+}

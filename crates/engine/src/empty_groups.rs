@@ -1,0 +1,120 @@
+//! The groups that are known to have no rows, which the engine need not read.
+//!
+//! A team may have 50,000 projects of which ten have tasks. The first reader finds out which, and the log keeps
+//! that knowledge current for everybody else: any change to a group removes it from here. This is only a cache.
+//! Forgetting a group costs a read, and changes no answer.
+
+use sv_model::{Arrangement, ArrangementId, Batch, Catalog, Group, Key, Page, Position};
+
+use crate::ids::Map;
+use crate::key_map::KeyMap;
+
+const ENTRY_BYTES: usize = 72;
+
+struct Unchanged {
+    /// No transaction after this position has changed the group.
+    since: Position,
+    /// It is false while a read is finding out.
+    is_empty: bool,
+}
+
+#[derive(Default)]
+pub struct EmptyGroups {
+    arrangements: Map<ArrangementId, (Arrangement, KeyMap<Unchanged>)>,
+    bytes: usize,
+}
+
+fn entry_bytes(key: &[u8]) -> usize {
+    ENTRY_BYTES + key.len()
+}
+
+impl EmptyGroups {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Whether the group is known to be empty at this position and at every later one.
+    pub fn is_empty_from(&self, group: &Group, position: Position) -> bool {
+        let known =
+            self.arrangements.get(&group.arrangement).and_then(|(_, keys)| keys.get(group.key.encoded()));
+        known.is_some_and(|known| known.is_empty && known.since <= position)
+    }
+
+    /// Starts to watch groups that are about to be read, so that a change during the read is not missed.
+    pub fn watch(&mut self, catalog: &Catalog, groups: &[Group], since: Position) {
+        for groups in groups.chunk_by(|a, b| a.arrangement == b.arrangement) {
+            let id = groups[0].arrangement;
+            let Some((arrangement, _)) = catalog.arrangements.get(&id) else { continue };
+            let (_, keys) =
+                self.arrangements.entry(id).or_insert_with(|| (arrangement.clone(), KeyMap::default()));
+            for group in groups {
+                keys.entry(group.key.clone()).or_insert_with(|| {
+                    self.bytes += entry_bytes(group.key.encoded());
+                    Unchanged { since, is_empty: false }
+                });
+            }
+        }
+    }
+
+    /// Learns from a page of the groups' rows at a position. `resumed_in` is the group in which the page began,
+    /// whose earlier rows it does not show.
+    pub fn learn(&mut self, groups: &[Group], at: Position, resumed_in: Option<&Group>, page: &Page) {
+        let mut with_rows = page.items.iter().map(|item| item.group as usize).peekable();
+        for (number, group) in groups.iter().enumerate() {
+            let has_rows = std::iter::from_fn(|| with_rows.next_if_eq(&number)).count() > 0;
+            let is_whole = resumed_in.is_none_or(|first| first < group)
+                && page.more.as_ref().is_none_or(|last| *group < last.group);
+            let Some((_, keys)) = self.arrangements.get_mut(&group.arrangement) else { continue };
+            if has_rows {
+                self.bytes -= forget(keys, group.key.encoded());
+            } else if let Some(known) = keys.get_mut(&group.key).filter(|known| is_whole && known.since <= at)
+            {
+                known.is_empty = true;
+            }
+        }
+    }
+
+    pub fn apply(&mut self, batch: &Batch) {
+        for (Arrangement { table, by }, keys) in
+            self.arrangements.values_mut().filter(|(_, keys)| !keys.is_empty())
+        {
+            let changes = batch.transactions.iter().flat_map(|transaction| &transaction.changes);
+            for change in changes.filter(|change| change.table == *table) {
+                change.keys(by).for_each(|key| self.bytes -= forget(keys, &key));
+            }
+        }
+    }
+
+    /// A migration can put rows into a group without any change in the log.
+    pub fn migrate(&mut self, before: &Catalog, after: &Catalog) {
+        self.arrangements.retain(|id, (Arrangement { table, .. }, keys)| {
+            let is_kept = after.arrangements.contains_key(id)
+                && before.tables.get(table) == after.tables.get(table)
+                && before.lineage.current() == after.lineage.current();
+            if !is_kept {
+                self.bytes -= keys.iter().map(|(key, _)| entry_bytes(key.encoded())).sum::<usize>();
+            }
+            is_kept
+        });
+    }
+
+    /// Forgets every third group until the rest fit.
+    pub fn shrink_to(&mut self, limit: usize) {
+        let mut seen = 0;
+        while self.bytes > limit {
+            let mut keep = |key: &Key, _: &Unchanged| {
+                seen += 1;
+                if seen % 3 == 0 {
+                    self.bytes -= entry_bytes(key.encoded());
+                }
+                seen % 3 != 0
+            };
+            self.arrangements.values_mut().for_each(|(_, keys)| keys.retain(&mut keep));
+        }
+    }
+}
+
+/// Returns the bytes that this frees.
+fn forget(keys: &mut KeyMap<Unchanged>, key: &[u8]) -> usize {
+    keys.remove(key).map_or(0, |_| entry_bytes(key))
+}

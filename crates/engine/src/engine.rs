@@ -1,0 +1,406 @@
+//! The state machine: it takes each input to the part that it concerns.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use sv_model::{Batch, Catalog, Checkpoint, Epoch, Mark, Page, Position, Priority, Want};
+use sv_query::{Params, Plan};
+
+use crate::budget::Budget;
+use crate::catch_up::CatchUps;
+use crate::cohort::Member;
+use crate::context::Context;
+use crate::first_sync::FirstSync;
+use crate::ids::{LoadId, Map, ReadId, RequestId, SubscriptionId};
+use crate::interface::{Effect, Ending, Input, Limits, ReadFailure, Reason, Statistics};
+use crate::pipelines::Pipelines;
+use crate::progress::Span;
+use crate::scheduler::{Job, Task};
+use crate::subscriptions::{Subscription, identity, plan_ending};
+use crate::views::Horizon;
+
+/// The work of one [`Input::Work`].
+const TURN: usize = 2048;
+/// The work of trimming views in one tick.
+const COMPACTION: usize = 50_000;
+/// Every view is checked for being in use once in this many ticks.
+const TICKS_PER_SWEEP: usize = 200;
+/// A client's own retry starts after a second, so it is cheaper to wait out a short outage of the store here.
+const SHORT_OUTAGE: Duration = Duration::from_secs(3);
+
+pub struct Engine {
+    context: Context,
+    pipelines: Pipelines,
+    catch_ups: CatchUps,
+    first_syncs: BTreeMap<RequestId, FirstSync>,
+    /// When each tick of the last lease came, and the horizon that it will become.
+    ticks: VecDeque<(Duration, Horizon)>,
+    holds_renewed: Duration,
+}
+
+impl Engine {
+    pub fn new(limits: Limits) -> Engine {
+        let (pipelines, catch_ups, first_syncs, ticks, holds_renewed) = Default::default();
+        Engine { context: Context::new(limits), pipelines, catch_ups, first_syncs, ticks, holds_renewed }
+    }
+
+    /// Takes one input, and returns what the driver must do about it, in order. `now` counts from any fixed
+    /// moment and never goes back. It affects when the engine gives up on something, and never an answer.
+    pub fn step(&mut self, now: Duration, input: Input) -> Vec<Effect> {
+        assert!(now >= self.context.now, "time has gone back");
+        self.context.now = now;
+        let context = &mut self.context;
+        match input {
+            Input::Start(checkpoint) => self.start(checkpoint),
+            Input::Batch(batch) => self.follow(&batch),
+            Input::Subscribe { query, plan, params } => self.subscribe(query, *plan, params),
+            Input::Unsubscribe(id) => self.end(id, Ending::Unsubscribed),
+            Input::FirstSync { request, subscription, at, after } => {
+                match context.subscriptions.get(subscription) {
+                    None => context.refuse(request, Reason::Ended),
+                    Some(Subscription { plan, .. }) => {
+                        assert!(
+                            at <= context.frontier(),
+                            "the engine has not reached the position of the first sync"
+                        );
+                        let (task, span) = (
+                            Task { plan: *plan, job: Job::FirstSync(request) },
+                            Span { after: at, through: context.frontier() },
+                        );
+                        self.first_syncs
+                            .insert(request, FirstSync::new(task, request, subscription, span, after));
+                        context.scheduler.wake(task);
+                    }
+                }
+            }
+            Input::CatchUp { request, subscription, from } => {
+                self.catch_ups.request(context, Member { request, subscription, from })
+            }
+            Input::Await(id) => {
+                if let Some(plan) =
+                    context.subscriptions.get(id).filter(|it| it.delivered.is_some()).map(|it| it.plan)
+                {
+                    self.pipelines.of(plan).deliveries.await_frontier(context, id);
+                }
+            }
+            Input::Page { read, page } => self.take_page(read, page),
+            Input::ReadFailed { read, failure } => self.read_failed(read, failure),
+            Input::Tick => self.tick(),
+            Input::Work => self.work(),
+        }
+        std::mem::take(&mut self.context.effects)
+    }
+
+    /// Whether [`Input::Work`] has anything to do.
+    pub fn has_work(&self) -> bool {
+        self.context.scheduler.has_work()
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.context.epoch
+    }
+
+    /// How much of the log has been applied.
+    pub fn mark(&self) -> Mark {
+        self.context.mark
+    }
+
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        &self.context.catalog
+    }
+
+    pub fn plans(&self) -> impl Iterator<Item = &Plan> {
+        self.context.plans.iter().map(|(_, shared)| &*shared.plan)
+    }
+
+    /// The position up to which a subscription has been given every event, or `None` if it is not live.
+    pub fn position_of(&self, id: SubscriptionId) -> Option<Position> {
+        let Subscription { plan, delivered, .. } = self.context.subscriptions.get(id)?;
+        let held_back = self.pipelines.get(*plan).and_then(|it| it.deliveries.position_of(&self.context, id));
+        Some(held_back.unwrap_or(self.context.frontier()).max((*delivered)?))
+    }
+
+    pub fn statistics(&self) -> Statistics {
+        let Context { limits, views, subscriptions, .. } = &self.context;
+        Statistics {
+            subscriptions: subscriptions.count(),
+            views: views.count(),
+            view_bytes: views.bytes(),
+            view_history_bytes: views.history_bytes(),
+            empty_group_bytes: self.context.empty.bytes(),
+            is_nearly_full: subscriptions.count() > limits.max_subscriptions / 10 * 9
+                || views.bytes().max(2 * subscriptions.constant_bytes()) > limits.view_bytes / 10 * 9,
+            buffered_bytes: self.pipelines.bytes(),
+            catching_up: self.catch_ups.count(),
+            counters: self.context.counters,
+        }
+    }
+
+    fn start(&mut self, Checkpoint { epoch, position, catalog }: Checkpoint) {
+        self.clear(position, Ending::Restarted);
+        let context = &mut self.context;
+        (context.epoch, context.catalog, context.mark) = (epoch, catalog, Mark::whole(position));
+        (context.empty, context.horizon.position) = Default::default();
+        self.ticks.clear();
+    }
+
+    /// Forgets every subscription and view.
+    fn clear(&mut self, frontier: Position, ending: Ending) {
+        let all: Vec<_> = self.context.subscriptions.iter().map(|(id, _)| id).collect();
+        all.into_iter().for_each(|id| self.end(id, ending));
+        for task in self.context.loads.tasks() {
+            let Job::Load(id) = task.job else { unreachable!("these are the tasks of loads") };
+            self.end_load(task, id, false);
+        }
+        self.context.views.restart(frontier);
+    }
+
+    fn follow(&mut self, batch: &Arc<Batch>) {
+        assert!((batch.epoch, batch.from) == (self.context.epoch, self.context.mark), "the log has a gap");
+        for catalog in batch.transactions.iter().filter_map(|transaction| transaction.catalog.as_ref()) {
+            self.migrate(catalog.clone());
+        }
+        self.context.counters.split_transactions +=
+            u64::from(!batch.to.is_whole() && batch.from.position != batch.to.position);
+        self.pipelines.follow(&mut self.context, batch);
+        let Context { mark, parked, scheduler, .. } = &mut self.context;
+        if mark.is_whole() {
+            parked.drain(..).for_each(|task| scheduler.wake(task));
+        }
+    }
+
+    /// Ends the subscriptions that a new catalog makes wrong, and disturbs no others.
+    fn migrate(&mut self, catalog: Arc<Catalog>) {
+        let before = std::mem::replace(&mut self.context.catalog, catalog);
+        let Context { epoch, catalog, plans, subscriptions, empty, .. } = &mut self.context;
+        empty.migrate(&before, catalog);
+        let endings: Map<_, _> = plans
+            .iter()
+            .filter_map(|(id, it)| Some((id, plan_ending(&it.plan, &before, catalog)?)))
+            .collect();
+        let has_deletions = catalog.tables.values().any(|table| {
+            before.tables.get(&table.id).is_some_and(|before| before.deleted_shapes != table.deleted_shapes)
+        });
+        if endings.is_empty() && !has_deletions {
+            return;
+        }
+        let ending = |it: &Subscription| {
+            let is_deleted =
+                || identity(*epoch, catalog, it.identity.query, &plans.get(it.plan).plan) != it.identity;
+            endings.get(&it.plan).copied().or_else(|| is_deleted().then_some(Ending::ShapeDeleted))
+        };
+        let ended: Vec<_> = subscriptions.iter().filter_map(|(id, it)| Some((id, ending(it)?))).collect();
+        ended.into_iter().for_each(|(id, ending)| self.end(id, ending));
+    }
+
+    fn subscribe(&mut self, query: u64, plan: Plan, params: Params) {
+        let began = self.context.frontier();
+        let Context { limits, epoch, catalog, views, plans, subscriptions, effects, .. } = &mut self.context;
+        if subscriptions.count() >= limits.max_subscriptions
+            || subscriptions.constant_bytes() > limits.view_bytes / 2
+        {
+            return;
+        }
+        let identity = identity(*epoch, catalog, query, &plan);
+        let plan = plans.share(views, plan);
+        let id = subscriptions.insert(Subscription { plan, params, identity, began, delivered: None });
+        let is_new_plan = plans.add(plan, id, &subscriptions.get(id).expect("it was just added").params);
+        effects.push(Effect::Subscribed {
+            subscription: id,
+            identity,
+            plan: plans.get(plan).plan.clone(),
+            is_new_plan,
+        });
+    }
+
+    fn end(&mut self, id: SubscriptionId, ending: Ending) {
+        let context = &mut self.context;
+        let Some(Subscription { plan, params, .. }) = context.subscriptions.remove(id) else { return };
+        context.effects.push(Effect::Ended { subscription: id, ending });
+        self.pipelines.get_mut(plan).into_iter().for_each(|pipeline| pipeline.deliveries.forget(id));
+        if context.plans.remove(&mut context.views, plan, id, &params) {
+            self.pipelines.close(context, plan);
+            self.catch_ups.close(context, plan);
+            let first_syncs: Vec<_> =
+                self.first_syncs.values().map(FirstSync::task).filter(|task| task.plan == plan).collect();
+            first_syncs.into_iter().for_each(|task| self.fail(task, Reason::Ended, false));
+        }
+    }
+
+    fn work(&mut self) {
+        let Some(lane) = self.context.scheduler.begin_turn() else { return };
+        let mut budget = Budget::new(TURN);
+        while !budget.is_spent()
+            && let Some(task) = self.context.scheduler.next_task(lane)
+        {
+            budget.charge(1);
+            self.run(task, &mut budget);
+        }
+        self.context.scheduler.end_turn(lane, budget.used_of(TURN));
+    }
+
+    fn run(&mut self, task: Task, budget: &mut Budget) {
+        let context = &mut self.context;
+        match (task.job, self.pipelines.get_mut(task.plan)) {
+            (Job::Deliver { subscription, is_bulk }, Some(it)) => {
+                it.deliveries.run(context, subscription, is_bulk, budget)
+            }
+            (Job::Locate, Some(pipeline)) => pipeline.locate(context, budget),
+            (Job::Move(id), Some(pipeline)) => pipeline.run_move(context, id, budget),
+            (Job::Deliver { .. } | Job::Locate | Job::Move(_), None) => {}
+            (Job::Load(id), _) => self.run_load(task, id, budget),
+            (Job::FormCohorts, _) => self.catch_ups.form_cohorts(context),
+            (Job::CatchUp(id), _) => self.catch_ups.run(context, &mut self.pipelines, id, budget),
+            (Job::FirstSync(request), _) => {
+                match self
+                    .first_syncs
+                    .get_mut(&request)
+                    .map(|it| it.run(context, &mut self.pipelines, budget))
+                {
+                    None | Some(Ok(false)) => {}
+                    Some(Ok(true)) => drop(self.first_syncs.remove(&request)),
+                    Some(Err(reason)) => self.fail(task, reason, false),
+                }
+            }
+        }
+    }
+
+    fn run_load(&mut self, task: Task, id: LoadId, budget: &mut Budget) {
+        let Context { loads, reads, views, limits, counters, .. } = &mut self.context;
+        let Some(load) = loads.get_mut(id) else { return };
+        let answer = reads.take(task).expect("a load is woken by its page");
+        budget.charge(4 * answer.page.items.len());
+        match load.take_page(views, answer, limits) {
+            Ok(None) => {
+                counters.views_extended += if load.is_of_rows() { 0 } else { load.view_count() as u64 };
+                self.end_load(task, id, true);
+            }
+            Ok(after) => {
+                let request = load.request(after);
+                self.context.read(task, request);
+            }
+            Err(reason) => self.fail(task, reason, true),
+        }
+    }
+
+    fn end_load(&mut self, task: Task, id: LoadId, is_complete: bool) {
+        self.context.cancel_read(task);
+        let Context { loads, views, scheduler, .. } = &mut self.context;
+        loads.end(views, id, is_complete).into_iter().for_each(|waiter| scheduler.wake(waiter));
+    }
+
+    fn take_page(&mut self, id: ReadId, page: Page) {
+        let Context { reads, empty, scheduler, .. } = &mut self.context;
+        let Some(request) = reads.get(id).map(|read| &read.request) else { return };
+        if let Want::Rows { at } = request.want {
+            empty.learn(&request.groups, at, request.after.as_ref().map(|cursor| &cursor.group), &page);
+        }
+        scheduler.wake(reads.answer(id, page));
+    }
+
+    /// Retries the read for as long as somebody has the patience to wait for it.
+    fn read_failed(&mut self, id: ReadId, failure: ReadFailure) {
+        let Some((task, began)) = self.context.reads.get(id).map(|read| (read.task, read.began)) else {
+            return;
+        };
+        let load = if let Job::Load(load) = task.job { self.context.loads.get_mut(load) } else { None };
+        let (asker, waiters, is_of_view_rows) = match load {
+            Some(load) => (load.asker.task, Vec::from_iter(load.waiters.iter().copied()), load.is_of_rows()),
+            None => (task, vec![task], false),
+        };
+        match failure {
+            ReadFailure::TooOld if is_of_view_rows => return self.fail(task, Reason::StoreIsAhead, true),
+            ReadFailure::TooOld | ReadFailure::Invalid => return self.fail(task, Reason::ReadFailed, true),
+            // Live delivery has no client to send the refusal to, and needs only recent history.
+            ReadFailure::HistoryAway if !matches!(asker.job, Job::Locate | Job::Move(_)) => {
+                return self.fail(task, Reason::ReadFailed, true);
+            }
+            ReadFailure::HistoryAway | ReadFailure::Unavailable | ReadFailure::Unreachable => {}
+        }
+        let waited = self.context.now - began;
+        let (patient, impatient): (Vec<_>, Vec<_>) =
+            waiters.into_iter().partition(|it| waited < self.patience(*it, failure));
+        for waiter in impatient {
+            if let Job::Load(load) = task.job {
+                self.context.loads.stop_waiting(load, waiter);
+            }
+            self.fail(waiter, Reason::ReadFailed, false);
+        }
+        match task.job {
+            _ if !patient.is_empty() => self.context.effects.push(self.context.reads.retry(id)),
+            Job::Load(load) => self.end_load(task, load, false),
+            _ => {}
+        }
+    }
+
+    /// A client that has been live here waits out the store, unless another node might reach it. If it were sent
+    /// away it would only take the same work to that node, and its views too.
+    fn patience(&self, task: Task, failure: ReadFailure) -> Duration {
+        match task.job {
+            _ if failure == ReadFailure::Unreachable => SHORT_OUTAGE,
+            Job::Locate | Job::Move(_) => self.context.limits.lease,
+            Job::CatchUp(id) if self.catch_ups.priority_of(id) == Some(Priority::Move) => {
+                2 * self.context.limits.lease
+            }
+            _ => SHORT_OUTAGE,
+        }
+    }
+
+    /// Ends a task that cannot go on. `is_particular` says that the failure may be due to one client's query or
+    /// offset, so that others who share the task must try again without that client.
+    fn fail(&mut self, task: Task, reason: Reason, is_particular: bool) {
+        let context = &mut self.context;
+        match (task.job, self.pipelines.get_mut(task.plan)) {
+            (Job::Locate, Some(pipeline)) => pipeline.abandon_unlocated(context, "read_failed"),
+            (Job::Move(id), Some(pipeline)) => pipeline.abandon_move(context, id, "read_failed"),
+            (Job::Deliver { .. } | Job::Locate | Job::Move(_) | Job::FormCohorts, _) => {}
+            (Job::CatchUp(id), _) => self.catch_ups.fail(context, id, reason, is_particular),
+            (Job::FirstSync(request), _) => {
+                context.cancel_read(task);
+                self.first_syncs.remove(&request).into_iter().for_each(|_| context.refuse(request, reason));
+            }
+            (Job::Load(id), _) => {
+                let load = context.loads.get_mut(id).expect("the load is under way");
+                let asker = Some(load.asker.task).filter(|asker| load.waiters.contains(asker));
+                self.end_load(task, id, false);
+                asker.into_iter().for_each(|asker| self.fail(asker, reason, is_particular));
+            }
+        }
+    }
+
+    fn tick(&mut self) {
+        let Context { limits, views, .. } = &self.context;
+        if views.bytes() > 2 * limits.view_bytes {
+            self.clear(self.context.frontier(), Ending::ViewsOutgrewMemory);
+        }
+        self.advance_horizon();
+        let context = &mut self.context;
+        self.pipelines.tick(context);
+        self.catch_ups.tick(context);
+        context.views.compact(context.horizon, &mut Budget::new(COMPACTION));
+        let share = context.views.count().div_ceil(TICKS_PER_SWEEP);
+        context.views.drop_unused(share, |views, view| context.plans.is_used(views, view));
+        context.empty.shrink_to(context.limits.view_bytes / 32);
+        // A load can outlast a lease. The tasks that wait for it walk their views again, which renews their holds.
+        if context.now - self.holds_renewed > context.limits.lease / 4 {
+            self.holds_renewed = context.now;
+            context.loads.waiters().into_iter().for_each(|task| context.scheduler.wake(task));
+        }
+    }
+
+    /// Keeps a lease of history, or half of what there is for as long as that is over its bound in bytes.
+    fn advance_horizon(&mut self) {
+        let context = &mut self.context;
+        context.tick += 1;
+        self.ticks.push_back((context.now, Horizon { position: context.frontier(), tick: context.tick }));
+        let is_full = context.views.history_bytes() > context.limits.view_bytes / 4;
+        let keep = if is_full { self.ticks.len() / 2 } else { usize::MAX };
+        while let Some(&(then, horizon)) = self.ticks.front()
+            && (context.now - then >= context.limits.lease || self.ticks.len() > keep)
+        {
+            context.horizon = horizon;
+            self.ticks.pop_front();
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! The exact decision: what each transaction did to one subscription's rows.
+//!
+//! Live delivery and catch-up both end here. Either may offer a subscription more candidates than concern it,
+//! in any order and more than once. What comes out depends only on the query and the log.
+
+use std::sync::Arc;
+
+use sv_model::Position;
+use sv_query::EvalError;
+
+use crate::budget::Budget;
+use crate::bundle::Bundle;
+use crate::event::{Candidate, Event, Operation};
+use crate::probe::Reader;
+use crate::progress::Progress;
+
+/// The old row is judged by the views just before the transaction, and the new row by the views at it. A row
+/// and the membership that makes it visible can therefore change together.
+fn decide(reader: Reader<'_>, candidate: &Candidate) -> Result<Option<Operation>, EvalError> {
+    let (earlier, now) = (reader.at(candidate.position.before()), reader.at(candidate.position));
+    let was = candidate.before.as_ref().map_or(Ok(false), |row| earlier.includes(row))?;
+    let is = candidate.after.as_ref().map_or(Ok(false), |row| now.includes(row))?;
+    let columns = reader.plan.plan.columns.iter().copied();
+    let (operation, probe, sent) = match (&candidate.before, &candidate.after) {
+        (Some(old), Some(new)) if was && is && old.agrees_with(new, columns) => return Ok(None),
+        (_, Some(new)) if is => (if was { Operation::Update } else { Operation::Insert }, now, new),
+        (Some(old), _) if was => (Operation::Delete, earlier, old),
+        _ => return Ok(None),
+    };
+    Ok(probe.sends_under(&candidate.group, sent)?.then_some(operation))
+}
+
+/// One subscription's decisions on some bundles. It can stop when its budget is spent, and go on later.
+pub struct Evaluation {
+    /// The subscription already has everything up to here.
+    after: Progress,
+    /// A stack of bundles, each with the number of its rows or parts that are done.
+    todo: Vec<(Arc<Bundle>, usize)>,
+    events: Vec<Event>,
+}
+
+impl Evaluation {
+    pub fn new(after: Progress, bundles: impl Iterator<Item = Arc<Bundle>>) -> Evaluation {
+        let mut todo: Vec<_> = bundles.map(|bundle| (bundle, 0)).collect();
+        todo.reverse();
+        Evaluation { after, todo, events: Vec::new() }
+    }
+
+    /// Returns whether every candidate has been decided.
+    pub fn run(&mut self, reader: Reader<'_>, budget: &mut Budget) -> Result<bool, EvalError> {
+        // If the filter is nothing but its key, a move treats all the rows of a group alike.
+        let moves_whole_groups = reader.plan.outer().keyed && reader.plan.only_index().is_some();
+        while let Some((bundle, done)) = self.todo.last_mut() {
+            let rows = match &**bundle {
+                Bundle::Rows { rows, .. } => &rows[*done..],
+                Bundle::Union { parts, .. } => {
+                    let next = parts.get(*done).cloned();
+                    *done += 1;
+                    match next {
+                        Some(part) => self.todo.push((part, 0)),
+                        None => drop(self.todo.pop()),
+                    }
+                    continue;
+                }
+            };
+            let mut last_move: Option<(Position, Option<Operation>)> = None;
+            for candidate in rows {
+                if budget.is_spent() {
+                    return Ok(false);
+                }
+                *done += 1;
+                budget.charge(1);
+                if self.after.includes(candidate.order()) {
+                    continue;
+                }
+                let operation = match last_move {
+                    Some((position, same)) if candidate.is_moved && position == candidate.position => same,
+                    _ => {
+                        budget.charge(reader.plan.cost(1, candidate.row_bytes()));
+                        decide(reader, candidate)?
+                    }
+                };
+                last_move =
+                    (moves_whole_groups && candidate.is_moved).then_some((candidate.position, operation));
+                self.events
+                    .extend(operation.map(|operation| Event { operation, candidate: candidate.clone() }));
+            }
+            self.todo.pop();
+        }
+        Ok(true)
+    }
+
+    /// The events, in the order of the stream and each once. A storm gives thousands of subscriptions the
+    /// same events one after another, so a list that equals the `previous` one is shared with it.
+    pub fn finish(mut self, previous: &mut Arc<[Event]>) -> Arc<[Event]> {
+        assert!(self.todo.is_empty(), "the evaluation has not run to its end");
+        let is_same =
+            |(a, b): (&Event, &Event)| a.operation == b.operation && Arc::ptr_eq(&a.candidate, &b.candidate);
+        let repeats =
+            |events: &[Event]| events.len() == previous.len() && events.iter().zip(&**previous).all(is_same);
+        if self.events.is_empty() {
+            return Arc::default();
+        }
+        if !repeats(&self.events) {
+            self.events.sort_by(|a, b| a.candidate.order().cmp(&b.candidate.order()));
+            self.events.dedup_by(|a, b| a.candidate.order() == b.candidate.order());
+            if !repeats(&self.events) {
+                *previous = self.events.into();
+            }
+        }
+        previous.clone()
+    }
+}

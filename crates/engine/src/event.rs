@@ -1,0 +1,104 @@
+//! What a subscription's stream is made of.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use sv_model::{Change, Cursor, Group, Key, Position, Row, Xid};
+
+use crate::plan::SharedPlan;
+use crate::progress::{Order, Progress};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operation {
+    Insert,
+    Update,
+    Delete,
+}
+
+/// An insert sends the candidate's `after`, a delete sends its `before`, and an update is made from both.
+#[derive(Clone, Debug)]
+pub struct Event {
+    pub operation: Operation,
+    pub candidate: Arc<Candidate>,
+}
+
+impl Event {
+    /// Whether a client that has come so far has been given the event.
+    pub fn is_within(&self, progress: &Progress) -> bool {
+        progress.includes(self.candidate.order())
+    }
+
+    /// How far a client has come when it has the event, if the transaction has more.
+    pub fn progress(&self) -> Progress {
+        Progress::Within(Box::new(self.candidate.cursor()))
+    }
+
+    /// The memory that keeping the event adds. Only the first event to be asked pays for the shared candidate.
+    pub fn charge(&self) -> usize {
+        let charged = &self.candidate.is_charged;
+        let is_first = !charged.load(Ordering::Relaxed) && !charged.swap(true, Ordering::Relaxed);
+        size_of::<Event>() + if is_first { self.candidate.bytes() } else { 0 }
+    }
+}
+
+/// A row that a transaction changed or may have moved. All the subscriptions of a plan share it.
+#[derive(Debug)]
+pub struct Candidate {
+    pub position: Position,
+    pub xid: Xid,
+    /// For a row that was only moved, the two are the same.
+    pub before: Option<Row>,
+    pub after: Option<Row>,
+    /// The protocol encodes the row once for all its clients, and keeps the result here under `Operation as usize`.
+    pub encoded: [OnceLock<Box<[u8]>>; 3],
+    /// A row that is in several groups of the plan's access paths has a candidate for each.
+    pub(crate) group: Group,
+    pub(crate) primary_key: Key,
+    pub(crate) is_moved: bool,
+    is_charged: AtomicBool,
+}
+
+impl Candidate {
+    /// A row that the transaction at the cursor's position wrote.
+    pub(crate) fn changed(at: Cursor, xid: Xid, before: Option<Row>, after: Option<Row>) -> Candidate {
+        let (Cursor { position, group, primary_key }, (encoded, is_charged)) = (at, Default::default());
+        Candidate { position, xid, before, after, encoded, group, primary_key, is_moved: false, is_charged }
+    }
+
+    /// A row that the transaction did not write, though it may have moved it by changing a subquery's result.
+    pub(crate) fn moved(at: Cursor, xid: Xid, row: &Row) -> Candidate {
+        Candidate { is_moved: true, ..Candidate::changed(at, xid, Some(row.clone()), Some(row.clone())) }
+    }
+
+    /// The candidates for one change in the log. They copy its rows, which would keep the whole batch in memory.
+    pub(crate) fn of_change(
+        plan: &SharedPlan,
+        position: Position,
+        xid: Xid,
+        change: &Change,
+    ) -> impl Iterator<Item = Arc<Candidate>> + use<> {
+        let [old, new] = [&change.old, &change.new].map(|row| row.as_ref().map(Row::detached));
+        let primary_key = plan.plan.table.primary_key_of(change.rows().next().expect("a change has a row"));
+        plan.access_groups(change.rows()).into_iter().map(move |group| {
+            let at = Cursor { position, group, primary_key: primary_key.clone() };
+            Arc::new(Candidate::changed(at, xid, old.clone(), new.clone()))
+        })
+    }
+
+    pub(crate) fn order(&self) -> Order<'_> {
+        (self.position, &self.group, &self.primary_key)
+    }
+
+    pub(crate) fn cursor(&self) -> Cursor {
+        Cursor { position: self.position, group: self.group.clone(), primary_key: self.primary_key.clone() }
+    }
+
+    pub(crate) fn row_bytes(&self) -> usize {
+        self.after.as_ref().or(self.before.as_ref()).map_or(0, |row| row.encoded().len())
+    }
+
+    /// Roughly its memory: two rows, and an encoding that is larger than either.
+    pub(crate) fn bytes(&self) -> usize {
+        size_of::<Candidate>() + 192 + 3 * self.row_bytes()
+    }
+}

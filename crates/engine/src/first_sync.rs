@@ -1,0 +1,178 @@
+//! A page of a subscription's rows at one position.
+//!
+//! The order of the rows depends on the query alone, so any node can go on from a page that another gave.
+
+use std::time::Duration;
+
+use sv_model::{Cursor, Group, Position, Priority, Row};
+use sv_query::EvalError;
+
+use crate::budget::Budget;
+use crate::context::{ATTEMPTS, Context};
+use crate::ids::{RequestId, SubscriptionId};
+use crate::interface::{Effect, Reason};
+use crate::loads::Asker;
+use crate::pipelines::Pipelines;
+use crate::probe::Reader;
+use crate::progress::Span;
+use crate::reads::Answer;
+use crate::scan::Scan;
+use crate::scheduler::Task;
+
+/// The first read asks for this many groups, so that a page does not wait for fills that it will not use.
+const FIRST_WINDOW: usize = 512;
+/// A page ends after this fraction of a lease, so that it keeps its progress instead of losing its holds.
+const PAGE_SHARE: u32 = 16;
+
+pub struct FirstSync {
+    request: RequestId,
+    asker: Asker,
+    subscription: SubscriptionId,
+    /// From the position of the rows to the frontier when they were asked for.
+    span: Span,
+    after: Option<Cursor>,
+    attempts: usize,
+    /// It is `None` until the subscription's views are hydrated.
+    reading: Option<Reading>,
+}
+
+struct Reading {
+    held_at: u64,
+    began: Duration,
+    scan: Scan,
+    /// A page from the store, and how many of its items have been filtered.
+    answer: Option<(Answer, usize)>,
+    rows: Vec<Row>,
+    bytes: usize,
+}
+
+enum Filtered {
+    /// The budget ran out.
+    Part,
+    All,
+    /// The client's page is full at this row.
+    Enough(Cursor),
+}
+
+impl FirstSync {
+    pub fn new(
+        task: Task,
+        request: RequestId,
+        subscription: SubscriptionId,
+        span: Span,
+        after: Option<Cursor>,
+    ) -> FirstSync {
+        let asker = Asker { task, priority: Priority::FirstSync, subscription: Some(subscription) };
+        FirstSync { request, asker, subscription, span, after, attempts: 0, reading: None }
+    }
+
+    pub fn task(&self) -> Task {
+        self.asker.task
+    }
+
+    /// Returns true once the page has been given.
+    pub fn run(
+        &mut self,
+        context: &mut Context,
+        pipelines: &mut Pipelines,
+        budget: &mut Budget,
+    ) -> Result<bool, Reason> {
+        let (task, at) = (self.asker.task, self.span.after);
+        context.subscriptions.get(self.subscription).ok_or(Reason::Ended)?;
+        if context.reads.is_reading(task) {
+            return Ok(false);
+        }
+        let answer = context.reads.take(task);
+        if self.reading.take_if(|reading| context.has_expired(reading.held_at)).is_some() {
+            self.attempts += 1;
+        }
+        let reading = match &mut self.reading {
+            Some(reading) => {
+                reading.answer = reading.answer.take().or(answer.map(|answer| (answer, 0)));
+                reading
+            }
+            None if self.attempts == ATTEMPTS => return Err(Reason::TooSlow),
+            None if pipelines
+                .hydrate(context, (self.asker, self.span), &[self.subscription], budget)
+                .is_none() =>
+            {
+                return Ok(false);
+            }
+            None => {
+                let scan = Scan::new(self.groups(context, budget)?, at, self.after.clone(), FIRST_WINDOW);
+                let (held_at, began) = (context.tick, context.now);
+                self.reading.insert(Reading {
+                    held_at,
+                    began,
+                    scan,
+                    answer: None,
+                    rows: Vec::new(),
+                    bytes: 0,
+                })
+            }
+        };
+        let reader = context.reader(self.subscription).expect("it was just seen");
+        let is_late = context.now - reading.began > context.limits.lease / PAGE_SHARE;
+        let more = match reading
+            .filter(reader, at, context.limits.page_bytes, budget)
+            .map_err(Reason::of_filter)?
+        {
+            Filtered::Part => {
+                context.scheduler.resume(task);
+                return Ok(false);
+            }
+            Filtered::Enough(cursor) => Some(cursor),
+            Filtered::All if !is_late && context.read_next(self.asker, &reading.scan) => return Ok(false),
+            Filtered::All => reading.scan.resume_point(),
+        };
+        let rows = std::mem::take(&mut reading.rows);
+        context.effects.push(Effect::Synced { request: self.request, rows, more });
+        Ok(true)
+    }
+
+    /// The subscription's groups, less those that are known to be empty.
+    fn groups(&self, context: &Context, budget: &mut Budget) -> Result<Vec<Group>, Reason> {
+        let (at, mut groups) = (self.span.after, Vec::new());
+        let probe = context.reader(self.subscription).expect("the subscription exists").at(at);
+        let visited = probe.each_group(|group| {
+            budget.charge(1);
+            if !context.empty.is_empty_from(&group, at) {
+                groups.push(group);
+            }
+        });
+        visited.map(|()| groups).map_err(Reason::of_filter)
+    }
+}
+
+impl Reading {
+    fn filter(
+        &mut self,
+        reader: Reader<'_>,
+        at: Position,
+        limit: usize,
+        budget: &mut Budget,
+    ) -> Result<Filtered, EvalError> {
+        let Some((Answer { asked, page }, done)) = &mut self.answer else { return Ok(Filtered::All) };
+        let probe = reader.at(at);
+        for item in &page.items[*done..] {
+            if budget.is_spent() {
+                return Ok(Filtered::Part);
+            }
+            *done += 1;
+            let (group, row) =
+                (&asked[item.group as usize], item.new.as_ref().expect("a page of rows has only rows"));
+            budget.charge(reader.plan.cost(1, row.encoded().len()));
+            if probe.includes(row)? && probe.sends_under(group, row)? {
+                self.rows.push(row.clone());
+                self.bytes += row.encoded().len();
+                if self.bytes >= limit {
+                    let primary_key = reader.plan.plan.table.primary_key_of(row);
+                    return Ok(Filtered::Enough(Cursor { position: at, group: group.clone(), primary_key }));
+                }
+            }
+        }
+        self.scan.advance(asked, page.more.take());
+        self.answer = None;
+        Ok(Filtered::All)
+    }
+}

@@ -1,0 +1,236 @@
+//! All that goes into the engine and comes out of it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sv_model::{Batch, Checkpoint, Cursor, Epoch, Group, Page, Position, Priority, Row, Want};
+use sv_query::{EvalError, Params, Plan};
+
+use crate::event::Event;
+use crate::ids::{ReadId, RequestId, SubscriptionId};
+use crate::probe::NOT_HYDRATED;
+use crate::progress::Progress;
+
+/// How often the driver must give the engine [`Input::Tick`].
+pub const TICK: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The rows in one page of a first sync or a catch-up.
+    pub page_bytes: usize,
+    /// All views together. At this bound no more are loaded. Their history may take a quarter of it,
+    /// subscriptions' constants half as much again, and the cache of empty groups a thirty-second.
+    pub view_bytes: usize,
+    /// The rows that live delivery has in hand. Past this bound subscriptions fall back to catch-up.
+    pub buffer_bytes: usize,
+    pub max_subscriptions: usize,
+    /// How long views keep their history, and so how long live delivery can wait for the store.
+    pub lease: Duration,
+}
+
+pub enum Input {
+    /// Forget everything, and follow the log from here.
+    Start(Checkpoint),
+    /// It begins exactly where the last one ended.
+    Batch(Arc<Batch>),
+    /// The plan must have been made against the engine's current catalog, and its arrangements must have begun.
+    /// The answer is [`Effect::Subscribed`], unless the engine is full.
+    Subscribe {
+        query: u64,
+        plan: Box<Plan>,
+        params: Params,
+    },
+    Unsubscribe(SubscriptionId),
+    /// Asks for a page of the rows at a position that the engine has reached. The cursor is not trusted.
+    FirstSync {
+        request: RequestId,
+        subscription: SubscriptionId,
+        at: Position,
+        after: Option<Cursor>,
+    },
+    /// Asks for a page of the events that follow a place that the engine has reached.
+    CatchUp {
+        request: RequestId,
+        subscription: SubscriptionId,
+        from: Progress,
+    },
+    /// Asks for an [`Effect::Deliver`] once a live subscription has reached the present frontier, even if it has
+    /// no events.
+    Await(SubscriptionId),
+    Page {
+        read: ReadId,
+        page: Page,
+    },
+    ReadFailed {
+        read: ReadId,
+        failure: ReadFailure,
+    },
+    Tick,
+    /// Does a fraction of a millisecond's work, of whatever is waiting.
+    Work,
+}
+
+pub enum Effect {
+    Subscribed {
+        subscription: SubscriptionId,
+        identity: Identity,
+        plan: Arc<Plan>,
+        is_new_plan: bool,
+    },
+    /// Every event after this position will come in an [`Effect::Deliver`].
+    Live {
+        subscription: SubscriptionId,
+        since: Position,
+    },
+    /// With these events the subscription is complete up to `through`.
+    Deliver {
+        subscription: SubscriptionId,
+        through: Position,
+        events: Arc<[Event]>,
+    },
+    /// The subscription is no longer live. Its clients must catch up, which makes it live again. The cause is a
+    /// label for a metric.
+    FellBehind {
+        subscription: SubscriptionId,
+        cause: &'static str,
+    },
+    Ended {
+        subscription: SubscriptionId,
+        ending: Ending,
+    },
+    /// The driver must answer with [`Input::Page`] or [`Input::ReadFailed`].
+    Read {
+        read: ReadId,
+        request: ReadRequest,
+        delay: Duration,
+    },
+    CancelRead(ReadId),
+    /// A page of a first sync. It may be empty and still have `more`.
+    Synced {
+        request: RequestId,
+        rows: Vec<Row>,
+        more: Option<Cursor>,
+    },
+    /// A page of a catch-up. It takes the client to `reached`.
+    CaughtUp {
+        request: RequestId,
+        events: Arc<[Event]>,
+        reached: Progress,
+    },
+    Refused {
+        request: RequestId,
+        reason: Reason,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct ReadRequest {
+    /// Ascending and distinct. There is at least one.
+    pub groups: Arc<[Group]>,
+    pub want: Want,
+    pub after: Option<Cursor>,
+    pub limit_bytes: usize,
+    pub priority: Priority,
+    /// The subscription whose first sync or catch-up alone caused the read, if there is one.
+    pub asker: Option<SubscriptionId>,
+}
+
+/// Why a read failed, as far as that changes what the engine does next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadFailure {
+    /// The same read may succeed later.
+    Unavailable,
+    /// Likewise, but other nodes can probably reach the store, so clients should not be kept waiting here.
+    Unreachable,
+    /// The history is on a store node that is away. A read of less history may succeed now.
+    HistoryAway,
+    /// The history is gone for good.
+    TooOld,
+    /// One of the groups cannot be read, for example because it is too large.
+    Invalid,
+}
+
+/// Why a request has no answer.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Reason {
+    /// The read failed that [`Input::ReadFailed`] has just reported. The driver knows the details.
+    ReadFailed,
+    /// The store no longer has the history at this node's frontier, which is no fault of the client's offset.
+    StoreIsAhead,
+    NoRoomForViews,
+    /// The subqueries have changed so much since the client's offset that starting afresh is cheaper.
+    TooFarBehind,
+    /// The store took longer than a lease, several times over.
+    TooSlow,
+    TooManyRequests,
+    FilterFailed(EvalError),
+    /// The engine was about to read a view at a position that it cannot answer for. That is a bug in the engine.
+    NotHydrated,
+    /// An earlier [`Effect::Ended`] said why.
+    Ended,
+}
+
+impl Reason {
+    pub(crate) fn of_filter(error: EvalError) -> Reason {
+        if error == NOT_HYDRATED { Reason::NotHydrated } else { Reason::FilterFailed(error) }
+    }
+}
+
+/// Why a subscription has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    Unsubscribed,
+    /// The log did not continue what the engine had applied.
+    Restarted,
+    ViewsOutgrewMemory,
+    /// Its clients keep their rows, and come back for a handle that names the new incarnation.
+    NewIncarnation,
+    /// A migration may have changed what an unqualified name means. Each client's handle will tell.
+    NameMayHaveChanged,
+    SchemaChanged,
+    ArrangementDropped,
+    ShapeDeleted,
+}
+
+/// What a handle must carry. If any of it differs from what a client brought, the client's rows are no good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Identity {
+    pub epoch: Epoch,
+    /// [`sv_query::Query::hash`]. A handle with another belongs to another query.
+    pub query: u64,
+    /// It changes with a migration that matters to the query, a `TRUNCATE`, or the shape's deletion.
+    pub version: u64,
+    /// The position at which this version began.
+    pub since: Position,
+}
+
+/// Figures for metrics and the status page.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Statistics {
+    pub subscriptions: usize,
+    pub views: usize,
+    pub view_bytes: usize,
+    pub view_history_bytes: usize,
+    pub empty_group_bytes: usize,
+    /// Whether subscriptions or views are close to their bounds.
+    pub is_nearly_full: bool,
+    /// The rows that live delivery has in hand.
+    pub buffered_bytes: usize,
+    /// Requests for a page of catch-up that have not been answered.
+    pub catching_up: usize,
+    pub counters: Counters,
+}
+
+/// How often things have happened since the engine started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counters {
+    pub views_extended: u64,
+    pub holds_expired: u64,
+    /// Live moves for which the store had to be read.
+    pub moves_read: u64,
+    /// Transactions that came in several batches.
+    pub split_transactions: u64,
+    /// Pages of catch-up that were asked for, and the cohorts in which they were read.
+    pub catch_ups: u64,
+    pub cohorts: u64,
+}

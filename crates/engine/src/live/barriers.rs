@@ -1,0 +1,103 @@
+//! Who must wait while the rows of a move are being found.
+//!
+//! A barrier stands on a *view*, and holds back the subscriptions that read the view. They are never listed.
+//! A subscription looks for barriers only when it has something to deliver, so a flip in a view that 50,000
+//! subscriptions share costs the same as a flip in anybody's own.
+
+use smallvec::SmallVec;
+use sv_model::{Key, Position};
+use sv_query::Keys;
+
+use crate::budget::{Budget, cheaper_of};
+use crate::ids::{Map, PathId};
+use crate::probe::Reader;
+use crate::reach::ViewKey;
+
+/// For each view with barriers, the positions beyond which they let nothing be delivered.
+#[derive(Default)]
+pub struct Barriers(Map<PathId, Map<Key, SmallVec<[Position; 2]>>>);
+
+impl Barriers {
+    pub fn raise(&mut self, (path, key): &ViewKey, position: Position) {
+        let positions = self.0.entry(*path).or_default().entry(key.clone()).or_default();
+        positions.insert(positions.partition_point(|other| *other <= position), position);
+    }
+
+    pub fn lift(&mut self, (path, key): &ViewKey, position: Position) {
+        let views = self.0.get_mut(path).expect("the barrier was raised");
+        let positions = views.get_mut(key).expect("the barrier was raised");
+        positions.remove(positions.binary_search(&position).expect("the barrier was raised"));
+        if positions.is_empty() && views.remove(key).is_some() && views.is_empty() {
+            self.0.remove(path);
+        }
+    }
+
+    /// The position of the earliest barrier on a view that the subscription may read. Like routing, this takes
+    /// account of every value that a view has had at a retained position.
+    pub fn first(&self, reader: Reader<'_>) -> Option<Position> {
+        let on_path = |(path, views): (&PathId, &Map<Key, SmallVec<[Position; 2]>>)| {
+            let by_own_views = |budget: &mut Budget| {
+                let mut first = None;
+                each_key(reader, *path, budget, &mut |key| {
+                    first = first.into_iter().chain(views.get(key).map(|positions| positions[0])).min();
+                })?;
+                Some(first)
+            };
+            let by_barriers = |budget: &mut Budget| {
+                budget.spend(4 * views.len())?;
+                Some(views.iter().filter(|(key, _)| may_reach(reader, *path, key)).map(|(_, it)| it[0]).min())
+            };
+            cheaper_of(16, by_own_views, by_barriers)
+        };
+        self.0.iter().filter_map(on_path).min()
+    }
+}
+
+/// Visits the keys that the subscription may reach by a path.
+fn each_key(
+    reader: Reader<'_>,
+    path: PathId,
+    budget: &mut Budget,
+    visit: &mut dyn FnMut(&Key),
+) -> Option<()> {
+    let Reader { views, plan, params } = reader;
+    let child = match plan.path(path).keys {
+        Keys::Constant(own) => {
+            return params.keys(own).iter().try_for_each(|key| budget.spend(1).map(|()| visit(key)));
+        }
+        Keys::Values(child) => child,
+    };
+    for inner in plan.paths_of(child) {
+        let mut reached = SmallVec::<[_; 4]>::new();
+        each_key(reader, inner, budget, &mut |key| reached.extend(views.find(plan.family(inner), key)))?;
+        for (value, _) in reached.into_iter().flat_map(|view| view.values.iter()) {
+            budget.spend(1)?;
+            visit(value);
+        }
+    }
+    Some(())
+}
+
+fn may_reach(reader: Reader<'_>, path: PathId, key: &Key) -> bool {
+    let Reader { views, plan, params } = reader;
+    let child = match plan.path(path).keys {
+        Keys::Constant(own) => return params.keys(own).binary_search(key).is_ok(),
+        Keys::Values(child) => child,
+    };
+    plan.paths_of(child).any(|inner| {
+        let (family, mut found) = (plan.family(inner), false);
+        let holders = views.holders(family).get(key.encoded());
+        let has_key =
+            |own: &Key| views.find(family, own).is_some_and(|view| view.values.get(key.encoded()).is_some());
+        // It works from the smaller side: the subscription's own views, or those that have the key as a value.
+        match each_key(reader, inner, &mut Budget::new(holders.size_hint().0), &mut |own| {
+            found |= has_key(own)
+        }) {
+            Some(()) => found,
+            None => {
+                found
+                    || holders.filter_map(|id| views.get(id)).any(|view| may_reach(reader, inner, &view.key))
+            }
+        }
+    })
+}

@@ -1,0 +1,202 @@
+//! The last step of live delivery: a subscription decides the rows that were routed to it, in log order.
+//!
+//! Only a subscription that has been routed rows has any state here. All the others are at the frontier, or at
+//! their first barrier, without being visited.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use sv_model::Position;
+
+use super::barriers::Barriers;
+use crate::budget::Budget;
+use crate::bundle::Bundle;
+use crate::context::Context;
+use crate::evaluation::Evaluation;
+use crate::event::Event;
+use crate::ids::{Map, PlanId, SubscriptionId};
+use crate::interface::Effect;
+use crate::probe::NOT_HYDRATED;
+use crate::progress::{Progress, Span};
+use crate::reach::ViewKey;
+use crate::routing::Posts;
+use crate::scheduler::{Job, Task};
+
+/// A delivery that takes more work than this queues with the storms.
+const SMALL_DELIVERY: usize = 64;
+/// The work of looking for barriers, and of handing events over.
+const OVERHEAD: usize = 8;
+/// The memory of a routed bundle's place in [`Pending::routed`], with its share of the rest.
+const ROUTED_BYTES: usize = 48;
+
+/// A subscription that has one of these is in the scheduler's queue, or waits at a barrier.
+#[derive(Default)]
+struct Pending {
+    /// Each bundle comes with the position that precedes all its rows.
+    routed: SmallVec<[(Position, Arc<Bundle>); 1]>,
+    /// An evaluation that has taken more than one turn, with the transactions that it covers.
+    running: Option<Box<(Span, Evaluation)>>,
+    /// Whether a client is waiting to hear that the subscription has advanced.
+    is_awaited: bool,
+}
+
+impl Pending {
+    /// The position up to which it has nothing left to decide.
+    fn decided(&self) -> Option<Position> {
+        self.routed.iter().map(|(after, _)| *after).chain(self.running.as_ref().map(|it| it.0.after)).min()
+    }
+}
+
+pub struct Deliveries {
+    plan: PlanId,
+    pending: Map<SubscriptionId, Pending>,
+    /// How many bundles they have in all.
+    routed: usize,
+    barriers: Barriers,
+    /// Subscriptions with rows to decide, by the position of the barrier that they wait at.
+    blocked: BTreeMap<Position, Vec<SubscriptionId>>,
+    /// The last delivery's events, which the next may share.
+    previous: Arc<[Event]>,
+}
+
+impl Deliveries {
+    pub fn new(plan: PlanId) -> Deliveries {
+        let (pending, routed, barriers, blocked, previous) = Default::default();
+        Deliveries { plan, pending, routed, barriers, blocked, previous }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.routed * ROUTED_BYTES
+    }
+
+    /// The position up to which a live subscription has been given everything, if that is short of the frontier.
+    pub fn position_of(&self, context: &Context, id: SubscriptionId) -> Option<Position> {
+        let barrier = self.barriers.first(context.reader(id)?);
+        barrier.into_iter().chain(self.pending.get(&id).and_then(Pending::decided)).min()
+    }
+
+    /// Holds back the view's readers at a position.
+    pub fn raise(&mut self, view: &ViewKey, position: Position) {
+        self.barriers.raise(view, position);
+    }
+
+    /// Lets the views' readers go on from a position. All that they were waiting for must have been posted.
+    pub fn lift<'v>(
+        &mut self,
+        context: &mut Context,
+        views: impl IntoIterator<Item = &'v ViewKey>,
+        position: Position,
+    ) {
+        views.into_iter().for_each(|view| self.barriers.lift(view, position));
+        for id in self.blocked.remove(&position).into_iter().flatten() {
+            context.scheduler.wake(self.task(id, false));
+        }
+    }
+
+    /// Gives subscriptions rows to decide, all of which are of transactions in the span.
+    pub fn post(&mut self, context: &mut Context, span: Span, posts: Posts, is_bulk: bool) {
+        for (id, bundle) in posts {
+            if context.subscriptions.awaiting(id, span.through).is_some() {
+                self.pending_of(context, id, is_bulk).routed.push((span.after, bundle));
+                self.routed += 1;
+            }
+        }
+    }
+
+    /// Makes the subscription report when it has reached the frontier, by giving it an empty bundle there.
+    pub fn await_frontier(&mut self, context: &mut Context, id: SubscriptionId) {
+        let after = context.frontier().before();
+        let pending = self.pending_of(context, id, false);
+        if !std::mem::replace(&mut pending.is_awaited, true) {
+            pending.routed.push((after, Bundle::union(SmallVec::new())));
+            self.routed += 1;
+        }
+    }
+
+    fn pending_of(&mut self, context: &mut Context, id: SubscriptionId, is_bulk: bool) -> &mut Pending {
+        let task = self.task(id, is_bulk);
+        self.pending.entry(id).or_insert_with(|| {
+            context.scheduler.wake(task);
+            Pending::default()
+        })
+    }
+
+    fn task(&self, subscription: SubscriptionId, is_bulk: bool) -> Task {
+        Task { plan: self.plan, job: Job::Deliver { subscription, is_bulk } }
+    }
+
+    /// Takes a subscription as far as its first barrier, or as far as the budget goes.
+    pub fn run(&mut self, context: &mut Context, id: SubscriptionId, is_bulk: bool, budget: &mut Budget) {
+        budget.charge(OVERHEAD);
+        let (small, bulk) = (self.task(id, false), self.task(id, true));
+        let (Some(pending), Some(reader)) = (self.pending.get_mut(&id), context.reader(id)) else { return };
+        let (span, mut evaluation) = match pending.running.take() {
+            Some(running) => *running,
+            None => {
+                let through = self.barriers.first(reader).unwrap_or(context.frontier());
+                let after = pending.decided().expect("a pending subscription has bundles");
+                let ready = pending.routed.iter().filter(|(after, _)| *after < through);
+                if after >= through {
+                    return self.blocked.entry(through).or_default().push(id);
+                } else if !is_bulk
+                    && reader.plan.cost(ready.map(|(_, it)| it.rows()).sum(), 0) > SMALL_DELIVERY
+                {
+                    return context.scheduler.wake(bulk);
+                }
+                let delivered =
+                    context.subscriptions.get(id).and_then(|it| it.delivered).expect("it is live");
+                let count = pending.routed.len();
+                let ready =
+                    pending.routed.drain_filter(|(after, _)| *after < through).map(|(_, bundle)| bundle);
+                let evaluation = Evaluation::new(Progress::Through(delivered), ready);
+                self.routed -= count - pending.routed.len();
+                (Span { after, through: through.max(delivered) }, evaluation)
+            }
+        };
+        match evaluation.run(reader, budget) {
+            Err(NOT_HYDRATED) => return self.fall_behind(context, id, "not_hydrated"),
+            // The catch-up will meet the same error, and report it to the clients.
+            Err(_) => return self.fall_behind(context, id, "filter_failed"),
+            Ok(false) => {
+                pending.running = Some(Box::new((span, evaluation)));
+                return context.scheduler.resume(if is_bulk { bulk } else { small });
+            }
+            Ok(true) => {}
+        }
+        let events = evaluation.finish(&mut self.previous);
+        context.subscriptions.get_mut(id).expect("it was just read").delivered = Some(span.through);
+        if std::mem::take(&mut pending.is_awaited) || !events.is_empty() {
+            context.effects.push(Effect::Deliver { subscription: id, through: span.through, events });
+        }
+        if pending.routed.is_empty() {
+            self.pending.remove(&id);
+        } else {
+            context.scheduler.wake(small);
+        }
+    }
+
+    /// Ends a subscription's live delivery. Its clients catch up, which makes it live again.
+    pub fn fall_behind(&mut self, context: &mut Context, id: SubscriptionId, cause: &'static str) {
+        self.forget(id);
+        if context.subscriptions.get_mut(id).is_some_and(|it| it.delivered.take().is_some()) {
+            context.effects.push(Effect::FellBehind { subscription: id, cause });
+        }
+    }
+
+    /// Does that to every subscription that has yet to decide something from before a position.
+    pub fn drop_older_than(&mut self, context: &mut Context, position: Position, cause: &'static str) {
+        let is_old = |pending: &Pending| pending.decided().is_some_and(|decided| decided < position);
+        let old: Vec<_> =
+            self.pending.iter().filter(|(_, pending)| is_old(pending)).map(|(id, _)| *id).collect();
+        old.into_iter().for_each(|id| self.fall_behind(context, id, cause));
+    }
+
+    pub fn forget(&mut self, id: SubscriptionId) {
+        self.routed -= self.pending.remove(&id).map_or(0, |pending| pending.routed.len());
+    }
+}

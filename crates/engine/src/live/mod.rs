@@ -1,0 +1,415 @@
+//! Live delivery for one plan. The work for a batch of the log is done once, for all the plan's subscriptions:
+//!
+//! ```text
+//! changed views ─► hydrate ─► locate ─► read the moved rows ─┐
+//!                                                            ├─► route ─► decide
+//! changed rows ──────────────────────────────────────────────┘
+//! ```
+//!
+//! Changed rows are routed at once. While the upper branch waits for the store, the readers of the changed views
+//! wait behind [barriers](barriers), and everybody else goes on. Hydration is done in log order, since a view
+//! that is being loaded may be what connects a later change to its subscriptions. Reads of moved rows are
+//! independent of one another.
+
+mod barriers;
+mod deliveries;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use slotmap::SlotMap;
+use sv_model::{Batch, Position, Priority};
+
+pub use self::deliveries::Deliveries;
+use crate::budget::Budget;
+use crate::bundle::{Bundle, Meter};
+use crate::context::Context;
+use crate::event::Candidate;
+use crate::ids::{MoveId, PlanId};
+use crate::loads::Asker;
+use crate::moved_rows::{MovedRows, Writes};
+use crate::moves::Locator;
+use crate::progress::{Progress, Span};
+use crate::reach::{Reach, ViewKey};
+use crate::reads::Answer;
+use crate::scheduler::{Job, Task};
+
+/// The views that one span changes are divided among at most this many reads. With a read for each view, a large
+/// move does not delay a small one. With too many reads, a change to 10,000 memberships would be slow.
+const READS_PER_SPAN: usize = 8;
+/// With this many reads under way, later spans wait and are merged. A slow store is thus asked less often.
+const CONCURRENT_MOVES: usize = 128;
+
+/// Transactions whose changed rows have been routed, but whose moved rows have not been located.
+struct Unlocated {
+    span: Span,
+    /// The changed rows that concern somebody.
+    changes: Vec<Arc<Candidate>>,
+    /// The views whose readers wait for it. Each has a barrier at `span.after`.
+    views: BTreeSet<ViewKey>,
+    /// Views to hydrate, besides those that the changed views lead to.
+    to_hydrate: Vec<ViewKey>,
+    /// Whether any time has passed since it arrived. Views may then have been loaded that it did not see.
+    has_waited: bool,
+    bytes: usize,
+}
+
+impl Unlocated {
+    fn new(span: Span, has_waited: bool) -> Unlocated {
+        let (changes, views, to_hydrate, bytes) = Default::default();
+        Unlocated { span, changes, views, to_hydrate, has_waited, bytes }
+    }
+
+    fn hold_back(&mut self, deliveries: &mut Deliveries, views: impl IntoIterator<Item = ViewKey>) {
+        for view in views {
+            if self.views.insert(view.clone()) {
+                deliveries.raise(&view, self.span.after);
+            }
+        }
+    }
+}
+
+/// The parts of a large transaction that have arrived, as far as they concern anybody.
+#[derive(Default)]
+struct Uncommitted {
+    changes: Vec<Arc<Candidate>>,
+    views: BTreeSet<ViewKey>,
+    bytes: usize,
+}
+
+fn bytes_of(changes: &[Arc<Candidate>]) -> usize {
+    changes.iter().map(|change| change.bytes()).sum()
+}
+
+/// It exists only while the plan has work in hand.
+pub struct Pipeline {
+    plan: PlanId,
+    uncommitted: Uncommitted,
+    /// The first waits for views or for a free read. All that arrives meanwhile is merged into a second.
+    unlocated: VecDeque<Unlocated>,
+    /// The batches of the unlocated spans. Their rows are sifted again once the views are hydrated.
+    batches: VecDeque<(Arc<Batch>, usize)>,
+    moves: SlotMap<MoveId, (Span, MovedRows)>,
+    meter: Meter,
+    pub deliveries: Deliveries,
+}
+
+impl Pipeline {
+    pub fn new(plan: PlanId) -> Pipeline {
+        let (uncommitted, unlocated, batches, moves, meter) = Default::default();
+        Pipeline { plan, uncommitted, unlocated, batches, moves, meter, deliveries: Deliveries::new(plan) }
+    }
+
+    /// Whether it must be shown every batch, even one that does not concern it.
+    pub fn is_waiting(&self) -> bool {
+        !(self.unlocated.is_empty()
+            && self.uncommitted.changes.is_empty()
+            && self.uncommitted.views.is_empty())
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.is_waiting() && self.moves.is_empty() && self.deliveries.is_idle()
+    }
+
+    pub fn bytes(&self) -> usize {
+        let waiting =
+            self.unlocated.iter().map(|it| it.bytes).chain(self.batches.iter().map(|(_, bytes)| *bytes));
+        let moving = self.moves.values().map(|(_, rows)| rows.bytes());
+        self.uncommitted.bytes
+            + waiting.chain(moving).sum::<usize>()
+            + self.meter.bytes()
+            + self.deliveries.bytes()
+    }
+
+    fn asker(&self, job: Job) -> Asker {
+        Asker { task: Task { plan: self.plan, job }, priority: Priority::Move, subscription: None }
+    }
+
+    /// Takes in a batch that the views have already applied, with the rows and the views that it changed.
+    pub fn follow(
+        &mut self,
+        context: &mut Context,
+        batch: &Arc<Batch>,
+        changes: Vec<Arc<Candidate>>,
+        views: Vec<ViewKey>,
+    ) {
+        let span = Span { after: batch.from.frontier(), through: batch.to.frontier() };
+        let (changes, views) = self.commit(context, span, changes, views);
+        self.route_changed(context, span, changes.clone());
+        if self.unlocated.is_empty() && views.is_empty() {
+            return;
+        }
+        let is_first = self.unlocated.is_empty();
+        if self.unlocated.len() < 2 {
+            self.unlocated.push_back(Unlocated::new(span, !is_first));
+        }
+        let last = self.unlocated.back_mut().expect("there is one");
+        last.span.through = span.through;
+        last.bytes += bytes_of(&changes);
+        last.changes.extend(changes);
+        last.hold_back(&mut self.deliveries, views);
+        if is_first {
+            self.locate(context, &mut Budget::unlimited());
+        }
+        if !self.unlocated.is_empty() && context.plans.get(self.plan).routes_through_views() {
+            self.batches.push_back((batch.clone(), batch.bytes()));
+        }
+    }
+
+    /// Keeps the rows of a transaction whose last part is still to come. Returns the rows of those that are whole,
+    /// and the changed views that somebody is reading.
+    fn commit(
+        &mut self,
+        context: &Context,
+        span: Span,
+        mut changes: Vec<Arc<Candidate>>,
+        views: Vec<ViewKey>,
+    ) -> (Vec<Arc<Candidate>>, Vec<ViewKey>) {
+        let later = changes.split_off(changes.partition_point(|change| change.position <= span.through));
+        let mut whole = if span.after < span.through {
+            std::mem::take(&mut self.uncommitted)
+        } else {
+            Uncommitted::default()
+        };
+        if !context.mark.is_whole() {
+            self.uncommitted.bytes += bytes_of(&later);
+            self.uncommitted.changes.extend(later);
+            self.uncommitted.views.extend(views.iter().cloned());
+        }
+        whole.changes.extend(changes);
+        whole.views.extend(views.into_iter().filter(|_| span.after < span.through));
+        let (router, is_awaiting) =
+            (context.router(self.plan), |id| context.subscriptions.awaiting(id, span.through).is_some());
+        let is_read = |(path, key): &ViewKey| router.any_reader((*path, key), is_awaiting);
+        (whole.changes, whole.views.into_iter().filter(is_read).collect())
+    }
+
+    fn route_changed(&mut self, context: &mut Context, span: Span, changes: Vec<Arc<Candidate>>) {
+        let posts = context.router(self.plan).route_changed(&Bundle::by_group(changes, &self.meter));
+        self.deliveries.post(context, span, posts, false);
+    }
+
+    /// Has views hydrated in log order, and holds back their readers until they are. A subscription can thus go
+    /// live under a view that gains values faster than a single client could load the views behind them.
+    pub fn hydrate_later(&mut self, context: &mut Context, views: Vec<ViewKey>) {
+        if self.unlocated.len() < 2 {
+            self.unlocated.push_back(Unlocated::new(
+                Span { after: context.frontier(), through: context.frontier() },
+                true,
+            ));
+            context.scheduler.wake(self.asker(Job::Locate).task);
+        }
+        let last = self.unlocated.back_mut().expect("there is one");
+        last.hold_back(&mut self.deliveries, views.iter().cloned());
+        last.to_hydrate.extend(views);
+    }
+
+    /// Takes the unlocated spans as far as they can go, which is to the start of their reads.
+    pub fn locate(&mut self, context: &mut Context, budget: &mut Budget) {
+        while let Some(reach) = self.hydrate_first(context, budget) {
+            let mut first = self.unlocated.pop_front().expect("it was just hydrated");
+            if first.has_waited {
+                self.look_again(context, &mut first, &reach);
+            }
+            self.start_moves(context, &first, budget);
+            self.deliveries.lift(context, &first.views, first.span.after);
+            let is_needed =
+                |batch: &Batch| !self.unlocated.is_empty() && batch.to.position > first.span.through;
+            while self.batches.pop_front_if(|(batch, _)| !is_needed(batch)).is_some() {}
+        }
+    }
+
+    /// Returns the views that the first span's new values lead to, once they are all hydrated.
+    fn hydrate_first(&mut self, context: &mut Context, budget: &mut Budget) -> Option<Reach> {
+        let (asker, first) = (self.asker(Job::Locate), self.unlocated.front_mut()?);
+        // It keeps its batches until the end of a large transaction, whose first parts were sifted without them.
+        if first.has_waited && context.park_until_commit(asker.task) {
+            return None;
+        }
+        let (plan, mut roots) = (context.plans.get(self.plan), first.to_hydrate.clone());
+        for (path, key) in &first.views {
+            let Some(next) = plan.path_through(plan.select_of(*path)) else { continue };
+            let deltas = context
+                .views
+                .find(plan.family(*path), key)
+                .into_iter()
+                .flat_map(|it| it.deltas_in(first.span));
+            roots.extend(
+                deltas.filter(|delta| !delta.value.has_null()).map(|delta| (next, delta.value.clone())),
+            );
+        }
+        budget.charge(first.views.len() + 2 * roots.len());
+        let reach = Reach::walk(&context.views, plan, roots, first.span);
+        if reach.missing.is_empty() && self.moves.len() < CONCURRENT_MOVES {
+            return Some(reach);
+        }
+        first.has_waited = true;
+        if !reach.missing.is_empty() && !context.park_until_commit(asker.task) {
+            context.load(asker, reach);
+        }
+        None
+    }
+
+    /// Accounts for views that were not hydrated when the span arrived: their own changes have no barriers yet, and
+    /// rows that are routed through them were sifted out.
+    fn look_again(&mut self, context: &mut Context, first: &mut Unlocated, reach: &Reach) {
+        let plan = context.plans.get(self.plan);
+        if let Some(next) = self.unlocated.front_mut() {
+            // The readers of the new views must go on waiting, for the next span has the same gaps.
+            let led_to_views = |(path, key): &&ViewKey| {
+                let view = context.views.find(plan.family(*path), key);
+                plan.path_through(plan.select_of(*path)).is_some()
+                    && view.is_some_and(|it| it.changed_in(first.span))
+            };
+            next.hold_back(
+                &mut self.deliveries,
+                first.views.iter().filter(led_to_views).chain(&first.to_hydrate).cloned(),
+            );
+            next.hold_back(&mut self.deliveries, reach.changed_in(&context.views, next.span));
+        }
+        first.hold_back(&mut self.deliveries, reach.changed_in(&context.views, first.span));
+        let transactions = self.batches.iter().flat_map(|(batch, _)| &batch.transactions);
+        let transactions = transactions.filter(|transaction| first.span.contains(transaction.position));
+        let (of, changes): (Vec<_>, Vec<_>) =
+            transactions.flat_map(|it| it.changes.iter().map(move |change| (it, change))).unzip();
+        let sifted = context.plans.sift_for(&context.views, self.plan, &changes).into_iter();
+        let sifted: Vec<_> = sifted
+            .flat_map(|at| Candidate::of_change(plan, of[at].position, of[at].xid, changes[at]))
+            .collect();
+        first.changes.extend(sifted.iter().cloned());
+        // The rows that were kept from a large transaction's first parts are not in the batches.
+        self.route_changed(context, first.span, first.changes.clone());
+    }
+
+    fn start_moves(
+        &mut self,
+        context: &mut Context,
+        Unlocated { span, changes, views, .. }: &Unlocated,
+        budget: &mut Budget,
+    ) {
+        let (router, span) = (context.router(self.plan), *span);
+        let params = |id, position| context.subscriptions.awaiting(id, position);
+        let mut locator = Locator {
+            router,
+            empty: &context.empty,
+            span,
+            params: &params,
+            in_order: false,
+            failed: Vec::new(),
+        };
+        let mut located: Vec<_> = views.iter().map(|view| (view.clone(), locator.locate(view))).collect();
+        located.retain(|(_, needs)| !needs.is_empty());
+        budget.charge(located.iter().map(|(_, needs)| 4 * needs.len()).sum());
+        // Moves of a like size share a read, and so do those that want the same groups.
+        located.sort_by_cached_key(|(_, needs)| {
+            (needs.len(), needs.iter().map(|need| &need.group).min().cloned())
+        });
+        let (share, failed, mut started) =
+            (located.len().div_ceil(READS_PER_SPAN), locator.failed, Vec::new());
+        let writes = Writes::of(if located.is_empty() { &[] } else { changes });
+        while !located.is_empty() {
+            let own = located.split_off(located.len().saturating_sub(share));
+            let ends = (Progress::Through(span.after), Progress::Through(span.through));
+            let rows =
+                MovedRows::new(router, ends, own, (changes, writes.clone()), context.limits.buffer_bytes);
+            rows.views().iter().for_each(|view| self.deliveries.raise(view, span.after));
+            started.push(self.moves.insert((span, rows)));
+        }
+        context.counters.moves_read += started.len() as u64;
+        failed.into_iter().for_each(|(id, _)| self.deliveries.fall_behind(context, id, "filter_failed"));
+        started.into_iter().for_each(|id| self.run_move(context, id, budget));
+    }
+
+    /// Takes in a move's page, if one has come, and then reads the next or routes the rows.
+    pub fn run_move(&mut self, context: &mut Context, id: MoveId, budget: &mut Budget) {
+        let asker = self.asker(Job::Move(id));
+        let Some((span, rows)) = self.moves.get_mut(id).filter(|_| !context.reads.is_reading(asker.task))
+        else {
+            return;
+        };
+        if let Some(Answer { asked, page }) = context.reads.take(asker.task) {
+            rows.take_page(context.router(self.plan), &asked, page, budget);
+        }
+        if *rows.end() != Progress::Through(span.through) {
+            self.abandon_move(context, id, "out_of_memory");
+        } else if !context.read_next(asker, rows.scan()) {
+            let (span, rows) = self.end_move(context, id);
+            let (views, posts) = (rows.views().to_vec(), rows.route(context.router(self.plan), &self.meter));
+            budget.charge(2 * posts.len());
+            self.deliveries.post(context, span, posts, true);
+            self.deliveries.lift(context, &views, span.after);
+        }
+    }
+
+    fn end_move(&mut self, context: &mut Context, id: MoveId) -> (Span, MovedRows) {
+        if self.moves.len() >= CONCURRENT_MOVES {
+            context.scheduler.wake(self.asker(Job::Locate).task);
+        }
+        context.cancel_read(self.asker(Job::Move(id)).task);
+        self.moves.remove(id).expect("the move is under way")
+    }
+
+    /// Gives up on a move. The readers of its views will get its rows by catching up, a page at a time.
+    pub fn abandon_move(&mut self, context: &mut Context, id: MoveId, cause: &'static str) {
+        let (span, rows) = self.end_move(context, id);
+        self.fall_behind(context, rows.views(), span, cause);
+    }
+
+    /// Gives up on both unlocated spans, since the second depends on the first.
+    pub fn abandon_unlocated(&mut self, context: &mut Context, cause: &'static str) {
+        self.batches.clear();
+        for Unlocated { span, views, .. } in std::mem::take(&mut self.unlocated) {
+            // A subscription that has gone live since the span ended may be waiting for `to_hydrate`.
+            self.fall_behind(
+                context,
+                &Vec::from_iter(views),
+                Span { through: Position(u64::MAX), ..span },
+                cause,
+            );
+        }
+    }
+
+    fn fall_behind(&mut self, context: &mut Context, views: &[ViewKey], span: Span, cause: &'static str) {
+        for view in views {
+            for id in context.router(self.plan).all_readers(view) {
+                if context.subscriptions.awaiting(id, span.through).is_some() {
+                    self.deliveries.fall_behind(context, id, cause);
+                }
+            }
+        }
+        self.deliveries.lift(context, views, span.after);
+    }
+
+    /// Gives up on all the work that needs the views as they were before a position.
+    pub fn abandon_before(&mut self, context: &mut Context, position: Position, cause: &'static str) {
+        let old: Vec<_> =
+            self.moves.iter().filter(|(_, (span, _))| span.after < position).map(|(id, _)| id).collect();
+        old.into_iter().for_each(|id| self.abandon_move(context, id, cause));
+        if self.unlocated.front().is_some_and(|first| first.span.after < position) {
+            self.abandon_unlocated(context, cause);
+        }
+        self.deliveries.drop_older_than(context, position, cause);
+    }
+
+    /// Frees memory by giving up on the largest thing in hand. Whoever was waiting for it must catch up.
+    pub fn shed(&mut self, context: &mut Context) {
+        const CAUSE: &str = "out_of_memory";
+        let largest = self.moves.iter().map(|(id, (_, rows))| (rows.bytes(), id)).max();
+        let quarter = self.bytes() / 4;
+        if self.uncommitted.bytes > quarter {
+            let changes = std::mem::take(&mut self.uncommitted.changes);
+            self.uncommitted.bytes = 0;
+            let posts = context.router(self.plan).route_changed(&Bundle::by_group(changes, &self.meter));
+            posts.into_iter().for_each(|(id, _)| self.deliveries.fall_behind(context, id, CAUSE));
+        } else if let Some((_, id)) = largest.filter(|(bytes, _)| *bytes > quarter) {
+            self.abandon_move(context, id, CAUSE);
+        } else {
+            self.abandon_before(context, Position(u64::MAX), CAUSE);
+        }
+    }
+
+    /// Cancels its reads, when the plan's last subscription has ended.
+    pub fn close(self, context: &mut Context) {
+        self.moves.keys().for_each(|id| context.cancel_read(self.asker(Job::Move(id)).task));
+    }
+}

@@ -1,0 +1,222 @@
+//! Hydrating views: loading their rows from the store, and extending their history backwards.
+//!
+//! A load is shared by all the tasks that need any of its views, and goes on even if they all go away.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use slotmap::SlotMap;
+use sv_model::{Cursor, Group, Item, Position, Priority, Want};
+
+use crate::ids::{LoadId, Map, SubscriptionId, ViewId};
+use crate::interface::{Limits, ReadRequest, Reason};
+use crate::plan::SharedPlan;
+use crate::progress::Span;
+use crate::reach::ViewKey;
+use crate::reads::Answer;
+use crate::scheduler::{Job, Task};
+use crate::views::{EarlierChange, Views};
+
+/// Smaller pages double up to this size, since a view is of no use until all of it has been read.
+const GROWN_PAGE_BYTES: usize = 64 << 10;
+
+/// The task that needs some views, and how their reads are to be made.
+#[derive(Clone, Copy)]
+pub struct Asker {
+    pub task: Task,
+    pub priority: Priority,
+    pub subscription: Option<SubscriptionId>,
+}
+
+/// What a view lacks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Lack {
+    Rows { at: Position },
+    History(Span),
+}
+
+pub struct Load {
+    /// The first task to need it.
+    pub asker: Asker,
+    pub waiters: BTreeSet<Task>,
+    lack: Lack,
+    groups: Arc<[Group]>,
+    /// For each group, its views. Views of different families can be of the same group.
+    views: Vec<Vec<ViewId>>,
+    page_bytes: usize,
+    /// History is added to the views only when all of it has been read.
+    history: Map<ViewId, Vec<EarlierChange>>,
+    history_bytes: usize,
+}
+
+impl Load {
+    pub fn is_of_rows(&self) -> bool {
+        matches!(self.lack, Lack::Rows { .. })
+    }
+
+    pub fn view_count(&self) -> usize {
+        self.views.iter().map(Vec::len).sum()
+    }
+
+    pub fn request(&self, after: Option<Cursor>) -> ReadRequest {
+        let (want, priority) = match self.lack {
+            // A view holds up every subscription that reaches it, and it is small beside their rows.
+            Lack::Rows { at } => (Want::Rows { at }, Priority::Move),
+            Lack::History(Span { after, through }) => (Want::Changes { after, through }, self.asker.priority),
+        };
+        let (groups, asker) = (self.groups.clone(), self.asker.subscription);
+        ReadRequest { groups, want, after, limit_bytes: self.page_bytes, priority, asker }
+    }
+
+    /// Takes in a page, and returns where the next one begins.
+    pub fn take_page(
+        &mut self,
+        views: &mut Views,
+        answer: Answer,
+        limits: &Limits,
+    ) -> Result<Option<Cursor>, Reason> {
+        for Item { position, group, xid, old, new } in answer.page.items {
+            for &id in &self.views[group as usize] {
+                if self.is_of_rows() {
+                    views.load(id, new.as_ref().expect("a page of rows has only rows"));
+                    continue;
+                }
+                for (support, difference) in views.differences(id, old.as_ref(), new.as_ref()) {
+                    self.history_bytes += support.bytes();
+                    self.history.entry(id).or_default().push(EarlierChange {
+                        position,
+                        xid,
+                        support,
+                        difference,
+                    });
+                }
+            }
+        }
+        if self.is_of_rows() && views.bytes() > limits.view_bytes {
+            return Err(Reason::NoRoomForViews);
+        } else if self.history_bytes > limits.view_bytes / 4 {
+            return Err(Reason::TooFarBehind);
+        }
+        self.page_bytes = self.page_bytes.max(GROWN_PAGE_BYTES.min(2 * self.page_bytes));
+        Ok(answer.page.more)
+    }
+}
+
+#[derive(Default)]
+pub struct Loads {
+    loads: SlotMap<LoadId, Load>,
+    /// The loads that are under way for each view, by the view and whether they are of its rows.
+    by_view: Map<(ViewId, bool), LoadId>,
+    /// How many loads each task is waiting for.
+    awaited: Map<Task, usize>,
+}
+
+impl Loads {
+    pub fn get_mut(&mut self, id: LoadId) -> Option<&mut Load> {
+        self.loads.get_mut(id)
+    }
+
+    pub fn waiters(&self) -> BTreeSet<Task> {
+        self.awaited.keys().copied().collect()
+    }
+
+    pub fn tasks(&self) -> Vec<Task> {
+        self.loads.iter().map(|(id, load)| Task { plan: load.asker.task.plan, job: Job::Load(id) }).collect()
+    }
+
+    /// Makes the asker wait until the missing views are hydrated from a position. Returns the first read of each
+    /// load that this starts.
+    pub fn start(
+        &mut self,
+        views: &mut Views,
+        plan: &SharedPlan,
+        missing: Vec<ViewKey>,
+        (asker, from): (Asker, Position),
+        limits: &Limits,
+    ) -> Vec<(Task, ReadRequest)> {
+        let missing: Vec<_> =
+            missing.into_iter().map(|(path, key)| views.begin(plan.family(path), key)).collect();
+        let missing = missing.into_iter().map(|id| (id, views.get(id).expect("the view has begun")));
+        // One read extends all the views, since each ignores the changes that it already has.
+        let history =
+            Span { after: from, through: missing.clone().map(|(_, view)| view.since).max().unwrap_or(from) };
+        let mut wanted = BTreeMap::<Lack, BTreeMap<Group, BTreeSet<ViewId>>>::new();
+        for (id, view) in missing {
+            let rows = (!view.is_loaded).then_some(Lack::Rows { at: view.began });
+            for lack in rows.into_iter().chain((view.since > from).then_some(Lack::History(history))) {
+                let is_of_rows = matches!(lack, Lack::Rows { .. });
+                // A live client must not wait for a day of history that a resuming client is reading.
+                let is_as_urgent =
+                    |load: &LoadId| is_of_rows || self.loads[*load].asker.priority <= asker.priority;
+                match self.by_view.get(&(id, is_of_rows)).copied().filter(is_as_urgent) {
+                    Some(load) => self.wait_for(load, asker.task),
+                    None => {
+                        _ = wanted
+                            .entry(lack)
+                            .or_default()
+                            .entry(views.group_of(view))
+                            .or_default()
+                            .insert(id)
+                    }
+                }
+            }
+        }
+        let begin = |(lack, groups): (Lack, BTreeMap<Group, BTreeSet<ViewId>>)| {
+            let (groups, views): (Vec<_>, Vec<_>) =
+                groups.into_iter().map(|(group, ids)| (group, Vec::from_iter(ids))).unzip();
+            let (waiters, history, history_bytes) = Default::default();
+            let (groups, page_bytes) = (groups.into(), limits.page_bytes);
+            let id = self.loads.insert(Load {
+                asker,
+                waiters,
+                lack,
+                groups,
+                views,
+                page_bytes,
+                history,
+                history_bytes,
+            });
+            let load = &self.loads[id];
+            self.by_view.extend(load.views.iter().flatten().map(|view| ((*view, load.is_of_rows()), id)));
+            let request = load.request(None);
+            self.wait_for(id, asker.task);
+            (Task { plan: asker.task.plan, job: Job::Load(id) }, request)
+        };
+        wanted.into_iter().map(begin).collect()
+    }
+
+    fn wait_for(&mut self, load: LoadId, task: Task) {
+        if self.loads[load].waiters.insert(task) {
+            *self.awaited.entry(task).or_default() += 1;
+        }
+    }
+
+    /// Returns whether the task now waits for no load at all.
+    pub fn stop_waiting(&mut self, load: LoadId, task: Task) -> bool {
+        let was_waiting = self.loads[load].waiters.remove(&task);
+        let count = self.awaited.get_mut(&task).filter(|_| was_waiting).expect("the task waits for the load");
+        *count -= 1;
+        *count == 0 && self.awaited.remove(&task).is_some()
+    }
+
+    /// Ends a load, and returns the tasks that wait for no other. Views whose rows did not all arrive are dropped.
+    pub fn end(&mut self, views: &mut Views, id: LoadId, is_complete: bool) -> Vec<Task> {
+        let waiters = Vec::from_iter(self.loads[id].waiters.iter().copied());
+        let ready = waiters.into_iter().filter(|task| self.stop_waiting(id, *task)).collect();
+        let mut load = self.loads.remove(id).expect("the load was just seen");
+        for &view in load.views.iter().flatten() {
+            if self.by_view.get(&(view, load.is_of_rows())) == Some(&id) {
+                self.by_view.remove(&(view, load.is_of_rows()));
+            }
+            match (load.lack, is_complete) {
+                (Lack::Rows { .. }, true) => views.finish_loading(view),
+                (Lack::Rows { .. }, false) => views.drop_view(view),
+                (Lack::History(span), true) => {
+                    views.extend(view, span, load.history.remove(&view).unwrap_or_default())
+                }
+                (Lack::History(_), false) => {}
+            }
+        }
+        ready
+    }
+}

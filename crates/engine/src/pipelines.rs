@@ -1,0 +1,130 @@
+//! Live delivery for all plans: each batch goes to the pipelines that it concerns, and subscriptions join them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use sv_model::{Batch, Position};
+
+use crate::budget::Budget;
+use crate::context::Context;
+use crate::event::Candidate;
+use crate::ids::{PlanId, SubscriptionId};
+use crate::interface::Effect;
+use crate::live::Pipeline;
+use crate::loads::Asker;
+use crate::progress::Span;
+use crate::reach::{Reach, ViewKey, roots};
+
+#[derive(Default)]
+pub struct Pipelines(BTreeMap<PlanId, Pipeline>);
+
+impl Pipelines {
+    pub fn get(&self, plan: PlanId) -> Option<&Pipeline> {
+        self.0.get(&plan)
+    }
+
+    pub fn get_mut(&mut self, plan: PlanId) -> Option<&mut Pipeline> {
+        self.0.get_mut(&plan)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.values().map(Pipeline::bytes).sum()
+    }
+
+    pub fn of(&mut self, plan: PlanId) -> &mut Pipeline {
+        self.0.entry(plan).or_insert_with(|| Pipeline::new(plan))
+    }
+
+    pub fn close(&mut self, context: &mut Context, plan: PlanId) {
+        self.0.remove(&plan).into_iter().for_each(|pipeline| pipeline.close(context));
+    }
+
+    /// Applies a batch to the views first, so that a row is routed through a value that enters with it.
+    pub fn follow(&mut self, context: &mut Context, batch: &Arc<Batch>) {
+        let mut concerned = BTreeMap::<PlanId, (Vec<Arc<Candidate>>, Vec<ViewKey>)>::new();
+        for id in context.views.apply(batch) {
+            let view = context.views.get(id).expect("it has just changed");
+            for (plan, path) in context.plans.paths_into(view.family) {
+                concerned.entry(*plan).or_default().1.push((*path, view.key.clone()));
+            }
+        }
+        context.empty.apply(batch);
+        context.mark = batch.to;
+        let changes =
+            batch.transactions.iter().flat_map(|it| it.changes.iter().map(move |change| (it, change)));
+        let (of, changes): (Vec<_>, Vec<_>) = changes.unzip();
+        for (plan, at) in context.plans.sift(&context.views, &changes) {
+            let candidates =
+                Candidate::of_change(context.plans.get(plan), of[at].position, of[at].xid, changes[at]);
+            concerned.entry(plan).or_default().0.extend(candidates);
+        }
+        for (plan, _) in self.0.iter().filter(|(_, pipeline)| pipeline.is_waiting()) {
+            concerned.entry(*plan).or_default();
+        }
+        for (plan, (changes, views)) in concerned {
+            self.of(plan).follow(context, batch, changes, views);
+        }
+        self.fit_in_memory(context);
+    }
+
+    /// Gives up on work that has waited for a lease, before the views lose the history that it needs.
+    pub fn tick(&mut self, context: &mut Context) {
+        self.0.retain(|_, pipeline| {
+            pipeline.abandon_before(context, context.horizon.position, "too_slow");
+            !pipeline.is_idle()
+        });
+        self.fit_in_memory(context);
+    }
+
+    fn fit_in_memory(&mut self, context: &mut Context) {
+        while self.bytes() > context.limits.buffer_bytes {
+            self.0.values_mut().max_by_key(|pipeline| pipeline.bytes()).expect("one has bytes").shed(context);
+        }
+    }
+
+    /// Hydrates and holds every view that some subscriptions of a plan reach from a position onwards, and makes
+    /// the subscriptions live. Both happen in one step, so nothing falls between a catch-up and live delivery.
+    ///
+    /// The result's span goes to the frontier if it can, and otherwise to `at_least.through`. If the result is
+    /// `None`, the asker's task will be woken to try again.
+    pub fn hydrate(
+        &mut self,
+        context: &mut Context,
+        (asker, at_least): (Asker, Span),
+        subscriptions: &[SubscriptionId],
+        budget: &mut Budget,
+    ) -> Option<Reach> {
+        if context.park_until_commit(asker.task) {
+            return None;
+        }
+        let (plan, frontier) = (context.plans.get(asker.task.plan), context.frontier());
+        let params = subscriptions.iter().filter_map(|id| Some(&context.subscriptions.get(*id)?.params));
+        let roots: Vec<_> = params.flat_map(|params| roots(plan, params)).collect();
+        let walk = |through: Position| {
+            Reach::walk(&context.views, plan, roots.clone(), Span { through, ..at_least })
+        };
+        let whole = walk(frontier);
+        let part = (!whole.missing.is_empty() && at_least.through < frontier).then(|| walk(at_least.through));
+        budget.charge(4 * whole.views().count());
+        context.hold(&whole);
+        let reach = match part.filter(|part| part.missing.is_empty()) {
+            _ if whole.missing.is_empty() => whole,
+            Some(part) => {
+                self.of(asker.task.plan).hydrate_later(context, whole.missing);
+                part
+            }
+            None => {
+                context.load(asker, whole);
+                return None;
+            }
+        };
+        for &id in subscriptions {
+            if let Some(subscription) = context.subscriptions.get_mut(id).filter(|it| it.delivered.is_none())
+            {
+                subscription.delivered = Some(frontier);
+                context.effects.push(Effect::Live { subscription: id, since: frontier });
+            }
+        }
+        Some(reach)
+    }
+}

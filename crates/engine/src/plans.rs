@@ -1,0 +1,182 @@
+//! The plans that have subscriptions, and how the log's changes find them.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::hash::Hash;
+use std::sync::Arc;
+
+use slotmap::SlotMap;
+use sv_model::{Change, Key, KeySpec, TableId};
+use sv_query::{Digest, Params, Plan};
+
+use crate::ids::{FamilyId, Map, PathId, PlanId, SubscriptionId};
+use crate::index::Index;
+use crate::plan::SharedPlan;
+use crate::reach::constants;
+use crate::routing::{Router, Subscribers};
+use crate::views::{View, Views};
+
+struct Entry {
+    plan: SharedPlan,
+    subscribers: Subscribers,
+    count: usize,
+}
+
+#[derive(Default)]
+pub struct Plans {
+    entries: SlotMap<PlanId, Entry>,
+    by_digest: Map<Digest, PlanId>,
+    /// Plans whose subscriptions have groups of their own, by those groups' keys. An application that builds
+    /// its filters as it goes may have thousands of them.
+    by_group: Map<TableId, BTreeMap<KeySpec, Index<PlanId>>>,
+    /// The other plans, on which every change to their table is tried.
+    by_table: Map<TableId, Vec<PlanId>>,
+    by_family: Map<FamilyId, Vec<(PlanId, PathId)>>,
+}
+
+impl Plans {
+    pub fn get(&self, id: PlanId) -> &SharedPlan {
+        &self.entries[id].plan
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (PlanId, &SharedPlan)> {
+        self.entries.iter().map(|(id, entry)| (id, &entry.plan))
+    }
+
+    /// A router over all of the plan's subscriptions.
+    pub fn router<'a>(&'a self, views: &'a Views, id: PlanId) -> Router<'a> {
+        let Entry { plan, subscribers, .. } = &self.entries[id];
+        Router { views, plan, subscribers, within: None }
+    }
+
+    /// The access paths that read a family's views.
+    pub fn paths_into(&self, family: FamilyId) -> &[(PlanId, PathId)] {
+        self.by_family.get(&family).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn is_used(&self, views: &Views, view: &View) -> bool {
+        let reaches = |&(plan, path): &(PlanId, PathId)| {
+            self.router(views, plan).any_reader((path, &view.key), |_| true)
+        };
+        self.paths_into(view.family).iter().any(reaches)
+    }
+
+    /// Finds the plan, or adds it. It is kept until its last subscription is removed.
+    pub fn share(&mut self, views: &mut Views, plan: Plan) -> PlanId {
+        *self.by_digest.entry(plan.digest).or_insert_with(|| {
+            let plan = views.attach(Arc::new(plan));
+            self.entries.insert_with_key(|id| {
+                if !plan.has_own_groups() {
+                    self.by_table.entry(plan.plan.table.id).or_default().push(id);
+                }
+                for path in plan.subquery_paths() {
+                    self.by_family.entry(plan.family(path)).or_default().push((id, path));
+                }
+                Entry { subscribers: Subscribers::new(&plan), plan, count: 0 }
+            })
+        })
+    }
+
+    /// Returns whether the subscription is the plan's first.
+    pub fn add(&mut self, id: PlanId, subscription: SubscriptionId, params: &Params) -> bool {
+        self.each_unshared_group(id, params, |plans, key| plans.insert(key, id));
+        let Entry { plan, subscribers, count } = &mut self.entries[id];
+        subscribers.add(plan, subscription, params);
+        *count += 1;
+        *count == 1
+    }
+
+    /// Returns whether the subscription was the plan's last. No view is touched, so the cost does not depend on
+    /// their size.
+    pub fn remove(
+        &mut self,
+        views: &mut Views,
+        id: PlanId,
+        subscription: SubscriptionId,
+        params: &Params,
+    ) -> bool {
+        let Entry { plan, subscribers, count } = &mut self.entries[id];
+        subscribers.remove(plan, subscription, params);
+        *count -= 1;
+        let was_last = *count == 0;
+        self.each_unshared_group(id, params, |plans, key| plans.remove(key, id));
+        if was_last {
+            let plan = self.entries.remove(id).expect("the plan was just seen").plan;
+            self.by_group.values_mut().for_each(|groups| groups.retain(|_, plans| !plans.is_empty()));
+            self.by_group.retain(|_, groups| !groups.is_empty());
+            self.by_digest.remove(&plan.plan.digest);
+            forget(&mut self.by_table, plan.plan.table.id, |other| *other == id);
+            for path in plan.subquery_paths() {
+                forget(&mut self.by_family, plan.family(path), |(other, _)| *other == id);
+            }
+            views.detach(&plan);
+        }
+        was_last
+    }
+
+    /// Visits those of a subscription's own groups that no subscription in the plan's index has.
+    fn each_unshared_group(&mut self, id: PlanId, params: &Params, act: impl Fn(&mut Index<PlanId>, &Key)) {
+        let Entry { plan, subscribers, .. } = &self.entries[id];
+        for path in plan.paths_of(Plan::OUTER).filter(|_| plan.has_own_groups()) {
+            let groups = self.by_group.entry(plan.plan.table.id).or_default();
+            let plans = groups.entry(plan.path(path).index.by.clone()).or_default();
+            let unshared = constants(plan, path, params).iter().filter(|key| !subscribers.has(path, key));
+            unshared.for_each(|key| act(plans, key));
+        }
+    }
+
+    /// Each plan with the numbers of the changes that may concern it, in order. Nearly all changes concern none.
+    pub fn sift(&self, views: &Views, changes: &[&Change]) -> Vec<(PlanId, usize)> {
+        let mut tables: Vec<TableId> = changes.iter().map(|change| change.table).collect();
+        tables.sort_unstable();
+        tables.dedup();
+        let mut found = Vec::new();
+        for table in tables {
+            for (by, plans) in self.by_group.get(&table).into_iter().flatten() {
+                for (number, key) in keys_of(changes, table, by) {
+                    found.extend(plans.get(&key).map(|plan| (plan, number)));
+                }
+            }
+            for &id in self.by_table.get(&table).into_iter().flatten() {
+                found.extend(self.sift_for(views, id, changes).into_iter().map(|number| (id, number)));
+            }
+        }
+        found.sort_unstable();
+        found.dedup();
+        found
+    }
+
+    /// The numbers of the changes that may concern one plan, in order.
+    pub fn sift_for(&self, views: &Views, id: PlanId, changes: &[&Change]) -> Vec<usize> {
+        let (router, mut found) = (self.router(views, id), Vec::new());
+        for path in router.plan.paths_of(Plan::OUTER) {
+            let keys = keys_of(changes, router.plan.plan.table.id, &router.plan.path(path).index.by);
+            found.extend(
+                keys.into_iter().filter(|(_, key)| router.may_concern(path, key)).map(|(number, _)| number),
+            );
+        }
+        found.sort_unstable();
+        found.dedup();
+        found
+    }
+}
+
+/// The keys of the changes to a table, each with its change's number. They are all made before any is looked
+/// up, because lookups that follow one another closely wait for memory together. They then cost about the same
+/// when an index has outgrown the processor's cache.
+fn keys_of<'c>(changes: &[&'c Change], table: TableId, by: &KeySpec) -> Vec<(usize, Cow<'c, [u8]>)> {
+    let mut keys = Vec::with_capacity(changes.len());
+    for (number, change) in changes.iter().enumerate().filter(|(_, change)| change.table == table) {
+        change.keys(by).for_each(|key| keys.push((number, key)));
+    }
+    keys
+}
+
+fn forget<K: Eq + Hash + Copy, T>(map: &mut Map<K, Vec<T>>, key: K, is_gone: impl Fn(&T) -> bool) {
+    if let Some(members) = map.get_mut(&key) {
+        members.retain(|member| !is_gone(member));
+        if members.is_empty() {
+            map.remove(&key);
+        }
+    }
+}

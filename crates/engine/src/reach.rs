@@ -1,0 +1,97 @@
+//! The forward walk: from subscriptions' constants to every view that they reach.
+//!
+//! Like routing, which is the same walk backwards, it ignores the parts of filters that have parameters. Each
+//! view is visited once, however many of the subscriptions share it.
+
+use sv_model::{Group, Key};
+use sv_query::{Keys, Params, Plan};
+
+use crate::ids::{PathId, Set, ViewId};
+use crate::plan::SharedPlan;
+use crate::progress::Span;
+use crate::views::Views;
+
+/// A view as one plan refers to it, whether or not the view exists yet.
+pub type ViewKey = (PathId, Key);
+
+/// The views that a subscription's constants name directly.
+pub fn roots<'a>(plan: &'a SharedPlan, params: &'a Params) -> impl Iterator<Item = ViewKey> + 'a {
+    plan.subquery_paths()
+        .flat_map(|path| constants(plan, path, params).iter().map(move |key| (path, key.clone())))
+}
+
+/// The keys that a subscription gives an access path. A path whose keys are a subquery's values has none.
+pub fn constants<'p>(plan: &SharedPlan, path: PathId, params: &'p Params) -> &'p [Key] {
+    match plan.path(path).keys {
+        Keys::Constant(constant) => params.keys(constant),
+        Keys::Values(_) => &[],
+    }
+}
+
+/// The views that are reached at some position of a span.
+pub struct Reach {
+    pub span: Span,
+    /// By [`PathId`].
+    views: Vec<Set<ViewId>>,
+    /// Views that do not exist, are not loaded, or lack the history of the span. The walk stops at them.
+    pub missing: Vec<ViewKey>,
+}
+
+impl Reach {
+    pub fn walk(views: &Views, plan: &SharedPlan, mut todo: Vec<ViewKey>, span: Span) -> Reach {
+        let mut reach =
+            Reach { span, views: plan.all_paths().map(|_| Set::default()).collect(), missing: Vec::new() };
+        while let Some((path, key)) = todo.pop() {
+            let id = views.id_of(plan.family(path), &key);
+            if id.is_some_and(|id| !reach.views[path.0].insert(id)) {
+                continue;
+            }
+            let view = id.and_then(|id| views.get(id)).filter(|view| view.is_hydrated_at(span.after));
+            match (view, plan.path_through(plan.select_of(path))) {
+                (None, _) => reach.missing.push((path, key)),
+                (Some(view), Some(next)) => {
+                    todo.extend(view.keys_during(span).map(|key| (next, key.clone())))
+                }
+                (Some(_), None) => {}
+            }
+        }
+        reach
+    }
+
+    pub fn of_path(&self, path: PathId) -> &Set<ViewId> {
+        &self.views[path.0]
+    }
+
+    pub fn views(&self) -> impl Iterator<Item = (PathId, ViewId)> {
+        (0..).map(PathId).zip(&self.views).flat_map(|(path, ids)| ids.iter().map(move |id| (path, *id)))
+    }
+
+    /// Those of the views that changed in a span.
+    pub fn changed_in<'a>(&'a self, views: &'a Views, span: Span) -> impl Iterator<Item = ViewKey> + 'a {
+        self.views().filter_map(move |(path, id)| {
+            views.get(id).filter(|view| view.changed_in(span)).map(|view| (path, view.key.clone()))
+        })
+    }
+
+    /// Visits every group that may hold a row of these subscriptions during the span, some more than once.
+    pub fn each_group<'p>(
+        &self,
+        views: &Views,
+        plan: &SharedPlan,
+        subscriptions: impl Iterator<Item = &'p Params> + Clone,
+        mut visit: impl FnMut(Group),
+    ) {
+        for path in plan.paths_of(Plan::OUTER).map(|path| plan.path(path)) {
+            let mut visit =
+                |key: &Key| visit(Group { arrangement: path.index.arrangement, key: key.clone() });
+            match path.keys {
+                Keys::Constant(own) => subscriptions.clone().flat_map(|it| it.keys(own)).for_each(&mut visit),
+                Keys::Values(child) => {
+                    let reached = plan.paths_of(child).flat_map(|inner| self.of_path(inner));
+                    let reached = reached.filter_map(|id| views.get(*id));
+                    reached.flat_map(|view| view.keys_during(self.span)).for_each(&mut visit);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! The reads of the store that are under way. Each task has at most one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use slotmap::SlotMap;
+use sv_model::{Group, Page};
+
+use crate::ids::{Map, ReadId};
+use crate::interface::{Effect, ReadRequest};
+use crate::scheduler::Task;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+
+pub struct Read {
+    pub task: Task,
+    pub request: ReadRequest,
+    /// When it was first asked for. Retries do not change this.
+    pub began: Duration,
+    pause: Duration,
+}
+
+/// A page that is waiting for its task's turn.
+pub struct Answer {
+    pub asked: Arc<[Group]>,
+    pub page: Page,
+}
+
+enum Outstanding {
+    Asked(ReadId),
+    Answered(Answer),
+}
+
+#[derive(Default)]
+pub struct Reads {
+    reads: SlotMap<ReadId, Read>,
+    by_task: Map<Task, Outstanding>,
+}
+
+impl Reads {
+    pub fn get(&self, id: ReadId) -> Option<&Read> {
+        self.reads.get(id)
+    }
+
+    pub fn is_reading(&self, task: Task) -> bool {
+        matches!(self.by_task.get(&task), Some(Outstanding::Asked(_)))
+    }
+
+    pub fn start(&mut self, task: Task, request: ReadRequest, now: Duration) -> Effect {
+        assert!(!request.groups.is_empty(), "a read names at least one group");
+        let read = self.reads.insert(Read { task, request: request.clone(), began: now, pause: FIRST_PAUSE });
+        let earlier = self.by_task.insert(task, Outstanding::Asked(read));
+        assert!(earlier.is_none(), "a task has one read at a time");
+        Effect::Read { read, request, delay: Duration::ZERO }
+    }
+
+    /// Asks again after a pause, which doubles each time. This is the only place where a read is retried.
+    pub fn retry(&mut self, id: ReadId) -> Effect {
+        let read = &mut self.reads[id];
+        let delay = read.pause;
+        read.pause = LONGEST_PAUSE.min(2 * delay);
+        Effect::Read { read: id, request: read.request.clone(), delay }
+    }
+
+    /// Keeps the page for its task, and returns the task.
+    pub fn answer(&mut self, id: ReadId, page: Page) -> Task {
+        let Read { task, request, .. } = self.reads.remove(id).expect("the read is under way");
+        self.by_task.insert(task, Outstanding::Answered(Answer { asked: request.groups, page }));
+        task
+    }
+
+    /// Returns the task's page. The task must not be waiting for one.
+    pub fn take(&mut self, task: Task) -> Option<Answer> {
+        match self.by_task.remove(&task)? {
+            Outstanding::Answered(answer) => Some(answer),
+            Outstanding::Asked(_) => panic!("the task's read is still under way"),
+        }
+    }
+
+    /// Forgets the task's read or its page.
+    pub fn cancel(&mut self, task: Task) -> Option<Effect> {
+        let Outstanding::Asked(id) = self.by_task.remove(&task)? else { return None };
+        self.reads.remove(id);
+        Some(Effect::CancelRead(id))
+    }
+}

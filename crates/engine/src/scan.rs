@@ -1,0 +1,64 @@
+//! Reading many groups in order, a page at a time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use sv_model::{Cursor, Group, Key, Position};
+
+/// No read asks for fewer groups than this, if there are as many left.
+const SMALLEST_WINDOW: usize = 64;
+
+/// Each read asks for a window of the groups that are left. The window follows the number of groups that fit in
+/// a page, so that 100,000 empty groups take a few reads, and large groups are not listed again for every page.
+pub struct Scan {
+    at: Position,
+    groups: VecDeque<Group>,
+    after: Option<Cursor>,
+    window: usize,
+}
+
+impl Scan {
+    /// A scan of the rows at a position, after a cursor whose own position does not matter.
+    pub fn new(mut groups: Vec<Group>, at: Position, after: Option<Cursor>, window: usize) -> Scan {
+        groups.retain(|group| after.as_ref().is_none_or(|cursor| cursor.group <= *group));
+        groups.sort_unstable();
+        groups.dedup();
+        Scan {
+            at,
+            groups: groups.into(),
+            after: after.map(|cursor| Cursor { position: at, ..cursor }),
+            window,
+        }
+    }
+
+    pub fn at(&self) -> Position {
+        self.at
+    }
+
+    /// The groups and the cursor of the next read, or `None` if the scan is finished.
+    pub fn next_read(&self) -> Option<(Arc<[Group]>, Option<Cursor>)> {
+        let groups = self.groups.iter().take(self.window).cloned();
+        (!self.groups.is_empty()).then(|| (groups.collect(), self.after.clone()))
+    }
+
+    /// Moves past a page of the groups that [`Scan::next_read`] gave.
+    pub fn advance(&mut self, asked: &[Group], more: Option<Cursor>) {
+        let done =
+            more.as_ref().map_or(asked.len(), |more| asked.partition_point(|group| *group < more.group));
+        self.groups.drain(..done);
+        self.window = SMALLEST_WINDOW.max(2 * done);
+        self.after = more;
+    }
+
+    /// Drops groups that are no longer wanted. No read may be under way.
+    pub fn retain(&mut self, keep: impl FnMut(&Group) -> bool) {
+        self.groups.retain(keep);
+    }
+
+    /// Where another scan could take over, or `None` if this one is finished.
+    pub fn resume_point(&self) -> Option<Cursor> {
+        let group = self.groups.front()?.clone();
+        // The empty key comes before every primary key.
+        Some(self.after.clone().unwrap_or(Cursor { position: self.at, group, primary_key: Key::default() }))
+    }
+}

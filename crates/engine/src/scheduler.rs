@@ -1,0 +1,115 @@
+//! Which piece of work the engine does next.
+//!
+//! Each plan has a queue for each class of work, and the queues share the processor by fair queueing: the one
+//! that has had the least goes next. A storm, a wave of first syncs or a costly filter therefore slows its own
+//! queue, and an ordinary change never waits for more than a turn of each.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use crate::ids::{CohortId, LoadId, Map, MoveId, PlanId, RequestId, SubscriptionId};
+
+/// Small deliveries get this many times the share of any other class.
+const SMALL_DELIVERY_SHARE: u64 = 8;
+
+/// A piece of work that can be waiting for its turn, for a page from the store, or for views to load. Running one
+/// that has nothing to do, or that no longer exists, is harmless.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Task {
+    pub plan: PlanId,
+    pub job: Job,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Job {
+    /// Decide what has been routed to a live subscription.
+    Deliver {
+        subscription: SubscriptionId,
+        is_bulk: bool,
+    },
+    /// Find out which rows the plan's oldest waiting transactions may have moved.
+    Locate,
+    /// Read those rows.
+    Move(MoveId),
+    Load(LoadId),
+    /// Start the cohorts that are due.
+    FormCohorts,
+    CatchUp(CohortId),
+    FirstSync(RequestId),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Class {
+    SmallDeliveries,
+    BulkDeliveries,
+    Moves,
+    CatchUps,
+    FirstSyncs,
+}
+
+/// One of the queues.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Lane(Class, PlanId);
+
+impl Task {
+    fn lane(self) -> Lane {
+        let class = match self.job {
+            Job::Deliver { is_bulk: false, .. } => Class::SmallDeliveries,
+            Job::Deliver { is_bulk: true, .. } => Class::BulkDeliveries,
+            Job::Locate | Job::Move(_) | Job::Load(_) => Class::Moves,
+            Job::FormCohorts | Job::CatchUp(_) => Class::CatchUps,
+            Job::FirstSync(_) => Class::FirstSyncs,
+        };
+        Lane(class, self.plan)
+    }
+}
+
+#[derive(Default)]
+pub struct Scheduler {
+    /// A lane is here for as long as it has tasks or is taking its turn.
+    queues: Map<Lane, VecDeque<Job>>,
+    /// The lanes that wait for a turn, by the virtual time at which they are due.
+    due: BTreeSet<(u64, Lane)>,
+    /// The virtual time, which advances with the work that a lane does.
+    now: u64,
+}
+
+impl Scheduler {
+    pub fn has_work(&self) -> bool {
+        !self.due.is_empty()
+    }
+
+    pub fn wake(&mut self, task: Task) {
+        self.queue(task.lane()).push_back(task.job);
+    }
+
+    /// A task whose turn ended before its work did goes on first in its lane's next turn.
+    pub fn resume(&mut self, task: Task) {
+        self.queue(task.lane()).push_front(task.job);
+    }
+
+    fn queue(&mut self, lane: Lane) -> &mut VecDeque<Job> {
+        self.queues.entry(lane).or_insert_with(|| {
+            self.due.insert((self.now + 1, lane));
+            VecDeque::new()
+        })
+    }
+
+    pub fn begin_turn(&mut self) -> Option<Lane> {
+        let lane;
+        (self.now, lane) = self.due.pop_first()?;
+        Some(lane)
+    }
+
+    pub fn next_task(&mut self, lane: Lane) -> Option<Task> {
+        Some(Task { plan: lane.1, job: self.queues.get_mut(&lane)?.pop_front()? })
+    }
+
+    pub fn end_turn(&mut self, lane: Lane, work: usize) {
+        let share = if lane.0 == Class::SmallDeliveries { SMALL_DELIVERY_SHARE } else { 1 };
+        if self.queues[&lane].is_empty() {
+            self.queues.remove(&lane);
+        } else {
+            self.due.insert((self.now + 1 + work as u64 / share, lane));
+        }
+    }
+}

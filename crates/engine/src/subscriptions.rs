@@ -1,0 +1,90 @@
+//! A subscription is a plan, its constants and a position. All clients of one query share it.
+
+use slotmap::SlotMap;
+use sv_model::{Catalog, Epoch, Position};
+use sv_query::{Params, Plan};
+
+use crate::ids::{PlanId, SubscriptionId};
+use crate::interface::{Ending, Identity};
+
+pub struct Subscription {
+    pub plan: PlanId,
+    pub params: Params,
+    pub identity: Identity,
+    /// The frontier when its first client came.
+    pub began: Position,
+    /// If it is live, a position up to which it needs nothing more. The position does not advance while nothing
+    /// is routed to the subscription, so an idle subscription costs nothing.
+    pub delivered: Option<Position>,
+}
+
+#[derive(Default)]
+pub struct Subscriptions {
+    entries: SlotMap<SubscriptionId, Subscription>,
+    constant_bytes: usize,
+}
+
+/// A key is kept in the constants, and again in routing's indexes.
+fn constant_bytes(params: &Params) -> usize {
+    6 * params.bytes()
+}
+
+impl Subscriptions {
+    pub fn count(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// The memory that constants take. A count cannot bound it, since an `IN` list may have thousands of items.
+    pub fn constant_bytes(&self) -> usize {
+        self.constant_bytes
+    }
+
+    pub fn get(&self, id: SubscriptionId) -> Option<&Subscription> {
+        self.entries.get(id)
+    }
+
+    pub fn get_mut(&mut self, id: SubscriptionId) -> Option<&mut Subscription> {
+        self.entries.get_mut(id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (SubscriptionId, &Subscription)> {
+        self.entries.iter()
+    }
+
+    /// The subscription's constants, if it is live and has yet to be given the transaction at this position.
+    pub fn awaiting(&self, id: SubscriptionId, position: Position) -> Option<&Params> {
+        let subscription = self.get(id)?;
+        (subscription.delivered? < position).then_some(&subscription.params)
+    }
+
+    pub fn insert(&mut self, subscription: Subscription) -> SubscriptionId {
+        self.constant_bytes += constant_bytes(&subscription.params);
+        self.entries.insert(subscription)
+    }
+
+    pub fn remove(&mut self, id: SubscriptionId) -> Option<Subscription> {
+        self.entries.remove(id).inspect(|removed| self.constant_bytes -= constant_bytes(&removed.params))
+    }
+}
+
+pub fn identity(epoch: Epoch, catalog: &Catalog, query: u64, plan: &Plan) -> Identity {
+    let deleted = catalog.tables.get(&plan.table.id).and_then(|table| table.deleted_shapes.get(&query));
+    let deleted = deleted.copied().unwrap_or_default();
+    let version = u64::from_le_bytes(*plan.digest.first_chunk().expect("a digest has 16 bytes")) ^ deleted.0;
+    Identity { epoch, query, version, since: plan.since.max(deleted) }
+}
+
+/// Why a change of the catalog ends all of a plan's subscriptions, if it does.
+pub fn plan_ending(plan: &Plan, before: &Catalog, after: &Catalog) -> Option<Ending> {
+    if before.lineage.current() != after.lineage.current() {
+        Some(Ending::NewIncarnation)
+    } else if plan.may_lose_a_name(before, after) {
+        Some(Ending::NameMayHaveChanged)
+    } else if !plan.holds_in(after) {
+        Some(Ending::SchemaChanged)
+    } else if !plan.arrangements().iter().all(|it| after.arrangements.contains_key(&it.id())) {
+        Some(Ending::ArrangementDropped)
+    } else {
+        None
+    }
+}

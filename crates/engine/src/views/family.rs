@@ -1,0 +1,94 @@
+//! The views of one subquery's access path, for all keys: the projects of every team.
+
+use std::sync::Arc;
+
+use sv_model::{Group, Key, Row};
+use sv_query::{AccessPath, Digest, Keys, Plan, Select, SelectId};
+
+use super::view::Support;
+use crate::ids::{Map, ViewId};
+use crate::index::Index;
+
+/// Access paths with the same name share a family, even if they are in different plans.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct FamilyName {
+    view: Digest,
+    /// Whether these views are the last step in routing a row to its subscriptions. Every write to a team's
+    /// project visits the team's members in such a family, so it must not also contain the 100,000 members
+    /// whose subscriptions are routed by assignee instead.
+    ends_routing: bool,
+}
+
+impl FamilyName {
+    pub fn of(plan: &Plan, select: SelectId, place: usize) -> FamilyName {
+        let mut outermost = select;
+        while let Some(term) = &plan.selects[outermost].term
+            && plan.selects[term.parent].paths.iter().any(|path| path.keys == Keys::Values(outermost))
+        {
+            outermost = term.parent;
+        }
+        let path = &plan.selects[select].paths[place];
+        let ends_routing = outermost == Plan::OUTER && matches!(path.keys, Keys::Constant(_));
+        FamilyName { view: path.view, ends_routing }
+    }
+}
+
+pub struct Family {
+    /// One of the plans that use the family, with the select and the place of the path that describes it.
+    definition: (Arc<Plan>, SelectId, usize),
+    /// How many paths of current plans use it.
+    pub users: usize,
+    pub views: Map<Key, ViewId>,
+    /// From a value to the views that had it at any retained position.
+    pub holders: Index<ViewId>,
+}
+
+impl Family {
+    pub fn new(plan: Arc<Plan>, select: SelectId, place: usize) -> Family {
+        Family {
+            definition: (plan, select, place),
+            users: 0,
+            views: Map::default(),
+            holders: Index::default(),
+        }
+    }
+
+    pub fn name(&self) -> FamilyName {
+        FamilyName::of(&self.definition.0, self.definition.1, self.definition.2)
+    }
+
+    pub fn select(&self) -> &Select {
+        &self.definition.0.selects[self.definition.1]
+    }
+
+    pub fn path(&self) -> &AccessPath {
+        &self.select().paths[self.definition.2]
+    }
+
+    /// The group from which the view of `key` is loaded.
+    pub fn group(&self, key: &Key) -> Group {
+        Group { arrangement: self.path().index.arrangement, key: key.clone() }
+    }
+
+    /// What the view of `key` keeps of the row, if anything.
+    pub fn support(&self, key: &Key, row: Option<&Row>) -> Option<Support> {
+        let select = self.select();
+        let row = row.filter(|row| self.path().index.by.key(row) == *key && select.admits(row))?;
+        Some(Support {
+            value: select.output.key(row),
+            rest: (!select.keyed).then(|| row.keep(&select.reads)),
+        })
+    }
+
+    /// What a change takes from the view of `key`, with -1, and what it adds, with 1.
+    pub fn differences(
+        &self,
+        key: &Key,
+        old: Option<&Row>,
+        new: Option<&Row>,
+    ) -> impl Iterator<Item = (Support, i32)> + use<> {
+        let (old, new) = (self.support(key, old), self.support(key, new));
+        let differences = if old == new { [None, None] } else { [old.zip(Some(-1)), new.zip(Some(1))] };
+        differences.into_iter().flatten()
+    }
+}

@@ -1,0 +1,309 @@
+//! The shared, multi-version views from which every subquery is answered.
+//!
+//! No subquery's result is stored. The engine stores a [`View`] for each *key* that some subquery reaches, in
+//! a family that all plans and subscriptions share, and answers by following references between them:
+//!
+//! ```text
+//! projects(user 7) = ⋃ projects_of_team[t]  for t in teams_of_user[7]
+//! ```
+//!
+//! A view follows the log from the moment that it is first wanted. Its rows are loaded from the store, and its
+//! history can be extended backwards from the store too. History is trimmed once it is a lease old.
+
+mod family;
+mod versions;
+mod view;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use slotmap::SlotMap;
+use sv_model::{Batch, Group, Key, Position, Row, TableId, Xid};
+use sv_query::Plan;
+
+use self::family::{Family, FamilyName};
+use self::view::DELTA_BYTES;
+pub use self::view::{Delta, Hold, Support, Supports, View};
+use crate::budget::Budget;
+use crate::ids::{FamilyId, Map, ViewId};
+use crate::index::Index;
+use crate::key_map::Entries;
+use crate::plan::SharedPlan;
+use crate::progress::Span;
+
+/// A change that was read from the store's history, as it affects one view.
+pub struct EarlierChange {
+    pub position: Position,
+    pub xid: Xid,
+    pub support: Support,
+    pub difference: i32,
+}
+
+/// The frontier as it was at a tick about a lease ago. History up to there may be trimmed, and holds that
+/// were taken before that tick have expired.
+#[derive(Clone, Copy, Default)]
+pub struct Horizon {
+    pub position: Position,
+    pub tick: u64,
+}
+
+#[derive(Default)]
+pub struct Views {
+    families: SlotMap<FamilyId, Family>,
+    views: SlotMap<ViewId, View>,
+    by_name: Map<FamilyName, FamilyId>,
+    by_table: Map<TableId, Vec<FamilyId>>,
+    /// Every transaction up to here has been applied.
+    frontier: Position,
+    /// Views to trim when the horizon passes a position, in log order.
+    to_trim: VecDeque<(Position, ViewId)>,
+    /// All views, in the order in which they are next checked for being in use.
+    to_check: VecDeque<ViewId>,
+    /// Dropped views whose values have yet to leave their family's reverse index.
+    dropped: Vec<(FamilyId, ViewId, Entries<Supports>)>,
+    value_bytes: usize,
+    deltas: usize,
+}
+
+impl Views {
+    pub fn frontier(&self) -> Position {
+        self.frontier
+    }
+
+    pub fn count(&self) -> usize {
+        self.views.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.value_bytes + self.history_bytes()
+    }
+
+    pub fn history_bytes(&self) -> usize {
+        self.deltas * DELTA_BYTES
+    }
+
+    pub fn get(&self, id: ViewId) -> Option<&View> {
+        self.views.get(id)
+    }
+
+    pub fn id_of(&self, family: FamilyId, key: &Key) -> Option<ViewId> {
+        self.families[family].views.get(key).copied()
+    }
+
+    pub fn find(&self, family: FamilyId, key: &Key) -> Option<&View> {
+        self.id_of(family, key).map(|id| &self.views[id])
+    }
+
+    /// From a value to the family's views that had it at any retained position. Some may have been dropped.
+    pub fn holders(&self, family: FamilyId) -> &Index<ViewId> {
+        &self.families[family].holders
+    }
+
+    pub fn group_of(&self, view: &View) -> Group {
+        self.families[view.family].group(&view.key)
+    }
+
+    /// Finds or makes the families that the plan's subqueries need.
+    pub fn attach(&mut self, plan: Arc<Plan>) -> SharedPlan {
+        SharedPlan::new(plan.clone(), |select, place| {
+            let id = *self.by_name.entry(FamilyName::of(&plan, select, place)).or_insert_with(|| {
+                let id = self.families.insert(Family::new(plan.clone(), select, place));
+                self.by_table.entry(plan.selects[select].table).or_default().push(id);
+                id
+            });
+            self.families[id].users += 1;
+            id
+        })
+    }
+
+    /// A family that no plan uses stops following the log at once, and is freed with its last view.
+    pub fn detach(&mut self, plan: &SharedPlan) {
+        for id in plan.subquery_paths().map(|path| plan.family(path)) {
+            let family = &mut self.families[id];
+            family.users -= 1;
+            if family.users == 0 {
+                self.by_name.remove(&family.name());
+                self.by_table.entry(family.select().table).or_default().retain(|other| *other != id);
+                self.free_if_unused(id);
+            }
+        }
+    }
+
+    fn free_if_unused(&mut self, id: FamilyId) {
+        if self.families[id].users == 0 && self.families[id].views.is_empty() {
+            self.families.remove(id);
+        }
+    }
+
+    /// Applies the next batch of the log, and returns the views that it changed.
+    pub fn apply(&mut self, batch: &Batch) -> Vec<ViewId> {
+        let mut changed = Vec::new();
+        for transaction in &batch.transactions {
+            let (position, xid) = (transaction.position, transaction.xid);
+            for change in &transaction.changes {
+                for &family in self.by_table.get(&change.table).into_iter().flatten() {
+                    let family = &mut self.families[family];
+                    for key in change.keys(&family.path().index.by) {
+                        let Some(&id) = family.views.get(&*key) else { continue };
+                        let view = &mut self.views[id];
+                        self.value_bytes -= view.bytes;
+                        for (support, difference) in
+                            family.differences(&view.key, change.old.as_ref(), change.new.as_ref())
+                        {
+                            view.update(id, &mut family.holders, &support, |it| {
+                                it.append(position, difference)
+                            });
+                            view.deltas.push_back(Delta { position, xid, value: support.value });
+                            self.deltas += 1;
+                            changed.push(id);
+                        }
+                        self.value_bytes += view.bytes;
+                    }
+                }
+            }
+        }
+        changed.sort_unstable();
+        changed.dedup();
+        self.to_trim.extend(changed.iter().map(|id| (batch.to.position, *id)));
+        self.frontier = batch.to.frontier();
+        changed
+    }
+
+    /// Forgets every view, for a log that does not continue what was applied.
+    pub fn restart(&mut self, frontier: Position) {
+        for id in std::mem::take(&mut self.to_check) {
+            self.drop_view(id);
+        }
+        self.to_trim.clear();
+        self.frontier = frontier;
+    }
+
+    /// Returns the view of a key, which begins to follow the log now if it is new. The log must be between
+    /// two transactions, or the view would miss the first parts of one.
+    pub fn begin(&mut self, family: FamilyId, key: Key) -> ViewId {
+        *self.families[family].views.entry(key).or_insert_with_key(|key| {
+            let view = View::new(family, key.clone(), self.frontier);
+            self.value_bytes += view.bytes;
+            let id = self.views.insert(view);
+            self.to_check.push_back(id);
+            id
+        })
+    }
+
+    /// Adds one of the rows that the view's group had when the view began.
+    pub fn load(&mut self, id: ViewId, row: &Row) {
+        let Some(view) = self.views.get_mut(id) else { return };
+        assert!(!view.is_loaded, "a view is loaded once");
+        let family = &mut self.families[view.family];
+        if let Some(support) = family.support(&view.key, Some(row)) {
+            self.value_bytes -= view.bytes;
+            view.update(id, &mut family.holders, &support, |versions| versions.load());
+            self.value_bytes += view.bytes;
+        }
+    }
+
+    pub fn finish_loading(&mut self, id: ViewId) {
+        if let Some(view) = self.views.get_mut(id) {
+            view.is_loaded = true;
+        }
+    }
+
+    /// What a change from the store's history did to a view.
+    pub fn differences(
+        &self,
+        id: ViewId,
+        old: Option<&Row>,
+        new: Option<&Row>,
+    ) -> impl Iterator<Item = (Support, i32)> {
+        let view = self.views.get(id).into_iter();
+        view.flat_map(move |view| self.families[view.family].differences(&view.key, old, new))
+    }
+
+    /// Extends a view's history backwards, given all its changes in the span, oldest first. It does nothing if
+    /// the view has meanwhile been trimmed beyond the span, or extended past it.
+    pub fn extend(&mut self, id: ViewId, span: Span, changes: Vec<EarlierChange>) {
+        let since = self.views.get(id).map(|view| view.since);
+        let Some(since) = since.filter(|since| span.contains(*since)) else { return };
+        // Trimming may have stopped halfway through the transaction at `since`.
+        while self.trim_one(id, since) {}
+        let view = &mut self.views[id];
+        let holders = &mut self.families[view.family].holders;
+        self.value_bytes -= view.bytes;
+        for change in changes.into_iter().rev().filter(|change| change.position <= since) {
+            let EarlierChange { position, xid, support, difference } = change;
+            view.update(id, holders, &support, |versions| versions.prepend(position, difference));
+            view.deltas.push_front(Delta { position, xid, value: support.value });
+            self.deltas += 1;
+        }
+        view.since = span.after;
+        self.value_bytes += view.bytes;
+        if !view.deltas.is_empty() {
+            self.to_trim.push_back((self.frontier, id));
+        }
+    }
+
+    /// Keeps one view's history for a reader. Other views go on being trimmed.
+    pub fn hold(&mut self, id: ViewId, hold: Hold) {
+        if let Some(view) = self.views.get_mut(id) {
+            view.hold(hold);
+        }
+    }
+
+    /// Drops a view that nobody reaches, or that failed to load. It costs the same at any size.
+    pub fn drop_view(&mut self, id: ViewId) {
+        let Some(view) = self.views.remove(id) else { return };
+        self.value_bytes -= view.bytes;
+        self.deltas -= view.deltas.len();
+        self.families[view.family].views.remove(&view.key);
+        self.dropped.push((view.family, id, view.values.into_entries()));
+        self.free_if_unused(view.family);
+    }
+
+    /// Checks the next `count` views, and drops those that are not in use. Counting references instead would
+    /// make the cost of unsubscribing depend on the size of the subscription's views.
+    pub fn drop_unused(&mut self, count: usize, is_used: impl Fn(&Views, &View) -> bool) {
+        for _ in 0..count.min(self.to_check.len()) {
+            let Some(id) = self.to_check.pop_front() else { break };
+            match self.views.get(id) {
+                Some(view) if is_used(self, view) => self.to_check.push_back(id),
+                _ => self.drop_view(id),
+            }
+        }
+    }
+
+    /// Trims history that is behind the horizon and not held, and frees dropped views.
+    pub fn compact(&mut self, horizon: Horizon, budget: &mut Budget) {
+        let mut held = Vec::new();
+        while let Some(&(position, id)) = self.to_trim.front().filter(|next| next.0 <= horizon.position)
+            && budget.spend(1).is_some()
+        {
+            let hold = self.views.get_mut(id).and_then(|view| view.expire_holds(horizon.tick));
+            let hold = hold.filter(|hold| *hold < position);
+            if !self.trim_one(id, hold.unwrap_or(position)) {
+                self.to_trim.pop_front();
+                held.extend(hold.map(|_| id));
+            }
+        }
+        held.sort_unstable();
+        held.dedup();
+        self.to_trim.extend(held.into_iter().map(|id| (self.frontier, id)));
+        while let Some((family, id, values)) = self.dropped.last_mut()
+            && budget.spend(1).is_some()
+        {
+            match (values.next(), self.families.get_mut(*family)) {
+                (Some((value, _)), Some(family)) => family.holders.remove(&value, *id),
+                (Some(_), None) => {}
+                (None, _) => drop(self.dropped.pop()),
+            }
+        }
+    }
+
+    fn trim_one(&mut self, id: ViewId, through: Position) -> bool {
+        let Some(view) = self.views.get_mut(id) else { return false };
+        self.value_bytes -= view.bytes;
+        let trimmed = view.trim_one(id, &mut self.families[view.family].holders, through);
+        self.value_bytes += view.bytes;
+        self.deltas -= usize::from(trimmed);
+        trimmed
+    }
+}

@@ -1,0 +1,59 @@
+//! A client's reference to a subscription. The subscription is kept for as long as it has one, and a while longer.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use sv_model::Position;
+use tokio::sync::oneshot;
+
+use crate::node::Node;
+use crate::refusal::Refusal;
+use crate::shared::Shared;
+
+pub(crate) struct Client {
+    pub node: Arc<Node>,
+    pub shared: Arc<Shared>,
+}
+
+impl Client {
+    pub fn new(node: Arc<Node>, shared: Arc<Shared>) -> Client {
+        shared.clients.fetch_add(1, Relaxed);
+        shared.was_used.store(true, Relaxed);
+        Client { node, shared }
+    }
+
+    /// The node's frontier, or the subscription's first position if that is later.
+    pub fn head(&self) -> Position {
+        let progress = *self.node.progress.borrow();
+        // Another epoch's position must never be paired with this subscription's handle.
+        let same_epoch = progress.filter(|(epoch, _)| *epoch == self.shared.identity.epoch);
+        same_epoch.map_or(Position::default(), |(_, mark)| mark.frontier()).max(self.shared.identity.since)
+    }
+
+    /// Waits until the engine can be asked about a position.
+    pub async fn reach(&self, position: Position) -> Result<(), Refusal> {
+        if position < self.shared.identity.since {
+            return Err(Refusal::Refetch("schema"));
+        }
+        self.node.hearing.unless_let_go(self.node.pass(self.shared.identity.epoch, position)).await
+    }
+
+    /// Waits for the engine's answer to a request. It is cancel-safe.
+    pub async fn answer<T>(&self, answer: &mut oneshot::Receiver<Result<T, Refusal>>) -> Result<T, Refusal> {
+        let answer =
+            async { answer.await.unwrap_or(Err(Refusal::unavailable("this node is shutting down"))) };
+        self.node.hearing.unless_let_go(answer).await
+    }
+}
+
+impl Clone for Client {
+    fn clone(&self) -> Client {
+        Client::new(self.node.clone(), self.shared.clone())
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.shared.clients.fetch_sub(1, Relaxed);
+    }
+}

@@ -1,0 +1,50 @@
+//! The serve role's limits.
+
+use std::time::Duration;
+
+use sv_engine::Limits;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The rows in one page of a first sync or a catch-up.
+    pub page_bytes: usize,
+    /// All views together. At the bound no more are loaded, and their history may take a quarter of it.
+    /// Subscriptions' constants may take half as much again, and the cache of empty groups a thirty-second.
+    pub view_bytes: usize,
+    /// Recent events, and as much again for the rows that live delivery has in hand. Past either bound clients
+    /// catch up from the store instead.
+    pub buffer_bytes: usize,
+    pub max_subscriptions: usize,
+    /// How long a subscription outlives its last client.
+    pub linger: Duration,
+    /// How long views keep their history, and how long a hold may keep them from trimming it. A live
+    /// client waits for the store for one lease in a move, and for two more in the catch-up that follows.
+    pub lease: Duration,
+    /// How long the store keeps history. Arrangements in use are renewed well within it.
+    pub retention: Duration,
+    /// After this long without a batch, the node takes itself to be cut off from the log. Its clients stay
+    /// while the store hears nothing either, and this much longer.
+    pub silence: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            page_bytes: 1 << 20,
+            view_bytes: 2 << 30,
+            buffer_bytes: 128 << 20,
+            max_subscriptions: 1_000_000,
+            linger: Duration::from_secs(60),
+            lease: Duration::from_secs(30),
+            retention: Duration::from_secs(24 * 3600),
+            silence: Duration::from_secs(6),
+        }
+    }
+}
+
+impl Config {
+    pub(crate) fn limits(&self) -> Limits {
+        let Config { page_bytes, view_bytes, buffer_bytes, max_subscriptions, lease, .. } = *self;
+        Limits { page_bytes, view_bytes, buffer_bytes, max_subscriptions, lease }
+    }
+}

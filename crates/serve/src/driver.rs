@@ -1,0 +1,91 @@
+//! The one task that feeds the engine: with the log, with the store's answers, with ticks, and with turns to work.
+//!
+//! It works in slices. The lock is therefore never held for long, and the sockets that one slice has woken are
+//! written before the next wakes more.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{FutureExt, StreamExt};
+use sv_engine::{Input, TICK};
+use sv_ports::LogEvent;
+use tokio::time::{Instant, MissedTickBehavior, interval};
+
+use crate::node::Node;
+use crate::reads::{Finished, Reads};
+use crate::upkeep::Upkeep;
+
+/// A slice ends when the clients that it has woken have about five milliseconds of writing to do.
+const SLICE_ROWS: usize = 8192;
+const SLICE_TIME: Duration = Duration::from_millis(2);
+/// This bounds a slice where time stands still, as it does in the simulation.
+const SLICE_TURNS: usize = 256;
+const BACKLOG_SLICE: Duration = Duration::from_millis(20);
+
+pub(crate) async fn run(node: Arc<Node>) -> Infallible {
+    let (mut log, mut reads) = (node.log.follow(None), Reads::new(node.store.clone()));
+    let (mut upkeep, mut ticks) = (Upkeep::new(node.clone()), interval(TICK));
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut is_busy = false;
+    loop {
+        let mut is_behind = false;
+        tokio::select! {
+            biased;
+            _ = ticks.tick() => upkeep.tick(),
+            Some(event) = log.next() => {
+                hear(&node, event);
+                // A node that is behind takes its backlog in one go, so that each client is written to once
+                // for all of it. The busier the node is, the less each change costs.
+                let heard = Instant::now();
+                while !is_behind && let Some(Some(event)) = log.next().now_or_never() {
+                    hear(&node, event);
+                    is_behind = heard.elapsed() > BACKLOG_SLICE;
+                }
+            }
+            finished = reads.next() => take_answer(&node, finished),
+            () = node.has_work.notified() => {}
+            () = std::future::ready(()), if is_busy => {}
+        }
+        while let Some(finished) = reads.next().now_or_never() {
+            take_answer(&node, finished);
+        }
+        is_busy = work(&node, &mut reads);
+        // Otherwise it is about to wait anyway, and a yield on an idle runtime wakes another thread for nothing.
+        if is_busy || is_behind {
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+fn hear(node: &Node, event: LogEvent) {
+    let (mut state, is_batch) = (node.state.write(), matches!(event, LogEvent::Batch(_)));
+    match event {
+        LogEvent::Start(checkpoint) => state.start(checkpoint),
+        LogEvent::Batch(batch) => state.follow(batch),
+    }
+    node.progress.send_replace(Some((state.engine.epoch(), state.engine.mark())));
+    node.hearing.note(is_batch);
+}
+
+fn take_answer(node: &Node, Finished { read, asker, outcome }: Finished) {
+    match outcome {
+        Ok(page) => node.state.write().take_page(read, asker, page),
+        Err((failure, error)) => node.state.write().read_failed(read, failure, &error),
+    }
+}
+
+/// Does one slice of the engine's work, starts the reads that it wants, and returns whether it has more to do.
+fn work(node: &Node, reads: &mut Reads) -> bool {
+    let (state, began) = (&mut *node.state.write(), Instant::now());
+    state.woken = 0;
+    for _ in 0..SLICE_TURNS {
+        if !state.engine.has_work() || state.woken >= SLICE_ROWS || began.elapsed() > SLICE_TIME {
+            break;
+        }
+        state.step(Input::Work);
+    }
+    state.trim_tails(node.config.buffer_bytes);
+    state.orders.drain(..).for_each(|order| reads.carry_out(order, &state.engine));
+    state.engine.has_work()
+}

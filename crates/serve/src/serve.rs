@@ -1,0 +1,141 @@
+//! The serve role's public face.
+
+use std::convert::Infallible;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use sv_model::{Catalog, Epoch, Incarnation, Position};
+use sv_ports::{Ingest, Log, Store};
+use sv_query::{Digest, Shape};
+use tokio::task::JoinSet;
+
+use crate::client::Client;
+use crate::config::Config;
+use crate::node::Node;
+use crate::planner::Planner;
+use crate::refusal::Refusal;
+use crate::subscription::Subscription;
+use crate::{driver, hearing};
+
+#[derive(Clone, Debug)]
+pub struct Status {
+    pub epoch: Option<Epoch>,
+    pub frontier: Position,
+    pub subscriptions: usize,
+    pub view_bytes: usize,
+}
+
+#[derive(Clone)]
+pub struct Serve {
+    node: Arc<Node>,
+    planner: Arc<Planner>,
+    _tasks: Arc<JoinSet<Infallible>>,
+}
+
+impl Serve {
+    /// Spawns the tasks that follow the log. They end when the last clone is dropped.
+    pub fn start(config: Config, log: Arc<dyn Log>, store: Arc<dyn Store>, ingest: Arc<dyn Ingest>) -> Serve {
+        let node = Arc::new(Node::new(config, log, store, ingest));
+        let (mut tasks, watched) = (JoinSet::new(), node.clone());
+        tasks.spawn(driver::run(node.clone()));
+        tasks.spawn(async move {
+            let wake_clients = || watched.state.read().wake_all_clients();
+            hearing::watch(&watched.hearing, &*watched.store, watched.config.silence, wake_clients).await
+        });
+        Serve { planner: Arc::new(Planner::new(node.clone())), node, _tasks: Arc::new(tasks) }
+    }
+
+    /// Fails with the reason while the node is starting or cut off from the log.
+    pub fn health(&self) -> Result<(), Refusal> {
+        self.node.health()
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.node.state.read().engine.catalog().clone()
+    }
+
+    pub fn status(&self) -> Status {
+        let engine = &self.node.state.read().engine;
+        let (statistics, frontier) = (engine.statistics(), engine.mark().frontier());
+        Status {
+            epoch: self.node.epoch(),
+            frontier,
+            subscriptions: statistics.subscriptions,
+            view_bytes: statistics.view_bytes,
+        }
+    }
+
+    /// Waits until this node has reached a position that a client brought. Call it before `subscribe`,
+    /// so that a lagging node does not judge a handle by an older catalog. A dead epoch is a refetch, a
+    /// position beyond the source's log is invalid, and a node that stays behind is unavailable.
+    pub async fn reach(&self, epoch: Epoch, position: Position) -> Result<(), Refusal> {
+        self.health()?;
+        if self
+            .node
+            .progress
+            .borrow()
+            .is_some_and(|(ours, mark)| ours == epoch && mark.frontier() >= position)
+        {
+            return Ok(());
+        }
+        Box::pin(self.node.hearing.unless_let_go(self.node.reach(epoch, position))).await
+    }
+
+    /// [`Serve::reach`], and then as far as it takes for [`Subscription::continues`] to judge the client: it may
+    /// come from an incarnation of the source that this node has yet to hear of.
+    pub async fn retrace(
+        &self,
+        epoch: Epoch,
+        incarnation: Incarnation,
+        position: Position,
+    ) -> Result<(), Refusal> {
+        let reached = self.reach(epoch, position).await;
+        match reached {
+            Ok(()) if !self.catalog().lineage.knows(incarnation) => {
+                Box::pin(self.node.pass_head(epoch)).await
+            }
+            Err(Refusal::Invalid(_)) => {
+                Box::pin(self.node.pass_head(epoch)).await?;
+                if self.catalog().lineage.current() == incarnation {
+                    reached
+                } else {
+                    Err(Refusal::Refetch("restored"))
+                }
+            }
+            _ => reached,
+        }
+    }
+
+    /// A transaction's catalog comes with its first part, and only after its last does the frontier follow.
+    pub async fn between_transactions(&self) -> Result<(), Refusal> {
+        self.node.between_transactions().await
+    }
+
+    /// Finds or makes the subscription, joining tables and beginning arrangements as needed.
+    pub async fn subscribe(&self, shape: &Shape) -> Result<Subscription, Refusal> {
+        self.health()?;
+        let name = name_of(shape);
+        let known = self.node.state.read().find(name);
+        let shared = match known {
+            Some(shared) => shared,
+            None => Box::pin(self.node.hearing.unless_let_go(self.planner.subscribe(name, shape))).await?,
+        };
+        Ok(Subscription::new(Client::new(self.node.clone(), shared)))
+    }
+}
+
+/// Subscriptions are found by their exact words, so that a returning client costs no parsing.
+fn name_of(shape: &Shape) -> Digest {
+    struct Words(Vec<u8>);
+    impl Hasher for Words {
+        fn write(&mut self, bytes: &[u8]) {
+            self.0.extend_from_slice(bytes);
+        }
+        fn finish(&self) -> u64 {
+            0
+        }
+    }
+    let mut words = Words(Vec::with_capacity(512));
+    shape.hash(&mut words);
+    *blake3::hash(&words.0).as_bytes().first_chunk().expect("32 bytes")
+}

@@ -1,0 +1,43 @@
+//! The part of a subscription that its clients can use without the node's lock.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use sv_engine::{Identity, SubscriptionId};
+use sv_model::Lineage;
+use sv_query::Plan;
+use tokio::sync::Notify;
+
+use crate::refusal::Refusal;
+use crate::tail::Tail;
+
+pub(crate) struct Shared {
+    pub id: SubscriptionId,
+    pub identity: Identity,
+    /// A subscription ends with the source's incarnation, so all that it gives is part of this history.
+    pub lineage: Arc<Lineage>,
+    pub plan: Arc<Plan>,
+    pub tail: Mutex<Tail>,
+    /// Why the subscription has ended, once it has.
+    pub ended: OnceLock<Box<Refusal>>,
+    /// Wakes the clients when the tail has changed or the subscription has ended.
+    pub changed: Notify,
+    /// How many requests and feeds refer to it.
+    pub clients: AtomicUsize,
+    /// Each client sets it, so that upkeep notices those who come and go between its visits.
+    pub was_used: AtomicBool,
+    /// How much the source has read on its behalf, since that was last taken.
+    pub source_bytes: AtomicU64,
+}
+
+impl Shared {
+    pub fn new(id: SubscriptionId, identity: Identity, lineage: Arc<Lineage>, plan: Arc<Plan>) -> Shared {
+        let (tail, ended, changed, clients, was_used, source_bytes) = Default::default();
+        Shared { id, identity, lineage, plan, tail, ended, changed, clients, was_used, source_bytes }
+    }
+
+    pub fn is_open(&self) -> Result<(), Refusal> {
+        self.ended.get().map_or(Ok(()), |refusal| Err((**refusal).clone()))
+    }
+}
