@@ -129,8 +129,12 @@ impl Heard {
                 return News::Gap;
             }
             *seen += 1;
+            // An earlier leader's broadcast from past the end of its incarnation. The next leader sends that stretch again.
+            let is_superseded =
+                lineage.knows(link.incarnation) && !lineage.includes(link.incarnation, link.tip.to.position);
             match mark {
                 None => news = News::Stranger,
+                Some(_) if is_superseded => {}
                 Some(mark) if link.continues(mark) => return News::Next(arrival.clone()),
                 Some(mark) if link.from == mark && arrival.at.elapsed() < HEARTBEAT_LIFE => {
                     return News::Next(arrival.clone());
@@ -142,5 +146,28 @@ impl Heard {
             }
         }
         news
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sv_model::{Incarnation, Position};
+    use sv_ports::Anchor;
+
+    use super::*;
+
+    #[test]
+    fn a_broadcast_from_past_the_end_of_its_incarnation_is_passed_over() {
+        let (epoch, old, new) = (Epoch::default(), Incarnation::default(), Incarnation(1));
+        let [from, to] = [20, 30].map(|position| Mark::whole(Position(position)));
+        let batch = Batch { epoch, from, to, transactions: Vec::new() };
+        let anchor = Anchor { position: Position(15), xid: 1, committed_at: 0 };
+        let mut heard = Heard::default();
+        for incarnation in [old, new] {
+            heard.push(Arrival::new(Link::new(&batch, Some(anchor), anchor, incarnation, to.position), None));
+        }
+        let lineage = Lineage::default().followed_by(Position(10), new);
+        let news = heard.news(&mut 0, Some((epoch, from)), &lineage);
+        assert!(matches!(news, News::Next(next) if next.link.incarnation == new));
     }
 }
