@@ -48,6 +48,8 @@ pub enum Error {
     SetupChanged,
     #[error("waiting for pg_restore to finish before installing the engine's schema")]
     Restoring,
+    #[error("lc_monetary has changed, so every client may have to refetch")]
+    MoneyLocaleChanged,
     #[error("a migration changed values, and with no event trigger to say where, every client must refetch")]
     UnannouncedMigration,
     #[error("the read did not reach the server whose log is being followed")]

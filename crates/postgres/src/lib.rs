@@ -22,6 +22,7 @@ mod incarnations;
 mod installation;
 mod locks;
 mod message;
+mod money;
 mod monitor;
 mod pgoutput;
 mod pool;

@@ -15,6 +15,7 @@ use crate::client::{Connection, answered, array};
 use crate::doctor::counts_us_as_standby;
 use crate::error::{Error, Result};
 use crate::installation::{INSTALLATION, Installation, log_repairs};
+use crate::money::{self, MoneyLocale};
 use crate::session::Shared;
 use crate::symptoms::Walsender;
 use crate::visibility::Snapshot;
@@ -29,6 +30,7 @@ struct Survey {
     installation: Installation,
     /// The damage to the schema that has just been undone.
     repairs: Vec<String>,
+    money: MoneyLocale,
     synchronous_standbys: String,
     retained_bytes: Option<i64>,
     lag_bytes: Option<i64>,
@@ -130,7 +132,11 @@ impl Monitor<'_> {
     async fn survey(&mut self) -> Result<Vec<(Arc<Table>, String)>> {
         let Shared { target, tenure, catalog, .. } = self.session;
         let catalog = catalog.borrow().clone().unwrap_or_default();
-        let sql = target.sql(&include_str!("../sql/survey.sql").replace("@installation@", INSTALLATION));
+        let sql = target.sql(
+            &include_str!("../sql/survey.sql")
+                .replace("@installation@", INSTALLATION)
+                .replace("@money@", money::LOCALE),
+        );
         let oids = array(catalog.tables.keys().map(|table| table.0.to_string()));
         let survey: Survey = self.connection.json(&sql, &[&tenure.slot, &tenure.walsender, &oids]).await?;
 
@@ -138,6 +144,9 @@ impl Monitor<'_> {
         log_repairs(&survey.repairs);
         if survey.installation != tenure.installation || counts_us_as_standby(&survey.synchronous_standbys) {
             return Err(Error::SetupChanged);
+        }
+        if survey.money != tenure.money {
+            return Err(Error::MoneyLocaleChanged);
         }
         self.session.doubts.lock().settle(&survey.snapshot);
         if let Some(walsender) = &survey.walsender {

@@ -32,6 +32,7 @@ const RECEIPT: &str = "json_build_object(\
     'snapshot', pg_current_snapshot()::text, \
     'watermark', pg_logical_emit_message(true, '@name@', '') - '0/0', \
     'walsender', (SELECT active_pid::text FROM pg_get_replication_slots() WHERE slot_name = $3), \
+    'money_locale', current_setting('lc_monetary'), \
     'table', $1::regclass::oid::int8, \
     'columns', ARRAY(SELECT attname FROM pg_attribute \
         WHERE attrelid = $1::regclass AND attnum = ANY ($2::int2[]) ORDER BY attnum))";
@@ -41,6 +42,7 @@ struct Receipt {
     snapshot: Snapshot,
     watermark: Position,
     walsender: Option<String>,
+    money_locale: String,
     table: u32,
     columns: Vec<String>,
 }
@@ -125,6 +127,10 @@ impl Read {
 
         if receipt.walsender.as_ref() != Some(&self.session.tenure.walsender) {
             return Err(Error::WrongServer);
+        }
+        if receipt.money_locale != self.session.tenure.money.name {
+            self.session.end(Error::MoneyLocaleChanged);
+            return Err(Error::MoneyLocaleChanged);
         }
         if receipt.table != self.table.id.0 || !available(&self.table).map(|it| &it.name).eq(&receipt.columns)
         {

@@ -18,6 +18,7 @@ use crate::config::Target;
 use crate::error::{Error, Result, code};
 use crate::installation::Installation;
 use crate::locks::LockedTables;
+use crate::money::MoneyLocale;
 use crate::pool::{Lane, Pool};
 use crate::symptoms::Symptoms;
 use crate::visibility::Doubts;
@@ -41,6 +42,7 @@ pub struct Tenure {
     pub identity: String,
     pub start: Position,
     pub installation: Installation,
+    pub money: MoneyLocale,
 }
 
 /// What ingest holds.

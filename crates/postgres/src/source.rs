@@ -11,6 +11,7 @@ use crate::config::{Config, Target};
 use crate::doctor::{Finding, Severity, examine};
 use crate::error::{Error, Result, code};
 use crate::installation::{Condition, Installation, install};
+use crate::money::{self, MoneyLocale};
 use crate::monitor;
 use crate::pool::Pool;
 use crate::session::{Session, Shared, Tenure};
@@ -120,6 +121,10 @@ impl PostgresSource {
         let about = "SELECT pg_backend_pid(), (SELECT oid FROM pg_database WHERE datname = current_database()), \
             left(md5(secret), 16) FROM @name@.settings";
         let [walsender, database, secret_hash] = first_row(&mut replication, &self.target.sql(about)).await?;
+        let [_] = first_row(&mut replication, money::PIN).await?;
+        let [money] = first_row(&mut replication, &format!("SELECT {}", money::LOCALE)).await?;
+        let money: MoneyLocale =
+            serde_json::from_str(&money).map_err(|error| Error::Protocol(error.to_string()))?;
         let options =
             self.target.sql("proto_version '1', publication_names '@name@,@name@_facts', messages 'true'");
         replication
@@ -137,8 +142,9 @@ impl PostgresSource {
             return Err(error);
         }
         let identity =
-            format!("system {system} database {database}, timeline {timeline} schema {secret_hash}");
-        Ok((replication, Tenure { slot, walsender, identity, start, installation }))
+            format!("system {system} database {database}, timeline {timeline} schema {secret_hash}")
+                + &money.identity();
+        Ok((replication, Tenure { slot, walsender, identity, start, installation, money }))
     }
 }
 

@@ -7,6 +7,8 @@ mod health;
 mod large;
 mod migrations;
 mod mirror;
+#[cfg(target_os = "linux")]
+mod money;
 mod moves;
 mod names;
 mod open_writes;

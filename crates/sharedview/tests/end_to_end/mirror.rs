@@ -103,6 +103,11 @@ impl Mirror {
         }
     }
 
+    /// Whether any cell contains the text.
+    pub fn shows(&self, text: &str) -> bool {
+        self.rows.values().flat_map(Map::values).filter_map(Value::as_str).any(|cell| cell.contains(text))
+    }
+
     fn apply(&mut self, message: &Value) {
         let (Some(key), Some(cells)) = (message["key"].as_str(), message["value"].as_object()) else {
             return;

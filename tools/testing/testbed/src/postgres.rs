@@ -29,6 +29,7 @@ pub struct PostgresOptions {
     pub settings: Vec<(String, String)>,
     /// These win over the defaults, `--locale=C --encoding=UTF8`.
     pub initdb_arguments: Vec<String>,
+    pub environment: Vec<(String, String)>,
     /// A data directory to keep, and to reuse if it is already initialised.
     pub data_dir: Option<PathBuf>,
     pub port: Option<u16>,
@@ -42,6 +43,7 @@ impl Default for PostgresOptions {
             tls: false,
             settings: Vec::new(),
             initdb_arguments: Vec::new(),
+            environment: Vec::new(),
             data_dir: None,
             port: None,
         }
@@ -119,6 +121,7 @@ impl Postgres {
     fn command(&self, program: &str) -> Command {
         let mut command = Command::new(self.programs.join(program));
         command.current_dir(self.scratch.path()).arg("-D").arg(&self.data_dir);
+        command.envs(self.options.environment.iter().cloned());
         if rustix::process::geteuid().is_root() {
             command.uid(NOBODY).gid(NOBODY);
         }
