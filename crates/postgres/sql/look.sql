@@ -78,5 +78,11 @@ BEGIN
           UNION SELECT typnamespace FROM pg_type WHERE oid = ANY (w.types)) AS schemas OFFSET 0) s)
     WHERE NOT @name@.is_misled();
   IF NOT FOUND THEN PERFORM @name@.start_over(); END IF;
+  -- A commit is visible a moment before other sessions are told to drop what they have cached of a type, and a read
+  -- in that moment would print old labels. So wait until the migration has released its locks, which it does last.
+  WHILE EXISTS (SELECT FROM unnest(@name@.writers('@name@.facts'::regclass)) writer
+      WHERE @name@.transaction_status(writer::xid) = 'committed') LOOP
+    PERFORM pg_sleep(0.001);
+  END LOOP;
   RETURN (SELECT to_json(secret) FROM @name@.settings);
 END $$;

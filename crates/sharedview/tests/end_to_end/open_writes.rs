@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use sv_checker::Query;
-use sv_testbed::{Engine, Postgres, PostgresOptions, eventually};
+use sv_testbed::{Engine, Postgres, PostgresOptions, Scratch, eventually};
 
 use crate::mirror::{Mirror, each_version};
 use crate::scene::PATIENCE;
@@ -202,6 +202,30 @@ async fn a_prepared_write_is_noticed_after_restarts_of_the_engine_and_of_postgre
     Ok(())
 }
 
+/// Only Postgres 18 can find an extension outside its own installation.
+#[tokio::test]
+async fn a_command_in_the_update_script_of_an_extension_is_noticed() -> Result<()> {
+    let share = Scratch::new("share")?;
+    std::fs::create_dir(share.join("extension"))?;
+    for (file, text) in [
+        ("states.control", "default_version = '1'\ntrusted = true"),
+        ("states--1.sql", "CREATE TYPE state AS ENUM ('open', 'done')"),
+        ("states--1--2.sql", RENAME),
+    ] {
+        std::fs::write(share.join("extension").join(file), text)?;
+    }
+    let options = PostgresOptions { version: 18, ..Default::default() };
+    let options = options.set("extension_control_path", share.path().display());
+    let schema = "CREATE EXTENSION states; CREATE TABLE tasks (id int PRIMARY KEY, state state)";
+    let stage = Stage::start(options, "postgres", schema).await?;
+    let mut mirrors = stage.synced(&[Query::all("tasks")]).await?;
+    let writer =
+        stage.overlap("INSERT INTO tasks VALUES (1, 'done')", "ALTER EXTENSION states UPDATE TO '2'").await?;
+    stage.check(&mut mirrors).await?;
+    writer.batch_execute("COMMIT").await?;
+    stage.check(&mut mirrors).await
+}
+
 /// The table is left in the publication, so its change loads the old label into the walsender's cache.
 #[tokio::test]
 async fn a_transaction_that_writes_the_table_only_after_the_command_costs_no_second_refetch() -> Result<()> {
@@ -242,6 +266,35 @@ async fn a_command_in_the_middle_of_a_join_is_noticed() -> Result<()> {
             anyhow::Ok(second.batch_execute("COMMIT").await?)
         };
         tokio::join!(writes, mirrors[0].poll(&stage.engine)).0?;
+        stage.check(&mut mirrors).await?;
+    }
+    Ok(())
+}
+
+/// Postgres shows a commit before it tells other sessions to drop the labels that they have cached. That takes
+/// microseconds, but `COMMIT PREPARED` deletes the files of dropped tables in between.
+#[tokio::test]
+async fn a_refetch_does_not_read_the_old_label_from_a_cache() -> Result<()> {
+    let files =
+        "DO $$ BEGIN FOR n IN 1..2000 LOOP EXECUTE format('CREATE SEQUENCE files.s%s', n); END LOOP; END $$";
+    for options in each_version() {
+        let stage =
+            Stage::start(options, "postgres", &format!("{TASKS}; CREATE SCHEMA files; {files}")).await?;
+        // Every connection of the engine's pool should have the label in its cache.
+        let queries: Vec<_> = (0..8).map(|id| Query::new("tasks", &format!("id = {id}"))).collect();
+        let mut mirrors = stage.synced(&queries).await?;
+        let rename = "ALTER TYPE state RENAME VALUE 'open' TO 'new'";
+        stage
+            .postgres
+            .execute(&format!("BEGIN; DROP SCHEMA files CASCADE; {rename}; PREPARE TRANSACTION 'slow'"))
+            .await?;
+        let refetch = async {
+            while mirrors[0].refetches == 0 {
+                _ = mirrors[0].poll(&stage.engine).await;
+            }
+        };
+        let commit = stage.postgres.execute("COMMIT PREPARED 'slow'");
+        tokio::join!(commit, tokio::time::timeout(PATIENCE, refetch)).0?;
         stage.check(&mut mirrors).await?;
     }
     Ok(())
