@@ -30,7 +30,12 @@ CREATE TABLE IF NOT EXISTS @name@.lapses (leaving oid, kept oid[], misled text);
 CREATE TABLE IF NOT EXISTS @name@.judged (relations oid[], types oid[], schemas oid[], has_parents bool, versions xid[]);
 INSERT INTO @name@.judged (has_parents) SELECT false WHERE NOT EXISTS (SELECT FROM @name@.judged);
 
+-- The tables that the triggers have taken out of the publication, and that may therefore be put back. The engine's
+-- role cannot write here, unless it owns the schema.
+CREATE TABLE IF NOT EXISTS @name@.withdrawn (root regclass NOT NULL);
+
 -- In case a publication FOR ALL TABLES takes them in.
+ALTER TABLE @name@.withdrawn REPLICA IDENTITY FULL;
 ALTER TABLE @name@.settings REPLICA IDENTITY FULL;
 ALTER TABLE @name@.lapses REPLICA IDENTITY FULL;
 ALTER TABLE @name@.judged REPLICA IDENTITY FULL;
@@ -208,7 +213,7 @@ BEGIN
   IF NOT EXISTS (SELECT FROM pg_class WHERE oid = root) THEN RETURN 'the table was dropped'; END IF;
   RETURN (SELECT problem FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, format(CASE
       WHEN c.oid < 16384 OR nspname = 'information_schema' OR nspname LIKE 'pg\_%'
-          OR nspname LIKE 'sharedview%' AND relname IN ('settings', 'followed', 'facts', 'lapses', 'judged', 'lives', 'detaching')
+          OR nspname LIKE 'sharedview%' AND relname IN ('settings', 'followed', 'facts', 'lapses', 'judged', 'lives', 'detaching', 'withdrawn')
         THEN '%s is a system table, which cannot be synced'
       WHEN relkind NOT IN ('r', 'p') THEN '%s is not an ordinary table: sync the tables that it reads instead'
       WHEN relpersistence <> 'p' THEN '%1$s is unlogged, so its changes are never streamed. Fix: ALTER TABLE %1$s SET LOGGED'
@@ -246,26 +251,38 @@ BEGIN
     END, root::regclass, current_user, relnamespace::regnamespace) FROM pg_class WHERE oid = root);
 END $$;
 
--- The statements that would make every change to the table reach the log, with whole rows.
-CREATE OR REPLACE FUNCTION @name@.preparations(root oid) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  members oid[] := @name@.members(root);
+-- The statements that would make a table or a partition log whole rows, and its truncations.
+CREATE OR REPLACE FUNCTION @name@.relation_preparations(relations oid[]) RETURNS TABLE (relation oid, statement text)
+LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN ARRAY(SELECT format('ALTER TABLE %s REPLICA IDENTITY FULL', oid::regclass)
-      FROM pg_class WHERE oid = ANY (members) AND relreplident <> 'f' ORDER BY oid <> root, oid)
+  RETURN QUERY SELECT c.oid, format(template, c.oid::regclass) FROM pg_class c,
     -- Truncating a partition streams nothing, and fires no event trigger.
-    || ARRAY(SELECT format(statement, c.oid::regclass) FROM pg_class c, unnest(ARRAY[
-        'CREATE OR REPLACE TRIGGER @name@_truncated AFTER TRUNCATE ON %s EXECUTE FUNCTION @name@.truncated()',
-        'ALTER TABLE %s ENABLE ALWAYS TRIGGER @name@_truncated']) WITH ORDINALITY s(statement, step)
-      WHERE c.oid = ANY (members) AND relispartition AND relkind = 'r' AND NOT EXISTS (SELECT FROM pg_trigger
-        WHERE tgrelid = c.oid AND tgname = '@name@_truncated' AND tgenabled = 'A' AND tgqual IS NULL
-          AND tgfoid = '@name@.truncated()'::regprocedure) ORDER BY c.oid, step)
-    || ARRAY(SELECT format(statement, root::regclass) FROM pg_publication p
-      LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = root,
-      LATERAL (SELECT prqual IS NOT NULL OR prattrs IS NOT NULL AS filtered) f, LATERAL (VALUES
-        (1, $s$ALTER PUBLICATION @name@ SET (@options@)$s$, NOT (pubinsert AND pubupdate AND pubdelete
-          AND pubtruncate AND pubviaroot AND coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's')),
-        (2, 'ALTER PUBLICATION @name@ DROP TABLE %s', filtered),
-        (3, 'ALTER PUBLICATION @name@ ADD TABLE %s', filtered OR r.oid IS NULL AND NOT puballtables)
-      ) s(step, statement, needed) WHERE pubname = '@name@' AND needed ORDER BY step);
+    LATERAL (SELECT relispartition AND relkind = 'r' AND NOT EXISTS (SELECT FROM pg_trigger
+      WHERE tgrelid = c.oid AND tgname = '@name@_truncated' AND tgenabled = 'A' AND tgqual IS NULL
+        AND tgfoid = '@name@.truncated()'::regprocedure) AS lacks_trigger OFFSET 0) t,
+    LATERAL (VALUES
+      (1, 'ALTER TABLE %s REPLICA IDENTITY FULL', relreplident <> 'f'),
+      (2, 'CREATE OR REPLACE TRIGGER @name@_truncated AFTER TRUNCATE ON %s EXECUTE FUNCTION @name@.truncated()', lacks_trigger),
+      (3, 'ALTER TABLE %s ENABLE ALWAYS TRIGGER @name@_truncated', lacks_trigger)
+    ) s(step, template, needed) WHERE c.oid = ANY (relations) AND needed ORDER BY relispartition, c.oid, step;
+END $$;
+
+-- The statements that would make the publication carry every change to the table.
+CREATE OR REPLACE FUNCTION @name@.publication_preparations(root oid) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT format(statement, root::regclass) FROM pg_publication p
+    LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = root,
+    LATERAL (SELECT prqual IS NOT NULL OR prattrs IS NOT NULL AS filtered) f, LATERAL (VALUES
+      (1, $s$ALTER PUBLICATION @name@ SET (@options@)$s$, NOT (pubinsert AND pubupdate AND pubdelete
+        AND pubtruncate AND pubviaroot AND coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's')),
+      (2, 'ALTER PUBLICATION @name@ DROP TABLE %s', filtered),
+      (3, 'ALTER PUBLICATION @name@ ADD TABLE %s', filtered OR r.oid IS NULL AND NOT puballtables)
+    ) s(step, statement, needed) WHERE pubname = '@name@' AND needed ORDER BY step);
+END $$;
+
+-- All the statements that would make every change to the table reach the log, with whole rows.
+CREATE OR REPLACE FUNCTION @name@.preparations(root oid) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT statement FROM @name@.relation_preparations(@name@.members(root)))
+    || @name@.publication_preparations(root);
 END $$;

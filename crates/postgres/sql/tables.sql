@@ -34,14 +34,64 @@ BEGIN
     AND @name@.members(joined) = ARRAY(SELECT member FROM @name@.followed WHERE root = joined ORDER BY 1);
 END $$;
 
--- The first step of a join. Returns the table's oid. Its writers must end before the last step, because
--- what they wrote before this commits will never be streamed.
-CREATE OR REPLACE FUNCTION @name@.publish(schema_name text, table_name text, patience text) RETURNS json
+-- Runs the preparations of one relation of a table, or with NULL those of the publication. The engine calls it once
+-- for each, so that a transaction never holds one partition's lock while it works on the others.
+CREATE OR REPLACE FUNCTION @name@.prepare(root oid, relation oid, patience text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_class WHERE oid = coalesce(relation, root)) THEN RETURN; END IF;
+  -- This lock stops no reader or writer, so it can wait long enough for autovacuum to give way.
+  EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', coalesce(relation, root)::regclass);
+  -- Publishing a table that has become unfit meanwhile could make its updates fail.
+  IF relation IS NULL THEN PERFORM @name@.refuse(@name@.unfit(root)); END IF;
+  -- The application queues behind the next locks.
+  PERFORM set_config('lock_timeout', patience, true);
+  -- The join's next step flushes this commit too.
+  PERFORM set_config('synchronous_commit', 'off', true);
+  PERFORM @name@.quietly(CASE WHEN relation IS NULL THEN @name@.publication_preparations(root)
+    ELSE ARRAY(SELECT statement FROM @name@.relation_preparations(ARRAY[relation])) END);
+END $$;
+
+-- The same with the rights of whoever installed the schema, for a table that an administrator has admitted by
+-- publishing it. So a role that owns nothing can bring a table back after any migration.
+CREATE OR REPLACE FUNCTION @name@.prepare_admitted(root oid, relation oid, patience text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+DECLARE
+  is_admitted bool := EXISTS (SELECT FROM @name@.withdrawn w WHERE w.root = prepare_admitted.root)
+    OR EXISTS (SELECT FROM pg_publication p LEFT JOIN pg_publication_rel ON prpubid = p.oid AND prrelid = root
+      WHERE pubname = '@name@' AND (puballtables OR prrelid IS NOT NULL AND prqual IS NULL AND prattrs IS NULL));
+BEGIN
+  IF NOT is_admitted OR coalesce(pg_partition_root(relation)::oid, relation, root) <> root THEN
+    RAISE insufficient_privilege;
+  END IF;
+  PERFORM @name@.prepare(root, relation, patience);
+  IF relation IS NULL THEN DELETE FROM @name@.withdrawn w WHERE w.root = prepare_admitted.root; END IF;
+END $$;
+
+-- Prepares an admitted table as above, and any other with the engine's own rights. Without those it gives the fix.
+CREATE OR REPLACE FUNCTION @name@.prepare_or_refuse(root oid, relation oid, patience text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  BEGIN
+    PERFORM @name@.prepare_admitted(root, relation, patience);
+  EXCEPTION WHEN insufficient_privilege THEN
+    PERFORM @name@.prepare(root, relation, patience);
+  END;
+EXCEPTION WHEN insufficient_privilege THEN
+  PERFORM @name@.refuse(format('the engine may not publish %s. Fix, as a superuser: %s', root::regclass,
+    array_to_string(ARRAY(SELECT statement FROM @name@.relation_preparations(ARRAY[root]))
+      || @name@.publication_preparations(root), '; ')));
+END $$;
+
+-- The first step of a join. Returns the table's oid, and what to `prepare` before calling it again. Once nothing is
+-- left, the table's writers must end before the last step, because what they wrote until now is never streamed.
+DROP FUNCTION IF EXISTS @name@.publish(text, text, text);
+CREATE OR REPLACE FUNCTION @name@.publish(schema_name text, table_name text) RETURNS json
 LANGUAGE plpgsql AS $$
 DECLARE
   joining oid := (SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE nspname = schema_name AND relname = table_name);
-  statements text[];
+  members oid[];
+  unprepared int8[];
 BEGIN
   IF joining IS NULL THEN
     PERFORM @name@.refuse(format('the table %I.%I does not exist', schema_name, table_name));
@@ -62,28 +112,21 @@ BEGIN
   -- Joins of one table take turns. Any role can take an advisory lock, so the key is one that it cannot guess.
   PERFORM pg_advisory_xact_lock(hashtextextended(secret, joining::int8)) FROM @name@.settings;
   PERFORM @name@.keep_evidence();
-  IF @name@.is_intact(joining) THEN RETURN to_json(joining::int8); END IF;
+  IF @name@.is_intact(joining) THEN RETURN json_build_array(joining::int8, '[]'::json); END IF;
 
-  statements := @name@.preparations(joining);
-  IF statements <> '{}' THEN
-    BEGIN
-      -- This lock stops no reader or writer, so it can wait long enough for autovacuum to give way.
-      EXECUTE format('LOCK %s IN SHARE UPDATE EXCLUSIVE MODE', joining::regclass);
-      -- The application queues behind the next ones.
-      PERFORM set_config('lock_timeout', patience, true);
-      PERFORM @name@.quietly(@name@.preparations(joining));
-    EXCEPTION WHEN insufficient_privilege THEN
-      PERFORM @name@.refuse(format('the engine may not publish %s. Fix, as a superuser: %s',
-        joining::regclass, array_to_string(statements, '; ')));
-    END;
-  END IF;
+  members := @name@.members(joining);
   -- Whoever still follows it has missed something.
   PERFORM @name@.emit_fact('Left', to_json(joining::int8)) FROM @name@.followed WHERE member = joining;
-  DELETE FROM @name@.followed WHERE root = joining OR member = ANY (@name@.members(joining));
-  INSERT INTO @name@.followed SELECT member, joining, CASE WHEN member = joining THEN @name@.stamp(joining) END,
-      @name@.storage(member), @name@.column_versions(member)
-    FROM unnest(@name@.members(joining)) member;
-  RETURN to_json(joining::int8);
+  DELETE FROM @name@.followed WHERE root = joining OR member = ANY (members);
+  -- The publication comes last, since updates to a published table fail while it has no replica identity.
+  unprepared := ARRAY(SELECT DISTINCT relation FROM @name@.relation_preparations(members) ORDER BY 1)::int8[]
+    || ARRAY(SELECT NULL::int8 WHERE @name@.publication_preparations(joining) <> '{}');
+  IF unprepared = '{}' THEN
+    INSERT INTO @name@.followed SELECT member, joining, CASE WHEN member = joining THEN @name@.stamp(joining) END,
+        @name@.storage(member), @name@.column_versions(member)
+      FROM unnest(members) member;
+  END IF;
+  RETURN json_build_array(joining::int8, unprepared);
 END $$;
 
 -- The transactions that may have written to the table, or altered it. A prepared one is named by its id.

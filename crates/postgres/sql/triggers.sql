@@ -28,6 +28,8 @@ BEGIN
     NULL;
   END;
   BEGIN
+    INSERT INTO @name@.withdrawn SELECT leaving FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+      WHERE pubname = '@name@' AND prrelid = leaving AND prqual IS NULL AND prattrs IS NULL;
     PERFORM @name@.quietly(ARRAY(SELECT format('ALTER PUBLICATION @name@ DROP TABLE %s', leaving::regclass)
       FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = '@name@' AND prrelid = leaving));
   EXCEPTION WHEN OTHERS THEN

@@ -137,6 +137,7 @@ pub fn administrator_script(server: &Server, target: &Target) -> String {
     let grants = format!(
         "GRANT USAGE ON SCHEMA {0} TO {1};\n\
          GRANT SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA {0} TO {1};\n\
+         REVOKE INSERT, UPDATE, DELETE ON {0}.withdrawn FROM {1};\n\
          GRANT SELECT, UPDATE ON ALL SEQUENCES IN SCHEMA {0} TO {1};\n\
          GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA {0} TO {1};",
         target.name, server.role

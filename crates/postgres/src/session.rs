@@ -121,7 +121,7 @@ impl Shared {
         SourceHealth { delay: symptoms.delay(), reads }
     }
 
-    /// Adds the table to the publication, and returns its oid.
+    /// Makes every later change to the table reach the log, and returns its oid.
     async fn publish(&self, table: &TableName, patience: u64) -> Result<u32> {
         let (turn, patience) = (self.patient_joins.try_acquire(), format!("{patience}ms"));
         let (lock_timeout, patience) = match turn {
@@ -129,14 +129,26 @@ impl Shared {
             Err(_) => (IMPATIENT_LOCK_TIMEOUT, IMPATIENT_LOCK_TIMEOUT),
         };
         let mut connection = self.pool.lease(Lane::Ordinary).await?;
-        connection.set_next_lock_timeout(lock_timeout)?;
-        let sql = self.target.sql("SELECT @name@.publish($1, $2, $3)");
-        connection.json(&sql, &[&table.schema, &table.name, patience]).await
+        let publish = self.target.sql("SELECT @name@.publish($1, $2)");
+        let prepare = self.target.sql("SELECT @name@.prepare_or_refuse($1, nullif($2::oid, 0), $3)");
+        loop {
+            connection.set_next_lock_timeout(lock_timeout)?;
+            let (oid, unprepared): (u32, Vec<Option<u32>>) =
+                connection.json(&publish, &[&table.schema, &table.name]).await?;
+            if unprepared.is_empty() {
+                return Ok(oid);
+            }
+            for relation in unprepared {
+                let [root, relation] = [oid, relation.unwrap_or(0)].map(|oid| oid.to_string());
+                connection.set_next_lock_timeout(lock_timeout)?;
+                connection.execute(&prepare, &[&root, &relation, patience]).await?;
+            }
+        }
     }
 
     /// False if the table was disturbed on the way.
     async fn try_join(&self, table: &TableName, patience: u64) -> Result<bool> {
-        let oid = self.during(answered(self.publish(table, patience))).await?;
+        let oid = self.during(self.publish(table, patience)).await?;
         let oid = [&*oid.to_string()];
         let types = "SELECT to_json(concat(@name@.type_versions($1)))";
         let types: String = self.call(Lane::Ordinary, types, &oid).await?;

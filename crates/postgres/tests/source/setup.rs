@@ -6,9 +6,9 @@ use anyhow::Result;
 use sv_model::Catalog;
 use sv_ports::Source;
 use sv_postgres::{Config, PostgresSource, Severity, doctor, uninstall};
-use sv_testbed::{Postgres, PostgresOptions};
+use sv_testbed::{Postgres, PostgresOptions, connect};
 
-use crate::follower::{Follower, name, refusal, start, until, url_as};
+use crate::follower::{Follower, admit, name, refusal, start, until, url_as};
 
 on_each_version!(
     tls_modes,
@@ -16,6 +16,7 @@ on_each_version!(
     unfit_tables_are_refused_with_the_fix,
     a_join_waits_for_writers_without_blocking_the_application,
     a_role_that_owns_nothing_works_after_the_doctors_sql,
+    a_table_that_was_admitted_comes_back_after_any_migration,
     row_level_security_fails_a_read_rather_than_filter_it,
     uninstall_leaves_nothing,
 );
@@ -169,6 +170,51 @@ async fn a_role_that_owns_nothing_works_after_the_doctors_sql(options: PostgresO
     let message = refusal(follower.opened.session.join(name("u")).await);
     postgres.execute(message.split_once("as a superuser: ").unwrap().1).await?;
     follower.join("u").await
+}
+
+async fn a_table_that_was_admitted_comes_back_after_any_migration(options: PostgresOptions) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, a int NOT NULL) PARTITION BY RANGE (id);
+        CREATE TABLE leaf PARTITION OF t FOR VALUES FROM (0) TO (10); INSERT INTO t VALUES (1, 1);
+        CREATE TABLE plain (LIKE t INCLUDING ALL); INSERT INTO plain VALUES (1, 1)";
+    postgres.execute(schema).await?;
+    let url = admit(&postgres).await?;
+    let mut follower = Follower::open(&url, Catalog::default()).await?;
+    let rekey = "ALTER TABLE # DROP CONSTRAINT #_pkey; ALTER TABLE # ADD PRIMARY KEY (id, a)";
+    for (table, sql) in [
+        ("plain", rekey),
+        ("t", rekey),
+        ("plain", "BEGIN; ALTER TABLE # DROP CONSTRAINT #_pkey; END; ALTER TABLE # ADD PRIMARY KEY (id)"),
+        ("plain", "ALTER TABLE # REPLICA IDENTITY NOTHING; UPDATE # SET a = 1"),
+        ("plain", "CREATE TABLE child () INHERITS (#); DROP TABLE child"),
+        // As Rails does around its fixtures. The partition is made while the table is not followed.
+        (
+            "t",
+            "ALTER TABLE leaf DISABLE TRIGGER ALL; ALTER TABLE leaf ENABLE TRIGGER ALL;
+            CREATE TABLE other PARTITION OF # DEFAULT",
+        ),
+    ] {
+        follower.join(table).await?;
+        postgres.execute(&sql.replace('#', table)).await?;
+        assert!(follower.news().await?.contains(&"left".into()), "{sql}");
+        follower.join(table).await?;
+        postgres.execute(&format!("UPDATE {table} SET a = 1")).await?;
+        assert_eq!(follower.news().await?, ["1|1 > 1|1"], "{sql}");
+    }
+
+    // The engine cannot admit a table itself, and an administrator can take one back.
+    postgres.execute("ALTER PUBLICATION sharedview DROP TABLE plain").await?;
+    let engine = connect(&url).await?;
+    for sql in [
+        "INSERT INTO sharedview.withdrawn VALUES ('plain')",
+        "SELECT sharedview.prepare_admitted('plain'::regclass, NULL, '1s')",
+        "SELECT sharedview.prepare_admitted('t'::regclass, 'plain'::regclass, '1s')",
+    ] {
+        assert!(engine.batch_execute(sql).await.is_err(), "{sql}");
+    }
+    assert!(refusal(follower.opened.session.join(name("plain")).await).contains("may not publish"));
+    assert!(format!("{:?}", doctor(&Config::new(url)).await?).contains("may not publish public.plain"));
+    Ok(())
 }
 
 async fn row_level_security_fails_a_read_rather_than_filter_it(options: PostgresOptions) -> Result<()> {
