@@ -1,4 +1,4 @@
-//! Routes requests.
+//! Routes each request, and answers those that are not for a shape: health, metrics, status and preflights.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -21,8 +21,8 @@ use crate::body::Body;
 use crate::callers::Caller;
 use crate::handle;
 use crate::problem::Problem;
-use crate::reply::{self, Response, Wishes};
-use crate::request::{Mode, NO_SUBSETS, Parameters, Place};
+use crate::reply::{self, Preferences, Response};
+use crate::request::{Continuation, Mode, NO_SUBSETS, Parameters};
 use crate::shapes::Shapes;
 use crate::{Access, Config};
 
@@ -30,7 +30,8 @@ const NAMED_SHAPES: &str = "/v1/shapes/";
 /// How long after its token has expired a response that is under way may go on.
 const EXPIRED_BODY_GRACE: Duration = Duration::from_secs(5);
 const METHODS: HeaderValue = HeaderValue::from_static("GET, POST, HEAD, DELETE, OPTIONS");
-/// Named one by one, since a wildcard would mean nothing behind a proxy that allows credentials.
+/// The response headers that browser scripts may read. They are listed, because a browser ignores a wildcard
+/// when a proxy allows credentials.
 const EXPOSED: HeaderValue = HeaderValue::from_static(
     "electric-handle,electric-offset,electric-schema,electric-cursor,electric-up-to-date,retry-after",
 );
@@ -38,7 +39,7 @@ const MAX_POST_BYTES: usize = 64 << 10;
 /// A preflight's list of headers is echoed, unless it is longer than this.
 const MAX_ECHO_BYTES: usize = 2048;
 
-/// The process behind the listener, whatever roles it runs.
+/// What the HTTP layer needs from the process that it runs in.
 pub trait Node: Send + Sync + 'static {
     /// `None` on a node without the serve role, which answers only for its health and metrics.
     fn serving(&self) -> Option<(Serve, Arc<dyn Ingest>)>;
@@ -46,7 +47,7 @@ pub trait Node: Send + Sync + 'static {
     /// `Ok` with any warnings while the node is doing its work. Otherwise `Err` with the reason, and any fix.
     fn health(&self) -> Result<Vec<String>, String>;
 
-    /// In Prometheus's text format.
+    /// The node's metrics, in Prometheus's text format.
     fn metrics(&self) -> String;
 }
 
@@ -67,7 +68,7 @@ pub struct Request {
     uri: Uri,
     authorization: Option<HeaderValue>,
     preflight_headers: Option<HeaderValue>,
-    wishes: Wishes,
+    preferences: Preferences,
     body: Incoming,
     caller: Arc<Caller>,
 }
@@ -77,28 +78,38 @@ impl Request {
         let (Parts { method, uri, mut headers, .. }, body) = request.into_parts();
         let authorization = headers.remove(header::AUTHORIZATION);
         let preflight_headers = headers.remove(header::ACCESS_CONTROL_REQUEST_HEADERS);
-        Request { method, uri, authorization, preflight_headers, wishes: Wishes::of(&headers), body, caller }
+        Request {
+            method,
+            uri,
+            authorization,
+            preflight_headers,
+            preferences: Preferences::of(&headers),
+            body,
+            caller,
+        }
     }
 }
 
-/// All that is kept of a request for a shape while it waits.
-pub struct Asked {
+/// An authorised request for a shape. It owns its data, so the connection's buffers can be freed while it
+/// waits.
+pub struct ShapeRequest {
     shape: Shape,
-    place: Place,
-    wishes: Wishes,
+    continuation: Continuation,
+    preferences: Preferences,
     grant: Option<Grant>,
 }
 
-impl Asked {
+impl ShapeRequest {
     pub fn is_live(&self) -> bool {
-        self.place.mode != Mode::CatchUp
+        self.continuation.mode != Mode::CatchUp
     }
 }
 
-/// Routing is apart from answering, so that a connection can put its buffers away before a long wait.
+/// The result of routing. A request for a shape is answered in a second step, so that its connection can free
+/// its buffers before a long wait.
 pub enum Routed {
     Answered(Response),
-    Asked(Box<Asked>),
+    Shape(Box<ShapeRequest>),
 }
 
 impl Api {
@@ -109,7 +120,7 @@ impl Api {
         Api { config, draining, leaving: AtomicBool::new(false), access, node, serving }
     }
 
-    /// Never returns.
+    /// Keeps the record that `max_offset_age` needs, if that is set. It never returns.
     pub async fn track_offset_ages(&self) {
         match &self.serving {
             Some((Shapes { serve, offset_ages: Some(ages), .. }, _)) => ages.track(serve).await,
@@ -121,7 +132,7 @@ impl Api {
         let caller = request.caller.clone();
         let response = match self.dispatch(request).await {
             Ok(Routed::Answered(response)) => finish(Ok(response)),
-            Ok(asked) => return asked,
+            Ok(request) => return request,
             Err(problem) => finish(Err(problem)),
         };
         Routed::Answered(response.map(|body| match &body {
@@ -133,12 +144,15 @@ impl Api {
         }))
     }
 
-    pub async fn answer(&self, mut asked: Box<Asked>) -> Response {
-        let reply =
-            async { self.serving()?.0.answer(&asked.shape, &asked.place, asked.grant.as_ref()).await }.await;
-        let response =
-            finish(reply.map(|reply| reply.into_response(&asked.place, &asked.wishes, &self.config)));
-        match asked.grant.take() {
+    pub async fn answer(&self, mut request: Box<ShapeRequest>) -> Response {
+        let reply = async {
+            self.serving()?.0.answer(&request.shape, &request.continuation, request.grant.as_ref()).await
+        }
+        .await;
+        let response = finish(
+            reply.map(|reply| reply.into_response(&request.continuation, &request.preferences, &self.config)),
+        );
+        match request.grant.take() {
             Some(grant) => response.map(|body| body.until(grant.expiry + EXPIRED_BODY_GRACE).holding(grant)),
             None => response,
         }
@@ -160,7 +174,7 @@ impl Api {
                 return Err(Problem::other(StatusCode::NOT_FOUND, "this node has only named shapes"));
             }
             (&Method::GET | &Method::HEAD | &Method::POST, _) => {
-                return self.ask(request).await.map(Routed::Asked);
+                return self.ask(request).await.map(Routed::Shape);
             }
             (&Method::DELETE, "/v1/shape") => Box::pin(self.delete(request)).await?,
             _ => not_allowed("use GET"),
@@ -177,8 +191,8 @@ impl Api {
         Ok(parameters)
     }
 
-    async fn ask(&self, request: Request) -> Result<Box<Asked>, Problem> {
-        let Request { method, uri, authorization, mut wishes, body, caller, .. } = request;
+    async fn ask(&self, request: Request) -> Result<Box<ShapeRequest>, Problem> {
+        let Request { method, uri, authorization, mut preferences, body, caller, .. } = request;
         let (parameters, shape, grant) = match uri.path().strip_prefix(NAMED_SHAPES) {
             Some(name) => {
                 let token = Box::pin(self.access.verify_token(authorization.as_ref())).await?;
@@ -197,19 +211,20 @@ impl Api {
         if method == Method::POST {
             Box::pin(self.refuse_subset(body)).await?;
         }
-        let mut place = parameters.place()?;
+        let mut continuation = parameters.continuation()?;
         if method == Method::HEAD {
-            place.mode = Mode::CatchUp;
+            continuation.mode = Mode::CatchUp;
         }
-        wishes.public = grant.is_none() && method != Method::POST;
-        Ok(Box::new(Asked { shape, place, wishes, grant }))
+        preferences.public = grant.is_none() && method != Method::POST;
+        Ok(Box::new(ShapeRequest { shape, continuation, preferences, grant }))
     }
 
     fn serving(&self) -> Result<&(Shapes, Arc<dyn Ingest>), Problem> {
         self.serving.as_ref().ok_or(Problem::Unavailable("this node does not have the serve role"))
     }
 
-    /// The body of a POST can only describe a subset. Without one it is as good as a GET.
+    /// Electric's clients send a POST body only to ask for a subset, which is not supported. A POST with an
+    /// empty body is treated as a GET.
     async fn refuse_subset(&self, body: Incoming) -> Result<(), Problem> {
         let body = timeout(self.config.request_timeout, Limited::new(body, MAX_POST_BYTES).collect()).await;
         match body.ok().and_then(Result::ok).map(|body| body.to_bytes()) {
@@ -238,7 +253,8 @@ impl Api {
             (table, (!whole_table).then(|| query.hash()))
         };
         let position = ingest.delete_shape(table, query).await?;
-        // It is done whether or not this node has caught up, but the caller's next request may come here.
+        // The shape is already deleted. This node waits to see that, because the caller's next request may come
+        // here.
         _ = serve.reach(epoch, position).await;
         Ok(reply::uncached(StatusCode::ACCEPTED, Body::default()))
     }

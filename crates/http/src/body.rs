@@ -1,4 +1,4 @@
-//! Response bodies. A large one is made a piece at a time, as fast as its client reads it.
+//! Response bodies. A large body is produced a piece at a time, only as fast as its client reads it.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -16,7 +16,8 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::framer::PIECE_BYTES;
 use crate::gzip::{Gzip, WORTH_COMPRESSING_BYTES};
 
-/// An error aborts the response, so that the client cannot take what it has for the whole.
+/// The pieces of a streamed body. An error aborts the response, so that the client cannot mistake a part for
+/// the whole.
 pub type Pieces = BoxStream<'static, Result<Bytes, Refusal>>;
 
 pub enum Body {
@@ -25,7 +26,8 @@ pub enum Body {
 }
 
 impl Body {
-    /// All pieces but the last must be full, so that a short first one is known to be the only one.
+    /// Makes a whole body if there is only one piece, and otherwise a streamed one. Every piece but the last
+    /// must be full, so a short first piece is known to be the only one.
     pub async fn from_pieces(mut pieces: Pieces) -> Result<Body, Refusal> {
         let first = pieces.try_next().await?.unwrap_or_default();
         if first.len() < PIECE_BYTES {
@@ -34,7 +36,7 @@ impl Body {
         Ok(Body::Pieces(stream::iter([Ok(first)]).chain(pieces).boxed()))
     }
 
-    /// Compresses the body if it is worth it, and says whether it was.
+    /// Compresses the body unless it is too small to gain from that. Returns whether it was compressed.
     pub fn gzip(&mut self) -> bool {
         let mut gzip = Gzip::default();
         match self {

@@ -1,9 +1,9 @@
 //! What each connection may use, before and after it has authenticated.
 //!
-//! A connection is *anonymous* until one of its requests has shown the secret or a valid token. It then takes
-//! one of `max_connections` places, and keeps it. Anonymous connections have no place and no rights: they use
-//! the descriptors that are left over and a fixed amount of memory, and when either runs out the oldest is closed.
-//! A real client is anonymous only for its first round trips, so it is rarely the oldest.
+//! A connection is *anonymous* until one of its requests has shown the secret or a valid token. Only then does
+//! it count towards `max_connections`. Anonymous connections share the file descriptors that are left over and
+//! a fixed amount of memory, and when either runs out the oldest is closed. A real client is anonymous only for
+//! its first round trips, so it is rarely the oldest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -29,8 +29,9 @@ const MAX_RECEIVED_BYTES: usize = 16 << 10;
 /// About what a queued response takes besides its body.
 const RESPONSE_BYTES: usize = 2048;
 
+/// The limits that all of a node's connections share.
 pub struct Callers {
-    places: Arc<Semaphore>,
+    permits: Arc<Semaphore>,
     max_anonymous_bytes: usize,
     anonymous: Mutex<Anonymous>,
 }
@@ -39,7 +40,8 @@ pub struct Callers {
 #[derive(Default)]
 struct Anonymous {
     entries: BTreeMap<u64, Entry>,
-    /// Those that have been charged for memory. Closing one that has never sent a byte would free none.
+    /// The connections that have been charged for memory. Closing one that has never sent a byte would free
+    /// none.
     charged: BTreeSet<u64>,
     bytes: usize,
     next_id: u64,
@@ -69,8 +71,8 @@ impl Anonymous {
 
 impl Callers {
     pub fn new(max_connections: usize, max_anonymous_bytes: usize) -> Arc<Callers> {
-        let places = Arc::new(Semaphore::new(max_connections));
-        Arc::new(Callers { places, max_anonymous_bytes, anonymous: Mutex::default() })
+        let permits = Arc::new(Semaphore::new(max_connections));
+        Arc::new(Callers { permits, max_anonymous_bytes, anonymous: Mutex::default() })
     }
 
     /// Adds an anonymous connection. Its task must run under the registration, which is how it is evicted.
@@ -80,9 +82,9 @@ impl Callers {
         let id = anonymous.next_id;
         anonymous.next_id += 1;
         anonymous.entries.insert(id, Entry { accepted: Instant::now(), bytes: 0, task });
-        let (places, secret, received, must_close, routing, waker) = Default::default();
+        let (permits, secret, received, must_close, routing, waker) = Default::default();
         let callers = self.clone();
-        let caller = Caller { address, secret, callers, id, places, received, must_close, routing, waker };
+        let caller = Caller { address, secret, callers, id, permits, received, must_close, routing, waker };
         (Arc::new(caller), registration)
     }
 
@@ -97,41 +99,43 @@ impl Callers {
     }
 }
 
-/// The other end of one connection.
+/// The client on one connection.
 pub struct Caller {
     pub address: IpAddr,
     pub secret: SecretProof,
     callers: Arc<Callers>,
     id: u64,
-    /// Once it has authenticated: its place on the node, and among its user's connections if it had a token.
-    places: OnceLock<(OwnedSemaphorePermit, Option<OwnedSemaphorePermit>)>,
+    /// Set once the connection has authenticated. It counts towards the node's limit, and its user's if it had
+    /// a token.
+    permits: OnceLock<(OwnedSemaphorePermit, Option<OwnedSemaphorePermit>)>,
     received: AtomicUsize,
-    /// Set if there was no place for it, or it has sent too much without authenticating.
+    /// Set if a limit on connections was reached, or the caller has sent too much without authenticating.
     must_close: AtomicBool,
     /// How many of its requests are being routed, if it is anonymous.
     routing: AtomicUsize,
-    /// The connection's task.
+    /// Wakes the connection's task when it may read another request.
     waker: AtomicWaker,
 }
 
 impl Caller {
     pub fn is_anonymous(&self) -> bool {
-        self.places.get().is_none()
+        self.permits.get().is_none()
     }
 
-    /// Gives the connection a place, after a request has shown valid credentials. If its user has too many
-    /// connections already, that request is still answered, but the connection stays anonymous and then closes.
-    pub fn authenticate(&self, users_places: Option<&Arc<Semaphore>>) -> Result<(), Problem> {
+    /// Marks the connection as authenticated, after a request has shown valid credentials. It fails if the node
+    /// is full. If only the user has too many connections, the request is still answered, but the connection
+    /// stays anonymous and then closes.
+    pub fn authenticate(&self, user_limit: Option<&Arc<Semaphore>>) -> Result<(), Problem> {
         if !self.is_anonymous() {
             return Ok(());
         }
-        let take = |places: &Arc<Semaphore>| {
-            places.clone().try_acquire_owned().inspect_err(|_| self.must_close.store(true, Relaxed))
+        let take = |permits: &Arc<Semaphore>| {
+            permits.clone().try_acquire_owned().inspect_err(|_| self.must_close.store(true, Relaxed))
         };
-        let on_node = take(&self.callers.places);
+        let on_node = take(&self.callers.permits);
         let on_node = on_node.map_err(|_| Problem::Unavailable("this node has too many connections"))?;
-        if let Ok(of_user) = users_places.map(take).transpose() {
-            _ = self.places.set((on_node, of_user));
+        if let Ok(of_user) = user_limit.map(take).transpose() {
+            _ = self.permits.set((on_node, of_user));
             self.callers.anonymous.lock().remove(self.id);
             self.waker.wake();
         }
@@ -170,8 +174,9 @@ impl Caller {
         }
     }
 
-    /// What an anonymous connection sends is charged for good, since HTTP/2's header table can keep any part of
-    /// it alive. The decoded copy is charged too, and Huffman coding lets that be 8/5 of the size.
+    /// Charges an anonymous connection for bytes that it has sent. They are never refunded, since HTTP/2's
+    /// header table can keep any of them in memory. The decoded copy is charged too, and Huffman coding lets
+    /// that be 8/5 of the size.
     pub fn charge_for_input(&self, bytes: usize) {
         if self.is_anonymous() {
             self.received.fetch_add(bytes, Relaxed);
@@ -202,6 +207,7 @@ impl Drop for Caller {
     }
 }
 
+/// Memory that is charged to an anonymous connection until this is dropped.
 pub struct Charge {
     caller: Arc<Caller>,
     bytes: usize,
@@ -217,6 +223,7 @@ impl Drop for Charge {
     }
 }
 
+/// An anonymous connection's request that is being routed. No other is read until this is dropped.
 pub struct Routing(Arc<Caller>);
 
 impl Drop for Routing {

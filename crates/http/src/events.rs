@@ -1,4 +1,5 @@
-//! Server-sent events. Clients hold messages until an `up-to-date`, and resume from its position.
+//! Live responses as server-sent events. A client buffers messages until an `up-to-date`, and resumes from the
+//! position in that.
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -13,10 +14,11 @@ use tokio::time::{Instant, sleep_until};
 use crate::body::Pieces;
 use crate::framer::Framer;
 
-/// A comment, for when there is no position to vouch for.
+/// An SSE comment. It keeps the connection open when the node cannot say that the client is up to date.
 const KEEP_ALIVE: Bytes = Bytes::from_static(b": keep-alive\n\n");
 
-/// Up to a quarter less, so that clients that arrived together are not all woken together for ever.
+/// Shortens an interval by up to a quarter, so that clients that connected together do not keep waking
+/// together.
 pub fn jittered(interval: Duration) -> Duration {
     static SPREAD: AtomicU32 = AtomicU32::new(0);
     // Steps of the golden ratio cover the range evenly.
@@ -24,8 +26,9 @@ pub fn jittered(interval: Duration) -> Duration {
     interval.mul_f64(1.0 - fraction / 4.0)
 }
 
-/// Between transactions the stream ends cleanly, whatever the cause: the client comes back, and its next
-/// request is told why by a status. Inside a transaction it can only be aborted.
+/// Streams a feed's changes, beginning with `first`. Between transactions the stream always ends cleanly, even
+/// on an error: the client reconnects, and the status of that request tells it what is wrong. Inside a
+/// transaction an error aborts the response.
 pub fn events(
     mut feed: Feed,
     first: Chunk,
@@ -39,10 +42,11 @@ pub fn events(
     let has_expired = move |now: Instant| expiry.is_some_and(|expiry| expiry <= now);
     Box::pin(try_stream! {
         let mut sent = Instant::now();
-        // Set once for each heartbeat, not for each message: when it fires early it is put back.
+        // Resetting the timer for every message would be costly. It is left to fire early, and is then set
+        // again.
         let mut timer = pin!(sleep_until(due(sent)));
         let mut drained = pin!(async { _ = draining.wait_for(|draining| *draining).await });
-        let (mut next, mut announce) = (Some(first), true);
+        let (mut next, mut owes_heartbeat) = (Some(first), true);
         while let Some(chunk) = next.take() {
             for event in chunk.events.iter() {
                 framer.change(event);
@@ -51,37 +55,38 @@ pub fn events(
                     feed.give_way().await;
                 }
             }
-            let through = chunk.through.filter(|_| announce || framer.is_open());
+            let through = chunk.through.filter(|_| owes_heartbeat || framer.is_open());
             drop(chunk);
             if let Some(through) = through {
                 framer.up_to_date(through);
                 yield framer.take();
-                (sent, announce) = (Instant::now(), false);
+                (sent, owes_heartbeat) = (Instant::now(), false);
             }
-            let inside = framer.is_open();
-            let mut is_asking = false;
+            let in_transaction = framer.is_open();
+            let mut wants_position = false;
             let outcome = loop {
-                let news = async { if is_asking { feed.now().await } else { feed.next().await } };
+                let next_chunk = async { if wants_position { feed.now().await } else { feed.next().await } };
                 tokio::select! {
                     biased;
-                    () = &mut drained, if !inside => break None,
-                    () = &mut timer, if !inside => {}
-                    chunk = news => break Some(chunk),
+                    () = &mut drained, if !in_transaction => break None,
+                    () = &mut timer, if !in_transaction => {}
+                    chunk = next_chunk => break Some(chunk),
                 }
                 let now = Instant::now();
                 if has_expired(now) {
                     break None;
                 }
-                announce |= due(sent) <= now;
-                timer.as_mut().reset(due(if announce { now } else { sent }));
-                // There is no position to be had while nobody hears the log, or a catch-up waits for the store.
-                let is_silent = announce && feed.is_waiting_for_log();
-                if is_silent || is_asking {
+                owes_heartbeat |= due(sent) <= now;
+                timer.as_mut().reset(due(if owes_heartbeat { now } else { sent }));
+                // The feed cannot report its position while the log is silent, or while a catch-up waits for
+                // the store.
+                let is_silent = owes_heartbeat && feed.is_waiting_for_log();
+                if is_silent || wants_position {
                     yield KEEP_ALIVE;
                 }
-                is_asking = announce && !is_silent;
+                wants_position = owes_heartbeat && !is_silent;
             };
-            next = if inside { outcome.transpose()? } else { outcome.and_then(Result::ok) };
+            next = if in_transaction { outcome.transpose()? } else { outcome.and_then(Result::ok) };
         }
     })
 }

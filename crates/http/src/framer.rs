@@ -1,4 +1,4 @@
-//! Strings messages together into a body, a piece at a time.
+//! Joins JSON messages into a response body, a piece at a time.
 
 use std::sync::Arc;
 
@@ -9,7 +9,8 @@ use sv_serve::{Event, Snapshot};
 
 use crate::message;
 
-/// What a client that has stopped reading keeps in memory, and what is encoded without letting others run.
+/// The size of a piece. It bounds the encoded text that a stalled client keeps in memory, and the work that is
+/// done without yielding to other tasks.
 pub const PIECE_BYTES: usize = 64 << 10;
 pub const TRANSACTION_END: &[u8] = br#","last":true}}"#;
 
@@ -25,7 +26,7 @@ pub struct Framer {
     plan: Arc<Plan>,
     format: Format,
     piece: Vec<u8>,
-    /// How much of the piece is transactions that have ended.
+    /// The length of the part of `piece` that holds completed transactions.
     earlier_bytes: usize,
     started: bool,
     /// The position of the latest change, and its index in its transaction. Its message stays open until
@@ -72,7 +73,8 @@ impl Framer {
         self.end_message(b"\"}}");
     }
 
-    /// Tells a client which of its own writes the first sync already holds, since no `txids` will.
+    /// Writes the transaction ids that the first sync includes. A client uses them to confirm its own writes,
+    /// since first-sync rows carry no `txids`.
     pub fn snapshot_end(&mut self, Snapshot { next, running }: &Snapshot) {
         let oldest = running.iter().min().unwrap_or(next);
         let running = running.iter().map(|xid| format!(r#""{xid}""#)).collect::<Vec<_>>().join(",");
@@ -88,19 +90,19 @@ impl Framer {
         self.open.is_some()
     }
 
-    /// A large transaction is cut at the same places for all its clients, whatever each was sent before it,
-    /// so that they can share its compressed pieces.
+    /// Whether the piece should be sent now. A large transaction is cut at the same places for all its clients,
+    /// whatever each was sent before it, so that they can share its compressed pieces.
     pub fn is_full(&self) -> bool {
         self.earlier_bytes.max(self.piece.len() - self.earlier_bytes) >= PIECE_BYTES
     }
 
-    /// Leaves no buffer behind, since most connections are idle most of the time.
+    /// Takes the current piece. No buffer is kept, since most connections are idle most of the time.
     pub fn take(&mut self) -> Bytes {
         self.earlier_bytes = 0;
         std::mem::take(&mut self.piece).into()
     }
 
-    /// The last piece of an array.
+    /// Closes the JSON array, and returns the last piece.
     pub fn finish(mut self, up_to_date: Option<Position>) -> Bytes {
         match up_to_date {
             Some(position) => self.up_to_date(position),
@@ -118,7 +120,7 @@ impl Framer {
     }
 
     fn begin_message(&mut self) {
-        // Enough that the usual piece, one change and an `up-to-date`, takes one allocation.
+        // This is enough for the usual piece, one change and an `up-to-date`, to need only one allocation.
         self.piece.reserve(1024usize.saturating_sub(self.piece.len()));
         match self.format {
             Format::Events => self.piece.extend_from_slice(b"data: "),

@@ -8,7 +8,7 @@ use sv_model::{Epoch, Position, TableId};
 use sv_serve::{Handle, Identity};
 
 use crate::handle;
-use crate::offset::{Offset, Page, checksum};
+use crate::offset::{Offset, PageToken, checksum};
 use crate::request::{Mode, Parameters};
 
 fn fuzz(mut check: impl FnMut(&mut StdRng)) {
@@ -44,7 +44,7 @@ fn offset(random: &mut StdRng) -> Offset {
         0 => Offset::Start,
         1 => Offset::Now,
         2 | 3 => Offset::Through(position),
-        _ => Offset::Within(position, Box::new(Page { query: random.random(), after: noise(random) })),
+        _ => Offset::Within(position, Box::new(PageToken { query: random.random(), after: noise(random) })),
     }
 }
 
@@ -120,12 +120,12 @@ fn fuzz_query_strings() {
         if random.random() {
             query = damaged(&query, random);
         }
-        match Parameters::parse(&query).and_then(|mut read| Ok((read.shape()?, read.place()?))) {
-            Ok((shape, place)) => {
+        match Parameters::parse(&query).and_then(|mut read| Ok((read.shape()?, read.continuation()?))) {
+            Ok((shape, continuation)) => {
                 assert!(!shape.table.is_empty());
                 assert!(
-                    place.mode == Mode::CatchUp
-                        || matches!(place.offset, Offset::Through(_) | Offset::Foreign)
+                    continuation.mode == Mode::CatchUp
+                        || matches!(continuation.offset, Offset::Through(_) | Offset::Foreign)
                 );
                 accepted += 1;
             }

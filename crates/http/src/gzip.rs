@@ -1,6 +1,6 @@
-//! Gzip with no compressor for each connection. A body is a run of deflate blocks that never refer to one
-//! another, so a large transaction is compressed once for all its clients, and a small one is only copied.
-//! `journal/storms.md` has the measurements.
+//! Gzip without a compressor for each connection. A body is a run of deflate blocks that never refer to one
+//! another. A large transaction can therefore be compressed once for all its clients, and a small one is stored
+//! uncompressed. `journal/storms.md` has the measurements.
 
 use std::cell::RefCell;
 use std::sync::LazyLock;
@@ -14,11 +14,11 @@ use parking_lot::RwLock;
 
 use crate::framer::TRANSACTION_END;
 
-/// Less than this fits in a packet or two as it is.
+/// Text that is shorter than this fits in a packet or two uncompressed.
 pub const WORTH_COMPRESSING_BYTES: usize = 2048;
 /// A text that has been sent this often is compressed again, thoroughly.
-const CROWD: usize = 32;
-/// At this bound all are forgotten, and whichever is still wanted is compressed again.
+const RECOMPRESS_AFTER: usize = 32;
+/// The size of the cache of compressed text. When it is full it is emptied, and fills again.
 const RECENT_BYTES: usize = 4 << 20;
 
 const HEADER: [u8; 10] = [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
@@ -26,17 +26,18 @@ const HEADER: [u8; 10] = [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
 const FLUSH: [u8; 5] = [0, 0, 0, 0xff, 0xff];
 const LAST_BLOCK: [u8; 5] = [1, 0, 0, 0xff, 0xff];
 
-/// Found by their whole text, so no client can be given another's rows.
+/// The cache of compressed text. Its key is the whole text and not a hash, so no client can be given another's
+/// rows.
 static RECENT: LazyLock<RwLock<Recent>> = LazyLock::new(RwLock::default);
 
 #[derive(Default)]
 struct Recent {
-    /// Each with how often it has been sent.
+    /// Maps a text to its compressed form, and the number of times that it has been sent.
     deflated: HashMap<Box<[u8]>, (Bytes, AtomicUsize)>,
     bytes: usize,
 }
 
-/// The second takes three times as long, and saves an eighth.
+/// `Thorough` takes three times as long as `Fast`, and its output is an eighth smaller.
 #[derive(Clone, Copy, PartialEq)]
 enum Level {
     Fast = 2,
@@ -51,7 +52,7 @@ pub struct Gzip {
 }
 
 impl Gzip {
-    /// The client can read all of `text` from what this returns.
+    /// Compresses the next piece and flushes, so that the client can decode all of `text` at once.
     pub fn piece(&mut self, text: &[u8]) -> Vec<u8> {
         let mut out = Vec::with_capacity(text.len().min(8 << 10) + 64);
         if !std::mem::replace(&mut self.started, true) {
@@ -60,11 +61,11 @@ impl Gzip {
         self.checksum.update(text);
         let mut done = 0;
         for transaction in large_transactions(text) {
-            write_own(&mut out, &text[done..transaction.start]);
+            write_unshared(&mut out, &text[done..transaction.start]);
             done = transaction.end;
             write_shared(&mut out, &text[transaction]);
         }
-        write_own(&mut out, &text[done..]);
+        write_unshared(&mut out, &text[done..]);
         out.extend_from_slice(&FLUSH);
         out
     }
@@ -76,7 +77,8 @@ impl Gzip {
     }
 }
 
-/// What lies around a transaction differs from client to client. The last may go on in the next piece.
+/// Finds the transactions that are worth sharing. The text around them differs from client to client. The last
+/// one may continue in the next piece.
 fn large_transactions(text: &[u8]) -> impl Iterator<Item = std::ops::Range<usize>> {
     static END: LazyLock<Finder> = LazyLock::new(|| Finder::new(TRANSACTION_END));
     let text = if text.len() < WORTH_COMPRESSING_BYTES { &[] } else { text };
@@ -85,7 +87,7 @@ fn large_transactions(text: &[u8]) -> impl Iterator<Item = std::ops::Range<usize
         .filter(|transaction| transaction.len() >= WORTH_COMPRESSING_BYTES)
 }
 
-fn write_own(out: &mut Vec<u8>, text: &[u8]) {
+fn write_unshared(out: &mut Vec<u8>, text: &[u8]) {
     if text.len() >= WORTH_COMPRESSING_BYTES {
         out.extend_from_slice(&deflate(text, Level::Fast));
     } else if !text.is_empty() {
@@ -99,7 +101,9 @@ fn write_own(out: &mut Vec<u8>, text: &[u8]) {
 fn write_shared(out: &mut Vec<u8>, text: &[u8]) {
     let (level, uses) = match RECENT.read().deflated.get(text) {
         None => (Level::Fast, 1),
-        Some((_, uses)) if uses.fetch_add(1, Ordering::Relaxed) == CROWD => (Level::Thorough, CROWD + 1),
+        Some((_, uses)) if uses.fetch_add(1, Ordering::Relaxed) == RECOMPRESS_AFTER => {
+            (Level::Thorough, RECOMPRESS_AFTER + 1)
+        }
         Some((deflated, _)) => {
             metrics::counter!("sharedview_gzip_bytes_total", "how" => "shared").increment(text.len() as u64);
             return out.extend_from_slice(deflated);
@@ -119,7 +123,8 @@ fn write_shared(out: &mut Vec<u8>, text: &[u8]) {
     }
 }
 
-/// Blocks that end on a byte, and are not the last.
+/// Compresses to deflate blocks that end on a byte boundary and are not marked final, so that they can be
+/// concatenated.
 fn deflate(text: &[u8], level: Level) -> Vec<u8> {
     thread_local! {
         static COMPRESSORS: RefCell<[Option<Compress>; 2]> = const { RefCell::new([None, None]) };
@@ -173,10 +178,10 @@ mod tests {
     }
 
     #[test]
-    fn a_crowd_gets_fewer_bytes() {
+    fn text_that_is_sent_often_is_compressed_better() {
         let text: String = (0..2000).map(|number| format!("row {} of the table,", number * number)).collect();
         // Enough that it holds even if the other test has everything forgotten now and then.
-        let mut sizes = (0..1000 * CROWD).map(|_| Gzip::default().piece(text.as_bytes()).len());
+        let mut sizes = (0..1000 * RECOMPRESS_AFTER).map(|_| Gzip::default().piece(text.as_bytes()).len());
         let first = sizes.next().unwrap();
         assert!(sizes.any(|size| size < first));
     }

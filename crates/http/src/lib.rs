@@ -1,18 +1,23 @@
 //! Electric's HTTP shape protocol, over the serve role. `docs/protocol.md` describes it from outside.
 //!
-//! ```text
-//! server ─► connection ─► api ─► access, request ─► shapes ─► sv_serve
-//!                                                     │
-//!                    reply ◄── gzip ◄── framer ◄── message
-//! ```
+//! A request passes through the modules in this order:
 //!
-//! Nothing is remembered between requests: a `handle` and an `offset` say all that any node needs.
+//! 1. `server` accepts the connection, and `callers` limits what it may use until it has authenticated.
+//! 2. `connection` speaks TLS, HTTP/1 or HTTP/2 on it.
+//! 3. `api` routes the request. `access` checks the secret or the token, and `request` parses the query string.
+//! 4. `shapes` asks the serve role for a page of rows (`pages`), for the changes since an offset, or for a stream
+//!    of them (`events`).
+//! 5. `message` encodes each row as JSON, `framer` joins the messages into a `body`, `gzip` compresses it, and
+//!    `reply` adds the headers.
+//!
+//! A node keeps no session for a client. The `handle` and the `offset` in a request tell any node where to go on.
 
 mod access;
 mod api;
 mod body;
 mod callers;
 mod connection;
+mod cursor_cipher;
 mod events;
 mod framer;
 #[cfg(test)]
@@ -26,7 +31,6 @@ mod problem;
 mod reply;
 mod request;
 mod schema;
-mod seal;
 mod server;
 mod shapes;
 mod socket;
@@ -49,13 +53,13 @@ pub struct Config {
     pub request_timeout: Duration,
     /// How long a client may take over one page of a first sync.
     pub page_timeout: Duration,
-    /// Connections that have authenticated. Beyond this many, requests for shapes get a 503.
+    /// The limit on authenticated connections. Beyond it, requests for shapes get a 503.
     pub max_connections: usize,
-    /// Memory for all the connections that have not. At the bound, the oldest are closed.
+    /// Memory for all the connections that have not authenticated. At the bound, the oldest are closed.
     pub anonymous_bytes: usize,
-    /// The pages of first syncs that are being read or sent, all together. At the bound, others wait.
+    /// Memory for all the first-sync pages that are being read or sent.
     pub first_sync_bytes: usize,
-    /// The most that one such page is expected to hold.
+    /// The memory that is reserved for one such page while it is read.
     pub page_bytes: usize,
     /// How long caches may keep a page that does not claim to be up to date.
     pub cache_max_age: Duration,

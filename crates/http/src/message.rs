@@ -1,5 +1,6 @@
-//! One row as JSON. A message is written up to the middle of its headers, since the rest depends on its
-//! place in one client's stream, and all that comes before can be shared.
+//! Encodes one row as a JSON message. The message is left open in the middle of its `headers` object. The
+//! remaining headers depend on its place in one client's stream, and everything before them is shared by all
+//! clients.
 
 use smallvec::SmallVec;
 use sv_model::{Cell, Row, Slot};
@@ -18,14 +19,14 @@ impl<'a> Cells<'a> {
     }
 }
 
-/// A row of a first sync.
+/// Writes a row of a first sync, as an insert.
 pub fn write_row(out: &mut Vec<u8>, plan: &Plan, row: &Row) {
     let row = Cells::of(Some(row));
     write_key_and_value(out, plan, &row, |_| true);
     write_headers(out, plan, "insert");
 }
 
-/// Encoded by whichever client gets to it first.
+/// The message for a change. The first client that needs it encodes it, and the others reuse that.
 pub fn change<'a>(plan: &Plan, event: &'a Event) -> &'a [u8] {
     event.candidate.encoded[event.operation as usize].get_or_init(|| encode_change(plan, event).into())
 }

@@ -1,4 +1,5 @@
-//! Offsets say how far a client has come. They are the client's to tamper with, and so are never trusted.
+//! An offset says how much of a stream a client has received. Clients can forge offsets, so they are never
+//! trusted.
 
 use std::fmt;
 
@@ -9,29 +10,30 @@ use sv_serve::Received;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Offset {
-    /// `-1`: nothing yet.
+    /// `-1`: the client has nothing, and wants a first sync.
     Start,
-    /// `now`: nothing yet, and only changes are wanted.
+    /// `now`: the client has nothing, and wants only later changes.
     Now,
     /// `<lsn>_p<page>`: part of the first sync at a position.
-    Within(Position, Box<Page>),
+    Within(Position, Box<PageToken>),
     /// `<lsn>_0`: everything through a position. SSE clients write this form themselves.
     Through(Position),
-    /// What Electric itself would have given, which a client may have saved before it came here.
+    /// An offset in the format of Electric's own server, which a client may have saved before it moved here.
     Foreign,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Page {
+pub struct PageToken {
     /// The hash of the query, since a cursor from another would silently skip rows.
     pub query: u64,
-    /// A cursor, [sealed](crate::seal).
+    /// The cursor at which the next page begins, [encrypted](crate::cursor_cipher).
     pub after: Vec<u8>,
 }
 
 const CHECKSUM_BYTES: usize = 4;
 
-/// It catches accidents, such as an offset cut short, and tells them from a change of secret.
+/// The checksum of a page's offset. It tells a damaged offset, which gets a 400, from one that was encrypted
+/// under another secret, which gets a refetch.
 pub fn checksum(at: Position, page: &[u8]) -> [u8; CHECKSUM_BYTES] {
     let hash = blake3::Hasher::new().update(&at.0.to_le_bytes()).update(page).finalize();
     *hash.as_bytes().first_chunk().expect("32 bytes")

@@ -1,9 +1,9 @@
 //! The pages of first syncs, and the memory that they share.
 //!
-//! A page is read whole, and then encoded as fast as its client reads. Slow clients could so hold all the memory.
-//! Cutting them off would stop a client on a poor network from ever finishing. But a page is a pure function of
-//! its position and cursor, so when others are waiting, a slow client's rows are dropped, and read again when it
-//! wants more.
+//! A page is read whole, and then encoded as fast as its client reads, so slow clients could hold all the
+//! memory. Disconnecting them would stop a client on a poor network from ever finishing. But a page is a pure
+//! function of its position and cursor. When others are waiting for memory, a slow client's rows are therefore
+//! dropped, and are read again when it wants more.
 
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
@@ -35,7 +35,7 @@ pub struct PageMemory {
     page_bytes: u32,
     /// The pages that have had to wait for their clients.
     sending: Mutex<Vec<Weak<Mutex<Sending>>>>,
-    /// One of those who wait for memory holds this, and reclaims it for all.
+    /// When memory is next reclaimed. One waiting request holds this lock, and reclaims for all of them.
     next_reclaim: tokio::sync::Mutex<Instant>,
 }
 
@@ -80,12 +80,12 @@ impl PageMemory {
 }
 
 /// Rows, with the memory that accounts for them.
-pub struct Rows {
+pub struct BufferedRows {
     rows: std::vec::IntoIter<Row>,
     _memory: OwnedSemaphorePermit,
 }
 
-impl Rows {
+impl BufferedRows {
     pub fn count(&self) -> usize {
         self.rows.len()
     }
@@ -93,14 +93,14 @@ impl Rows {
 
 /// The part of a page that has been read and not yet encoded.
 struct Sending {
-    rows: Option<Rows>,
+    rows: Option<BufferedRows>,
     /// How long the client has kept these rows waiting, apart from the present wait.
     waited: Duration,
     waiting_since: Option<Instant>,
 }
 
 impl Sending {
-    fn new(rows: Rows) -> Sending {
+    fn new(rows: BufferedRows) -> Sending {
         Sending { rows: Some(rows), waited: Duration::ZERO, waiting_since: None }
     }
 
@@ -141,8 +141,8 @@ pub struct PageReader {
 }
 
 impl PageReader {
-    /// The rows, and where the next page begins if there is one.
-    pub async fn read(self) -> Result<(Rows, Option<Cursor>), Refusal> {
+    /// Returns the page's rows, and the cursor of the next page if there is one.
+    pub async fn read(self) -> Result<(BufferedRows, Option<Cursor>), Refusal> {
         self.read_after(self.after.clone(), QUEUE_TIME).await
     }
 
@@ -150,7 +150,7 @@ impl PageReader {
         &self,
         after: Option<Cursor>,
         patience: Duration,
-    ) -> Result<(Rows, Option<Cursor>), Refusal> {
+    ) -> Result<(BufferedRows, Option<Cursor>), Refusal> {
         let (_reading, queueing) = match &self.user {
             Some(user) => (user.page_reads.acquire().await.ok(), Some(user.page_queue.lock().await)),
             None => (None, None),
@@ -162,12 +162,12 @@ impl PageReader {
         let bytes: usize = page.rows.iter().map(|row| row.encoded().len()).sum();
         drop(memory.split(memory.num_permits().saturating_sub(bytes)));
         metrics::counter!("sharedview_first_sync_rows_total").increment(page.rows.len() as u64);
-        Ok((Rows { rows: page.rows.into_iter(), _memory: memory }, page.more))
+        Ok((BufferedRows { rows: page.rows.into_iter(), _memory: memory }, page.more))
     }
 
-    /// The rows that follow the first `sent`. A page ends early when its reads are slow, so this time the same
-    /// rows may be split among pages differently. Their order is always the same.
-    async fn read_again(&self, mut sent: usize) -> Result<Rows, Refusal> {
+    /// Reads the rows that follow the first `sent`. A page ends early when its reads are slow, so this time the
+    /// same rows may be split among pages differently. Their order is always the same.
+    async fn read_again(&self, mut sent: usize) -> Result<BufferedRows, Refusal> {
         let mut after = self.after.clone();
         loop {
             // The response has begun, and its own deadline bounds the wait.
@@ -181,10 +181,10 @@ impl PageReader {
         }
     }
 
-    /// The body for exactly the rows that [`PageReader::read`] gave. `finish` makes its last piece.
+    /// Encodes exactly the rows that [`PageReader::read`] gave. `finish` makes the last piece.
     pub fn send(
         self,
-        rows: Rows,
+        rows: BufferedRows,
         mut framer: Framer,
         finish: impl FnOnce(Framer) -> Bytes + Send + 'static,
     ) -> Pieces {

@@ -1,4 +1,4 @@
-//! Why a request gets no rows, by what the client should do next.
+//! The errors that a request can get, grouped by what the client should do next.
 
 use hyper::StatusCode;
 use hyper::header::{CONTENT_TYPE, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE};
@@ -13,10 +13,11 @@ use crate::reply::{self, Response};
 
 #[derive(Debug, PartialEq)]
 pub enum Problem {
-    /// The parameter at fault, and what to change.
+    /// A 400, with the parameter at fault and what to change.
     Invalid(&'static str, String),
-    /// The reason, and the handle to start again with.
+    /// A 409, with the reason and the handle to start again with.
     Refetch(&'static str, Option<Handle>),
+    /// A 503. The client should try again, on any node.
     Unavailable(&'static str),
     Other(StatusCode, String),
 }
@@ -52,7 +53,7 @@ impl Problem {
     }
 }
 
-/// Older clients publish the body itself, and only if it is typed as JSON.
+/// Older clients pass this body on to the application, and do so only if its type is JSON.
 fn must_refetch(reason: &'static str, handle: Option<Handle>) -> Response {
     metrics::counter!("sharedview_refetches_total", "reason" => reason).increment(1);
     let body = Body::from(r#"[{"headers":{"control":"must-refetch"}}]"#.to_owned());

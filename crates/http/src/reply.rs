@@ -1,7 +1,8 @@
 //! The headers of a successful response, which decide what clients and caches do next.
 //!
-//! A cache cannot make an answer wrong: a URL names a handle and a position, and a response leads from
-//! there to another exact state. It can only make one late, so what says `up-to-date` is kept briefly.
+//! A cache cannot make an answer wrong: a URL names a handle and a position, and its response leads from there
+//! to another exact state. A cache can only make an answer late, so a response that says `up-to-date` may be
+//! cached only briefly.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use crate::Config;
 use crate::body::Body;
 use crate::handle;
 use crate::offset::Offset;
-use crate::request::{Mode, Place};
+use crate::request::{Continuation, Mode};
 use crate::schema::schema;
 
 pub type Response = hyper::Response<Body>;
@@ -53,17 +54,17 @@ pub fn json(status: StatusCode, body: &serde_json::Value) -> Response {
     response
 }
 
-/// What a request says about the form of its response. It borrows nothing from the request, which would
-/// pin the connection's read buffer for the length of a long poll.
-pub struct Wishes {
+/// The request headers that affect the form of the response. They are copied, since a borrowed header would
+/// keep the connection's read buffer alive for the whole of a long poll.
+pub struct Preferences {
     gzip: bool,
     if_none_match: Option<String>,
-    /// Whether the URL alone decides the response.
+    /// Whether the URL alone decides the response, so that a shared cache may keep it.
     pub public: bool,
 }
 
-impl Wishes {
-    pub fn of(headers: &HeaderMap) -> Wishes {
+impl Preferences {
+    pub fn of(headers: &HeaderMap) -> Preferences {
         let text = |name| headers.get(name).and_then(|value| value.to_str().ok());
         let accepts_gzip = |coding: &str| match coding.split_once(';') {
             None => coding.trim() == "gzip",
@@ -71,7 +72,7 @@ impl Wishes {
                 name.trim() == "gzip" && weight.trim().trim_end_matches(['0', '.']) != "q="
             }
         };
-        Wishes {
+        Preferences {
             gzip: text(header::ACCEPT_ENCODING).is_some_and(|codings| codings.split(',').any(accepts_gzip)),
             if_none_match: text(header::IF_NONE_MATCH)
                 .filter(|tags| tags.len() <= MAX_TAGS_BYTES)
@@ -81,7 +82,7 @@ impl Wishes {
     }
 }
 
-/// Rows or changes that take a client from its place to `offset`.
+/// The rows or changes that take a client from the offset in its request to `offset`.
 pub struct Reply {
     pub plan: Arc<Plan>,
     pub handle: Handle,
@@ -91,32 +92,37 @@ pub struct Reply {
 }
 
 impl Reply {
-    pub fn into_response(mut self, place: &Place, wishes: &Wishes, config: &Config) -> Response {
+    pub fn into_response(
+        mut self,
+        continuation: &Continuation,
+        preferences: &Preferences,
+        config: &Config,
+    ) -> Response {
         let mut headers = HeaderMap::with_capacity(12);
         let mut status = StatusCode::OK;
         headers.insert(HANDLE, value(handle::text(self.handle)));
         headers.insert(OFFSET, value(&self.offset));
-        headers.insert(header::CACHE_CONTROL, self.cache_control(place, wishes, config));
+        headers.insert(header::CACHE_CONTROL, self.cache_control(continuation, preferences, config));
         headers.insert(header::CONTENT_TYPE, JSON);
         if self.up_to_date {
             headers.insert(UP_TO_DATE, HeaderValue::from_static("true"));
         }
-        if place.mode == Mode::Events {
+        if continuation.mode == Mode::Events {
             headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("text/event-stream"));
             headers.insert(BUFFERING, HeaderValue::from_static("no"));
         }
-        if place.mode == Mode::CatchUp {
-            let tag = self.tag(place);
-            headers.insert(SCHEMA, value(schema(&self.plan, place.offset == Offset::Start)));
+        if continuation.mode == Mode::CatchUp {
+            let tag = self.tag(continuation);
+            headers.insert(SCHEMA, value(schema(&self.plan, continuation.offset == Offset::Start)));
             headers.insert(header::ETAG, value(format_args!("W/{tag}")));
-            if wishes.if_none_match.as_ref().is_some_and(|tags| tags.contains(&tag)) {
+            if preferences.if_none_match.as_ref().is_some_and(|tags| tags.contains(&tag)) {
                 (status, self.body) = (StatusCode::NOT_MODIFIED, Body::default());
             }
         } else {
-            headers.insert(CURSOR, self.cursor(place).into());
+            headers.insert(CURSOR, self.cursor(continuation).into());
         }
         headers.insert(header::VARY, HeaderValue::from_static("accept-encoding"));
-        if config.compress && wishes.gzip && self.body.gzip() {
+        if config.compress && preferences.gzip && self.body.gzip() {
             headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static("gzip"));
         }
         let mut response = Response::new(self.body);
@@ -124,32 +130,46 @@ impl Reply {
         response
     }
 
-    fn cache_control(&self, place: &Place, wishes: &Wishes, config: &Config) -> HeaderValue {
-        HeaderValue::from_static(match (place.mode, &place.offset) {
-            _ if !wishes.public => "private, no-store",
+    fn cache_control(
+        &self,
+        continuation: &Continuation,
+        preferences: &Preferences,
+        config: &Config,
+    ) -> HeaderValue {
+        HeaderValue::from_static(match (continuation.mode, &continuation.offset) {
+            _ if !preferences.public => "private, no-store",
             (Mode::Events, _) | (_, Offset::Now) => return NO_STORE,
             (Mode::LongPoll, _) => "public, max-age=5, stale-while-revalidate=5",
             _ if !self.up_to_date => {
                 return value(format_args!("public, max-age={}", config.cache_max_age.as_secs()));
             }
-            // Enough to collapse a crowd, but a browser that reloads does not go back in time.
+            // One second lets a shared cache answer a burst of clients, and a browser that reloads still gets
+            // current rows.
             (_, Offset::Start) => "public, max-age=0, s-maxage=1",
-            // Clients that join several shapes ask in this way for the true head.
+            // A client that joins several shapes makes this request to learn the current position, so it must
+            // reach a node.
             _ => "public, no-cache",
         })
     }
 
-    /// The same stretch of the same stream always holds the same messages.
-    fn tag(&self, place: &Place) -> String {
-        let stretch =
-            format!("{} {} {} {}", handle::text(self.handle), place.offset, self.offset, self.up_to_date);
+    /// The ETag. It need not hash the body, since the same range of the same stream always holds the same
+    /// messages.
+    fn tag(&self, continuation: &Continuation) -> String {
+        let stretch = format!(
+            "{} {} {} {}",
+            handle::text(self.handle),
+            continuation.offset,
+            self.offset,
+            self.up_to_date
+        );
         format!("\"{}\"", &blake3::hash(stretch.as_bytes()).to_hex()[..32])
     }
 
-    /// The client's next URL must differ from this one, or a cache would answer it with this response
-    /// again. Otherwise the cursor is the time, so that clients at one offset ask for one URL.
-    fn cursor(&self, place: &Place) -> u64 {
+    /// The `electric-cursor`, which a client puts in its next URL. That URL must differ from this one, or a
+    /// cache would repeat this response. Otherwise the cursor is the coarse time, so that clients at one offset
+    /// share a URL.
+    fn cursor(&self, continuation: &Continuation) -> u64 {
         let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs() / CURSOR_SECONDS);
-        if self.offset == place.offset { now.max(place.cursor.wrapping_add(1)) } else { now }
+        if self.offset == continuation.offset { now.max(continuation.cursor.wrapping_add(1)) } else { now }
     }
 }

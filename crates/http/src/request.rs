@@ -1,4 +1,4 @@
-//! The query string. Apps add parameters of their own, so unknown ones are ignored.
+//! Parses the query string. Applications add parameters of their own, so unknown ones are ignored.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -38,24 +38,24 @@ pub struct Parameters<'a> {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
-    /// Answer at once.
+    /// The request is not live, and is answered at once.
     CatchUp,
     LongPoll,
     Events,
 }
 
-/// Where a client is, and how it wants to go on.
+/// Where a client is in its stream, and how it wants to receive the rest.
 #[derive(Debug, PartialEq)]
-pub struct Place {
+pub struct Continuation {
     pub offset: Offset,
-    /// `None` also if it is not one of ours.
+    /// `None` if the client sent no handle, or one that this engine did not issue.
     pub handle: Option<Handle>,
     pub expired_handle: Option<Handle>,
     pub mode: Mode,
     pub cursor: u64,
 }
 
-/// A proxy that appends its own `where` must not lose to the client's, nor the other way round.
+/// A repeated parameter is refused. If a proxy appends its `where` to the client's, neither may silently win.
 fn repeated(parameter: &'static str) -> Problem {
     Problem::invalid(parameter, "it is given twice: send it once")
 }
@@ -101,7 +101,7 @@ impl<'a> Parameters<'a> {
         self.params.insert(number, value).map_or(Ok(()), |_| Err(repeated("params")))
     }
 
-    /// A parameter that is the app's own.
+    /// The value of a parameter that is not part of the protocol, for a named shape.
     pub fn other(&self, name: &str) -> Result<String, Problem> {
         let mut values = form_urlencoded::parse(self.query.as_bytes()).filter(|(other, _)| other == name);
         match (values.next(), values.next()) {
@@ -110,7 +110,7 @@ impl<'a> Parameters<'a> {
         }
     }
 
-    /// The first of those that say which rows or columns are wanted.
+    /// The name of the first parameter that chooses rows or columns, if the request has any.
     pub fn defines_a_shape(&self) -> Option<&'static str> {
         let given = [
             ("table", self.table.is_some()),
@@ -129,12 +129,12 @@ impl<'a> Parameters<'a> {
         }
     }
 
-    /// Takes the shape out.
+    /// Builds the shape, moving its text out of the parameters.
     pub fn shape(&mut self) -> Result<Shape, Problem> {
         let given = |text: &mut Text| text.take().filter(|text| !text.is_empty()).map(Cow::into_owned);
         let table =
             given(&mut self.table).ok_or_else(|| Problem::invalid("table", "name the table to sync"))?;
-        // A proxy sends the allow-list to hide columns, so ignoring it would leak them.
+        // A proxy sends `queryable_columns` to hide the other columns, so ignoring it would leak them.
         let columns = match (given(&mut self.columns), given(&mut self.queryable_columns)) {
             (Some(columns), Some(allowed)) if !names(&columns).all(|a| names(&allowed).any(|b| a == b)) => {
                 return Err(Problem::invalid("columns", "they must all be among `queryable_columns`"));
@@ -146,7 +146,7 @@ impl<'a> Parameters<'a> {
         Ok(Shape { table, filter, params, columns, replica, ..Shape::default() })
     }
 
-    pub fn place(&self) -> Result<Place, Problem> {
+    pub fn continuation(&self) -> Result<Continuation, Problem> {
         let offset = self.offset.as_deref().and_then(Offset::parse).ok_or_else(|| {
             Problem::invalid("offset", "send -1, `now`, or the last `electric-offset` as it was received")
         })?;
@@ -163,7 +163,7 @@ impl<'a> Parameters<'a> {
         if mode != Mode::CatchUp && (fresh || matches!(offset, Offset::Within(..))) {
             return Err(Problem::invalid("live", "sync until `up-to-date` before going live"));
         }
-        Ok(Place {
+        Ok(Continuation {
             offset,
             handle: self.handle.as_deref().and_then(handle::parse),
             expired_handle: self.expired_handle.as_deref().and_then(handle::parse),

@@ -6,48 +6,49 @@ use sv_query::Plan;
 
 use crate::message::sent_columns;
 
-/// Clients throw on a null in a column that is `not_null`, or in its array. One that is not `at_head` may yet
-/// be sent rows from before the constraint, unless that is the primary key's.
+/// Clients throw an error on a null in a `not_null` column, even inside an array, so arrays never get that
+/// flag. A client that is not `at_head` may still be sent rows from before the constraint was added, so it gets
+/// the flag only on the primary key.
 pub fn schema(plan: &Plan, at_head: bool) -> String {
     let mut columns = Map::new();
     for column in sent_columns(plan) {
-        let mut facts = json!({ "type": column.ty.name });
+        let mut attributes = json!({ "type": column.ty.name });
         if column.ty.dimensions > 0 {
-            facts["dims"] = column.ty.dimensions.into();
+            attributes["dims"] = column.ty.dimensions.into();
         }
         let key_index = plan.table.primary_key.iter().position(|slot| *slot == column.slot);
         if column.not_null && column.ty.dimensions == 0 && (at_head || key_index.is_some()) {
-            facts["not_null"] = true.into();
+            attributes["not_null"] = true.into();
         }
         if let Some(index) = key_index {
-            facts["pk_index"] = index.into();
+            attributes["pk_index"] = index.into();
         }
         if column.ty.kind == TypeKind::Builtin && column.ty.modifier >= 0 {
-            describe_modifier(&column.ty, &mut facts);
+            describe_modifier(&column.ty, &mut attributes);
         }
-        columns.insert(column.name.clone(), facts);
+        columns.insert(column.name.clone(), attributes);
     }
     ascii(&Value::Object(columns).to_string())
 }
 
-fn describe_modifier(ty: &Type, facts: &mut Value) {
+fn describe_modifier(ty: &Type, attributes: &mut Value) {
     // The modifiers of types of varying length count the four bytes of the length itself.
     let (modifier, size) = (ty.modifier, ty.modifier - 4);
     match &*ty.name {
-        "varchar" => facts["max_length"] = size.into(),
-        "bpchar" => facts["length"] = size.into(),
-        "bit" | "varbit" => facts["length"] = modifier.into(),
-        "time" | "timetz" | "timestamp" | "timestamptz" => facts["precision"] = modifier.into(),
+        "varchar" => attributes["max_length"] = size.into(),
+        "bpchar" => attributes["length"] = size.into(),
+        "bit" | "varbit" => attributes["length"] = modifier.into(),
+        "time" | "timetz" | "timestamp" | "timestamptz" => attributes["precision"] = modifier.into(),
         "numeric" => {
-            facts["precision"] = (size >> 16).into();
-            facts["scale"] = (((size & 0x7ff) ^ 0x400) - 0x400).into();
+            attributes["precision"] = (size >> 16).into();
+            attributes["scale"] = (((size & 0x7ff) ^ 0x400) - 0x400).into();
         }
         "interval" => {
             if modifier & 0xffff != 0xffff {
-                facts["precision"] = (modifier & 0xffff).into();
+                attributes["precision"] = (modifier & 0xffff).into();
             }
             if let Some(fields) = interval_fields(modifier >> 16) {
-                facts["fields"] = fields.into();
+                attributes["fields"] = fields.into();
             }
         }
         _ => {}

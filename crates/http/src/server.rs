@@ -1,4 +1,4 @@
-//! The listener: admits connections, and drains.
+//! The listener. It accepts connections, and lets them finish when the node shuts down.
 
 use std::io;
 use std::net::SocketAddr;
@@ -38,7 +38,7 @@ impl Server {
         node: Arc<dyn Node>,
     ) -> io::Result<Server> {
         let listener = socket::listen(address, config.lease)?;
-        // A series that first appears at one shows no increase.
+        // Prometheus shows no increase for a counter whose first sample is 1, so this one starts at 0.
         socket::stalled().increment(0);
         Ok(Server { listener, tls, api: Arc::new(Api::new(config, access, node)) })
     }
@@ -47,8 +47,8 @@ impl Server {
         self.listener.local_addr()
     }
 
-    /// Serves until `stop` gives a notice period. For that long only the health check fails. Then the
-    /// listener closes, and every response ends at its next transaction boundary.
+    /// Serves until `stop` resolves with a notice period. During that period the health check fails, and all
+    /// else works as usual. Then the listener closes, and every response ends at its next transaction boundary.
     pub async fn run(self, stop: impl Future<Output = Duration>) {
         let descriptors = self.api.config.max_connections + SPARE_CONNECTIONS;
         let free = Arc::new(Semaphore::new(descriptors));

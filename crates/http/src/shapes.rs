@@ -14,17 +14,17 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::access::{Grant, Meter, OffsetAges};
 use crate::body::Body;
+use crate::cursor_cipher::CursorCipher;
 use crate::events::{events, jittered};
 use crate::framer::{Format, Framer};
-use crate::offset::{Offset, Page};
+use crate::offset::{Offset, PageToken};
 use crate::pages::{PageMemory, PageReader};
 use crate::problem::Problem;
 use crate::reply::Reply;
-use crate::request::{Mode, Place};
-use crate::seal::Seal;
+use crate::request::{Continuation, Mode};
 use crate::{Access, Config};
 
-/// For a long poll that ends with its token to be answered.
+/// A long poll ends when its token expires. This is the time that it then has to make its answer.
 const EXPIRY_GRACE: Duration = Duration::from_secs(1);
 
 pub struct Shapes {
@@ -33,7 +33,7 @@ pub struct Shapes {
     heartbeat: Duration,
     page_timeout: Duration,
     page_memory: Arc<PageMemory>,
-    seal: Seal,
+    cipher: CursorCipher,
     draining: watch::Sender<bool>,
 }
 
@@ -47,7 +47,7 @@ impl Shapes {
             heartbeat: config.heartbeat,
             page_timeout: config.page_timeout,
             page_memory: PageMemory::new(config.first_sync_bytes, config.page_bytes),
-            seal: access.seal.clone(),
+            cipher: access.cipher.clone(),
             draining,
         }
     }
@@ -56,16 +56,19 @@ impl Shapes {
     pub async fn answer(
         &self,
         shape: &Shape,
-        place: &Place,
+        continuation: &Continuation,
         grant: Option<&Grant>,
     ) -> Result<Reply, Problem> {
         let meter = match grant {
-            Some(grant) if grant.metered.is_some() => Box::pin(self.meter(shape, place, grant)).await?,
+            Some(grant) if grant.metered.is_some() => {
+                Box::pin(self.meter(shape, continuation, grant)).await?
+            }
             _ => None,
         };
-        let Place { handle, expired_handle, .. } = *place;
-        let client = Resumption { received: place.offset.received(), handle, expired_handle };
-        let respond = |subscription, handle| self.continue_from(subscription, handle, place, grant, &meter);
+        let Continuation { handle, expired_handle, .. } = *continuation;
+        let client = Resumption { received: continuation.offset.received(), handle, expired_handle };
+        let respond =
+            |subscription, handle| self.continue_from(subscription, handle, continuation, grant, &meter);
         let answer = admit(&self.serve, shape, &client, respond).await;
         // The request waited for the store or the source, so its answer may hold what came after the token's end.
         if grant.is_some_and(|grant| grant.expiry + EXPIRY_GRACE < Instant::now()) {
@@ -79,11 +82,11 @@ impl Shapes {
     async fn meter(
         &self,
         shape: &Shape,
-        place: &Place,
+        continuation: &Continuation,
         grant: &Grant,
     ) -> Result<Option<Arc<Meter>>, Problem> {
         let (Some(id), user) = (grant.metered, &grant.user) else { return Ok(None) };
-        match place.offset {
+        match continuation.offset {
             Offset::Start | Offset::Within(..) => {
                 return Ok(Some(Arc::new(user.begin_metered_read(id).await?)));
             }
@@ -108,14 +111,14 @@ impl Shapes {
         &self,
         subscription: Subscription,
         handle: Handle,
-        place: &Place,
+        continuation: &Continuation,
         grant: Option<&Grant>,
         meter: &Option<Arc<Meter>>,
     ) -> Result<Reply, Refusal> {
         let subscription = &subscription;
         if let (Some(ages), Some(_)) = (&self.offset_ages, grant) {
             let earliest = ages.earliest(handle.identity.epoch, subscription.head());
-            if matches!(place.offset, Offset::Through(at) | Offset::Within(at, _) if at < earliest) {
+            if matches!(continuation.offset, Offset::Through(at) | Offset::Within(at, _) if at < earliest) {
                 return Err(Refusal::Refetch("offset_age"));
             }
         }
@@ -126,18 +129,19 @@ impl Shapes {
             after,
             user: grant.map(|grant| grant.user.clone()),
         };
-        let (offset, up_to_date, body) = match &place.offset {
+        let (offset, up_to_date, body) = match &continuation.offset {
             Offset::Through(after) => {
-                self.changes(subscription, *after, place.mode, grant.map(|grant| grant.expiry)).await?
+                self.changes(subscription, *after, continuation.mode, grant.map(|grant| grant.expiry)).await?
             }
             Offset::Start => {
-                // So that the schema, which may be of a migration that is still arriving, is true of the rows.
+                // A migration's catalog arrives before its rows. Waiting makes the schema header match the rows
+                // that are sent.
                 Box::pin(self.serve.between_transactions()).await?;
                 let (head, snapshot) = subscription.head_with_snapshot();
                 Box::pin(self.page(reader(head, None), snapshot, meter.clone())).await?
             }
             Offset::Within(at, page) => {
-                let after = self.seal.open(&page.after).ok_or(Refusal::Refetch("unknown_handle"))?;
+                let after = self.cipher.decrypt(&page.after).ok_or(Refusal::Refetch("unknown_handle"))?;
                 Box::pin(self.page(reader(*at, Some(after)), None, meter.clone())).await?
             }
             Offset::Foreign => unreachable!("an offset of another engine is never admitted"),
@@ -150,22 +154,24 @@ impl Shapes {
         Ok(Reply { plan: subscription.plan().clone(), handle, offset, up_to_date, body })
     }
 
-    /// A first sync of one page is at the head, and says so. A longer one may have taken any time, so its
-    /// client catches up first.
+    /// Answers with one page of a first sync. If that is the only page, it is current and says `up-to-date`. A
+    /// longer first sync may have taken any time, so its client must catch up first.
     async fn page(
         &self,
         reader: PageReader,
         snapshot: Option<Snapshot>,
         meter: Option<Arc<Meter>>,
-    ) -> Progress {
+    ) -> Answer {
         let (subscription, at, read) = (&reader.subscription, reader.at, reader.clone().read());
         let (rows, more) = match meter {
             Some(meter) => meter.run(subscription.clone(), read).await?,
             None => read.await?,
         };
         let up_to_date = reader.after.is_none() && more.is_none();
-        let offset = match more.map(|cursor| self.seal.close(&cursor)) {
-            Some(after) => Offset::Within(at, Box::new(Page { query: subscription.identity().query, after })),
+        let offset = match more.map(|cursor| self.cipher.encrypt(&cursor)) {
+            Some(after) => {
+                Offset::Within(at, Box::new(PageToken { query: subscription.identity().query, after }))
+            }
             None => Offset::Through(at),
         };
         let framer = Framer::new(subscription.plan(), Format::Array);
@@ -184,11 +190,12 @@ impl Shapes {
         after: Position,
         mode: Mode,
         expiry: Option<Instant>,
-    ) -> Progress {
+    ) -> Answer {
         let mut feed = subscription.follow(after);
         let mut draining = self.draining.subscribe();
         if mode == Mode::Events {
-            // Read before the headers go, so that a refusal can still be a status.
+            // The first chunk is read before the headers are sent, so that a refusal can still be an HTTP
+            // status.
             let first = feed.next().await?;
             let framer = Framer::new(subscription.plan(), Format::Events);
             let body = Body::Pieces(events(feed, first, framer, self.heartbeat, expiry, draining));
@@ -197,9 +204,9 @@ impl Shapes {
         }
         let (now, wait) = (Instant::now(), jittered(self.heartbeat));
         let deadlines = [now + wait, now + 2 * wait].map(|at| expiry.map_or(at, |expiry| expiry.min(at)));
-        let (chunk, end) = first_news(&mut feed, after, mode, deadlines, &mut draining).await?;
-        // A live client shows its rows after every response or at every `up-to-date`, depending on its
-        // kind. Saying it each time has them all show the same exact states.
+        let (chunk, end) = wait_for_changes(&mut feed, after, mode, deadlines, &mut draining).await?;
+        // Some client libraries show their rows after every live response, and others only at an `up-to-date`.
+        // Ending every long poll with one makes them all show the same states.
         let up_to_date = chunk.current || mode == Mode::LongPoll;
         let framer = Framer::new(subscription.plan(), Format::Array);
         let body = Box::pin(changes_through(end, up_to_date, chunk, feed, framer)).await?;
@@ -208,12 +215,12 @@ impl Shapes {
 }
 
 /// The next offset, whether it is up to date, and the messages that lead there.
-type Progress = Result<(Offset, bool, Body), Refusal>;
+type Answer = Result<(Offset, bool, Body), Refusal>;
 
-/// Waits for a chunk that is worth a response, and gives the position at which that response will end.
-/// Clients take a run of empty answers at one offset for a broken cache, so none is given early. The
-/// later deadline is for when no node hears the log, and the only other answer would send the client away.
-async fn first_news(
+/// Waits for a chunk that is worth a response, and returns it with the position at which that response will
+/// end. Clients treat repeated empty answers at one offset as a broken cache, so a long poll gives none before
+/// `deadline`. While the log is silent it waits until `later`, since its only other answer would be a 503.
+async fn wait_for_changes(
     feed: &mut Feed,
     after: Position,
     mode: Mode,
@@ -221,20 +228,20 @@ async fn first_news(
     draining: &mut watch::Receiver<bool>,
 ) -> Result<(Chunk, Position), Refusal> {
     let mut timer = std::pin::pin!(sleep_until(deadline));
-    let mut patient = true;
+    let mut may_wait = true;
     loop {
         let chunk = tokio::select! {
             biased;
-            _ = draining.wait_for(|draining| *draining), if patient => None,
-            () = &mut timer, if patient => None,
-            chunk = feed.next(), if patient => Some(chunk?),
+            _ = draining.wait_for(|draining| *draining), if may_wait => None,
+            () = &mut timer, if may_wait => None,
+            chunk = feed.next(), if may_wait => Some(chunk?),
             else => None,
         };
         if chunk.is_none() && timer.deadline() < later && feed.is_waiting_for_log() {
             timer.as_mut().reset(later);
             continue;
         }
-        patient = chunk.is_some();
+        may_wait = chunk.is_some();
         let chunk = match chunk {
             Some(chunk) => chunk,
             // A request that is not live may be told that it is up to date only at the node's position.
@@ -243,16 +250,16 @@ async fn first_news(
         };
         let end = match (chunk.events.last(), chunk.through) {
             (Some(last), through) => through.unwrap_or(last.candidate.position),
-            (None, Some(through)) if chunk.current && (mode == Mode::CatchUp || !patient) => through,
-            (None, Some(through)) if through > after && !patient => through,
+            (None, Some(through)) if chunk.current && (mode == Mode::CatchUp || !may_wait) => through,
+            (None, Some(through)) if through > after && !may_wait => through,
             (None, _) => continue,
         };
         return Ok((chunk, end));
     }
 }
 
-/// The offset has gone out in the headers, so the body holds exactly the changes through `end`, however
-/// many chunks that transaction takes and whatever follows it in the last of them.
+/// The response's headers already name `end` as its offset. So the body must hold exactly the changes through
+/// `end`, even if that transaction spans several chunks, or the last chunk holds later ones.
 async fn changes_through(
     end: Position,
     up_to_date: bool,

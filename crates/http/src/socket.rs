@@ -1,4 +1,4 @@
-//! Sockets, set up so that a client that stops reading costs little, and not for long.
+//! Sockets and TLS. A client that stops reading holds little memory, and is soon disconnected.
 
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
@@ -19,17 +19,17 @@ use tokio_rustls::rustls::{ServerConfig, crypto};
 
 use crate::callers::Caller;
 
-/// Room for all the clients of a node that has just died. The kernel caps it at `somaxconn`.
+/// The backlog has room for all the clients of a node that has just failed. The kernel caps it at `somaxconn`.
 const BACKLOG: i32 = 32_768;
 
-/// Accepted sockets inherit these options.
+/// Binds the listener. Accepted sockets inherit its options.
 pub fn listen(address: SocketAddr, lease: Duration) -> io::Result<TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
     socket.set_tcp_nodelay(true)?;
     socket.set_nonblocking(true)?;
-    // Left alone, the kernel would queue megabytes for a stalled client before a write ever blocked, and
-    // keep them for many minutes. These are only tuning: `Leased` does the job wherever they are missing.
+    // By default the kernel queues megabytes for a stalled client before a write blocks, and keeps them for
+    // many minutes. These options only tune that: `ClientSocket` enforces the lease on systems that lack them.
     #[cfg(target_os = "linux")]
     {
         _ = socket.set_tcp_notsent_lowat(128 << 10);
@@ -45,7 +45,7 @@ pub fn stalled() -> metrics::Counter {
 }
 
 /// A socket whose writes fail once they have been blocked for a lease. It charges its caller for what it reads.
-pub struct Leased {
+pub struct ClientSocket {
     stream: TcpStream,
     caller: Arc<Caller>,
     lease: Duration,
@@ -53,9 +53,9 @@ pub struct Leased {
     blocked: Option<Pin<Box<Sleep>>>,
 }
 
-impl Leased {
-    pub fn new(stream: TcpStream, caller: Arc<Caller>, lease: Duration) -> Leased {
-        Leased { stream, caller, lease, blocked: None }
+impl ClientSocket {
+    pub fn new(stream: TcpStream, caller: Arc<Caller>, lease: Duration) -> ClientSocket {
+        ClientSocket { stream, caller, lease, blocked: None }
     }
 
     pub fn stream(&self) -> &TcpStream {
@@ -81,33 +81,33 @@ impl Leased {
             if self.blocked.take().is_some() && self.caller.is_anonymous() {
                 cx.waker().wake_by_ref();
             }
-            return written.map_err(note);
+            return written.map_err(count_stall);
         }
         ready!(self.blocked.get_or_insert_with(|| Box::pin(sleep(self.lease))).as_mut().poll(cx));
         // A reset frees what the kernel has queued.
         _ = self.reset_on_close(true);
-        Poll::Ready(Err(note(io::ErrorKind::TimedOut.into())))
+        Poll::Ready(Err(count_stall(io::ErrorKind::TimedOut.into())))
     }
 }
 
-/// The kernel may be the first to see the lease run out, and says so to a read or to a write.
-fn note(error: io::Error) -> io::Error {
+/// Counts a stalled client. The kernel's own timeout may fire before ours, and then fails a read or a write.
+fn count_stall(error: io::Error) -> io::Error {
     if error.kind() == io::ErrorKind::TimedOut {
         stalled().increment(1);
     }
     error
 }
 
-impl AsyncRead for Leased {
+impl AsyncRead for ClientSocket {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         let before = into.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(cx, into)).map_err(note)?;
+        ready!(Pin::new(&mut self.stream).poll_read(cx, into)).map_err(count_stall)?;
         self.caller.charge_for_input(into.filled().len() - before);
         Poll::Ready(Ok(()))
     }
 }
 
-impl AsyncWrite for Leased {
+impl AsyncWrite for ClientSocket {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write(cx, bytes);
         self.watch(cx, written)
@@ -151,7 +151,7 @@ pub struct TlsError {
 pub struct Tls(pub(crate) TlsAcceptor);
 
 impl Tls {
-    /// Both files are PEM, and the first holds the whole chain.
+    /// Loads a certificate chain and its private key, both in PEM.
     pub fn load(certificate: &Path, key: &Path) -> Result<Tls, TlsError> {
         fn about<E: ToString>(path: &Path) -> impl Fn(E) -> TlsError {
             |error| TlsError { path: path.display().to_string(), reason: error.to_string() }

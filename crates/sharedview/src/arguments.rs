@@ -43,7 +43,7 @@ pub struct DoctorArguments {
     pub nats: NatsArguments,
 }
 
-/// None of these is `Debug`, so that no secret can be logged by accident.
+/// The flags of `serve`. They do not implement `Debug`, so that no secret can be logged by accident.
 #[derive(Args)]
 pub struct ServeArguments {
     /// Where to answer clients, health checks and /metrics.

@@ -1,4 +1,4 @@
-//! The commands that work on the source alone.
+//! The commands that need the database and no running node: `doctor`, `explain` and `uninstall`.
 
 use anyhow::{Context, Result, ensure};
 use sv_model::Catalog;
@@ -24,7 +24,7 @@ impl SourceArguments {
     }
 }
 
-/// What it prints can be run as SQL.
+/// Prints each problem as an SQL comment followed by its fix, so that the output can be run.
 #[tokio::main(flavor = "current_thread")]
 pub async fn doctor(DoctorArguments { source, nats }: &DoctorArguments) -> Result<()> {
     let mut findings = sv_postgres::doctor(&source.config()?).await?;

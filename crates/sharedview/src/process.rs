@@ -7,10 +7,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use tokio::signal::unix::{SignalKind, signal};
 
-/// For the store's files, peers, the source, and connections that are only told that there is no room.
+/// File descriptors that authenticated clients may not use. They are for the store's files, peers, the source,
+/// and connections that have not authenticated.
 const RESERVED_FILES: u64 = 1024;
 
-/// The lock lasts as long as the file is open, so it cannot outlive a crash.
+/// Locks the data directory until the returned file is closed. A crash closes it, so no stale lock is left.
 pub fn lock(directory: &Path) -> Result<File> {
     let name = directory.display();
     let file = fs::create_dir_all(directory).and_then(|()| File::create(directory.join("lock")));
@@ -30,7 +31,8 @@ pub fn room_for_connections() -> Result<usize> {
     Ok((files - RESERVED_FILES.min(files / 2)).min(1 << 24) as usize)
 }
 
-/// Resolves with the notice that load balancers should get. Whoever presses Ctrl-C wants none.
+/// Waits for SIGTERM or Ctrl-C, and resolves with how long load balancers should be warned before the drain.
+/// Ctrl-C gives no warning.
 pub fn stop_signal(notice: Duration) -> Result<impl Future<Output = Duration>> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     Ok(async move {
@@ -43,7 +45,7 @@ pub fn stop_signal(notice: Duration) -> Result<impl Future<Output = Duration>> {
     })
 }
 
-/// Only Linux says.
+/// The process's resident memory. It is known only on Linux.
 pub fn resident_bytes() -> Option<u64> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
     let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;

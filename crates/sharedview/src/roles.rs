@@ -1,4 +1,5 @@
-//! Starts ingest, store and serve, and joins them by the log and by their ports.
+//! Starts the ingest, store and serve roles, and connects them through the log and the interfaces in
+//! `sv_ports`.
 
 use std::sync::Arc;
 
@@ -18,12 +19,12 @@ use crate::health::HealthCheck;
 pub struct Roles {
     pub ingester: Option<Arc<Ingester>>,
     pub store: Option<Arc<StoreNode>>,
-    /// With its way to the leading ingester, for deleting shapes.
+    /// The serve role, and the interface through which it asks the leading ingester to delete shapes.
     pub serve: Option<(Serve, Arc<dyn Ingest>)>,
 }
 
 impl Roles {
-    /// All three, around a log on this process's own disk.
+    /// Starts all three roles for a single process, with the log on its own disk.
     pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck>)> {
         let log = Chain::on_disk(arguments.data_dir.join("log"), log_config(arguments));
         let log = log.context("cannot open the log in --data-dir")?;
@@ -104,7 +105,8 @@ pub fn start_serve(
         buffer_bytes: limits.buffer_bytes,
         max_subscriptions: limits.max_subscriptions,
         linger: limits.linger,
-        // A client that is about to be cut off should be, before its history is taken from under it.
+        // This is longer than the HTTP lease, so that a stalled client is disconnected before its views are
+        // trimmed.
         lease: http.lease * 3 / 2,
         retention: limits.retention,
         ..sv_serve::Config::default()

@@ -19,7 +19,7 @@ use crate::{process, telemetry};
 pub fn run(arguments: &ServeArguments) -> Result<()> {
     telemetry::start_logs(&arguments.log, arguments.log_format)?;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    // A batch's deliveries wake every thread, so each one costs CPU: `journal/cpu.md`.
+    // The default is few threads, because delivering a batch wakes every one of them. See `journal/cpu.md`.
     let threads = arguments.threads.map_or(cores.min(arguments.cluster.role_count() + 1), usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let _lock = process::lock(&arguments.data_dir)?;
@@ -52,7 +52,8 @@ async fn serve(arguments: &ServeArguments) -> Result<()> {
     tracing::info!(address = %server.address()?, version = env!("CARGO_PKG_VERSION"), "listening");
     tokio::select! {
         () = server.run(process::stop_signal(http.drain_notice)?) => {}
-        // Its other roles would go on serving the other database's rows.
+        // The log on NATS belongs to another database. The node exits, or its other roles would serve that
+        // database's rows.
         Some(fix) = async { Some(node.roles.ingester.as_ref()?.misplaced().await) } => bail!(fix),
     }
     if let Some(membership) = &node.membership {
@@ -76,7 +77,7 @@ fn http_config(
         offset_ages_file: data_dir.join("offset-ages.json"),
         first_sync_bytes: limits.first_sync_bytes,
         page_bytes: limits.page_bytes,
-        // A page that outlived the history behind it would only earn its reader a refetch.
+        // A client that was given a cached page from before the retained history would only have to refetch.
         cache_max_age: http.cache_max_age.min(limits.retention / 2),
         compress: !http.no_compression,
         allow_delete: access.allow_shape_deletion,

@@ -13,11 +13,12 @@ use tracing_subscriber::prelude::*;
 use crate::arguments::LogFormat;
 
 const SECONDS: [f64; 13] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 5.0, 20.0];
-/// Histograms queue their samples until this runs, whether or not anyone scrapes them.
+/// How often queued histogram samples are folded into buckets. They would otherwise pile up when nobody
+/// scrapes.
 const UPKEEP: Duration = Duration::from_secs(2);
 
 pub fn start_logs(filter: &str, format: LogFormat) -> Result<()> {
-    // The storage engine narrates its routine work at `info`.
+    // The storage library logs its routine work at `info`, which is too much by default.
     let filter =
         EnvFilter::try_new(format!("fjall=warn,lsm_tree=warn,{filter}")).context("cannot read --log")?;
     let logs = tracing_subscriber::fmt::layer().with_writer(stderr);

@@ -73,7 +73,7 @@ pub async fn listen(listener: TcpListener, credentials: Credentials, node: Arc<N
 struct Handshakes(VecDeque<(Instant, oneshot::Sender<Infallible>)>);
 
 impl Handshakes {
-    /// Waits for a place. If there is none, it takes that of the oldest caller, once that has had its grace.
+    /// Waits until there is room for another handshake, ending the oldest one if it has outlasted its grace.
     async fn begin(&mut self) -> oneshot::Receiver<Infallible> {
         loop {
             self.0.retain(|(_, place)| !place.is_closed());
@@ -104,7 +104,7 @@ async fn authenticate(
         Ok(socket) => Ok(Some(socket)),
         Err(error) if matches!(error.kind(), UnexpectedEof | BrokenPipe | ConnectionReset) => Ok(None),
         Err(error) => {
-            // The socket is closed, but keeping its place limits how fast the secret can be guessed.
+            // The socket is closed, but counting it for a while longer limits how fast the secret can be guessed.
             sleep(HANDSHAKE_GRACE).await;
             Err(error.to_string())
         }

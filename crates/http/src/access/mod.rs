@@ -26,12 +26,12 @@ pub use quota::{Meter, User};
 pub use secret::SecretProof;
 pub use tokens::{Keys, Tokens};
 
+use crate::cursor_cipher::CursorCipher;
 use crate::problem::Problem;
 use crate::request::Parameters;
-use crate::seal::Seal;
-use named::{File, NamedShape};
+use named::{NamedShape, ShapesFile};
 use quota::{Quotas, ShapeId};
-use secret::Secret;
+use secret::HttpSecret;
 use tables::AllowedTables;
 use tokens::Token;
 
@@ -41,8 +41,8 @@ use tokens::Token;
 pub struct AccessError(String);
 
 pub struct Access {
-    pub(crate) secret: Secret,
-    pub(crate) seal: Seal,
+    pub(crate) secret: HttpSecret,
+    pub(crate) cipher: CursorCipher,
     tables: Option<AllowedTables>,
     named: Option<Named>,
 }
@@ -54,31 +54,31 @@ struct Named {
     max_offset_age: Option<Duration>,
 }
 
-/// What a token holder has been let in for.
+/// What a valid token has given one request.
 pub struct Grant {
     pub expiry: Instant,
     pub user: Arc<User>,
     /// Set if the client chose one of the shape's values, so that its reads count against the user's budget.
     pub metered: Option<ShapeId>,
-    /// Its places among the user's requests and the shape's.
-    _places: [OwnedSemaphorePermit; 2],
+    /// Counts the request towards its user's limit and its shape's, until the response has been sent.
+    _permits: [OwnedSemaphorePermit; 2],
 }
 
 impl Access {
-    /// With no secret, anyone may sync anything.
+    /// If there is no secret, anyone may sync anything.
     pub fn new(secret: Option<&str>) -> Access {
-        let seal = Seal::new(secret.unwrap_or_default());
-        Access { secret: Secret::new(secret), seal, tables: None, named: None }
+        let cipher = CursorCipher::new(secret.unwrap_or_default());
+        Access { secret: HttpSecret::new(secret), cipher, tables: None, named: None }
     }
 
-    /// Refuses every other table, in subqueries too.
+    /// Refuses every table but these, in subqueries too.
     pub fn only_tables(self, tables: BTreeSet<TableName>) -> Access {
         Access { tables: Some(AllowedTables::new(tables)), ..self }
     }
 
     /// Opens the shapes in a TOML file to the holders of tokens.
     pub fn with_named_shapes(self, file: &str, tokens: Tokens) -> Result<Access, AccessError> {
-        let file: File = toml::from_str(file).map_err(|error| AccessError(error.to_string()))?;
+        let file: ShapesFile = toml::from_str(file).map_err(|error| AccessError(error.to_string()))?;
         let mut shapes = BTreeMap::new();
         for (name, definition) in file.shapes {
             let shape =
@@ -116,9 +116,9 @@ impl Access {
         let named = shapes.get(name).ok_or_else(no_such_shape)?;
         let shape = named.shape(&token.claims, parameters)?;
         let (user, id) = (quotas.user(&token.user)?, quotas.shape_id(&shape));
-        let places = [user.begin_request(id)?, named.enter()?];
+        let permits = [user.begin_request(id)?, named.enter()?];
         let metered = shape.origins.values().any(|origin| *origin == Origin::Client).then_some(id);
-        Ok((shape, Grant { expiry: token.expiry, user, metered, _places: places }))
+        Ok((shape, Grant { expiry: token.expiry, user, metered, _permits: permits }))
     }
 }
 

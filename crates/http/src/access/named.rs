@@ -13,10 +13,11 @@ use super::quota::{Limits, too_many};
 use crate::problem::Problem;
 use crate::request::Parameters;
 
-/// A misspelt key is an error, since a `where` that was dropped would open the whole table.
+/// The TOML file of named shapes. A misspelt key is an error, since a `where` that was ignored would open the
+/// whole table.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct File {
+pub struct ShapesFile {
     #[serde(default)]
     pub limits: Limits,
     pub shapes: BTreeMap<String, Definition>,
@@ -29,7 +30,7 @@ pub struct Definition {
     #[serde(rename = "where")]
     filter: Option<String>,
     columns: Option<String>,
-    /// `$1`, `$2` and so on.
+    /// Where the values of `$1`, `$2` and so on come from.
     #[serde(default)]
     params: Vec<Param>,
     /// Claims that must have these values, or be lists that hold them.
@@ -72,7 +73,8 @@ impl NamedShape {
                 |found: &Value| found == wanted || found.as_array().is_some_and(|all| all.contains(wanted));
             claim(claims, name).filter(|found| holds(found)).ok_or_else(|| forbidden(name))?;
         }
-        // Ignoring these would be safe too, but the app would take the answer for what it asked.
+        // Ignoring a `where` or `columns` would be safe too, but the application would assume that it had been
+        // applied.
         if let Some(parameter) = parameters.defines_a_shape() {
             return Err(Problem::invalid(parameter, "a named shape has its own: leave it out"));
         }
@@ -98,12 +100,12 @@ impl NamedShape {
     }
 }
 
-/// By name, or by JSON pointer. Names are often URLs, so a dot cannot be the separator.
+/// Finds a claim by its name, or by a JSON pointer. Names are often URLs, so a dot cannot be the separator.
 fn claim<'a>(claims: &'a Value, name: &str) -> Option<&'a Value> {
     if name.starts_with('/') { claims.pointer(name) } else { claims.get(name) }
 }
 
-/// A claim as Postgres would read it. A list becomes an array, for `= ANY($1)`.
+/// Writes a claim as a Postgres literal. A list becomes an array, for `= ANY($1)`.
 fn literal(claim: &Value) -> Option<(String, Origin)> {
     let scalar = |value: &Value| match value {
         Value::String(text) => Some(text.clone()),

@@ -1,4 +1,4 @@
-//! What one user may ask of one node.
+//! Limits what one user, as named by a token's `sub`, may use on one node.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
@@ -18,13 +18,14 @@ use crate::problem::Problem;
 
 /// The period of the limits that are rates. It is about as long as a subscription outlives its last client.
 const WINDOW: Duration = Duration::from_secs(60);
-/// Users seen within the window. At the bound, new ones are told to try again.
+/// The most users that are tracked at once. At the bound, new ones are told to try again.
 const MAX_USERS: usize = 1 << 20;
 /// A user may have this many more connections than requests, for those that are idle or closing.
 const SPARE_CONNECTIONS: usize = 100;
 /// The pages of first syncs that are read for one user at once.
 const PAGE_READS: usize = 16;
-/// The same for metered reads. They are charged when they end, so a user can overspend by this many.
+/// The reads that count against a user's budget and may run at once. A read is charged when it ends, so the
+/// user can overspend by this many.
 const METERED_READS: usize = 2;
 /// However large a read was, its user waits for at most this many minutes.
 const MAX_BUDGETS_PER_READ: f64 = 60.0;
@@ -33,7 +34,7 @@ const MAX_BUDGETS_PER_READ: f64 = 60.0;
 #[derive(Clone, Copy, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// Open at once.
+    /// Requests that may be open at once.
     requests_per_user: u32,
     /// Different shapes or values in a minute, since each leaves a subscription behind.
     shapes_per_user: u32,
@@ -77,9 +78,9 @@ pub struct Quotas {
 }
 
 struct Users {
-    /// By a keyed hash of their names.
+    /// The key is a keyed hash of the user's name, which may be long.
     by_name: HashMap<u64, Arc<User>>,
-    /// When those who have left were last removed.
+    /// When inactive users were last removed.
     swept: Instant,
 }
 
@@ -111,11 +112,12 @@ impl Quotas {
 #[derive(Clone, Copy, PartialEq)]
 pub struct ShapeId(u64);
 
-/// What one `sub` is using.
+/// What one user is using now, and has used lately.
 pub struct User {
     pub connections: Arc<Semaphore>,
     pub page_reads: Semaphore,
-    /// Held while waiting for first-sync memory. Each user so has one place in that queue, and they take turns.
+    /// Held while waiting for first-sync memory, so that each user has one request in that queue and users take
+    /// turns.
     pub page_queue: tokio::sync::Mutex<()>,
     requests: Arc<Semaphore>,
     metered_reads: Arc<Semaphore>,
@@ -150,7 +152,7 @@ impl User {
         }
     }
 
-    /// Whether forgetting the user would give them nothing back.
+    /// Whether the user counts towards no limit, so that removing them would reset none.
     fn has_left(&self, now: Instant) -> bool {
         let (requests, recent) = (self.limits.requests_per_user as usize, self.recent.lock());
         self.requests.available_permits() == requests

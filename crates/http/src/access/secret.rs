@@ -20,11 +20,12 @@ use crate::problem::Problem;
 const FREE_GUESSES: u64 = 10;
 const MAX_OWED_GUESSES: u64 = 60;
 const DELAY: Duration = Duration::from_secs(1);
-/// Addresses share these by hash, so that no number of them can use more memory.
+/// Addresses are hashed into this many counters, so that memory does not grow with their number.
 const BUCKETS: usize = 4096;
 
-pub struct Secret {
-    /// Hashes compare in constant time, and say nothing of the secret's length. With none, anyone is let in.
+pub struct HttpSecret {
+    /// The secret's hash, which compares in constant time and hides its length. It is `None` if anyone is let
+    /// in.
     hash: Option<blake3::Hash>,
     /// For each bucket, the time at which its wrong guesses will all be forgiven, in seconds since `started`.
     forgiven_at: Box<[AtomicU64]>,
@@ -42,14 +43,14 @@ pub struct SecretProof {
 
 /// The right to have one secret checked.
 pub struct Attempt<'a> {
-    secret: &'a Secret,
+    secret: &'a HttpSecret,
     caller: &'a Caller,
     _turn: Option<MutexGuard<'a, ()>>,
 }
 
-impl Secret {
-    pub fn new(secret: Option<&str>) -> Secret {
-        Secret {
+impl HttpSecret {
+    pub fn new(secret: Option<&str>) -> HttpSecret {
+        HttpSecret {
             hash: secret.map(|secret| blake3::hash(secret.as_bytes())),
             forgiven_at: (0..BUCKETS).map(|_| AtomicU64::new(0)).collect(),
             hasher: RandomState::new(),
@@ -57,7 +58,8 @@ impl Secret {
         }
     }
 
-    /// Call it before parsing the request, so that one that waits holds little memory.
+    /// Waits until the caller may have a secret checked. Call it before parsing the request, so that a waiting
+    /// request holds little memory.
     pub async fn attempt<'a>(&'a self, caller: &'a Caller) -> Attempt<'a> {
         let must_wait = || {
             self.hash.is_some()

@@ -9,7 +9,7 @@ use sv_query::{Query, Shape};
 
 use crate::problem::Problem;
 
-/// At the bound the memory is emptied, and fills again.
+/// The size of the cache of queries that have passed. When it is full it is emptied, and fills again.
 const MAX_REMEMBERED: usize = 1 << 16;
 
 pub struct AllowedTables {

@@ -1,4 +1,5 @@
-//! Verifies JSON Web Tokens. The key decides the family of algorithms, never the token.
+//! Verifies JSON Web Tokens. The verifying key decides the family of algorithms, so a token cannot choose a
+//! weaker one.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -15,32 +16,33 @@ use ureq::tls::{RootCerts, TlsConfig};
 use super::AccessError;
 use crate::problem::Problem;
 
-/// RFC 7518 asks this much of a key for HS256. A shorter one can be guessed from any token.
+/// The least length of an HS256 key in RFC 7518. A shorter one can be guessed offline from any token.
 const MIN_SECRET_BYTES: usize = 32;
-/// How long a key that its issuer has withdrawn is still believed, while the issuer can be reached.
+/// How often the JWKS is read. A key that the issuer has withdrawn is accepted for at most this long, if the
+/// issuer can be reached.
 const REFRESH: Duration = Duration::from_secs(300);
-/// Tokens with made-up key ids cannot make us ask more often than this.
+/// The least time between two reads of the JWKS, however many tokens name unknown keys.
 const MIN_REFRESH: Duration = Duration::from_secs(2);
 /// Requests that may wait for the JWKS at once. Anyone can make one wait, and the rest are told to try again.
 const MAX_WAITING: usize = 256;
 const FETCH_TIME: Duration = Duration::from_secs(5);
 const MAX_KEY_ID_BYTES: usize = 1024;
 const MAX_JWKS_BYTES: u64 = 1 << 20;
-/// For an issuer whose clock is ahead. Expiry gets none.
+/// The leeway on `nbf`, for an issuer whose clock is ahead. There is none on `exp`.
 const LEEWAY_SECONDS: u64 = 30;
-const FOR_EVER: Duration = Duration::from_secs(366 * 86_400);
+const MAX_LIFETIME: Duration = Duration::from_secs(366 * 86_400);
 
-struct Key {
+struct VerifyingKey {
     id: Option<String>,
     key: DecodingKey,
 }
 
-type KeySet = Arc<[Key]>;
+type KeySet = Arc<[VerifyingKey]>;
 
 pub struct Keys {
     /// Empty until a JWKS has first been read.
     current: watch::Receiver<KeySet>,
-    /// Asks for the JWKS again, if there is one.
+    /// Asks for the JWKS to be read again. It is `None` if the key is a shared secret.
     stale: Option<Arc<Notify>>,
     waiting: Semaphore,
 }
@@ -51,13 +53,14 @@ impl Keys {
             DecodingKey::from_secret(secret.as_bytes()).ok().filter(|_| secret.len() >= MIN_SECRET_BYTES);
         let key = key.ok_or(AccessError(format!("a JWT secret needs {MIN_SECRET_BYTES} bytes or more")))?;
         Ok(Keys {
-            current: watch::channel([Key { id: None, key }].into()).1,
+            current: watch::channel([VerifyingKey { id: None, key }].into()).1,
             stale: None,
             waiting: Semaphore::new(0),
         })
     }
 
-    /// Spawns a task that keeps them fresh, and keeps the last good set while the issuer is down.
+    /// Spawns a task that reads the keys from a JWKS and refreshes them. The last good set is kept while the
+    /// issuer is down.
     pub fn jwks(url: &str) -> Result<Keys, AccessError> {
         let local = |url: &Uri| matches!(url.host(), Some("localhost" | "127.0.0.1" | "[::1]"));
         let url = url.parse().ok().filter(|url: &Uri| url.scheme_str() == Some("https") || local(url));
@@ -68,11 +71,12 @@ impl Keys {
         Ok(Keys { current, stale: Some(stale), waiting: Semaphore::new(MAX_WAITING) })
     }
 
-    /// An unknown id may mean that the issuer has just rotated its keys, so it is asked before we refuse.
+    /// The keys to verify a token with. An unknown id may mean that the issuer has just rotated its keys, so
+    /// this first waits for the JWKS to be read again.
     async fn for_id(&self, id: Option<&String>) -> Result<KeySet, Problem> {
         let mut current = self.current.clone();
         let keys = current.borrow_and_update().clone();
-        let Some(stale) = self.stale.as_ref().filter(|_| !keys.iter().any(|key| key.answers_to(id))) else {
+        let Some(stale) = self.stale.as_ref().filter(|_| !keys.iter().any(|key| key.matches_id(id))) else {
             return Ok(keys);
         };
         stale.notify_one();
@@ -85,8 +89,8 @@ impl Keys {
     }
 }
 
-impl Key {
-    fn answers_to(&self, id: Option<&String>) -> bool {
+impl VerifyingKey {
+    fn matches_id(&self, id: Option<&String>) -> bool {
         self.id.is_none() || id.is_none() || self.id.as_ref() == id
     }
 }
@@ -123,7 +127,7 @@ fn fetch(url: Uri) -> Result<KeySet, Box<dyn std::error::Error + Send + Sync>> {
         // A symmetric key that is published would let anyone sign.
         let signs = key.family() != AlgorithmFamily::Hmac
             && jwk.common.public_key_use != Some(PublicKeyUse::Encryption);
-        signs.then_some(Key { id: jwk.common.key_id, key })
+        signs.then_some(VerifyingKey { id: jwk.common.key_id, key })
     };
     Ok(set["keys"].as_array().ok_or("it has no `keys`")?.iter().filter_map(usable).collect())
 }
@@ -155,7 +159,7 @@ impl Tokens {
         if keys.is_empty() {
             return Err(Problem::Unavailable("this node has no keys to check tokens with"));
         }
-        for Key { key, .. } in keys.iter().filter(|key| key.answers_to(id.as_ref())) {
+        for VerifyingKey { key, .. } in keys.iter().filter(|key| key.matches_id(id.as_ref())) {
             match jsonwebtoken::decode(token, key, &self.validation(key)).map_err(|error| error.into_kind()) {
                 Ok(verified) => return read_claims(verified.claims),
                 Err(ErrorKind::ImmatureSignature) => return Err(refused("is not valid yet")),
@@ -188,7 +192,7 @@ impl Tokens {
 fn read_claims(claims: Value) -> Result<Token, Problem> {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
     let left = claims["exp"].as_f64().map(|expiry| expiry - now).filter(|left| *left > 0.0);
-    let left = left.ok_or_else(|| refused("has expired"))?.min(FOR_EVER.as_secs_f64());
+    let left = left.ok_or_else(|| refused("has expired"))?.min(MAX_LIFETIME.as_secs_f64());
     let user = match &claims["sub"] {
         Value::String(user) => user.clone(),
         Value::Number(user) => user.to_string(),

@@ -1,8 +1,9 @@
-//! HTTP/1.1. Hyper reads every request, but a live one is answered on the bare socket: it may wait for
-//! hours, and hyper would keep 20 KiB of buffers for it. `journal/fan-out.md` has the measurements.
+//! HTTP/1.1. Hyper parses every request, but the response to a live one is written directly to the socket. It
+//! may last for hours, and hyper would keep 20 KiB of buffers for it. `journal/fan-out.md` has the
+//! measurements.
 //!
-//! HTTP/1.0, which nginx speaks by default, is answered on the bare socket too. It has no chunks, so only the
-//! way in which the connection closes tells a whole response from one that was cut short.
+//! Responses to HTTP/1.0, which nginx speaks by default, are written directly too. That version has no chunked
+//! encoding, so only the way in which the connection closes tells a whole response from a truncated one.
 
 use std::convert::Infallible;
 use std::future::{pending, poll_fn};
@@ -22,40 +23,44 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::{BUFFER_BYTES, Transport, draining, patiently};
-use crate::api::{Api, Asked, Request, Routed};
+use super::{BUFFER_BYTES, Transport, await_request, draining};
+use crate::api::{Api, Request, Routed, ShapeRequest};
 use crate::body::{Body, Pieces};
 use crate::callers::Caller;
 use crate::reply::Response;
 
-pub async fn speak<T: Transport>(api: &Arc<Api>, mut transport: T) -> io::Result<()> {
-    while let Some((mut bare, asked)) = Box::pin(until_live(api, transport)).await {
-        let response = bare.unless_closed(Box::pin(api.answer(asked))).await?;
-        bare.last |= *api.draining.borrow();
-        bare.send(response).await?;
-        if bare.last {
-            return bare.transport.shutdown().await;
+pub async fn serve<T: Transport>(api: &Arc<Api>, mut transport: T) -> io::Result<()> {
+    while let Some((mut raw, request)) = Box::pin(until_live(api, transport)).await {
+        let response = raw.unless_closed(Box::pin(api.answer(request))).await?;
+        raw.last |= *api.draining.borrow();
+        raw.send(response).await?;
+        if raw.last {
+            return raw.transport.shutdown().await;
         }
-        transport = bare.transport;
-        // A change that wakes a crowd would otherwise give every one of them hyper's buffers at once.
-        patiently(api, transport.socket().stream().readable()).await?;
+        transport = raw.transport;
+        // Hyper's buffers are allocated only once the next request arrives. Otherwise a change that ends
+        // thousands of long polls would allocate them for all at once.
+        await_request(api, transport.socket().stream().readable()).await?;
     }
     Ok(())
 }
 
 /// Lets hyper serve the connection until it has read a live request.
-async fn until_live<T: Transport>(api: &Arc<Api>, transport: T) -> Option<(Bare<T>, Box<Asked>)> {
+async fn until_live<T: Transport>(
+    api: &Arc<Api>,
+    transport: T,
+) -> Option<(RawConnection<T>, Box<ShapeRequest>)> {
     let live = Arc::new(Mutex::new(None));
-    let (shared, caller, slot) = (api.clone(), transport.socket().caller().clone(), live.clone());
+    let (shared, caller, cell) = (api.clone(), transport.socket().caller().clone(), live.clone());
     let service =
-        service_fn(move |request| respond(shared.clone(), request, caller.clone(), slot.clone()).boxed());
+        service_fn(move |request| respond(shared.clone(), request, caller.clone(), cell.clone()).boxed());
     let mut connection = Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(api.config.request_timeout)
         .max_buf_size(BUFFER_BYTES)
         .serve_connection(TokioIo::new(transport), service);
     let mut draining = pin!(draining(api).fuse());
-    let Handover { asked, close, version } = poll_fn(|cx| {
+    let Handover { request, close, version } = poll_fn(|cx| {
         if draining.poll_unpin(cx).is_ready() {
             Pin::new(&mut connection).graceful_shutdown();
         }
@@ -67,26 +72,27 @@ async fn until_live<T: Transport>(api: &Arc<Api>, transport: T) -> Option<(Bare<
     .await?;
     let parts = connection.into_parts();
     let last = close || version == Version::HTTP_10 || !parts.read_buf.is_empty();
-    let bare = Bare { transport: parts.io.into_inner(), version, last };
-    // If it is blocked, the client pipelines, and hyper still had part of an earlier response.
-    (!bare.transport.socket().is_blocked()).then_some((bare, asked))
+    let raw = RawConnection { transport: parts.io.into_inner(), version, last };
+    // A blocked socket means that the client pipelines, and that hyper had not written all of an earlier
+    // response. That part is lost, so the connection is closed.
+    (!raw.transport.socket().is_blocked()).then_some((raw, request))
 }
 
-/// A request that hyper has read, and that is to be answered on the bare socket.
+/// A request that hyper has parsed, and whose response is to be written directly to the socket.
 struct Handover {
-    asked: Box<Asked>,
+    request: Box<ShapeRequest>,
     /// Whether its client wants the connection closed afterwards.
     close: bool,
     version: Version,
 }
 
-type Slot = Arc<Mutex<Option<Handover>>>;
+type HandoverCell = Arc<Mutex<Option<Handover>>>;
 
 async fn respond(
     api: Arc<Api>,
     request: hyper::Request<Incoming>,
     caller: Arc<Caller>,
-    live: Slot,
+    live: HandoverCell,
 ) -> Result<Response, Infallible> {
     let version = request.version();
     let is_plain = request.method() == Method::GET && hyper::body::Body::is_end_stream(request.body());
@@ -96,11 +102,11 @@ async fn respond(
         .get(CONNECTION)
         .is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"close"));
     let mut response = match api.route(Request::new(request, caller.clone())).await {
-        Routed::Asked(asked) if lacks_chunks || is_plain && asked.is_live() => {
-            *live.lock() = Some(Handover { asked, close: close || caller.should_close(), version });
+        Routed::Shape(request) if lacks_chunks || is_plain && request.is_live() => {
+            *live.lock() = Some(Handover { request, close: close || caller.should_close(), version });
             pending().await
         }
-        Routed::Asked(asked) => Box::pin(api.answer(asked)).await,
+        Routed::Shape(request) => Box::pin(api.answer(request)).await,
         Routed::Answered(response) => response,
     };
     if caller.should_close() {
@@ -109,16 +115,17 @@ async fn respond(
     Ok(response)
 }
 
-/// A connection that hyper has let go of.
-struct Bare<T> {
+/// A connection that has been taken back from hyper, and is written to directly.
+struct RawConnection<T> {
     transport: T,
     version: Version,
-    /// Whether it closes after this response. A client that has sent more must then send it again.
+    /// Whether the connection closes after this response. A client that has pipelined more requests must send
+    /// them again.
     last: bool,
 }
 
-impl<T: Transport> Bare<T> {
-    /// Waits for `work`, but not for a client that has left.
+impl<T: Transport> RawConnection<T> {
+    /// Waits for `work`, and fails if the client closes the connection first.
     async fn unless_closed<W: Future + Unpin>(&mut self, mut work: W) -> io::Result<W::Output> {
         loop {
             let mut unwanted = [0; 64];
@@ -133,8 +140,8 @@ impl<T: Transport> Bare<T> {
         }
     }
 
-    /// One write for a whole body, or for each piece. After an error the last chunk is never sent, which
-    /// is how HTTP/1.1 aborts a response.
+    /// Writes a whole body at once, or a streamed one a chunk at a time. After an error the final chunk is
+    /// never sent, which is how HTTP/1.1 aborts a response.
     async fn send(&mut self, response: Response) -> io::Result<()> {
         let status = response.status();
         let (mut head, body) = head(response, self.last)?;
@@ -177,7 +184,7 @@ impl<T: Transport> Bare<T> {
     }
 }
 
-/// All but the header that says how the body is framed.
+/// Encodes the status line and the headers, except for `content-length` or `transfer-encoding`.
 fn head(response: Response, last: bool) -> io::Result<(Vec<u8>, Body)> {
     let mut head = Vec::with_capacity(2048);
     let date = httpdate::HttpDate::from(SystemTime::now());

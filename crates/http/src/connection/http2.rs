@@ -26,21 +26,23 @@ use crate::socket::stalled;
 
 const MAX_STREAMS: u32 = 128;
 
-pub async fn speak(api: &Arc<Api>, transport: impl Transport) {
+pub async fn serve(api: &Arc<Api>, transport: impl Transport) {
     let streams = Arc::new(());
     let caller = transport.socket().caller().clone();
     // This part runs on the connection's task, before it reads another frame.
     let service = service_fn(|request| {
         respond(api.clone(), Request::new(request, caller.clone()), caller.begin_routing())
     });
-    let connection = Builder::new(Leases { lease: api.config.lease, streams: Arc::downgrade(&streams) })
-        .max_concurrent_streams(MAX_STREAMS)
-        .max_header_list_size(BUFFER_BYTES as u32)
-        .max_send_buf_size(BUFFER_BYTES)
-        .serve_connection(TokioIo::new(FrameByFrame::new(transport)), service);
+    let connection =
+        Builder::new(StallTimeouts { lease: api.config.lease, streams: Arc::downgrade(&streams) })
+            .max_concurrent_streams(MAX_STREAMS)
+            .max_header_list_size(BUFFER_BYTES as u32)
+            .max_send_buf_size(BUFFER_BYTES)
+            .serve_connection(TokioIo::new(FrameByFrame::new(transport)), service);
     let mut connection = pin!(connection);
     let idle = || async {
-        // Twice in a row, so that the gap between two long polls is not mistaken for idleness.
+        // Two checks in a row must find no stream, so that the gap between two long polls is not mistaken for
+        // idleness.
         let mut idle_checks = 0;
         while idle_checks < 2 {
             sleep(api.config.request_timeout / 2).await;
@@ -67,33 +69,34 @@ async fn respond(api: Arc<Api>, request: Request, routing: Option<Routing>) -> R
     let routed = Box::pin(api.route(request)).await;
     drop(routing);
     let response = match routed {
-        Routed::Asked(asked) => Box::pin(api.answer(asked)).await,
+        Routed::Shape(request) => Box::pin(api.answer(request)).await,
         Routed::Answered(response) => response,
     };
-    note(Turn::Client);
+    note_wait(WaitingFor::Client);
     // Hyper leaves out the body of a HEAD only on HTTP/1.
-    Ok(response.map(|body| if is_head { Body::default() } else { body.map_pieces(noting_turns) }))
+    Ok(response.map(|body| if is_head { Body::default() } else { body.map_pieces(noting_waits) }))
 }
 
 /// Whom a stream is waiting for.
 #[derive(Clone, Copy)]
-enum Turn {
+enum WaitingFor {
     Engine,
     Client,
 }
 
 tokio::task_local! {
-    /// Set whenever a stream's turn changes or begins again.
-    static TURN: Cell<Option<Turn>>;
+    /// Set whenever a stream begins a new wait. [`StallTimeouts`] reads it after each poll of the stream's
+    /// task.
+    static WAITING_FOR: Cell<Option<WaitingFor>>;
 }
 
-fn note(turn: Turn) {
-    TURN.with(|latest| latest.set(Some(turn)));
+fn note_wait(waiting_for: WaitingFor) {
+    WAITING_FOR.with(|latest| latest.set(Some(waiting_for)));
 }
 
 /// Hyper asks for a piece only when the client has taken the one before, which is the only sign that the client
 /// is reading. So a large row is handed over in parts, or a slow client would be taken for a stalled one.
-fn noting_turns(mut pieces: Pieces) -> Pieces {
+fn noting_waits(mut pieces: Pieces) -> Pieces {
     let mut rest = Bytes::new();
     Box::pin(stream::poll_fn(move |cx| {
         let piece = match rest.is_empty() {
@@ -106,32 +109,33 @@ fn noting_turns(mut pieces: Pieces) -> Pieces {
             }
             piece
         });
-        note(if piece.is_ready() { Turn::Client } else { Turn::Engine });
+        note_wait(if piece.is_ready() { WaitingFor::Client } else { WaitingFor::Engine });
         piece
     }))
 }
 
-/// Runs each stream as a task, and resets one whose client keeps it waiting for a lease. A client can
-/// stall one stream while its socket flows, and the others may belong to other people behind a proxy.
+/// Runs each stream as a task, and resets a stream whose client reads nothing for a lease. The socket's own
+/// timeout is not enough: a client can stall one stream while the socket flows, and behind a proxy the other
+/// streams belong to other clients.
 #[derive(Clone)]
-struct Leases {
+struct StallTimeouts {
     lease: Duration,
-    /// Each task holds it, so that an idle connection can be told.
+    /// Each stream's task holds a strong reference, so the count says whether the connection is idle.
     streams: Weak<()>,
 }
 
-impl<F: Future + Send + 'static> hyper::rt::Executor<F> for Leases {
+impl<F: Future + Send + 'static> hyper::rt::Executor<F> for StallTimeouts {
     fn execute(&self, stream: F) {
         let (lease, counted) = (self.lease, self.streams.upgrade());
         let (mut stream, mut blocked) = (Box::pin(stream), None);
-        let leased = poll_fn(move |cx| {
+        let timed = poll_fn(move |cx| {
             let _counted = &counted;
             if stream.poll_unpin(cx).is_ready() {
                 return Poll::Ready(());
             }
-            match TURN.with(Cell::take) {
-                Some(Turn::Engine) => blocked = None,
-                Some(Turn::Client) => blocked = Some(Box::pin(sleep(lease))),
+            match WAITING_FOR.with(Cell::take) {
+                Some(WaitingFor::Engine) => blocked = None,
+                Some(WaitingFor::Client) => blocked = Some(Box::pin(sleep(lease))),
                 None => {}
             }
             blocked
@@ -139,6 +143,6 @@ impl<F: Future + Send + 'static> hyper::rt::Executor<F> for Leases {
                 .map_or(Poll::Pending, |timer| timer.poll_unpin(cx))
                 .map(|()| stalled().increment(1))
         });
-        tokio::spawn(TURN.scope(Cell::new(None), leased));
+        tokio::spawn(WAITING_FOR.scope(Cell::new(None), timed));
     }
 }

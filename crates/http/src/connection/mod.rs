@@ -1,4 +1,4 @@
-//! One connection: TLS or not, then HTTP/1.1 or HTTP/2.
+//! Serves one connection: a TLS handshake if the node has a certificate, and then HTTP/1 or HTTP/2.
 
 mod frames;
 mod http1;
@@ -16,9 +16,9 @@ use tokio_rustls::server::TlsStream;
 use crate::Tls;
 use crate::api::Api;
 use crate::callers::Caller;
-use crate::socket::Leased;
+use crate::socket::ClientSocket;
 
-/// Bounds both a request's head and what hyper queues for a slow reader.
+/// The limit on a request's line and headers, and also on what hyper queues for a slow reader.
 const BUFFER_BYTES: usize = 96 << 10;
 /// What an anonymous connection is charged for the fixed buffers of each protocol.
 const TLS_BYTES: usize = 12 << 10;
@@ -26,17 +26,17 @@ const HTTP1_BYTES: usize = 24 << 10;
 const HTTP2_BYTES: usize = 40 << 10;
 
 trait Transport: AsyncRead + AsyncWrite + Unpin + Send + 'static {
-    fn socket(&self) -> &Leased;
+    fn socket(&self) -> &ClientSocket;
 }
 
-impl Transport for Leased {
-    fn socket(&self) -> &Leased {
+impl Transport for ClientSocket {
+    fn socket(&self) -> &ClientSocket {
         self
     }
 }
 
-impl Transport for Box<TlsStream<Leased>> {
-    fn socket(&self) -> &Leased {
+impl Transport for Box<TlsStream<ClientSocket>> {
+    fn socket(&self) -> &ClientSocket {
         self.get_ref().0
     }
 }
@@ -48,30 +48,30 @@ pub async fn serve(
     caller: &Arc<Caller>,
 ) -> io::Result<()> {
     let mut start = [0; 3];
-    Box::pin(patiently(api, stream.peek(&mut start))).await?;
-    let socket = Leased::new(stream, caller.clone(), api.config.lease);
+    Box::pin(await_request(api, stream.peek(&mut start))).await?;
+    let socket = ClientSocket::new(stream, caller.clone(), api.config.lease);
     if let Some(Tls(acceptor)) = tls {
         caller.charge(TLS_BYTES);
         let stream = Box::pin(timeout(api.config.request_timeout, acceptor.accept(socket)));
         let stream = stream.map(|stream| stream?.map(Box::new)).await?;
         let http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
-        return speak(api, stream, http2).await;
+        return serve_protocol(api, stream, http2).await;
     }
-    speak(api, socket, start == *b"PRI").await
+    serve_protocol(api, socket, start == *b"PRI").await
 }
 
-/// Each stage is boxed, so that a connection pays only for the one that it is in.
-async fn speak(api: &Arc<Api>, transport: impl Transport, http2: bool) -> io::Result<()> {
+/// Each protocol's future is boxed, so that a connection takes memory only for the one that it uses.
+async fn serve_protocol(api: &Arc<Api>, transport: impl Transport, http2: bool) -> io::Result<()> {
     transport.socket().caller().charge(if http2 { HTTP2_BYTES } else { HTTP1_BYTES });
     if http2 {
-        Box::pin(http2::speak(api, transport)).await;
+        Box::pin(http2::serve(api, transport)).await;
         return Ok(());
     }
-    Box::pin(http1::speak(api, transport)).await
+    Box::pin(http1::serve(api, transport)).await
 }
 
-/// Waits for a client that is between requests, though not for ever, nor through a drain.
-async fn patiently<T>(api: &Api, arrival: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+/// Waits for a client's next request to begin. It fails after the request timeout, or when the node drains.
+async fn await_request<T>(api: &Api, arrival: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     tokio::select! {
         biased;
         arrived = timeout(api.config.request_timeout, arrival) => arrived?,

@@ -1,4 +1,5 @@
-//! Starts some of the roles as one node of a cluster: the same roles, joined by NATS and by calls to peers.
+//! Starts some of the roles as one node of a cluster. They are the same roles as in a single process, connected
+//! through NATS and through calls to peers.
 
 mod arguments;
 mod status;
@@ -24,10 +25,10 @@ use crate::arguments::{ServeArguments, check_secret_length};
 use crate::health::HealthCheck;
 use crate::roles::{Roles, log_config, start_ingest, start_serve, start_store};
 
-/// How long the other roles wait for ingest to find out whether the log is that of this node's database.
+/// How long the other roles wait for ingest to check that the log on NATS belongs to this node's database.
 const INGEST_FIRST: Duration = Duration::from_secs(3);
 
-/// This process's place in the cluster.
+/// This node's membership of the cluster, with the tasks that keep it up.
 pub struct Membership {
     node: Arc<Node>,
     handover_timeout: Duration,
@@ -99,7 +100,8 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
     Ok((roles, health, Membership { node, handover_timeout: flags.handover_timeout, _tasks: tasks }))
 }
 
-/// A proxy knows `--secret`, so that alone must never admit a peer.
+/// The key with which nodes authenticate each other. A proxy knows `--secret`, so that alone must never admit a
+/// peer.
 fn peer_secret(ServeArguments { cluster, access, source, .. }: &ServeArguments) -> Result<Secret> {
     match (&cluster.peer_secret, &access.secret, &source.database_url) {
         (Some(peer_secret), secret, _) => {
@@ -131,7 +133,8 @@ fn credentials(arguments @ ServeArguments { cluster, data_dir, .. }: &ServeArgum
     Ok(Credentials { id, secret, tls })
 }
 
-/// It stays with the disk, so that a node that restarts is given the shards that it already has.
+/// Reads or creates the node's id. It is kept in the data directory, so that a restarted node is given the
+/// shards that it already has.
 fn node_id(data_dir: &Path) -> std::io::Result<NodeId> {
     let path = data_dir.join("node-id");
     if let Some(id) = fs::read(&path).ok().and_then(|bytes| bytes.try_into().ok()) {
@@ -144,7 +147,8 @@ fn node_id(data_dir: &Path) -> std::io::Result<NodeId> {
     Ok(NodeId(id))
 }
 
-/// The listener for peers, and its address. Nobody calls a node that only serves, so it goes by --listen.
+/// Binds the listener for peers, and returns it with the address to advertise. Nobody calls a node that only
+/// serves, so that has no listener and is known by its `--listen` address.
 async fn listener(
     ServeArguments { cluster, listen, .. }: &ServeArguments,
 ) -> Result<(Option<TcpListener>, String)> {

@@ -16,7 +16,7 @@ use super::arguments::NatsArguments;
 use crate::process::resident_bytes;
 use crate::roles::Roles;
 
-/// How long a node watches its own use of the processor.
+/// The period over which a node measures its CPU use.
 const SAMPLE: Duration = Duration::from_millis(200);
 /// The survey ends when no node has answered for this long.
 const QUIET: Duration = Duration::from_millis(600);
@@ -33,7 +33,7 @@ pub struct StatusArguments {
     json: bool,
 }
 
-/// It travels as JSON, so that any version can read any other's.
+/// One node's report. It is sent as JSON, so that nodes of any version can be listed.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct NodeStatus {
@@ -45,11 +45,11 @@ pub struct NodeStatus {
     state: String,
     leading: bool,
     epoch: Option<String>,
-    /// That of whichever of store and serve is further behind.
+    /// The position of the store or of serve, whichever is further behind.
     position: Option<u64>,
     /// The end of the source's log, if the node leads.
     head: Option<u64>,
-    /// The bytes of the source's log that it has yet to apply. It is worked out by whoever asks.
+    /// The bytes of the source's log that the node has yet to apply. The `status` command computes it.
     lag_bytes: Option<u64>,
     subscriptions: Option<usize>,
     shards: Option<usize>,
@@ -120,7 +120,7 @@ fn table(nodes: &[NodeStatus]) -> String {
         let cells = [
             Some(node.address.clone()),
             Some(node.roles.join(",").replace("ingest", if node.leading { "ingest*" } else { "ingest" })),
-            // As Postgres writes an LSN.
+            // The position is written as Postgres writes an LSN.
             node.position.or(node.head).map(|lsn| format!("{:X}/{:X}", lsn >> 32, lsn as u32)),
             size(node.lag_bytes),
             node.subscriptions.map(|count| count.to_string()),
