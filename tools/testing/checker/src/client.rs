@@ -161,6 +161,12 @@ impl Client {
         Self { habit, ..self }
     }
 
+    /// Exempts it from the limit on delays, as for a client that is tied to one node.
+    pub fn untimed(mut self) -> Self {
+        self.record(Event::Away { until: Micros::MAX });
+        self
+    }
+
     /// Makes it keep every offset that it is given, for [`Self::resumers`].
     pub fn remembering_offsets(self) -> Self {
         Self { places: Some(Vec::new()), ..self }

@@ -48,7 +48,7 @@ impl HealthWatch {
             if let Node::Serve(_) = node {
                 let only_this = Nodes::new(vec![world.node(node).url()], world.recorder.clone())?;
                 let query = Query::new("tasks", "id % 20 = 0 AND id < 1000000").columns(&["id", "title"]);
-                let probe = only_this.client(&query, Transport::Sse);
+                let probe = only_this.client(&query, Transport::Sse).untimed();
                 position = Some(probe.position_gauge());
                 probes.add(probe);
             }

@@ -223,10 +223,12 @@ CREATE TABLE app.events_0 PARTITION OF app.events FOR VALUES FROM (0) TO (10)
 \wait
 TRUNCATE app.events_2
 
--- Dumps and restores: the statements that pg_dump and pg_restore send
+-- Dumps and restores. Those of the application's tables are written out, so that a note can follow each statement.
 
-== dump
-\dump
+== dump_into_a_copy
+\shell createdb copy && pg_dump --exclude-table-data=tasks | psql copy
+\wait
+\shell psql copy -c 'CREATE INDEX copied ON app.tickets (board)' -c 'DROP INDEX CONCURRENTLY app.copied' && dropdb copy
 
 == restore_data_only refetch=app.members
 CREATE TABLE attic.dumped AS TABLE app.members
@@ -245,7 +247,12 @@ INSERT INTO app.boards TABLE attic.dumped; DROP TABLE attic.dumped
 ALTER TABLE ONLY app.boards ADD CONSTRAINT boards_pkey PRIMARY KEY (board_id)
 
 == restore_data_of_the_engine refetch=all delay=any
-\restore_engine_tables
+\attempt pg_dump --data-only --disable-triggers -n sharedview > dump && psql < dump
+
+== restore_clean_schema_of_the_engine refetch=all delay=any superuser
+\shell pg_dump -Fc --exclude-table-data=tasks > dump
+\wait
+\attempt pg_restore --list dump | grep sharedview > list && pg_restore --clean --use-list list -d postgres dump
 
 -- Settings. They stay for the rest of the round, since the engine must work with them and not only outlast them.
 

@@ -32,10 +32,10 @@ enum Step<'a> {
     NewClients,
     /// Inserts 100,000 rows that nobody sees beside a few changes that somebody does, and deletes them again.
     Backfill,
-    /// Locks and reads every table in one long snapshot.
-    Dump,
-    /// Inserts the rows of the engine's own tables a second time, going on after errors as `psql` does.
-    RestoreEngineTables,
+    /// A script for `pg_dump`, `pg_restore` and `psql`, which must print no error.
+    Shell(&'a str),
+    /// The same, but its errors are ignored.
+    Attempt(&'a str),
     /// Creates two unrelated tables in transactions that overlap.
     CreateTablesSerializably,
     /// Puts this method in `pg_hba.conf` for the engine's role.
@@ -57,8 +57,8 @@ impl<'a> Step<'a> {
             ("end_idle_sessions", _) => Self::EndIdleSessions,
             ("new_clients", _) => Self::NewClients,
             ("backfill", _) => Self::Backfill,
-            ("dump", _) => Self::Dump,
-            ("restore_engine_tables", _) => Self::RestoreEngineTables,
+            ("shell", script) => Self::Shell(script),
+            ("attempt", script) => Self::Attempt(script),
             ("create_tables_serializably", _) => Self::CreateTablesSerializably,
             ("hba", method) => Self::Hba(method),
             ("expect_alarm", _) => Self::ExpectAlarm,
@@ -91,6 +91,12 @@ async fn run_lines(world: &mut World, lines: &[String]) -> Result<()> {
 async fn run(world: &mut World, step: Step<'_>) -> Result<()> {
     let sql = match step {
         Step::Sql(sql) => return across_an_open_write(world, sql).await,
+        Step::Attempt(script) => return world.postgres.shell(script).await.map(drop),
+        Step::Shell(script) => {
+            let errors = world.postgres.shell(script).await?;
+            errors.iter().for_each(|error| world.violations.add(Kind::Harm, format!("{script}: {error}")));
+            return Ok(());
+        }
         Step::Backfill => return backfill(world).await,
         Step::CreateTablesSerializably => return create_tables_serializably(world).await,
         Step::ExpectAlarm => return expect_alarm(world).await,
@@ -112,24 +118,8 @@ async fn run(world: &mut World, step: Step<'_>) -> Result<()> {
             std::fs::write(world.postgres.data_dir().join("pg_hba.conf"), rules)?;
             "SELECT pg_reload_conf(), pg_sleep(0.2)".to_owned()
         }
-        Step::Dump => format!(
-            "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; {}; SELECT pg_sleep(2); COMMIT",
-            for_each_table("'public', 'app', 'sharedview'", "format('SELECT count(*) FROM %s', name)")
-        ),
-        Step::RestoreEngineTables => {
-            for_each_table("'sharedview'", "format('INSERT INTO %1$s SELECT * FROM %1$s', name)")
-        }
     };
     world.postgres.execute(&sql).await
-}
-
-fn for_each_table(schemas: &str, statement: &str) -> String {
-    format!(
-        "DO $$ DECLARE name regclass; BEGIN
-           FOR name IN SELECT oid FROM pg_class WHERE relkind = 'r' AND relnamespace::regnamespace::text IN ({schemas})
-           LOOP BEGIN EXECUTE {statement}; EXCEPTION WHEN OTHERS THEN NULL; END; END LOOP;
-         END $$"
-    )
 }
 
 /// The write commits after the command, unless the command waits for it.
