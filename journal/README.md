@@ -47,6 +47,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 ## Checking
 
 - [The checker](checker.md): an oracle that holds every state of every client against Postgres's own answer.
+- [Everyday operations](everyday-operations.md): migrations are judged by answers that the source writes into its own log, since a replay is fooled as the engine was.
 - [The fault campaign](faults.md): its counts, and what it found.
 - [The simulation](simulation.md): a paused runtime for each process, so that a kill and a pause are real. The bugs that it found.
 - [Checking under load](kestrel-checking.md): how the load generator checks 150,000 clients without slowing the run.
