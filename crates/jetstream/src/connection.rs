@@ -7,7 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use async_nats::{Client, ConnectErrorKind, ConnectOptions, Event, ReconnectToServer, Server, ServerAddr};
+use async_nats::{
+    Client, ClientError, ConnectErrorKind, ConnectOptions, Event, ReconnectToServer, Server, ServerAddr,
+};
+use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use sv_log::Chain;
 use sv_ports::Register;
@@ -50,7 +53,11 @@ impl Options {
         }
     }
 
-    async fn for_client(&self, servers: &[ServerAddr]) -> Result<ConnectOptions, ConnectError> {
+    async fn for_client(
+        &self,
+        servers: &[ServerAddr],
+        last_error: LastError,
+    ) -> Result<ConnectOptions, ConnectError> {
         // Take the servers in turn, so that one that has stopped answering is not tried again first.
         let turn = AtomicUsize::new(rand::random::<u16>().into());
         let next_server = move |servers: Vec<Server>, _| {
@@ -67,7 +74,10 @@ impl Options {
             .reconnect_delay_callback(|attempts| Duration::from_millis(10) * attempts.min(25) as u32)
             .client_capacity(256)
             .subscription_capacity(1024)
-            .event_callback(|event| async move { report(&event) });
+            .event_callback(move |event| {
+                report(&event, &last_error);
+                std::future::ready(())
+            });
         let decode = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
         options = match servers.iter().find_map(|server| Some((server.username()?, server.password()))) {
             Some((user, Some(password))) => options.user_and_password(decode(user), decode(password)),
@@ -102,13 +112,21 @@ fn may_pass(error: &async_nats::ConnectError) -> bool {
         && cause.is_none_or(|cause| cause.kind() != io::ErrorKind::InvalidData)
 }
 
-fn report(event: &Event) {
+/// Why the client last failed to connect. It is cleared when it succeeds.
+type LastError = Arc<Mutex<Option<String>>>;
+
+fn report(event: &Event, last_error: &LastError) {
     match event {
-        Event::Connected => tracing::info!("connected to NATS"),
+        Event::Connected => {
+            *last_error.lock() = None;
+            tracing::info!("connected to NATS");
+        }
         Event::Disconnected => {
             metrics::counter!("sharedview_nats_disconnections_total").increment(1);
             tracing::warn!("lost the connection to NATS");
         }
+        // The client tries several times a second, so health reports this and the log does not.
+        Event::ClientError(ClientError::Other(error)) => *last_error.lock() = Some(error.clone()),
         Event::ServerError(_) | Event::SlowConsumer(_) => tracing::warn!(%event, "trouble with NATS"),
         _ => tracing::debug!(%event, "NATS"),
     }
@@ -122,6 +140,7 @@ pub struct ConnectError(String);
 pub struct Nats {
     client: Client,
     prefix: String,
+    last_error: LastError,
 }
 
 impl Nats {
@@ -136,17 +155,27 @@ impl Nats {
         let malformed = |_| ConnectError("NATS URLs look like nats://host:4222, with commas between".into());
         let servers = servers.map_err(malformed)?;
         let addresses: Vec<_> = servers.iter().filter_map(without_secrets).collect();
-        let mut connected = options.for_client(&servers).await?.connect(&addresses).await;
+        let last_error = LastError::default();
+        let mut connected = options.for_client(&servers, last_error.clone()).await?.connect(&addresses).await;
         if let Err(error) = &connected
             && may_pass(error)
             && options.patient
         {
             tracing::warn!(%error, "cannot reach NATS yet");
-            connected =
-                options.for_client(&servers).await?.retry_on_initial_connect().connect(&addresses).await;
+            connected = options
+                .for_client(&servers, last_error.clone())
+                .await?
+                .retry_on_initial_connect()
+                .connect(&addresses)
+                .await;
         }
         let client = connected.map_err(|error| ConnectError(format!("cannot connect to NATS: {error}")))?;
-        Ok(Nats { client, prefix: options.prefix })
+        Ok(Nats { client, prefix: options.prefix, last_error })
+    }
+
+    /// Why the client cannot connect at the moment, such as a password or a certificate that is no longer accepted.
+    pub fn connection_error(&self) -> Option<String> {
+        self.last_error.lock().clone()
     }
 
     pub fn client(&self) -> Client {

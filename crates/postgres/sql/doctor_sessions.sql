@@ -24,12 +24,5 @@ SELECT coalesce(json_agg(finding), '[]') FROM pg_roles me, pg_database db, LATER
       AND (relation < 16384 OR relation IN (
         SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = '@name@'))
     ORDER BY relation LIMIT 20)
-  UNION ALL SELECT 'Warning',
-      format('Postgres is decoding a large transaction, or the slot is behind, by %s. Later changes wait for it', pg_size_pretty(lag)),
-      '-- wait, and split bulk writes into smaller transactions'
-    FROM pg_replication_slots, pg_stat_get_activity(active_pid) walsender,
-      LATERAL (SELECT CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_lsn() - confirmed_flush_lsn END) behind(lag)
-    WHERE slot_name = '@name@_' || db.oid AND walsender.pid = active_pid AND lag > 256 * 1024 * 1024
-      AND lower(wait_event) IS DISTINCT FROM 'walsenderwaitforwal'
 ) finding(severity, problem, fix)
 WHERE me.rolname = current_user AND db.datname = current_database()

@@ -1,7 +1,10 @@
 //! What is wrong with a database, and the SQL that fixes it.
 
+use std::time::Duration;
+
 use serde::Deserialize;
 use sv_ports::IngestError;
+use tokio::time::sleep;
 
 use crate::client::{Connection, array, settings};
 use crate::config::{Config, Target};
@@ -44,6 +47,7 @@ pub async fn doctor(config: &Config) -> Result<Vec<Finding>, IngestError> {
         found => findings.extend(found?),
     }
     findings.extend(examine_sessions(&mut connection, &target, config).await?);
+    findings.extend(examine_walsender(&mut connection, &server).await?);
     // A running engine may have the last walsender that the server allows.
     if server.may_replicate
         && server.slot.as_ref().is_none_or(|slot| slot.holder.is_none())
@@ -58,6 +62,26 @@ pub async fn doctor(config: &Config) -> Result<Vec<Finding>, IngestError> {
 fn unchecked(severity: Severity, what: &str, error: &Error) -> Finding {
     let fix = "-- correct that, and run the doctor again".into();
     Finding { severity, problem: format!("{what}: {error}"), fix }
+}
+
+/// Finds a walsender that has WAL to send while its slot stands still. This takes two seconds only if it does.
+async fn examine_walsender(connection: &mut Connection, server: &Server) -> Result<Option<Finding>> {
+    let busy_at = "SELECT to_json(confirmed_flush_lsn) FROM pg_replication_slots, pg_stat_get_activity(active_pid) \
+        WHERE slot_name = $1 AND pid = active_pid AND pg_has_role(usesysid, 'USAGE') \
+        AND lower(wait_event) IS DISTINCT FROM 'walsenderwaitforwal'";
+    let first: Option<String> = connection.json(busy_at, &[&server.slot_name]).await?;
+    for _ in 0..20 {
+        if first.is_none() || connection.json::<Option<String>>(busy_at, &[&server.slot_name]).await? != first
+        {
+            return Ok(None);
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    Ok(Some(Finding {
+        severity: Severity::Warning,
+        problem: "the replication stream is held up, probably behind a large transaction".into(),
+        fix: "-- wait, and split bulk writes into smaller transactions".into(),
+    }))
 }
 
 async fn examine_sessions(

@@ -10,6 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sv_cluster::Roster;
 use sv_ingest::Status;
+use sv_jetstream::Nats;
 use sv_log::Chain;
 use sv_ports::{Health, Ingest, Outage, Store, StoreCopy};
 use tokio::time::{Instant, sleep, timeout};
@@ -22,16 +23,20 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// not take every node out of the load balancer.
 const TOLERANCE: Duration = Duration::from_secs(5);
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
-const CUT_OFF_FROM_NATS: &str = "this node is cut off from NATS";
 
 pub struct HealthCheck {
     roles: Roles,
     log: Arc<Chain>,
-    /// `None` outside a cluster.
-    roster: Option<Arc<Roster>>,
+    cluster: Option<ClusterView>,
     ingest: Mutex<Report>,
     store: Mutex<Report>,
     own_store: Mutex<Report>,
+}
+
+/// What a node of a cluster knows of the others, and of its way to them.
+pub struct ClusterView {
+    pub roster: Arc<Roster>,
+    pub nats: Nats,
 }
 
 /// Another role's latest answer.
@@ -53,7 +58,7 @@ impl HealthCheck {
     pub fn start(
         roles: Roles,
         log: Arc<Chain>,
-        roster: Option<Arc<Roster>>,
+        cluster: Option<ClusterView>,
         ingest: Arc<dyn Ingest>,
         store: Arc<dyn Store>,
     ) -> Arc<HealthCheck> {
@@ -61,7 +66,7 @@ impl HealthCheck {
         let check = Arc::new(HealthCheck {
             roles,
             log,
-            roster,
+            cluster,
             ingest: ingest_report,
             store: store_report,
             own_store,
@@ -114,15 +119,15 @@ impl HealthCheck {
         // From the source downstream, since the first is the likeliest cause of the rest.
         let causes = [own_failure, ingest.health.outage, self.log.outage(), store.health.outage];
         let causes = causes.into_iter().flatten().map(|outage| outage.to_string());
-        let nats = self.is_cut_off_from_nats().then(|| CUT_OFF_FROM_NATS.to_owned());
-        Err(distinct(nats.into_iter().chain(causes).chain(symptom)).join("; "))
+        Err(distinct(self.nats_failure().into_iter().chain(causes).chain(symptom)).join("; "))
     }
 
     /// What this node sees for itself. A node that can serve is healthy whatever its other roles are doing, since
     /// load balancers are the ones who ask.
     fn symptom(&self) -> Option<String> {
         if let Some((serve, _)) = &self.roles.serve {
-            let lacks_shards = self.roster.as_ref().is_some_and(|roster| !roster.has_seen_every_shard());
+            let lacks_shards =
+                self.cluster.as_ref().is_some_and(|cluster| !cluster.roster.has_seen_every_shard());
             let refusal = serve.health().err().map(|refusal| refusal.to_string());
             return refusal.or(lacks_shards.then(|| "waiting for store nodes".into()));
         }
@@ -132,7 +137,7 @@ impl HealthCheck {
             _ if self.roles.store.as_ref().is_some_and(|store| store.status().frontier.is_none()) => {
                 Some("the store is not open".into())
             }
-            _ => self.is_cut_off_from_nats().then(|| CUT_OFF_FROM_NATS.into()),
+            _ => self.nats_failure(),
         }
     }
 
@@ -140,8 +145,12 @@ impl HealthCheck {
         self.roles.serve.is_none() && self.roles.store.is_none()
     }
 
-    fn is_cut_off_from_nats(&self) -> bool {
-        self.roster.as_ref().is_some_and(|roster| roster.is_cut_off())
+    fn nats_failure(&self) -> Option<String> {
+        let cluster = self.cluster.as_ref().filter(|cluster| cluster.roster.is_cut_off())?;
+        Some(match cluster.nats.connection_error() {
+            Some(error) => format!("this node is cut off from NATS ({error})"),
+            None => "this node is cut off from NATS, or no store or ingest node is up".into(),
+        })
     }
 
     /// Logs the reason while the node is unhealthy, so that nobody has to ask for it.

@@ -53,7 +53,9 @@ async fn no_setting_of_the_role_breaks_a_session(options: PostgresOptions) -> Re
     postgres
         .execute("INSERT INTO t SELECT n, NULL, repeat('x', 1000) FROM generate_series(2, 40001) n")
         .await?;
-    sleep(Duration::from_millis(1500)).await;
+    sleep(Duration::from_millis(1000)).await;
+    let findings = format!("{:?}", doctor(&Config::new(url_as(&postgres, "sync"))).await?);
+    assert!(findings.contains("held up") && findings.contains("idle_session_timeout=300"), "{findings}");
     assert_eq!(follower.news().await?.len(), 40_000);
     assert!(!postgres.log().contains("terminating connection"), "{}", postgres.log());
     Ok(())

@@ -22,7 +22,7 @@ pub use arguments::{ClusterArguments, NatsArguments};
 pub use status::{StatusArguments, print_status};
 
 use crate::arguments::{ServeArguments, check_secret_length};
-use crate::health::HealthCheck;
+use crate::health::{ClusterView, HealthCheck};
 use crate::roles::{Roles, log_config, start_ingest, start_serve, start_store};
 
 /// How long the other roles wait for ingest to check that the log on NATS belongs to this node's database.
@@ -92,7 +92,8 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
         tasks.spawn(net::listen(listener, credentials, node.clone()));
         tasks.spawn(channel.clone().announce(node.clone()));
     }
-    let health = HealthCheck::start(roles.clone(), log, Some(roster), cluster.clone(), cluster);
+    let health =
+        HealthCheck::start(roles.clone(), log, Some(ClusterView { roster, nats }), cluster.clone(), cluster);
     let (reported, checked, reporter) = (roles.clone(), health.clone(), node.clone());
     tasks.spawn(
         channel.report(move || status::of(reported.clone(), checked.verdict(), reporter.announcement())),

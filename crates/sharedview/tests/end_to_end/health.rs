@@ -138,7 +138,7 @@ async fn make_the_stream_fail_repeatedly(postgres: &Postgres) -> Result<impl Siz
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn every_role_says_why_when_the_stream_keeps_failing_or_the_stores_are_gone() -> Result<()> {
+async fn every_role_says_why_when_the_stream_the_stores_or_nats_fail() -> Result<()> {
     let postgres = Postgres::start().await?;
     postgres.execute(TEAMS).await?;
     let options = ClusterOptions { nats_servers: 1, ingest: 1, store: 2, serve: 1, ..Default::default() };
@@ -165,7 +165,12 @@ async fn every_role_says_why_when_the_stream_keeps_failing_or_the_stores_are_gon
     cluster.store.iter_mut().for_each(|store| store.kill());
     reports(&cluster.serve[0], 503, "cannot reach").await?;
     cluster.store[0].respawn()?;
-    reports(&cluster.serve[0], 200, "").await
+    reports(&cluster.serve[0], 200, "").await?;
+
+    cluster.nats.options.configuration = "authorization { token: rotated }".into();
+    cluster.nats.restart(0).await?;
+    let nodes: [&Engine; 3] = [&cluster.ingest[0], &cluster.store[0], &cluster.serve[0]];
+    try_join_all(nodes.map(|node| reports(node, 503, "authorization violation"))).await.map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -33,7 +33,8 @@ struct Server {
 pub struct Nats {
     servers: Vec<Server>,
     program: PathBuf,
-    options: NatsOptions,
+    /// Read at each restart.
+    pub options: NatsOptions,
     scratch: Scratch,
 }
 
