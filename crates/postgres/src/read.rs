@@ -9,12 +9,13 @@ use futures::StreamExt;
 use serde::Deserialize;
 use sv_model::{Column, Key, KeySpec, Position, Row, Table, TypeKind};
 use sv_ports::{Fill, FillPart, IngestError, Priority};
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, timeout};
 
 use crate::client::{Connection, array, quote};
 use crate::decoder::{Layout, available};
 use crate::error::{Error, Result, code};
+use crate::locks::QUEUEING_LOCK_TIMEOUT;
 use crate::pgoutput::Tuple;
 use crate::pool::{Lane, Lease};
 use crate::session::Shared;
@@ -73,8 +74,9 @@ pub async fn start(
         |cell: Option<&[u8]>| cell.is_some_and(|text| !text.contains(&0) && str::from_utf8(text).is_ok());
     let can_match = |key: &Key| key.cells().count() == columns.len() && key.cells().all(is_text);
     let keys = keys.into_iter().filter(can_match).collect();
+    let queueing = session.locked.lock().allow_queueing(table.id, Instant::now());
     let (parts, mut receiver) = mpsc::channel(2);
-    let mut read = Read { session: session.clone(), table, by, columns, keys, parts };
+    let mut read = Read { session: session.clone(), table, by, columns, keys, parts, queueing };
     // A task of its own, so that the connection is given back even if the fill is never polled.
     tokio::spawn(async move {
         let end = match session.during(read.run(lease)).await {
@@ -105,6 +107,8 @@ struct Read {
     /// Those of the key.
     columns: Vec<Column>,
     keys: HashSet<Key>,
+    /// Set if this is the one read that may wait for a lock.
+    queueing: Option<OwnedSemaphorePermit>,
     parts: mpsc::Sender<Result<FillPart, IngestError>>,
 }
 
@@ -123,7 +127,7 @@ impl Read {
             }
             other => other?,
         };
-        drop(connection);
+        drop((connection, self.queueing.take()));
 
         if receipt.walsender.as_ref() != Some(&self.session.tenure.walsender) {
             return Err(Error::WrongServer);
@@ -206,6 +210,9 @@ impl Read {
             .extend((0..types.len()).map(|index| array(self.key_column(index).map(String::from_utf8_lossy))));
 
         metrics::counter!("sharedview_source_reads_total").increment(1);
+        if self.queueing.is_some() {
+            connection.set_next_lock_timeout(QUEUEING_LOCK_TIMEOUT)?;
+        }
         connection.send_statement(&sql, &parameters).await?;
         let mut receipt = None;
         loop {

@@ -5,11 +5,12 @@ use sv_model::{Arrangement, Catalog, Key, KeySpec};
 use sv_ports::Priority;
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, start, until};
+use crate::follower::{Follower, LIMIT, start, until};
 
 on_each_version!(
     a_statement_that_the_engine_gave_up_does_not_run_on,
     a_table_that_cannot_be_described_costs_only_itself,
+    a_table_that_is_never_free_for_long_can_be_read,
 );
 
 /// It would keep its lock on the table, and each retry would add another such statement.
@@ -49,4 +50,27 @@ async fn a_table_that_cannot_be_described_costs_only_itself(options: PostgresOpt
     let error = follower.join("bad").await.unwrap_err().to_string();
     assert!(error.contains("division by zero"), "{error}");
     Ok(())
+}
+
+/// Workers take turns at `LOCK TABLE`, as they do to number invoices without gaps. Each holds it only briefly, but
+/// the next is always waiting, so only a read that keeps its place in the queue gets a turn.
+async fn a_table_that_is_never_free_for_long_can_be_read(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) =
+        start(options, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)").await?;
+    follower.join("t").await?;
+    let work =
+        || postgres.execute("DO $$ BEGIN LOOP LOCK t; PERFORM pg_sleep(0.02); COMMIT; END LOOP; END $$");
+    let reads = async {
+        until(&postgres, "SELECT count(*) = 2 FROM pg_locks WHERE NOT granted").await?;
+        for _ in 0..5 {
+            while follower.scan("t").await.is_err() {
+                tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            }
+        }
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        ended = futures::future::try_join3(work(), work(), work()) => panic!("{ended:?}"),
+        read = tokio::time::timeout(LIMIT, reads) => read?,
+    }
 }
