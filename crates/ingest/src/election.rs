@@ -10,7 +10,9 @@ use metrics::counter;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use sv_model::Position;
-use sv_ports::{Birth, IngestError, LogError, LogWriter, Opened, Outage, Saved, Source, SourceEvent, watch};
+use sv_ports::{
+    IncarnationStart, IngestError, LogError, LogWriter, Opened, Outage, Saved, Source, SourceEvent, watch,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::continuity::{Break, Proof};
@@ -195,9 +197,9 @@ impl Contender {
     async fn resume(&self, opened: &mut Opened, saved: &Saved) -> Result<Infallible, Stop> {
         let head = opened.session.head().await?;
         let proof = Proof::begin(saved, &opened.identity, opened.start, head).map_err(Stop::Broken)?;
-        let births = incarnations::ahead(&*opened.session, saved).await?;
+        let starts = incarnations::ahead(&*opened.session, saved).await?;
         opened.session.follow(saved.checkpoint.catalog.clone());
-        self.leader(opened, saved, head, Some(proof), births).run(opened, Vec::new()).await
+        self.leader(opened, saved, head, Some(proof), starts).run(opened, Vec::new()).await
     }
 
     /// An epoch starts at a transaction committed just now, so it has an anchor from its first moment.
@@ -230,9 +232,9 @@ impl Contender {
         saved: &Saved,
         head: Position,
         proof: Option<Proof>,
-        births: Vec<Birth>,
+        starts: Vec<IncarnationStart>,
     ) -> Leader {
         let (config, session) = (self.config.clone(), opened.session.clone());
-        Leader::new(config, session, self.log.resume(saved, head), self.role.clone(), saved, proof, births)
+        Leader::new(config, session, self.log.resume(saved, head), self.role.clone(), saved, proof, starts)
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use metrics::{counter, gauge, histogram};
 use sv_model::{Batch, Checkpoint, Position};
-use sv_ports::{Anchor, Birth, Opened, Publisher, Saved, SourceEvent, SourceSession, watch};
+use sv_ports::{Anchor, IncarnationStart, Opened, Publisher, Saved, SourceEvent, SourceSession, watch};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep_until};
 
@@ -41,7 +41,7 @@ pub struct Leader {
     published: watch::Sender<Published>,
     unproven: Option<Unproven>,
     /// Those that no transaction has followed yet. The frontier waits at the first, where the present incarnation ends.
-    births: Vec<Birth>,
+    starts: Vec<IncarnationStart>,
     netting: Netting,
     cutter: Cutter,
     /// The transaction that is streaming in, unless the log has it already.
@@ -61,12 +61,12 @@ impl Leader {
         role: watch::Sender<Role>,
         saved: &Saved,
         proof: Option<Proof>,
-        births: Vec<Birth>,
+        starts: Vec<IncarnationStart>,
     ) -> Leader {
         let Checkpoint { epoch, position, catalog } = saved.checkpoint.clone();
         let netting = Netting::new(catalog, config.transaction_memory_bytes, config.spill_directory.clone());
         let published = watch::Sender::new(Published::new(saved));
-        let last_birth = births.last().map(|birth| birth.after);
+        let last_birth = starts.last().map(|start| start.after);
         Leader {
             term: Term::new(config.clone(), epoch, last_birth, session, published.subscribe()),
             unproven: proof.map(|proof| Unproven {
@@ -85,7 +85,7 @@ impl Leader {
             publisher,
             role,
             published,
-            births,
+            starts,
             netting,
         }
     }
@@ -156,7 +156,7 @@ impl Leader {
                 SourceEvent::Commit => self.commit().await?,
                 SourceEvent::Progress(position) if self.open.is_none() => {
                     self.cutter
-                        .progress(self.births.first().map_or(position, |next| position.min(next.after)));
+                        .progress(self.starts.first().map_or(position, |next| position.min(next.after)));
                 }
                 SourceEvent::Change(..) | SourceEvent::CatalogEvent(_) | SourceEvent::Progress(_) => {}
             }
@@ -176,7 +176,7 @@ impl Leader {
     }
 
     async fn take_office(&mut self) -> Result<(), Stop> {
-        self.term.session.vouch().await?;
+        self.term.session.record_broadcast_limit().await?;
         if let Some(Unproven { batches, spill, .. }) = self.unproven.take() {
             for batch in spill.into_runs().flatten().chain(batches.into_iter().map(Ok)) {
                 self.publish(Batch::decode(&batch?).map_err(std::io::Error::other)?).await?;
@@ -192,11 +192,11 @@ impl Leader {
     fn begin(&mut self, anchor: Anchor) {
         self.open = Some(anchor).filter(|anchor| anchor.position > self.cutter.frontier());
         self.netting.begin(anchor.position);
-        let passed = self.births.partition_point(|birth| birth.after < anchor.position);
+        let passed = self.starts.partition_point(|start| start.after < anchor.position);
         // An incarnation without a transaction was never named to anybody.
         if passed > 0 {
-            self.netting.begin_incarnation(self.births[0].after, self.births[passed - 1].incarnation);
-            self.births.drain(..passed);
+            self.netting.begin_incarnation(self.starts[0].after, self.starts[passed - 1].incarnation);
+            self.starts.drain(..passed);
         }
     }
 

@@ -25,6 +25,8 @@ pub use log::{
 pub use outage::Outage;
 pub use reading::SharedReading;
 pub use shard::{CopyStatus, NoPeers, NodeId, Peers, SHARDS, Shard, ShardSet, StoreCopy, group_hash};
-pub use source::{Birth, CatalogEvent, Opened, Past, Rewritten, Source, SourceEvent, SourceSession};
+pub use source::{
+    CatalogEvent, IncarnationStart, Opened, RestartRecord, Rewritten, Source, SourceEvent, SourceSession,
+};
 pub use store::{Read, Store, StoreError};
 pub use sv_model::{Cursor, Item, Page, Priority, Want};

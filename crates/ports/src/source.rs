@@ -50,22 +50,24 @@ pub enum SourceEvent {
     Progress(Position),
 }
 
-/// Where an incarnation begins. The log notes it with the next transaction.
+/// Where an incarnation begins. It enters the catalog with the first transaction after that.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
-pub struct Birth {
+pub struct IncarnationStart {
     /// The last position of the incarnation before.
     pub after: Position,
     pub incarnation: Incarnation,
 }
 
-/// What earlier leaders left in the source. A restore takes it back too, so it is true of the present history.
+/// What earlier leaders recorded in the source, so that a new one can tell whether the source was restarted or
+/// restored. A restore rolls the record back too, so it always describes the history that the source has now.
 #[derive(Default)]
-pub struct Past {
-    /// This epoch's, in order. Those that the slot has passed may be missing.
-    pub births: Vec<Birth>,
-    /// They broadcast nothing past this. After a crash it is where that happened, if the source can tell.
-    pub vouched: Option<Position>,
-    /// Whether the source has run without a stop since one of them vouched.
+pub struct RestartRecord {
+    /// The incarnations of this epoch, in order. Those that the slot has passed may be missing.
+    pub starts: Vec<IncarnationStart>,
+    /// No leader broadcast anything of this history past here. A crash loses the record, and this is then the
+    /// position of the crash, if the source can find it.
+    pub broadcast_limit: Option<Position>,
+    /// Whether the source has run without a stop since that limit was recorded.
     pub is_same_run: bool,
 }
 
@@ -116,14 +118,14 @@ pub trait SourceSession: Send + Sync + 'static {
 
     async fn head(&self) -> Result<Position, IngestError>;
 
-    async fn past(&self, saved: &Saved) -> Result<Past, IngestError>;
+    async fn restart_record(&self, saved: &Saved) -> Result<RestartRecord, IngestError>;
 
-    /// Commits a [`Birth`] with a name that no other history has, unless the slot has been lost.
+    /// Commits an [`IncarnationStart`] with a name that no other history has. It fails if the slot has been lost.
     async fn begin_incarnation(&self, epoch: Epoch, after: Position) -> Result<Incarnation, IngestError>;
 
-    /// Makes [`Past::vouched`] cover every event of this session, given or to come. It is called once the source
-    /// has proved itself, and before the first broadcast.
-    async fn vouch(&self) -> Result<(), IngestError>;
+    /// Makes [`RestartRecord::broadcast_limit`] cover every event of this session, past and future. The leader calls
+    /// it after it has verified the source, and before its first broadcast.
+    async fn record_broadcast_limit(&self) -> Result<(), IngestError>;
 
     /// Reads groups through the bounded pool.
     async fn read(

@@ -83,7 +83,7 @@ async fn open(url: &str, variant: &str, catalog: &Arc<Catalog>) -> Result<Opened
     let source = PostgresSource::new(Config::new(format!("{url}?{variant}")))?;
     let opened = source.open(true).await?;
     opened.session.follow(catalog.clone());
-    opened.session.vouch().await?;
+    opened.session.record_broadcast_limit().await?;
     Ok(opened)
 }
 

@@ -1,7 +1,7 @@
 -- Where a history can have forked. A restore takes all of this back with everything else, so it says only
 -- what is true of the history that Postgres has now.
 
--- Each `sv_ports::Birth` that the slot has yet to pass, and how far the WAL had come when it was noted.
+-- Each `sv_ports::IncarnationStart` that the slot has yet to pass, and how far the WAL had come when it was noted.
 CREATE TABLE IF NOT EXISTS @name@.lives (after int8 PRIMARY KEY, life int8 NOT NULL, epoch text NOT NULL, noted int8 NOT NULL);
 
 -- How far a leader may have broadcast, and in which run of Postgres. Setting them writes no WAL and waits for no
@@ -23,10 +23,10 @@ CREATE OR REPLACE FUNCTION @name@.past(wanted text) RETURNS json LANGUAGE plpgsq
 BEGIN
   LOCK @name@.lives IN SHARE MODE;
   RETURN json_build_object(
-    'births', ARRAY(SELECT json_build_object('after', after, 'incarnation', life) FROM @name@.lives WHERE epoch = wanted ORDER BY after),
+    'starts', ARRAY(SELECT json_build_object('after', after, 'incarnation', life) FROM @name@.lives WHERE epoch = wanted ORDER BY after),
     'noted', (SELECT coalesce(max(noted), 0) FROM @name@.lives),
     -- A value beyond the WAL's end was set by restoring another server's dump.
-    'vouched', (SELECT last_value FROM @name@.vouched WHERE is_called AND last_value <= @name@.head()),
+    'broadcast_limit', (SELECT last_value FROM @name@.vouched WHERE is_called AND last_value <= @name@.head()),
     'is_same_run', (SELECT last_value = @name@.run() FROM @name@.vouched_run));
 END $$;
 

@@ -32,7 +32,7 @@ BEGIN
 END $$;
 
 -- What the gate calls: the look and its cost, or NULL on a server that is not the one being followed. It is the last
--- that Postgres hears of a batch before the broadcast, so it also vouches for it.
+-- that Postgres hears of a batch before the broadcast, so it also raises the broadcast limit, in `vouched`.
 CREATE OR REPLACE FUNCTION @name@.pass(slot text, walsender int, vouches bool) RETURNS json LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM FROM pg_get_replication_slots() WHERE slot_name = slot AND active_pid = walsender;

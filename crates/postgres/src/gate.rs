@@ -208,9 +208,9 @@ impl Looker<'_> {
 
     async fn look(&mut self) -> Result<Look> {
         let Shared { target, tenure: Tenure { slot, walsender, installation, .. }, .. } = self.session;
-        let vouches = if self.session.vouches.load(Ordering::SeqCst) { "t" } else { "f" };
+        let records_limit = if self.session.records_limit.load(Ordering::SeqCst) { "t" } else { "f" };
         let look: Option<(Look, f64)> =
-            self.connection.json(&target.sql(LOOK), &[slot, walsender, vouches]).await?;
+            self.connection.json(&target.sql(LOOK), &[slot, walsender, records_limit]).await?;
         let (mut look, seconds) = look.ok_or(Error::StreamEnded)?;
         self.cost = Duration::try_from_secs_f64(seconds).unwrap_or_default();
         if !look.is_judged {

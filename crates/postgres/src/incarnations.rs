@@ -4,38 +4,38 @@ use std::sync::atomic::Ordering;
 
 use serde::Deserialize;
 use sv_model::{Epoch, Incarnation, Position};
-use sv_ports::{Birth, Past, Saved};
+use sv_ports::{IncarnationStart, RestartRecord, Saved};
 
 use crate::error::{Error, Result};
 use crate::pool::Lane;
 use crate::restarts;
 use crate::session::{Shared, Tenure};
 
-const VOUCH: &str = "SELECT json_build_array(setval('@name@.vouched', @name@.head()), \
+const RECORD_LIMIT: &str = "SELECT json_build_array(setval('@name@.vouched', @name@.head()), \
     setval('@name@.vouched_run', @name@.run())) FROM pg_replication_slots WHERE slot_name = $1 AND active_pid = $2";
 
 #[derive(Deserialize)]
 struct Notes {
-    births: Vec<Birth>,
+    starts: Vec<IncarnationStart>,
     /// Any restart up to here has been dealt with.
     noted: Position,
-    vouched: Option<Position>,
+    broadcast_limit: Option<Position>,
     is_same_run: bool,
 }
 
-pub async fn past(session: &Shared, saved: &Saved) -> Result<Past> {
+pub async fn restart_record(session: &Shared, saved: &Saved) -> Result<RestartRecord> {
     let epoch = saved.checkpoint.epoch.to_string();
-    let Notes { births, noted, mut vouched, is_same_run } =
+    let Notes { starts, noted, mut broadcast_limit, is_same_run } =
         session.call(Lane::Urgent, "SELECT @name@.past($1)", &[&epoch]).await?;
-    if vouched.is_none() {
+    if broadcast_limit.is_none() {
         // Hosts refuse in many ways, so any failure counts as one. A lost server ends the whole session anyway.
         let walk = restarts::first(&session.target.address, noted.max(saved.proven_through()));
-        vouched = session.during(walk).await.unwrap_or_else(|error| {
+        broadcast_limit = session.during(walk).await.unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot see where Postgres crashed: clients ahead of the log will refetch");
             None
         });
     }
-    Ok(Past { births, vouched, is_same_run })
+    Ok(RestartRecord { starts, broadcast_limit, is_same_run })
 }
 
 pub async fn begin(session: &Shared, epoch: Epoch, after: Position) -> Result<Incarnation> {
@@ -45,10 +45,10 @@ pub async fn begin(session: &Shared, epoch: Epoch, after: Position) -> Result<In
     session.call::<Option<_>>(Lane::Urgent, sql, &parameters).await?.ok_or(Error::SlotTaken)
 }
 
-/// The gate vouches for what it passes from now on, and this for all that it has passed.
-pub async fn vouch(session: &Shared) -> Result<()> {
+/// Raises the broadcast limit to cover what the gate has passed. The gate keeps it up to date from now on.
+pub async fn record_broadcast_limit(session: &Shared) -> Result<()> {
     let Tenure { slot, walsender, .. } = &session.tenure;
-    session.vouches.store(true, Ordering::SeqCst);
-    let set: Option<[i64; 2]> = session.call(Lane::Urgent, VOUCH, &[slot, walsender]).await?;
+    session.records_limit.store(true, Ordering::SeqCst);
+    let set: Option<[i64; 2]> = session.call(Lane::Urgent, RECORD_LIMIT, &[slot, walsender]).await?;
     set.map(drop).ok_or(Error::SlotTaken)
 }

@@ -8,7 +8,9 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use sv_model::{Arrangement, Catalog, Epoch, Incarnation, Key, Position, Table, TableName};
-use sv_ports::{CatalogEvent, Fill, IngestError, Outage, Past, Priority, Saved, SourceHealth, SourceSession};
+use sv_ports::{
+    CatalogEvent, Fill, IngestError, Outage, Priority, RestartRecord, Saved, SourceHealth, SourceSession,
+};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -62,7 +64,7 @@ pub struct Shared {
     /// How many statuses have gone out since the walsender was last known to be alive.
     pub unanswered: AtomicU32,
     /// Whether the leader may broadcast what it is given.
-    pub vouches: AtomicBool,
+    pub records_limit: AtomicBool,
     pub locked: Mutex<LockedTables>,
     pub symptoms: Mutex<Symptoms>,
     patient_joins: Semaphore,
@@ -81,7 +83,7 @@ impl Shared {
             decoded: watch::Sender::new(tenure.start),
             doubts: Mutex::new(Doubts::new(tenure.start)),
             unanswered: AtomicU32::new(0),
-            vouches: AtomicBool::new(false),
+            records_limit: AtomicBool::new(false),
             locked: Mutex::default(),
             symptoms: Mutex::default(),
             patient_joins: Semaphore::new(PATIENT_JOINS),
@@ -214,16 +216,16 @@ impl SourceSession for Session {
         Ok(self.0.call(Lane::Urgent, "SELECT @name@.head()", &[]).await?)
     }
 
-    async fn past(&self, saved: &Saved) -> Result<Past, IngestError> {
-        Ok(incarnations::past(&self.0, saved).await?)
+    async fn restart_record(&self, saved: &Saved) -> Result<RestartRecord, IngestError> {
+        Ok(incarnations::restart_record(&self.0, saved).await?)
     }
 
     async fn begin_incarnation(&self, epoch: Epoch, after: Position) -> Result<Incarnation, IngestError> {
         Ok(incarnations::begin(&self.0, epoch, after).await?)
     }
 
-    async fn vouch(&self) -> Result<(), IngestError> {
-        Ok(incarnations::vouch(&self.0).await?)
+    async fn record_broadcast_limit(&self) -> Result<(), IngestError> {
+        Ok(incarnations::record_broadcast_limit(&self.0).await?)
     }
 
     async fn read(

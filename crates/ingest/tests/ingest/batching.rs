@@ -38,7 +38,7 @@ async fn the_log_is_never_silent_while_the_source_is_alive() {
     sleep(seconds(1)).await;
     let before = reader.seen().batches.len();
     sleep(seconds(5)).await;
-    assert_eq!(reader.seen().batches.len(), before, "it vouched for a source that it cannot hear");
+    assert_eq!(reader.seen().batches.len(), before, "it sent heartbeats for a source that it cannot hear");
 }
 
 #[tokio::test(start_paused = true)]

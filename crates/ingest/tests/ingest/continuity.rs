@@ -271,7 +271,9 @@ async fn a_reader_past_the_end_of_its_incarnation_keeps_the_epoch_if_nothing_was
         sleep(millis(10)).await;
         world.memory.medium().electing = false;
         world.database.restart();
-        world.database.set(|state| (state.vouched, state.head.0) = (saved.position, state.head.0 + 100));
+        world
+            .database
+            .set(|state| (state.broadcast_limit, state.head.0) = (saved.position, state.head.0 + 100));
         let _newcomer = world.ingester();
         sleep(seconds(3)).await;
         reader.transaction(world.database.commit([])).await;

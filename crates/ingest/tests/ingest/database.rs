@@ -85,10 +85,10 @@ pub struct State {
     pub log: Vec<(Position, SourceEvent)>,
     pub head: Position,
     pub slot: Position,
-    pub births: Vec<(Epoch, Birth)>,
+    pub starts: Vec<(Epoch, IncarnationStart)>,
     /// How far the streams of leaders in office have come, and which of the openings the last one was.
-    pub vouched: Position,
-    pub voucher: Option<(u64, usize)>,
+    pub broadcast_limit: Position,
+    pub recorder: Option<(u64, usize)>,
     pub refuses_commits: bool,
     /// The process that has the slot, and which of all the openings that was.
     pub holder: Option<(u64, usize)>,
@@ -140,7 +140,7 @@ impl Database {
     pub fn restart(&self) -> Position {
         let last = self.state().head;
         self.set(|state| {
-            (state.vouched, state.voucher) = (last, None);
+            (state.broadcast_limit, state.recorder) = (last, None);
             (state.head, state.holder) = (Position(last.0 + 5), None);
         });
         last
@@ -207,8 +207,8 @@ impl Sender {
         }
         self.connection.awake().await;
         self.connection.database.0.send_if_modified(|state| {
-            if state.holder == self.holder && state.voucher == self.holder {
-                state.vouched = state.head;
+            if state.holder == self.holder && state.recorder == self.holder {
+                state.broadcast_limit = state.head;
             }
             false
         });
@@ -273,21 +273,25 @@ impl SourceSession for Session {
         Ok(head)
     }
 
-    async fn past(&self, saved: &Saved) -> Result<Past, IngestError> {
+    async fn restart_record(&self, saved: &Saved) -> Result<RestartRecord, IngestError> {
         let state = self.connection.database.state();
-        let births = state.births.iter().filter(|(epoch, _)| *epoch == saved.checkpoint.epoch);
-        let births = births.map(|(_, birth)| *birth).collect();
-        Ok(Past { births, vouched: Some(state.vouched), is_same_run: state.voucher.is_some() })
+        let starts = state.starts.iter().filter(|(epoch, _)| *epoch == saved.checkpoint.epoch);
+        let starts = starts.map(|(_, start)| *start).collect();
+        Ok(RestartRecord {
+            starts,
+            broadcast_limit: Some(state.broadcast_limit),
+            is_same_run: state.recorder.is_some(),
+        })
     }
 
     async fn begin_incarnation(&self, epoch: Epoch, after: Position) -> Result<Incarnation, IngestError> {
         let incarnation = Incarnation(self.connection.database.state().calls.len() as u64);
-        self.while_holding(|state| state.births.push((epoch, Birth { after, incarnation })))?;
+        self.while_holding(|state| state.starts.push((epoch, IncarnationStart { after, incarnation })))?;
         Ok(incarnation)
     }
 
-    async fn vouch(&self) -> Result<(), IngestError> {
-        self.while_holding(|state| (state.vouched, state.voucher) = (state.head, self.holder))
+    async fn record_broadcast_limit(&self) -> Result<(), IngestError> {
+        self.while_holding(|state| (state.broadcast_limit, state.recorder) = (state.head, self.holder))
     }
 
     async fn read(

@@ -2,13 +2,13 @@
 
 use anyhow::Result;
 use sv_model::{Catalog, Checkpoint, Position};
-use sv_ports::{Anchor, Birth, IngestError, Past, Saved};
+use sv_ports::{Anchor, IncarnationStart, IngestError, RestartRecord, Saved};
 use sv_testbed::{Postgres, PostgresOptions};
 
 use crate::follower::{Follower, start, until};
 
 on_each_version!(
-    only_a_leader_in_office_vouches_and_that_outlives_a_clean_stop,
+    only_a_verified_leader_raises_the_broadcast_limit_which_outlives_a_clean_stop,
     the_first_crash_is_found_and_nothing_else,
     a_record_that_a_crash_tore_was_not_inherited,
     without_the_wal_a_crash_is_still_noticed,
@@ -27,7 +27,7 @@ async fn number(postgres: &Postgres, expression: &str) -> Result<u64> {
 
 /// A log that ends with a transaction that committed just now, by a clock that is far ahead.
 async fn saved(follower: &Follower) -> Result<Saved> {
-    follower.opened.session.vouch().await?;
+    follower.opened.session.record_broadcast_limit().await?;
     follower.opened.session.emit(None).await?;
     let position = follower.opened.session.head().await?;
     let checkpoint = Checkpoint { epoch: Default::default(), position, catalog: Default::default() };
@@ -35,11 +35,16 @@ async fn saved(follower: &Follower) -> Result<Saved> {
     Ok(Saved { checkpoint, source: String::new(), anchor, broadcast: position, was_heard: false })
 }
 
-async fn past(postgres: &Postgres, saved: &Saved) -> Result<Past> {
-    Ok(Follower::open(&postgres.url(), Catalog::default()).await?.opened.session.past(saved).await?)
+async fn restart_record(postgres: &Postgres, saved: &Saved) -> Result<RestartRecord> {
+    Ok(Follower::open(&postgres.url(), Catalog::default())
+        .await?
+        .opened
+        .session
+        .restart_record(saved)
+        .await?)
 }
 
-async fn only_a_leader_in_office_vouches_and_that_outlives_a_clean_stop(
+async fn only_a_verified_leader_raises_the_broadcast_limit_which_outlives_a_clean_stop(
     options: PostgresOptions,
 ) -> Result<()> {
     let (mut postgres, mut follower) = start(options, "").await?;
@@ -49,15 +54,16 @@ async fn only_a_leader_in_office_vouches_and_that_outlives_a_clean_stop(
     let given = Some(follower.position);
     drop(follower);
     let mut unproven = Follower::open(&postgres.url(), Catalog::default()).await?;
-    let Past { vouched, is_same_run, .. } = unproven.opened.session.past(&saved).await?;
+    let RestartRecord { broadcast_limit, is_same_run, .. } =
+        unproven.opened.session.restart_record(&saved).await?;
     postgres.execute(NOISE).await?;
     unproven.news().await?;
-    assert!(is_same_run && given <= vouched && vouched < Some(unproven.position));
+    assert!(is_same_run && given <= broadcast_limit && broadcast_limit < Some(unproven.position));
     drop(unproven);
     postgres.stop().await;
     postgres.restart().await?;
-    let after = past(&postgres, &saved).await?;
-    assert_eq!((after.vouched, after.is_same_run), (vouched, false));
+    let after = restart_record(&postgres, &saved).await?;
+    assert_eq!((after.broadcast_limit, after.is_same_run), (broadcast_limit, false));
     Ok(())
 }
 
@@ -73,19 +79,19 @@ async fn the_first_crash_is_found_and_nothing_else(options: PostgresOptions) -> 
         let record = number(&postgres, "(pg_control_checkpoint()).checkpoint_lsn - '0/0'").await?;
         // A crash may also tear a record of Postgres's own, after the last commit.
         known.push(committed + 1..record);
-        let found = past(&postgres, &saved).await?;
-        assert!(!found.is_same_run && known[0].contains(&found.vouched.unwrap().0), "{known:?}");
+        let found = restart_record(&postgres, &saved).await?;
+        assert!(!found.is_same_run && known[0].contains(&found.broadcast_limit.unwrap().0), "{known:?}");
     }
     // A restore can put a restart behind the saved position, but not behind a transaction that streams again.
     let (at, beyond) = (Position(known[0].end - 1), Position(known[0].end));
     for (anchor, position, passed) in [(at, at, 0), (beyond, beyond, 1), (at, beyond, 0)] {
         (saved.anchor.position, saved.checkpoint.position) = (anchor, position);
-        assert!(known[passed].contains(&past(&postgres, &saved).await?.vouched.unwrap().0));
+        assert!(known[passed].contains(&restart_record(&postgres, &saved).await?.broadcast_limit.unwrap().0));
     }
     // Nor does one count that an incarnation has begun after, even if the saved log has yet to hear of that.
     let follower = Follower::open(&postgres.url(), Catalog::default()).await?;
     follower.opened.session.begin_incarnation(saved.checkpoint.epoch, at).await?;
-    assert_eq!(follower.opened.session.past(&saved).await?.vouched, None);
+    assert_eq!(follower.opened.session.restart_record(&saved).await?.broadcast_limit, None);
     Ok(())
 }
 
@@ -102,7 +108,7 @@ async fn a_record_that_a_crash_tore_was_not_inherited(options: PostgresOptions) 
     postgres.crash();
     std::fs::remove_file(postgres.data_dir().join("pg_wal").join(last_file.get::<_, &str>(0)))?;
     postgres.restart().await?;
-    let found = past(&postgres, &saved).await?.vouched.unwrap();
+    let found = restart_record(&postgres, &saved).await?.broadcast_limit.unwrap();
     assert!((saved.broadcast.0..end - size).contains(&found.0), "{found:?} after {saved:?}");
     Ok(())
 }
@@ -110,13 +116,13 @@ async fn a_record_that_a_crash_tore_was_not_inherited(options: PostgresOptions) 
 async fn without_the_wal_a_crash_is_still_noticed(options: PostgresOptions) -> Result<()> {
     let (mut postgres, follower) = start(options.set("max_wal_senders", 1), "").await?;
     let saved = saved(&follower).await?;
-    assert!(follower.opened.session.past(&saved).await?.is_same_run);
+    assert!(follower.opened.session.restart_record(&saved).await?.is_same_run);
     drop(follower);
     postgres.execute(NOISE).await?;
     postgres.crash();
     postgres.restart().await?;
-    let Past { vouched, is_same_run, .. } = past(&postgres, &saved).await?;
-    assert_eq!((vouched, is_same_run), (None, false));
+    let RestartRecord { broadcast_limit, is_same_run, .. } = restart_record(&postgres, &saved).await?;
+    assert_eq!((broadcast_limit, is_same_run), (None, false));
     Ok(())
 }
 
@@ -134,8 +140,8 @@ async fn an_incarnation_is_kept_for_its_epoch_and_only_the_leader_begins_one(
     assert!(matches!(session.begin_incarnation(epoch, after).await, Err(IngestError::Unavailable(_))));
     let stale = "SELECT sharedview.begin_life(slot_name::text, 1, '', 1) IS NULL FROM pg_replication_slots";
     until(&postgres, stale).await?;
-    assert_eq!(past(&postgres, &saved).await?.births, [Birth { after, incarnation }]);
+    assert_eq!(restart_record(&postgres, &saved).await?.starts, [IncarnationStart { after, incarnation }]);
     saved.checkpoint.epoch.number += 1;
-    assert_eq!(past(&postgres, &saved).await?.births, []);
+    assert_eq!(restart_record(&postgres, &saved).await?.starts, []);
     Ok(())
 }

@@ -31,7 +31,7 @@ async fn with_each_role(options: PostgresOptions) -> Result<[(Postgres, String);
 async fn follow(postgres: &Postgres, url: &str) -> Result<Follower> {
     eventually("a working session", LIMIT, async || {
         let mut follower = Follower::open(url, Catalog::default()).await?;
-        follower.opened.session.vouch().await?;
+        follower.opened.session.record_broadcast_limit().await?;
         follower.join("t").await?;
         postgres.execute("UPDATE t SET id = 1").await?;
         ensure!(follower.news().await? == ["1 > 1"] && follower.scan("t").await? == ["1"]);

@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use kestrel::model::task::parse_number;
 use sv_model::{Arrangement, Catalog, Epoch, Incarnation, Key, Position, Table, TableName};
 use sv_ports::{
-    CatalogEvent, Fill, FillPart, IngestError, Opened, Past, Priority, Saved, Source, SourceEvent,
+    CatalogEvent, Fill, FillPart, IngestError, Opened, Priority, RestartRecord, Saved, Source, SourceEvent,
     SourceSession,
 };
 
@@ -68,15 +68,15 @@ impl SourceSession for Generated {
     }
 
     /// The database ends with its only ingester, so no ingester ever has to recognise it after a restart.
-    async fn past(&self, _: &Saved) -> Result<Past, IngestError> {
-        Ok(Past { is_same_run: true, ..Past::default() })
+    async fn restart_record(&self, _: &Saved) -> Result<RestartRecord, IngestError> {
+        Ok(RestartRecord { is_same_run: true, ..RestartRecord::default() })
     }
 
     async fn begin_incarnation(&self, _: Epoch, after: Position) -> Result<Incarnation, IngestError> {
         Ok(Incarnation(after.0))
     }
 
-    async fn vouch(&self) -> Result<(), IngestError> {
+    async fn record_broadcast_limit(&self) -> Result<(), IngestError> {
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use rand::prelude::*;
 use sv_model::*;
 use sv_ports::{Anchor, CatalogEvent, Rewritten, SourceEvent};
 
-use crate::incarnations::{Noted, Vouched};
+use crate::incarnations::{BroadcastLimit, Noted};
 use crate::predicate::{self, COLUMNS, DOMAIN, TABLES, Values};
 use crate::world::Place;
 
@@ -43,7 +43,7 @@ pub struct Timeline {
     pub head: Position,
     /// The last position before each restart.
     pub restarts: Vec<Position>,
-    pub births: Vec<Noted>,
+    pub starts: Vec<Noted>,
 }
 
 impl Timeline {
@@ -66,7 +66,7 @@ pub struct Database {
     pub undone: Vec<RangeInclusive<Position>>,
     /// Commits that are in the log, and may have been streamed, but that no snapshot sees until a time.
     pub invisible: Vec<(Arc<Commit>, Duration)>,
-    pub vouched: Vouched,
+    pub broadcast_limit: BroadcastLimit,
     /// Whether it refuses to say where it crashed.
     pub hides_restarts: bool,
     /// It has been put back with its memory, and up to here no leader has been to see.
@@ -108,7 +108,7 @@ impl Database {
         let (now, invisible, identity, slot, holder, orphan, acknowledged, stream_delay, read_delay, serial) =
             Default::default();
         let (timelines, size) = (
-            vec![Timeline { commits, head: Position(9), restarts: Vec::new(), births: Vec::new() }],
+            vec![Timeline { commits, head: Position(9), restarts: Vec::new(), starts: Vec::new() }],
             random.random_range(2..24),
         );
         let mut database = Database {
@@ -118,7 +118,7 @@ impl Database {
             timelines,
             undone: Vec::new(),
             invisible,
-            vouched: Vouched::default(),
+            broadcast_limit: BroadcastLimit::default(),
             exposed_through: None,
             breaks: 0,
             identity,

@@ -2,21 +2,21 @@
 
 use rand::prelude::*;
 use sv_model::{Epoch, Incarnation, Position};
-use sv_ports::{Birth, Past, Saved};
+use sv_ports::{IncarnationStart, RestartRecord, Saved};
 
 use crate::database::{Database, Timeline};
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Noted {
     epoch: Epoch,
-    birth: Birth,
+    start: IncarnationStart,
     /// The head when it was committed.
     at: Position,
 }
 
 /// What is kept in memory, and is not in the log.
 #[derive(Clone, Copy, Default)]
-pub struct Vouched {
+pub struct BroadcastLimit {
     pub through: Option<Position>,
     is_same_run: bool,
 }
@@ -26,31 +26,31 @@ pub struct Backup {
     timeline: Timeline,
     identity: u32,
     slot: Position,
-    vouched: Vouched,
+    broadcast_limit: BroadcastLimit,
 }
 
 impl Database {
-    pub fn past(&self, saved: &Saved) -> Past {
-        let Timeline { births, restarts, .. } = self.timeline();
-        let from = births.iter().map(|it| it.at).fold(saved.proven_through(), Position::max);
+    pub fn restart_record(&self, saved: &Saved) -> RestartRecord {
+        let Timeline { starts, restarts, .. } = self.timeline();
+        let from = starts.iter().map(|it| it.at).fold(saved.proven_through(), Position::max);
         let crash = restarts.iter().copied().find(|last| *last >= from).filter(|_| !self.hides_restarts);
-        let births = births.iter().filter(|it| it.epoch == saved.checkpoint.epoch).map(|it| it.birth);
-        let Vouched { through, is_same_run } = self.vouched;
-        Past { births: births.collect(), vouched: through.or(crash), is_same_run }
+        let starts = starts.iter().filter(|it| it.epoch == saved.checkpoint.epoch).map(|it| it.start);
+        let BroadcastLimit { through, is_same_run } = self.broadcast_limit;
+        RestartRecord { starts: starts.collect(), broadcast_limit: through.or(crash), is_same_run }
     }
 
     pub fn begin_incarnation(&mut self, epoch: Epoch, after: Position) -> Incarnation {
         let (incarnation, slot) = (Incarnation(self.fresh().into()), self.slot);
-        let Timeline { births, head, .. } = self.timelines.last_mut().expect("there is always one");
-        births.retain(|it| it.at >= slot && it.birth.after != after);
-        births.push(Noted { epoch, birth: Birth { after, incarnation }, at: *head });
-        births.sort_by_key(|it| it.birth.after);
+        let Timeline { starts, head, .. } = self.timelines.last_mut().expect("there is always one");
+        starts.retain(|it| it.at >= slot && it.start.after != after);
+        starts.push(Noted { epoch, start: IncarnationStart { after, incarnation }, at: *head });
+        starts.sort_by_key(|it| it.start.after);
         head.0 += 1;
         incarnation
     }
 
-    pub fn vouch(&mut self) {
-        self.vouched = Vouched { through: Some(self.timeline().head), is_same_run: true };
+    pub fn record_broadcast_limit(&mut self) {
+        self.broadcast_limit = BroadcastLimit { through: Some(self.timeline().head), is_same_run: true };
         if self.exposed_through == Some(Position(u64::MAX)) {
             self.exposed_through = self.timelines.iter().map(|it| it.head).max();
         }
@@ -72,7 +72,8 @@ impl Database {
         timeline.restarts.push(last);
         timeline.head.0 += 1;
         self.invisible.clear();
-        self.vouched = Vouched { through: self.vouched.through.filter(|_| is_clean), is_same_run: false };
+        self.broadcast_limit =
+            BroadcastLimit { through: self.broadcast_limit.through.filter(|_| is_clean), is_same_run: false };
         (self.holder, self.slot) =
             (None, Position(self.slot.0.saturating_sub(self.random.random_range(0..40))));
         // The first is what no engine could notice, so the slot is dropped as `docs/log.md` says.
@@ -100,44 +101,45 @@ impl Database {
         let head = timeline.last().anchor.position;
         timeline.head = head;
         timeline.restarts.retain(|last| *last < head);
-        timeline.births.retain(|it| it.at < head);
+        timeline.starts.retain(|it| it.at < head);
         let (identity, slot) = (self.identity, self.slot.min(head));
-        self.put_back(Backup { timeline, identity, slot, vouched: Vouched::default() });
+        self.put_back(Backup { timeline, identity, slot, broadcast_limit: BroadcastLimit::default() });
         self.restart(false);
     }
 
     pub fn backup(&self) -> Backup {
-        let Database { identity, slot, vouched, .. } = *self;
-        Backup { timeline: self.timeline().clone(), identity, slot, vouched }
+        let Database { identity, slot, broadcast_limit, .. } = *self;
+        Backup { timeline: self.timeline().clone(), identity, slot, broadcast_limit }
     }
 
     /// One backup in four was taken after a clean stop.
     pub fn restore_disk(&mut self, mut backup: Backup) {
         let is_clean = self.random.random_ratio(1, 4);
-        backup.vouched.through.take_if(|_| !is_clean);
+        backup.broadcast_limit.through.take_if(|_| !is_clean);
         self.put_back(backup);
         self.restart(is_clean);
     }
 
     /// It goes on as if nothing had happened, but its connections are dead.
     pub fn restore_memory(&mut self, backup: Backup) {
-        // An incarnation that had yet to be vouched for had served nobody, so whoever is in it was served after the backup.
-        let Timeline { births, restarts, head, .. } = &backup.timeline;
-        let is_unvouched = |it: &&Noted| backup.vouched.through.is_none() && restarts.last() < Some(&it.at);
+        // An incarnation with no broadcast limit yet had served nobody, so whoever is in it was served after the backup.
+        let Timeline { starts, restarts, head, .. } = &backup.timeline;
+        let is_unrecorded =
+            |it: &&Noted| backup.broadcast_limit.through.is_none() && restarts.last() < Some(&it.at);
         self.undone
-            .extend(births.last().filter(is_unvouched).map(|it| Position(it.birth.after.0 + 1)..=*head));
+            .extend(starts.last().filter(is_unrecorded).map(|it| Position(it.start.after.0 + 1)..=*head));
         self.put_back(backup);
         self.invisible.clear();
         (self.holder, self.exposed_through) = (None, Some(Position(u64::MAX)));
     }
 
-    fn put_back(&mut self, Backup { timeline, identity, slot, vouched }: Backup) {
-        (self.identity, self.slot, self.vouched) = (identity, slot, vouched);
+    fn put_back(&mut self, Backup { timeline, identity, slot, broadcast_limit }: Backup) {
+        (self.identity, self.slot, self.broadcast_limit) = (identity, slot, broadcast_limit);
         self.acknowledged = self.acknowledged.min(timeline.head);
-        let is_kept = |it: &Noted| timeline.births.contains(it) && timeline.last().anchor.position > it.at;
+        let is_kept = |it: &Noted| timeline.starts.contains(it) && timeline.last().anchor.position > it.at;
         // Whoever is past this was served after the backup was taken.
-        let kept = vouched.through.unwrap_or(timeline.head);
-        let first = if self.timeline().births.iter().all(is_kept) { kept.0 + 1 } else { 0 };
+        let kept = broadcast_limit.through.unwrap_or(timeline.head);
+        let first = if self.timeline().starts.iter().all(is_kept) { kept.0 + 1 } else { 0 };
         self.undone.push(Position(first)..=self.timeline().head);
         self.timelines.push(timeline);
     }

@@ -58,7 +58,7 @@ impl Source for Port {
                 port: self.clone(),
                 number,
                 decoded: Arc::new(Mutex::new(Some(start))),
-                vouches: false.into(),
+                records_limit: false.into(),
             });
             let sender = Walsender { session: session.clone(), sent: start, unsent: VecDeque::new() };
             let events = stream::unfold(sender, |mut sender| async { Some((sender.next().await, sender)) });
@@ -109,8 +109,8 @@ impl Walsender {
             self.sent = timeline.head;
             self.unsent.push_back(SourceEvent::Progress(timeline.head));
         }
-        if !self.unsent.is_empty() && self.session.vouches.load(Ordering::Relaxed) {
-            database.vouched.through = Some(self.sent).max(database.vouched.through);
+        if !self.unsent.is_empty() && self.session.records_limit.load(Ordering::Relaxed) {
+            database.broadcast_limit.through = Some(self.sent).max(database.broadcast_limit.through);
         }
         Ok(database.stream_delay)
     }
@@ -135,7 +135,7 @@ struct Session {
     number: Xid,
     /// How far its stream has come, until that ends.
     decoded: Arc<Mutex<Option<Position>>>,
-    vouches: AtomicBool,
+    records_limit: AtomicBool,
 }
 
 impl Session {
@@ -174,17 +174,17 @@ impl SourceSession for Session {
         self.port.query(|database| database.timeline().head).await
     }
 
-    async fn past(&self, saved: &Saved) -> Result<Past, IngestError> {
-        self.port.query(|database| database.past(saved)).await
+    async fn restart_record(&self, saved: &Saved) -> Result<RestartRecord, IngestError> {
+        self.port.query(|database| database.restart_record(saved)).await
     }
 
     async fn begin_incarnation(&self, epoch: Epoch, after: Position) -> Result<Incarnation, IngestError> {
         self.while_holding(|database| database.begin_incarnation(epoch, after)).await
     }
 
-    async fn vouch(&self) -> Result<(), IngestError> {
-        self.vouches.store(true, Ordering::Relaxed);
-        self.while_holding(Database::vouch).await
+    async fn record_broadcast_limit(&self) -> Result<(), IngestError> {
+        self.records_limit.store(true, Ordering::Relaxed);
+        self.while_holding(Database::record_broadcast_limit).await
     }
 
     async fn read(
