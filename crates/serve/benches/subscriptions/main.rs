@@ -3,7 +3,7 @@
 
 mod scaling;
 #[path = "../../tests/serve/world.rs"]
-#[expect(dead_code, reason = "the tests use the rest")]
+#[expect(dead_code, unused_imports, reason = "the tests use the rest")]
 mod world;
 
 use std::sync::Arc;
@@ -93,7 +93,7 @@ async fn memory(name: &str, filter: fn(i64) -> String, users: i64) -> f64 {
 
 async fn unconcerned_write(world: &World, serve: &Serve) -> f64 {
     const WRITES: i64 = 20_000;
-    world.0.lock().forgetful = true;
+    world.0.lock().database.forgetful = true;
     let mut last = Default::default();
     for batch in 0..WRITES / 200 {
         for rest in [Some(()), None] {
@@ -137,7 +137,7 @@ async fn stalled() {
     let serve = start(&world).await;
     drop(live(&serve, identical(0)).await);
     let subscription = serve.subscribe(&shape("tasks", &identical(0))).await.unwrap();
-    world.0.lock().forgetful = true;
+    world.0.lock().database.forgetful = true;
     world.0.lock().delay = Some(Box::new(|| Duration::from_secs(86_400)));
     let reader =
         tokio::spawn(async move { subscription.first_sync(subscription.head(), None).await.is_ok() });

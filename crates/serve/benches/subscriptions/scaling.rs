@@ -52,7 +52,7 @@ async fn cost(world: &World, serve: &Serve, commit: impl Fn(i64) -> i64) -> u128
     let mut rounds = Vec::new();
     for round in 0..15 {
         let writes = commit(round);
-        let (started, last) = (thread_time(), world.0.lock().position);
+        let (started, last) = (thread_time(), world.0.lock().database.position);
         serve.reach(Default::default(), last).await.unwrap();
         // Time is paused, so this ends once moves have nothing left to do either.
         tokio::time::sleep(Duration::from_millis(1)).await;
@@ -100,7 +100,7 @@ pub async fn measure() {
             // By now the big views are loaded, and the stand-in store has made its arrangements.
             if user == CYCLE {
                 before = heap();
-                world.0.lock().forgetful = true;
+                world.0.lock().database.forgetful = true;
             }
         }
         println!("memory\tKestrel's mix\t{count}\t{:.2}", (heap() - before) / f64::from(1 << 20));

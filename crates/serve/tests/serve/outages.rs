@@ -247,7 +247,7 @@ async fn clients_stay_while_nobody_hears_the_log_and_for_a_while_after_others_do
 async fn work_for_an_epoch_that_has_ended_holds_up_neither_its_clients_nor_those_of_the_next() {
     let (world, serve, feeds) = assignees(200).await;
     let mut old: Vec<_> = feeds.into_iter().map(|feed| expect(feed, 1)).collect();
-    let left_at = world.0.lock().position;
+    let left_at = world.0.lock().database.position;
     world.0.lock().store_is_away = true;
     give_projects(&world, 0..200).await;
     for user in 100..1100 {

@@ -153,7 +153,13 @@ async fn run(seed: u64) {
         let writes: Vec<_> = (0..count).map(|_| write(&mut rng, rows)).collect();
         let position = world.commit_in_parts(writes, rng.random_range(4..40));
         let mut database = Database::default();
-        world.0.lock().rows.iter().for_each(|((table, _), row)| database[table.0 as usize].push(values(row)));
+        world
+            .0
+            .lock()
+            .database
+            .rows
+            .iter()
+            .for_each(|((table, _), row)| database[table.0 as usize].push(values(row)));
         run.states.lock().insert(position, database);
         if rng.random_ratio(2, 3) {
             sleep(Duration::from_millis(rng.random_range(0..6u64).pow(3))).await;

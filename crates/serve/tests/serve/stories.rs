@@ -90,7 +90,7 @@ async fn a_flip_under_many_assignees_is_routed_by_its_rows_and_stays_in_order() 
     world.0.lock().reads = 0;
     world.0.lock().delay = Some(Box::new(|| Duration::from_secs(1)));
 
-    let before_flip = world.0.lock().position;
+    let before_flip = world.0.lock().database.position;
     world.commit([put(TEAM_PROJECTS, 1, 1, 7)]);
     world.commit([put(TASKS, 60, 6, 42)]);
     sleep(Duration::from_millis(10)).await;

@@ -1,0 +1,7 @@
+mod database;
+mod node;
+#[expect(dead_code, reason = "the simulation uses the rest")]
+#[path = "../../../../tools/testing/simulation/src/predicate.rs"]
+mod predicate;
+mod random;
+mod stories;

@@ -1,0 +1,115 @@
+//! An engine with a driver that does nothing by itself. A test chooses when each batch arrives, when each read is
+//! answered, and how much work is done in between.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sv_engine::{Effect, Engine, Input, Limits, ReadId, ReadRequest, RequestId, SubscriptionId};
+use sv_model::Batch;
+use sv_query::Query;
+
+use crate::database::{Database, append, shape};
+
+pub const LIMITS: Limits = Limits {
+    page_bytes: 1 << 20,
+    view_bytes: 1 << 30,
+    buffer_bytes: 1 << 27,
+    max_subscriptions: 1_000_000,
+    lease: Duration::from_secs(30),
+};
+
+pub struct Node {
+    pub database: Database,
+    pub engine: Engine,
+    pub now: Duration,
+    /// Batches that have been committed, but not given to the engine.
+    pub log: VecDeque<Batch>,
+    /// Reads that have had no answer.
+    pub reads: Vec<(ReadId, ReadRequest)>,
+    /// Effects that the test has yet to look at.
+    pub effects: Vec<Effect>,
+    requests: u64,
+}
+
+impl Node {
+    pub fn new(database: Database, limits: Limits) -> Node {
+        let (now, log, reads, effects, requests) = Default::default();
+        let mut node = Node { database, engine: Engine::new(limits), now, log, reads, effects, requests };
+        node.step(Input::Start(node.database.checkpoint()));
+        node
+    }
+
+    pub fn step(&mut self, input: Input) {
+        for effect in self.engine.step(self.now, input) {
+            match &effect {
+                Effect::Read { read, request, .. } => self.reads.push((*read, request.clone())),
+                Effect::CancelRead(read) => self.reads.retain(|(other, _)| other != read),
+                _ => {}
+            }
+            self.effects.push(effect);
+        }
+    }
+
+    pub fn work_until_idle(&mut self) {
+        while self.engine.has_work() {
+            self.step(Input::Work);
+        }
+    }
+
+    /// Gives the engine one batch, made of up to `count` of those that are waiting.
+    pub fn follow(&mut self, count: usize) {
+        let Some(mut batch) = self.log.pop_front() else { return };
+        for _ in 1..count {
+            let rest = self.log.pop_front().and_then(|next| append(&mut batch, next));
+            rest.into_iter().for_each(|rest| self.log.push_front(rest));
+        }
+        self.step(Input::Batch(Arc::new(batch)));
+    }
+
+    pub fn follow_all(&mut self) {
+        while !self.log.is_empty() {
+            self.follow(usize::from(u8::MAX));
+        }
+    }
+
+    pub fn answer(&mut self, index: usize) {
+        let (read, ReadRequest { groups, want, after, limit_bytes, .. }) = self.reads.remove(index);
+        self.step(Input::Page { read, page: self.database.read(&groups, want, after.as_ref(), limit_bytes) });
+    }
+
+    /// Answers every read, and those that follow from the answers.
+    pub fn settle(&mut self) {
+        self.work_until_idle();
+        while !self.reads.is_empty() {
+            self.answer(0);
+            self.work_until_idle();
+        }
+    }
+
+    pub fn new_request(&mut self) -> RequestId {
+        self.requests += 1;
+        RequestId(self.requests)
+    }
+
+    /// Begins the query's arrangements if that has not been done, which takes the engine to the end of the log.
+    pub fn arrange(&mut self, table: &str, filter: &str) {
+        let query = Query::parse(&shape(table, filter)).unwrap();
+        let arrangements = query.plan(&self.database.catalog).unwrap().0.arrangements();
+        if arrangements.iter().any(|it| !self.database.catalog.arrangements.contains_key(&it.id())) {
+            self.log.extend(self.database.arrange(arrangements));
+            self.follow_all();
+        }
+    }
+
+    pub fn subscribe(&mut self, table: &str, filter: &str) -> SubscriptionId {
+        self.arrange(table, filter);
+        let query = Query::parse(&shape(table, filter)).unwrap();
+        let (plan, params) = query.plan(self.engine.catalog()).unwrap();
+        self.step(Input::Subscribe { query: query.hash(), plan: plan.into(), params });
+        let Some(Effect::Subscribed { subscription, .. }) = self.effects.pop() else {
+            panic!("the engine is full")
+        };
+        subscription
+    }
+}

@@ -1,0 +1,384 @@
+//! Random queries and data, with the engine's inputs in a random order. Every state of every client must be its
+//! query at that position, and every client of a subscription must be given the same events in the same order.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use rand::prelude::*;
+use sv_engine::{
+    Effect, Event, Input, Limits, Operation, Progress, ReadFailure, Reason, RequestId, SubscriptionId,
+};
+use sv_model::{Cursor, Position};
+
+use crate::database::{Database, Values, Write, values};
+use crate::node::{LIMITS, Node};
+use crate::predicate::{self, COLUMNS, Inner, Predicate, TABLES};
+
+type Rows = BTreeMap<i64, Values>;
+
+struct Subscription {
+    id: SubscriptionId,
+    table: usize,
+    predicate: usize,
+    params: [i64; 3],
+    /// While it is live: the position after which it has every event, the position that they reach, and the events.
+    tail: Option<(Position, Position, Vec<Event>)>,
+    /// The first telling of each transaction.
+    transcript: HashMap<Position, Vec<(Operation, i64)>>,
+}
+
+enum Client {
+    Syncing {
+        at: Position,
+        after: Option<Cursor>,
+        rows: Rows,
+    },
+    /// The rows are those at `progress.complete()`, and the events those of the transaction after it.
+    Following {
+        progress: Progress,
+        rows: Rows,
+        unfinished: Vec<Event>,
+    },
+}
+
+struct Run {
+    rng: StdRng,
+    node: Node,
+    domain: i64,
+    predicates: Vec<(usize, Predicate)>,
+    states: BTreeMap<Position, predicate::Database>,
+    subscriptions: Vec<Subscription>,
+    /// Each with its subscription, and whether it is waiting for an answer.
+    clients: Vec<(usize, Client, bool)>,
+    requests: HashMap<RequestId, usize>,
+}
+
+/// Subqueries inside one another that lead from key to key, so that a flip leads to views that are not loaded.
+fn chain(rng: &mut StdRng, depth: u32) -> Predicate {
+    let equals =
+        |rng: &mut StdRng| Box::new(Predicate::Equals(rng.random_range(1..4), rng.random_range(0..3)));
+    if depth == 0 {
+        return *equals(rng);
+    }
+    let filter = chain(rng, depth - 1);
+    let inner = Box::new(Predicate::In(Inner::random(rng, 1, filter)));
+    match rng.random_range(0..12) {
+        0 | 1 => Predicate::And(equals(rng), inner),
+        2 => Predicate::Or(equals(rng), inner),
+        3 => Predicate::And(inner, Box::new(Predicate::Above(rng.random_range(1..4), 0))),
+        4 => Predicate::And(equals(rng), Box::new(Predicate::Not(inner))),
+        5 => Predicate::And(Box::new(chain(rng, 1)), inner),
+        _ => *inner,
+    }
+}
+
+impl Run {
+    fn new(seed: u64) -> Run {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let limits = Limits {
+            page_bytes: 1 << rng.random_range(3..12),
+            buffer_bytes: 1 << rng.random_range(11..24),
+            lease: Duration::from_secs(1 << rng.random_range(0..7)),
+            ..LIMITS
+        };
+        let mut node = Node::new(Database::new(&TABLES.map(|name| (name, &COLUMNS[..]))), limits);
+        let predicates: Vec<_> = (0..rng.random_range(1..4))
+            .map(|_| match rng.random_range(0..6) {
+                depth @ 1..5 => (rng.random_range(0..3), chain(&mut rng, depth)),
+                _ => (rng.random_range(0..3), Predicate::random(&mut rng, 4)),
+            })
+            .collect();
+        for (table, predicate) in &predicates {
+            node.arrange(TABLES[*table], &predicate.sql(TABLES[*table], &[0, 1, 2]));
+        }
+        let (subscriptions, clients, requests) = Default::default();
+        let (domain, states) = (rng.random_range(2..24), [(Position(0), Default::default())].into());
+        Run { rng, node, domain, predicates, states, subscriptions, clients, requests }
+    }
+
+    fn commit(&mut self, count: usize) {
+        let (rng, domain) = (&mut self.rng, self.domain);
+        let mut write = |_| -> Write {
+            let rest = [(); 3].map(|()| rng.random_ratio(19, 20).then(|| rng.random_range(0..domain)));
+            (
+                rng.random_range(0..3),
+                rng.random_range(0..2 * domain),
+                rng.random_ratio(4, 5).then(|| rest.into()),
+            )
+        };
+        let writes: Vec<_> = (0..count).map(&mut write).collect();
+        let batches = self.node.database.commit(writes, self.rng.random_range(2..20));
+        self.node.log.extend(batches);
+        let mut state = predicate::Database::default();
+        self.node
+            .database
+            .rows
+            .iter()
+            .for_each(|((table, _), row)| state[table.0 as usize].push(values(row)));
+        self.states.insert(self.node.database.position, state);
+    }
+
+    fn expected(&self, subscription: usize, at: Position) -> Rows {
+        let Subscription { table, predicate, params, .. } = &self.subscriptions[subscription];
+        let rows = self.predicates[*predicate].1.select(
+            *table,
+            self.states.range(..=at).next_back().unwrap().1,
+            params,
+        );
+        rows.into_iter().map(|row| (row[0].unwrap(), row.clone())).collect()
+    }
+
+    fn sql(&self, subscription: usize) -> String {
+        let Subscription { table, predicate, params, .. } = &self.subscriptions[subscription];
+        format!("{} WHERE {}", TABLES[*table], self.predicates[*predicate].1.sql(TABLES[*table], params))
+    }
+
+    fn add_client(&mut self) {
+        if self.subscriptions.is_empty() || self.rng.random_ratio(2, 3) {
+            let predicate = self.rng.random_range(0..self.predicates.len());
+            let (table, params) = (
+                self.predicates[predicate].0,
+                [0, 1, 2].map(|n| self.rng.random_range(0..=n * self.domain / 3)),
+            );
+            let id =
+                self.node.subscribe(TABLES[table], &self.predicates[predicate].1.sql(TABLES[table], &params));
+            self.subscriptions.push(Subscription {
+                id,
+                table,
+                predicate,
+                params,
+                tail: None,
+                transcript: HashMap::new(),
+            });
+        }
+        let (subscription, frontier) =
+            (self.rng.random_range(0..self.subscriptions.len()), self.node.engine.mark().frontier());
+        let at = if self.rng.random() { frontier } else { Position(self.rng.random_range(1..=frontier.0)) };
+        let client = match self.rng.random() {
+            true => Client::Syncing { at, after: None, rows: Rows::new() },
+            false => Client::Following {
+                progress: Progress::Through(at),
+                rows: self.expected(subscription, at),
+                unfinished: Vec::new(),
+            },
+        };
+        self.clients.push((subscription, client, false));
+    }
+
+    /// The client reads its subscription's tail if it can, as a feed does, and otherwise asks the engine.
+    fn poll(&mut self, number: usize) {
+        let (subscription, client, false) = &self.clients[number] else { return };
+        let Subscription { id, tail, .. } = &self.subscriptions[*subscription];
+        let (request, position) = (self.node.new_request(), self.node.engine.position_of(*id));
+        assert_eq!(tail.is_some(), position.is_some());
+        let input = match (client, tail.as_ref().zip(position)) {
+            (Client::Syncing { at, after, .. }, _) => {
+                Input::FirstSync { request, subscription: *id, at: *at, after: after.clone() }
+            }
+            (Client::Following { progress, .. }, Some(((since, _, events), position)))
+                if *since <= progress.complete() =>
+            {
+                if progress.begun() <= position {
+                    let events: Vec<_> =
+                        events.iter().filter(|event| !event.is_within(progress)).cloned().collect();
+                    self.receive(number, &events, Progress::Through(position));
+                }
+                return;
+            }
+            (Client::Following { progress, .. }, _) => {
+                Input::CatchUp { request, subscription: *id, from: progress.clone() }
+            }
+        };
+        self.clients[number].2 = true;
+        self.requests.insert(request, number);
+        self.node.step(input);
+    }
+
+    /// Checks the state after every transaction that is now complete, whether or not it had events.
+    fn receive(&mut self, number: usize, events: &[Event], reached: Progress) {
+        let (subscription, Client::Following { progress, rows, unfinished }, _) = &mut self.clients[number]
+        else {
+            unreachable!()
+        };
+        assert!(
+            reached >= *progress && events.iter().all(|it| !it.is_within(progress) && it.is_within(&reached))
+        );
+        let (subscription, after, mut rows) = (*subscription, progress.complete(), std::mem::take(rows));
+        let mut events = std::mem::take(unfinished).into_iter().chain(events.iter().cloned()).peekable();
+        let positions = Vec::from_iter(
+            self.states.range(..=reached.complete()).map(|(at, _)| *at).filter(|at| *at > after),
+        );
+        for at in positions {
+            let mut told = Vec::new();
+            while let Some(Event { operation, candidate }) =
+                events.next_if(|event| event.candidate.position == at)
+            {
+                let before = candidate.before.as_ref().filter(|_| operation != Operation::Insert).map(values);
+                let after = candidate.after.as_ref().filter(|_| operation != Operation::Delete).map(values);
+                let id = after.as_ref().or(before.as_ref()).unwrap()[0].unwrap();
+                assert!(before != after && u64::from(candidate.xid) == at.0);
+                assert_eq!(rows.remove(&id), before, "{operation:?} at {at} in {}", self.sql(subscription));
+                rows.extend(after.map(|row| (id, row)));
+                told.push((operation, id));
+            }
+            assert_eq!(rows, self.expected(subscription, at), "at {at} in {}", self.sql(subscription));
+            assert_eq!(
+                *self.subscriptions[subscription].transcript.entry(at).or_insert(told.clone()),
+                told,
+                "at {at}"
+            );
+        }
+        let unfinished: Vec<_> = events.collect();
+        assert!(
+            unfinished.iter().all(|event| event.candidate.position > reached.complete()),
+            "an event is out of order"
+        );
+        self.clients[number].1 = Client::Following { progress: reached, rows, unfinished };
+    }
+
+    fn answered(&mut self, request: RequestId) -> usize {
+        let number = self.requests.remove(&request).expect("a request is answered once");
+        self.clients[number].2 = false;
+        number
+    }
+
+    fn tail_of(&mut self, id: SubscriptionId) -> &mut Option<(Position, Position, Vec<Event>)> {
+        &mut self.subscriptions.iter_mut().find(|it| it.id == id).unwrap().tail
+    }
+
+    fn take_effects(&mut self) {
+        for effect in std::mem::take(&mut self.node.effects) {
+            match effect {
+                Effect::Live { subscription, since } => {
+                    *self.tail_of(subscription) = Some((since, since, Vec::new()))
+                }
+                Effect::FellBehind { subscription, cause } => {
+                    assert!(["out_of_memory", "too_slow", "read_failed"].contains(&cause), "{cause}");
+                    *self.tail_of(subscription) = None;
+                }
+                Effect::Deliver { subscription, through, events } => {
+                    let (_, reached, tail) = self.tail_of(subscription).as_mut().expect("it is live");
+                    assert!(
+                        events
+                            .iter()
+                            .all(|it| (*reached..=through).contains(&it.candidate.position.before()))
+                    );
+                    *reached = through;
+                    tail.extend_from_slice(&events);
+                }
+                Effect::Synced { request, rows: page, more } => {
+                    let number = self.answered(request);
+                    let (subscription, Client::Syncing { at, after, rows }, _) = &mut self.clients[number]
+                    else {
+                        unreachable!()
+                    };
+                    for row in page.iter().map(values) {
+                        assert!(rows.insert(row[0].unwrap(), row).is_none(), "a row came twice");
+                    }
+                    *after = more;
+                    if after.is_none() {
+                        let (subscription, at, rows) = (*subscription, *at, std::mem::take(rows));
+                        assert_eq!(
+                            rows,
+                            self.expected(subscription, at),
+                            "first sync at {at} of {}",
+                            self.sql(subscription)
+                        );
+                        self.clients[number].1 = Client::Following {
+                            progress: Progress::Through(at),
+                            rows,
+                            unfinished: Vec::new(),
+                        };
+                    }
+                }
+                Effect::CaughtUp { request, events, reached } => {
+                    let number = self.answered(request);
+                    self.receive(number, &events, reached);
+                }
+                Effect::Refused { request, reason } => {
+                    assert!([Reason::ReadFailed, Reason::TooSlow].contains(&reason), "{reason:?}");
+                    self.answered(request);
+                }
+                Effect::Read { .. } | Effect::CancelRead(_) => {}
+                Effect::Subscribed { .. } | Effect::Ended { .. } => unreachable!(),
+            }
+        }
+    }
+
+    fn act(&mut self, weights: &[u32; 8]) {
+        let choice =
+            *[0, 1, 2, 3, 4, 5, 6, 7].choose_weighted(&mut self.rng, |it: &usize| weights[*it]).unwrap();
+        let read = (!self.node.reads.is_empty()).then(|| self.rng.random_range(0..self.node.reads.len()));
+        match (choice, read) {
+            (0, _) if self.node.log.len() < 8 => {
+                let count = *[1, 1, 1, 2, 3, 8, 30].choose(&mut self.rng).unwrap();
+                self.commit(count);
+            }
+            (1, _) => self.node.follow(self.rng.random_range(1..5)),
+            (2, Some(read)) => self.node.answer(read),
+            (3, _) => self.node.step(Input::Work),
+            (4, _) if !self.clients.is_empty() => {
+                let number = self.rng.random_range(0..self.clients.len());
+                self.poll(number);
+            }
+            (5, _) if self.clients.len() < 40 => self.add_client(),
+            (6, _) => {
+                self.node.now += Duration::from_millis(50 << self.rng.random_range(0..4));
+                self.node.step(Input::Tick);
+            }
+            (7, Some(read)) if self.rng.random_ratio(1, 4) => {
+                let failure = *[ReadFailure::Unavailable, ReadFailure::HistoryAway, ReadFailure::Invalid]
+                    .choose(&mut self.rng)
+                    .unwrap();
+                let (read, _) = self.node.reads.remove(read);
+                self.node.step(Input::ReadFailed { read, failure });
+            }
+            _ => {}
+        }
+        self.take_effects();
+    }
+
+    fn run(mut self) {
+        self.commit(5 * self.domain as usize);
+        self.node.follow_all();
+        for _ in 0..4 {
+            // Each phase has its own pace, so that sometimes the store lags, and sometimes the engine or the clients.
+            let weights = [8, 12, 30, 60, 30, 2, 3, 1].map(|most| self.rng.random_range(most / 8..=most));
+            (0..600).for_each(|_| self.act(&weights));
+        }
+        self.node.follow_all();
+        let end = Progress::Through(self.node.database.position);
+        let is_current =
+            |client: &Client| matches!(client, Client::Following { progress, .. } if *progress == end);
+        for _ in 0..10_000 {
+            self.node.settle();
+            self.take_effects();
+            if self.clients.iter().all(|(_, client, _)| is_current(client)) {
+                self.node.step(Input::Tick);
+                let statistics = self.node.engine.statistics();
+                return assert_eq!((statistics.buffered_bytes, statistics.catching_up), (0, 0));
+            }
+            (0..self.clients.len()).for_each(|number| self.poll(number));
+        }
+        panic!("a client never caught up");
+    }
+}
+
+#[test]
+fn every_state_is_the_query_at_its_position_in_any_order_of_inputs() {
+    let setting = |name, default: u64| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let seeds = setting("SEED", 0)..setting("SEED", 0) + setting("SEEDS", 400);
+    std::thread::scope(|scope| {
+        for thread in 0..8 {
+            let seeds = seeds.clone().skip(thread).step_by(8);
+            scope.spawn(move || {
+                for seed in seeds {
+                    assert!(
+                        std::panic::catch_unwind(|| Run::new(seed).run()).is_ok(),
+                        "run again with SEED={seed} SEEDS=1"
+                    );
+                }
+            });
+        }
+    });
+}
