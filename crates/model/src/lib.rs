@@ -1,4 +1,4 @@
-//! The vocabulary that every role shares: positions, rows, keys, the catalog and batches.
+//! The vocabulary that every role shares: positions, rows and their values, keys, the catalog and batches.
 
 mod batch;
 mod catalog;
@@ -9,6 +9,7 @@ mod names;
 mod position;
 mod read;
 mod row;
+pub mod value;
 
 pub use batch::{Batch, Change, Checkpoint, Transaction};
 pub use catalog::{
@@ -21,3 +22,8 @@ pub use names::NameChanges;
 pub use position::{Epoch, Mark, Position, Xid};
 pub use read::{Cursor, Item, Page, Priority, Want};
 pub use row::{Cell, Cells, Row, Slot};
+
+/// An error that Postgres would raise too, such as a division by zero, or a row that we cannot judge exactly.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+#[error("{0}")]
+pub struct EvalError(pub &'static str);

@@ -16,16 +16,12 @@ mod paths;
 mod plan;
 mod planner;
 mod query;
-mod value;
 
 pub use params::Params;
 pub use plan::{AccessPath, Index, Keys, Plan, Select, SelectId, Subqueries, Term};
 pub use query::{Origin, Query, QueryError, Replica, Shape};
-
-/// An error that Postgres would raise too, such as a division by zero, or a row that we cannot judge exactly.
-#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
-#[error("{0}")]
-pub struct EvalError(pub &'static str);
+pub use sv_model::EvalError;
+use sv_model::value;
 
 /// A collision-resistant hash, the same on every node and in every build.
 pub type Digest = [u8; 16];

@@ -1,7 +1,7 @@
 //! What depends on a collation, and `LIKE`.
 
+use crate::Collation;
 use serde::Serialize;
-use sv_model::Collation;
 
 use super::Evaluated;
 use crate::EvalError;

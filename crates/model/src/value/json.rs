@@ -3,9 +3,9 @@
 
 use std::collections::BTreeMap;
 
+use crate::KeyForm;
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use sv_model::KeyForm;
 
 use super::{Evaluated, numeric};
 use crate::EvalError;

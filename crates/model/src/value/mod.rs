@@ -13,9 +13,9 @@ mod ty;
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
+use crate::Key;
 use array::Array;
 use interval::Interval;
-use sv_model::Key;
 pub use ty::Ty;
 
 use crate::EvalError;
@@ -98,7 +98,7 @@ impl<'a> Value<'a> {
 
     /// The key of a column of this type that holds the value.
     pub fn key(&self, ty: &Ty) -> Key {
-        let form = ty.key_form().unwrap_or(sv_model::KeyForm::Verbatim);
+        let form = ty.key_form().unwrap_or(crate::KeyForm::Verbatim);
         Key::new([self.print(ty).as_ref().map(|text| form.canonical(text.as_bytes()))])
     }
 

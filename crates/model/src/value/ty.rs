@@ -3,8 +3,8 @@
 use std::fmt;
 use std::sync::Arc;
 
+use crate::{KeyForm, Type, TypeKind};
 use serde::Serialize;
-use sv_model::{KeyForm, Type, TypeKind};
 
 /// Numbers, and then instants, are in the order in which Postgres widens them.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
