@@ -8,6 +8,8 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Reading the slot](walsender.md): the socket rests between reads, so that a commit's three messages do not cost three wake-ups, and its window is kept just too narrow, so that they do not cost three packets.
 - [Migrations](migrations.md): event triggers write each new definition into the log, and the decoder never asks the live catalog.
 - [Trust](trust.md): facts are rows that only the engine can write, and every batch waits for a look at the catalog.
+- [Writes that are open across a change to a type](open-writes.md): a change's own place in the log says that its text may be old, so nothing has to be locked.
+- [Migrations that are undone](names.md): each table remembers where its names last changed, and a plan remembers which it looked up, so it is never planned again.
 - [Which commits a read has seen](snapshots.md): a streamed commit is in doubt until a snapshot sees it, and the slot stays behind every doubt.
 
 ## Ingest and the log
@@ -25,6 +27,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 ## Serving
 
 - [Filters](filters.md): evaluated exactly as in Postgres, on rows that stay text, or else refused.
+- [Spellings](spellings.md): our own lexer follows Postgres's rules, and a test enumerates what can be written.
 - [Views](views.md): one for each key with its versions, and no stored result for any subscriber.
 - [Catch-up and moves](catch-up.md): any stretch of a stream can be pulled from the store, and live delivery is a short cut.
 - [Sleepers](sleepers.md): a resume from long ago has its own lane, turn and connection, so that a wave of them delays nobody who stayed.
