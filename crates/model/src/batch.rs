@@ -10,7 +10,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Catalog, DecodeError, Epoch, KeySpec, Mark, Position, Row, TableId, Xid, format};
 
-/// What one transaction did to one primary key, with whole rows. If both are there they have the same key.
+/// The net effect of one transaction on one primary key. An insert has no `old` row and a delete no `new`
+/// one. An update has both, and they have the same primary key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Change {
     pub table: TableId,
@@ -23,7 +24,8 @@ impl Change {
         self.old.iter().chain(&self.new)
     }
 
-    /// The [encoded](KeySpec::encoded_key) key of the old row, and that of the new one if it differs.
+    /// Returns the [encoded](KeySpec::encoded_key) keys of the old and the new row, and only one if they are
+    /// equal.
     #[inline]
     pub fn keys(&self, by: &KeySpec) -> impl Iterator<Item = Cow<'_, [u8]>> + use<'_> {
         let old = self.old.as_ref().map(|row| by.encoded_key(row));
@@ -48,18 +50,19 @@ pub struct Transaction {
     /// before the changes. A table whose schema version is this position has no changes here, and
     /// a column whose schema version is this position is NULL in them.
     pub catalog: Option<Arc<Catalog>>,
-    /// At most one for each primary key, in an order that depends on the source's log alone.
-    /// Most transactions have only one, and every node decodes them all.
+    /// There is at most one change for each primary key, in an order that depends only on the source's log.
+    /// One is stored inline, since most transactions have no more and every node decodes them all.
     pub changes: SmallVec<[Change; 1]>,
 }
 
-/// Everything in the log in `(from, to]`. With `from == to` it only says that the source is still there.
+/// Everything in the log after `from` and up to `to`. If the two are equal, the batch is a heartbeat.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Batch {
     pub epoch: Epoch,
     pub from: Mark,
     pub to: Mark,
-    /// The first continues a transaction unless `from` is whole; the last is unfinished unless `to` is.
+    /// If `from` is inside a transaction, the first of these is the rest of it. If `to` is, the last is
+    /// unfinished.
     pub transactions: Vec<Transaction>,
 }
 
@@ -95,12 +98,13 @@ const MAX_EXPANSION: usize = 255;
 const TRUSTED_COUNT: usize = 1024;
 
 impl Batch {
-    /// Its transactions, in stretches of which only the first may change the catalog.
+    /// Splits the transactions into runs in which only the first may change the catalog.
     pub fn by_catalog(&self) -> impl Iterator<Item = &[Transaction]> {
         self.transactions.chunk_by(|_, next| next.catalog.is_none())
     }
 
-    /// The part after `mark`, which must lie in `from..=to`. Two ingesters may cut batches differently.
+    /// Returns the part of the batch after `mark`, which must lie in `from..=to`. A reader needs this because
+    /// two ingesters may cut the same log into different batches.
     pub fn after(&self, mark: Mark) -> Batch {
         let mut transactions = Vec::new();
         for transaction in self.transactions.iter().filter(|t| Mark::whole(t.position) > mark) {
@@ -123,7 +127,7 @@ impl Batch {
         size_of::<Batch>() + self.transactions.iter().map(of).sum::<usize>()
     }
 
-    /// The form for wires and disks: a format number, a checksum, and the compressed batch.
+    /// Encodes the batch for the network or a disk: a format number, a checksum, and the compressed contents.
     pub fn encode(&self) -> Bytes {
         let mut packed = postcard::to_extend(&self.transactions.len(), Vec::with_capacity(self.bytes()));
         for Transaction { position, xid, committed_at, changes, .. } in &self.transactions {
@@ -155,7 +159,7 @@ impl Batch {
             .ok_or(DecodeError::Damaged)
     }
 
-    /// Readers rely on these without checking.
+    /// Checks the invariants that readers of a decoded batch rely on.
     fn is_well_formed(&self) -> bool {
         let fits = |t: &Transaction| {
             self.from < Mark::whole(t.position)

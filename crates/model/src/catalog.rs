@@ -1,4 +1,6 @@
-//! The catalog events that all nodes must agree on. The catalog changes only at positions in the log.
+//! The engine's own catalog: the tables that it follows, and the arrangements that index them.
+//!
+//! It changes only at positions in the log, so every node has the same catalog at the same position.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -8,13 +10,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Key, KeySpec, Lineage, NameChanges, Position, Row, Slot, UnknownFields};
 
+/// The catalog as of one position.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
     pub tables: BTreeMap<TableId, Arc<Table>>,
-    /// Each arrangement, and the position that its history starts from. It starts again whenever the
-    /// schema version of its table, or of a column in its key, does.
+    /// Each arrangement, with the position at which its history starts. The history starts again with each
+    /// new schema version of its table or of a column in its key.
     pub arrangements: BTreeMap<ArrangementId, (Arrangement, Position)>,
-    /// It changes with the first transaction of each incarnation.
+    /// The incarnations that led up to this position. It changes with the first transaction of each.
     pub lineage: Arc<Lineage>,
     #[serde(flatten)]
     pub unknown: UnknownFields,
@@ -30,7 +33,7 @@ impl Catalog {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TableId(pub u32);
 
-/// Exact names, with no quoting or case folding left to do.
+/// A table's schema and name exactly as in `pg_class`, without quotes.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TableName {
     pub schema: String,
@@ -38,22 +41,25 @@ pub struct TableName {
 }
 
 impl fmt::Display for TableName {
-    /// Quoted as in SQL.
+    /// Prints the name as SQL, with both parts in double quotes.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "\"{}\".\"{}\"", self.schema.replace('"', "\"\""), self.name.replace('"', "\"\""))
     }
 }
 
+/// The definition of a followed table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
     pub id: TableId,
     pub name: TableName,
-    /// Where the table joined, or its rows last changed without the log saying how, as in a `TRUNCATE`.
+    /// The position at which the table joined, or at which its rows last changed without being streamed, as
+    /// in a `TRUNCATE`. Every shape that reads the table refetches when this moves.
     pub schema_version: Position,
-    /// In slot order, without dropped columns.
+    /// The columns in ascending order of slot. Dropped columns are left out.
     pub columns: Vec<Column>,
     pub primary_key: Vec<Slot>,
-    /// Where each deleted shape was deleted, by the hash of its query.
+    /// For each shape that was deleted through the API, the hash of its query and the position of the
+    /// deletion.
     pub deleted_shapes: BTreeMap<u64, Position>,
     #[serde(default)]
     pub name_changes: NameChanges,
@@ -86,12 +92,14 @@ impl Table {
         }
     }
 
-    /// A row's identity. It is the text as it stands, since that is how clients tell rows apart.
+    /// Returns the row's primary key. Its text is not made canonical, because clients tell rows apart by that
+    /// text.
     pub fn primary_key_of(&self, row: &Row) -> Key {
         Key::new(self.primary_key.iter().map(|slot| row.cell(*slot)))
     }
 
-    /// Rows that were read before this position are wrong in some column, and must be read again.
+    /// The newest schema version of the table or any column. A whole row that was read before it must be read
+    /// again.
     pub fn rewritten_at(&self) -> Position {
         self.columns.iter().map(|column| column.schema_version).fold(self.schema_version, Position::max)
     }
@@ -104,27 +112,28 @@ pub struct Column {
     pub ty: Type,
     pub not_null: bool,
     pub collation: Collation,
-    /// Where this column's values last changed without the log saying how, as in `ALTER TYPE … USING`.
-    /// Queries that do not use the column are not disturbed.
+    /// The position at which the column's values last changed without being streamed, as in `ALTER COLUMN …
+    /// TYPE`. Only the shapes that use the column refetch when this moves.
     pub schema_version: Position,
     /// Where a migration last changed this column's values. A command such as `ALTER TYPE … RENAME VALUE` does
     /// not wait for the table's writers, so a change that was written before this position can still commit
     /// after it, and Postgres may then stream the column's old text.
     #[serde(default)]
     pub altered_at: Position,
-    /// Why the source does not give the column, such as that it is not streamed.
+    /// If the column's values cannot be had from Postgres, the reason: a generated column is not streamed,
+    /// say.
     pub unavailable: Option<String>,
     /// Whether an index of the source starts with this column. Like `distinct`, it is a hint for the
     /// planner that is frozen when the column joins, so that every node makes the same plan at any time.
     pub indexed: bool,
-    /// An estimate of the number of different values.
+    /// Postgres's estimate of the number of distinct values, when the column joined.
     pub distinct: Option<u64>,
     #[serde(flatten)]
     pub unknown: UnknownFields,
 }
 
 impl Column {
-    /// Why it can be neither synced nor filtered on.
+    /// If the column can be neither synced nor filtered on, the reason to give the client.
     pub fn refusal(&self) -> Option<&str> {
         let names = "it prints the names of other objects, which can change unseen";
         self.unavailable.as_deref().or((self.ty.kind == TypeKind::Reference).then_some(names))
@@ -140,24 +149,24 @@ pub struct Type {
     /// because the enum is in `public` and no built-in type has that name.
     #[serde(default)]
     pub qualifier: Option<String>,
-    /// The oid that goes with `name`.
+    /// The oid of the type that `name` names.
     pub oid: u32,
     pub kind: TypeKind,
-    /// Zero unless it is an array.
+    /// The declared number of array dimensions, or zero if the column is not an array.
     pub dimensions: u8,
-    /// `atttypmod`, or -1.
+    /// The `atttypmod`, such as the length of a `varchar`, or -1 if there is none.
     pub modifier: i32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TypeKind {
-    /// From `pg_catalog`, so the name says what it is.
+    /// A type of `pg_catalog`. Its name is enough to identify it.
     Builtin,
-    /// The labels, in their sort order.
+    /// An enum, with its labels in their sort order.
     Enum(Vec<String>),
     /// A range or an extension's type. It can be synced but not compared.
     Other,
-    /// The same, but even `IS NULL` would have to look at its fields.
+    /// A composite. It can be synced but not filtered on at all, since even `IS NULL` looks at its fields.
     Composite,
     /// `regclass` and the like, or a type made of one. Its text changes when another object is renamed.
     Reference,
@@ -178,7 +187,7 @@ pub struct Collation {
 }
 
 impl Collation {
-    /// The two parts of `case`.
+    /// Splits `case` into the locale and the database's encoding.
     pub fn case_and_encoding(&self) -> (&str, &str) {
         self.case.rsplit_once(" in ").unwrap_or((&self.case, "UTF8"))
     }

@@ -1,4 +1,4 @@
-//! Keys: some columns of a row, written so that values equal in Postgres are equal as bytes.
+//! A key is some columns of a row, encoded so that values which are equal in Postgres are equal as bytes.
 
 use std::borrow::{Borrow, Cow};
 use std::fmt;
@@ -43,7 +43,7 @@ fn trim_end(text: &[u8], byte: u8) -> &[u8] {
 pub struct Key(SmallVec<[u8; 16]>);
 
 impl Key {
-    /// The cells must already be canonical.
+    /// Makes a key of cells that are already in their [canonical form](KeyForm::canonical).
     pub fn new<'a>(cells: impl IntoIterator<Item = Cell<'a>>) -> Key {
         let mut key = Key::default();
         for cell in cells {
@@ -66,7 +66,7 @@ impl Key {
         Cells(&self.0)
     }
 
-    /// Such a key equals nothing in SQL, so it names no group.
+    /// Whether any cell is NULL. Such a key equals nothing in SQL, so it names no group.
     pub fn has_null(&self) -> bool {
         self.cells().any(|cell| cell.is_none())
     }
@@ -79,7 +79,7 @@ impl Clone for Key {
     }
 }
 
-/// As one byte string. The derived form would be a list of numbers.
+/// A key is serialised as one byte string. The derived form would be a list of numbers.
 impl Serialize for Key {
     fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
         output.serialize_bytes(&self.0)
@@ -110,7 +110,7 @@ impl fmt::Debug for Key {
 pub struct KeySpec(pub Vec<(Slot, KeyForm)>);
 
 impl KeySpec {
-    /// Whether the one group is the whole table, so that reading it is a scan.
+    /// Whether there are no key columns. The table is then a single group, and reading that is a scan.
     pub fn is_whole_table(&self) -> bool {
         self.0.is_empty()
     }
@@ -123,7 +123,8 @@ impl KeySpec {
         Key::new(self.0.iter().map(|(slot, form)| row.cell(*slot).map(|text| form.canonical(text))))
     }
 
-    /// For looking a key up. Every node does that several times for every write, nearly always on one plain column.
+    /// Returns the encoding of the row's key, without copying it if the key is one plain column. Every node
+    /// looks up several keys for every write.
     #[inline]
     pub fn encoded_key<'r>(&self, row: &'r Row) -> Cow<'r, [u8]> {
         match self.0[..] {

@@ -1,4 +1,8 @@
-//! The vocabulary that every role shares: positions, rows and their values, keys, the catalog and batches.
+//! The data types that every role shares. There is no I/O here.
+//!
+//! Start with [`Position`], which is a commit LSN and the engine's only notion of time. A [`Batch`] is a
+//! stretch of Postgres's log, made of [`Change`]s to [`Row`]s. The [`Catalog`] says which tables are followed
+//! and how they are indexed. A [`Key`] names a [`Group`] of rows in such an index.
 
 mod batch;
 mod catalog;

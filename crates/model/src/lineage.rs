@@ -1,17 +1,18 @@
-//! Which stretch of the log was broadcast in which incarnation.
+//! Which part of the log belongs to which incarnation of the source.
 //!
-//! A source that is put back in time uses positions again, and a new incarnation begins wherever that may have gone
-//! unnoticed. A position alone may therefore name two states, but a position and a [`Incarnation`] name one.
+//! If Postgres is restored from a snapshot, it uses the same positions again for different commits. A
+//! position alone may therefore name two states. So the engine begins a new incarnation whenever a restore
+//! could have gone unnoticed, and a position together with an [`Incarnation`] names one state.
 
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
 
-/// Whoever slept through more incarnations than this must start again.
+/// How many past incarnations are remembered. A client or node that was away for more must refetch.
 const MAX_ENDED: usize = 256;
 
-/// A stretch in which the source never stopped, and each leader heard the one before.
-/// The default is the one in which the epoch began.
+/// The name of a period in which Postgres never stopped, and each leading ingester heard the one before it.
+/// The default value names the first incarnation of an epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
 
@@ -19,7 +20,8 @@ pub struct Incarnation(pub u64);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lineage {
     current: Incarnation,
-    /// Oldest first, each with the last position that the next one inherited from it.
+    /// The earlier incarnations, oldest first, each with the last of its positions that is part of this
+    /// history.
     ended: Vec<(Incarnation, Position)>,
 }
 
@@ -28,6 +30,7 @@ impl Lineage {
         self.current
     }
 
+    /// Whether the incarnation is the current one, or an earlier one that is still remembered.
     pub fn knows(&self, incarnation: Incarnation) -> bool {
         self.includes(incarnation, Position::default())
     }
@@ -44,7 +47,7 @@ impl Lineage {
         self.knows(incarnation).then(|| Lineage { current: incarnation, ended: earlier.copied().collect() })
     }
 
-    /// Ends the current incarnation at `last`.
+    /// Returns the lineage in which the current incarnation ends at `last`, and `next` follows it.
     pub fn followed_by(&self, last: Position, next: Incarnation) -> Lineage {
         let kept = &self.ended[self.ended.len().saturating_sub(MAX_ENDED - 1)..];
         Lineage { current: next, ended: [kept, &[(self.current, last)]].concat() }

@@ -1,4 +1,4 @@
-//! Logical time.
+//! Logical time: positions in Postgres's log, and the epochs within which they can be compared.
 
 use std::fmt;
 
@@ -13,7 +13,7 @@ impl Position {
     /// Later than any commit.
     pub const MAX: Position = Position(u64::MAX);
 
-    /// The state that the transaction at this position started from.
+    /// The position just before this one. It names the state that a transaction committing here started from.
     pub fn before(self) -> Position {
         Position(self.0.saturating_sub(1))
     }
@@ -25,14 +25,16 @@ impl fmt::Display for Position {
     }
 }
 
-/// A transaction id as the replication stream, and therefore the client, knows it.
+/// A transaction id without its epoch, as the replication stream gives it and as clients are sent it.
 pub type Xid = u32;
 
-/// One unbroken history of one database. Positions compare only inside an epoch.
+/// One unbroken history of one database. Positions compare only inside an epoch. A new one begins after a
+/// failover, a restore or the loss of the slot, and every client then refetches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Epoch {
+    /// Counts the epochs. It is kept beside the saved log.
     pub number: u32,
-    /// Random, because the counter behind `number` can be wiped and count the same numbers again.
+    /// A random number. It keeps two epochs apart if the saved log is wiped and `number` starts again.
     pub nonce: u64,
 }
 
@@ -46,7 +48,7 @@ impl fmt::Display for Epoch {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Mark {
     pub position: Position,
-    /// How many changes of the transaction at `position` come before the mark; `u32::MAX` for all.
+    /// How many changes of the transaction at `position` come before the mark. `u32::MAX` means all of them.
     pub changes: u32,
 }
 
@@ -56,6 +58,7 @@ impl Mark {
         Mark { position, changes: u32::MAX }
     }
 
+    /// Whether the mark lies between two transactions, and not inside one.
     pub fn is_whole(self) -> bool {
         self.changes == u32::MAX
     }

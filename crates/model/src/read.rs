@@ -4,9 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Group, Key, Position, Row, Xid};
 
+/// The question that a read asks about each of its groups.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Want {
-    /// The rows at a position. Groups that are not held are filled first.
+    /// The rows at a position. A group that is not resident is first read from Postgres.
     Rows { at: Position },
     /// The same, less the rows that the transaction at exactly that position wrote: those that it can
     /// only have moved.
@@ -26,7 +27,7 @@ impl Want {
     }
 }
 
-/// An item's place in the one order that all answers have.
+/// An item's place in an answer. Every answer is sorted by these fields, so a reader can resume after one.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Cursor {
     pub position: Position,
@@ -34,8 +35,9 @@ pub struct Cursor {
     pub primary_key: Key,
 }
 
-/// A change, or a row as its `new` with the position that was asked for and an `xid` of zero. A change
-/// that takes a row from one group to another is an item of both, with both rows each time.
+/// One change, or one row of a group. A row is in `new`, and has the position that was asked for and an `xid`
+/// of zero. A change that takes a row from one group to another is an item of both groups, with both rows
+/// each time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Item {
     pub position: Position,
@@ -48,7 +50,7 @@ pub struct Item {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Page {
-    /// In [`Cursor`] order.
+    /// The items, in the order of their [`Cursor`]s.
     #[serde(with = "crate::format::packed")]
     pub items: Vec<Item>,
     /// Set if the answer may go on. The page then holds everything up to and including this cursor, which
@@ -63,6 +65,7 @@ pub struct Page {
 pub enum Priority {
     Move,
     FirstSync,
-    /// Clients that come from another node, or from long ago. They come in waves, which must not hold up the others.
+    /// Clients that resume from another node or from long ago. They come in waves, which must not hold up the
+    /// others.
     Resume,
 }

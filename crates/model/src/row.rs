@@ -30,7 +30,8 @@ impl Row {
         Row(encoded)
     }
 
-    /// A copy that does not keep alive the batch or block that this row may be a slice of.
+    /// Returns a copy with its own memory. A row that was decoded is a slice of its whole batch or disk
+    /// block, and would keep all of that alive.
     pub fn detached(&self) -> Row {
         Row(Bytes::copy_from_slice(&self.0))
     }
@@ -43,12 +44,13 @@ impl Row {
         Cells(&self.0)
     }
 
-    /// A slot past the end is NULL: the row is older than the column.
+    /// Returns one cell. A slot past the end is NULL, because the row was written before that column was
+    /// added.
     pub fn cell(&self, slot: Slot) -> Cell<'_> {
         self.cells().nth(slot.into()).flatten()
     }
 
-    /// The cell as it is encoded, here and in a key.
+    /// Returns one cell with its length header. That is also the encoding of a key of this one column.
     #[inline]
     pub(crate) fn encoded_cell(&self, slot: Slot) -> &[u8] {
         let mut cells = self.cells();
@@ -60,7 +62,7 @@ impl Row {
         }
     }
 
-    /// Whether the two have the same cells in `slots` (ascending).
+    /// Whether the two rows have the same cells in `slots`, which must be ascending.
     pub fn agrees_with(&self, other: &Row, slots: impl IntoIterator<Item = Slot>) -> bool {
         let (mut ours, mut theirs, mut next) = (self.cells(), other.cells(), 0);
         slots.into_iter().all(|slot| {
@@ -70,7 +72,7 @@ impl Row {
         })
     }
 
-    /// This row with every cell outside `slots` (ascending) set to NULL.
+    /// Returns a copy in which every cell outside `slots` is NULL. The slots must be ascending.
     pub fn keep(&self, slots: &[Slot]) -> Row {
         let mut cells = self.cells();
         let end = slots.last().map_or(0, |last| last + 1);
@@ -94,7 +96,7 @@ pub(crate) fn write_cell(cell: Cell<'_>, mut write: impl FnMut(&[u8])) {
     write(cell.unwrap_or_default());
 }
 
-/// The cells of a row or a key. Damaged input ends the iteration instead of panicking.
+/// Iterates over the cells of a row or a key. Damaged input ends the iteration instead of panicking.
 #[derive(Clone)]
 pub struct Cells<'a>(pub(crate) &'a [u8]);
 

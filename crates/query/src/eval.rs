@@ -1,4 +1,4 @@
-//! Evaluation of one expression on one row, in SQL's three-valued logic.
+//! Evaluates an expression on one row, in SQL's three-valued logic.
 
 use smallvec::SmallVec;
 use sv_model::{Cell, Key, Row};
@@ -10,15 +10,17 @@ use crate::{Params, SelectId, Subqueries};
 /// Up to this many columns, it is cheaper to probe for every pattern of NULLs than to walk a view.
 const MAX_PROBED_COLUMNS: usize = 4;
 
-pub struct Context<'a> {
+pub struct Evaluator<'a> {
     pub row: &'a Row,
-    /// Absent for an expression that has neither constants nor subqueries.
+    /// The subscription's constants and subquery results. An expression that uses neither needs none.
     pub subscription: Option<(&'a Params, &'a dyn Subqueries)>,
 }
 
-impl<'a> Context<'a> {
-    /// Whether the expression is known to be `wanted`. A filter never needs to tell unknown from the
-    /// opposite, and not asking spares both a subquery's NULL rules and the errors of rejected rows.
+impl<'a> Evaluator<'a> {
+    /// Whether a boolean expression evaluates to `wanted`, and so neither to its opposite nor to NULL.
+    ///
+    /// A filter never needs to tell those two apart. Not doing so skips the NULL rules of subqueries, and the
+    /// errors of rows that another term rejects.
     pub fn is(&self, expr: &'a Expr, wanted: bool) -> Evaluated<bool> {
         match &expr.op {
             Op::Not => self.is(&expr.arguments[0], !wanted),
@@ -80,7 +82,7 @@ impl<'a> Context<'a> {
         Ok(self.subscription.ok_or(MISTYPED)?.1)
     }
 
-    /// A column's text is its key almost as it stands, so it is never parsed.
+    /// Makes a key of some expressions. A plain column's text is used without being parsed.
     fn key(&self, parts: &'a [Expr], types: &[Ty]) -> Evaluated<Key> {
         let part = |(part, ty): (&'a Expr, &Ty)| match part.key_column() {
             Some((slot, form)) => Ok(Key::new([self.row.cell(slot).map(|text| form.canonical(text))])),
@@ -97,13 +99,15 @@ impl<'a> Context<'a> {
         let params = self.params()?;
         Ok(match operand[0].key_column() {
             Some((slot, form)) => {
-                params.lists(constant, self.row.cell(slot).map(|text| form.canonical(text)))
+                params.is_in_list(constant, self.row.cell(slot).map(|text| form.canonical(text)))
             }
-            None => params.lists(constant, self.value(&operand[0])?.key(ty).cells().next().flatten()),
+            None => params.is_in_list(constant, self.value(&operand[0])?.key(ty).cells().next().flatten()),
         })
     }
 
-    /// True if some value equals `left`. Otherwise unknown if some value might, but for a NULL on either side.
+    /// Evaluates `left IN (subquery)`. It is true if some value equals `left`, and otherwise unknown if some
+    /// value differs from `left` only where one of them is NULL. The parts after the first `listed` are
+    /// correlations, which a NULL simply fails.
     fn in_subquery(&self, select: SelectId, left: &Key, listed: usize) -> Evaluated<Option<bool>> {
         let views = self.views()?;
         if left.cells().skip(listed).any(|cell| cell.is_none()) {
@@ -139,8 +143,9 @@ fn compare(comparison: Comparison, a: &Value<'_>, b: &Value<'_>) -> Option<bool>
     (!a.is_null() && !b.is_null()).then(|| comparison.accepts(a.compare(b)))
 }
 
-/// OR if true is `decisive`, and AND if false is. The decisive answer beats an error wherever it comes,
-/// since SQL promises no order and a row must get one answer whichever path reaches it.
+/// Evaluates `OR` if `decisive` is true, and `AND` if it is false. A decisive result overrides an error in
+/// any other operand. SQL promises no order of evaluation, and a row must get the same answer whichever
+/// access path reaches it.
 fn junction(
     results: impl Iterator<Item = Evaluated<Option<bool>>>,
     decisive: bool,

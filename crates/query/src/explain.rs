@@ -1,4 +1,4 @@
-//! A plan in words, for the people who run the engine.
+//! Describes a plan in words, for `sharedview explain`.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +9,7 @@ use crate::{AccessPath, Keys, Params, Plan, SelectId};
 const SHOWN_KEYS: usize = 5;
 
 impl Plan {
-    /// How the query is routed, which views it shares, and which indexes the source lacks for it.
+    /// Says how the query is routed, which views it shares, and which indexes Postgres lacks for it.
     pub fn explain(&self, params: &Params) -> String {
         let mut lines = vec![format!(
             "plan {}, shared by all queries that differ only in constants",
@@ -27,7 +27,8 @@ impl Plan {
         lines.join("\n") + "\n"
     }
 
-    /// `CREATE INDEX` for each key by which groups are read, and that no index had when its table joined.
+    /// Returns a `CREATE INDEX` statement for each key that groups are read by, and that had no index when
+    /// its table joined.
     pub fn missing_indexes(&self) -> Vec<String> {
         let mut statements = BTreeSet::new();
         for (select, table) in self.selects.iter().zip(&self.tables) {

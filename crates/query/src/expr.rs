@@ -1,4 +1,5 @@
-//! A typed expression. Every node has one shape, so that all but evaluation can walk it blindly.
+//! Typed expressions. Every node is an operator with a list of arguments, so only evaluation needs to know
+//! what each operator means.
 
 use std::cmp::Ordering;
 use std::sync::Arc;
@@ -16,19 +17,20 @@ pub struct Expr {
     pub arguments: Vec<Expr>,
 }
 
-/// Digests hold each variant's number, so add new ones after the last that a plan can have.
+/// The operator of a node. Digests include each variant's number, so add a new one just before `List`.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub enum Op {
     Column {
-        /// Which mention of a table it belongs to. Only binding needs to know.
+        /// Which mention of a table in the query the column belongs to. Only binding uses this.
         #[serde(skip)]
         relation: usize,
         slot: Slot,
         ty: Ty,
     },
-    /// In a plan it is a boolean or NULL. All others have become a [`Op::Constant`].
+    /// A constant, as text. In a finished plan it is a boolean or NULL, since the others become an
+    /// [`Op::Constant`].
     Literal(Ty, Option<String>),
-    /// The one cell under this number in the parameters.
+    /// The scalar with this number in the subscription's parameters.
     Constant(Ty, usize),
     And,
     Or,
@@ -41,7 +43,7 @@ pub enum Op {
         comparison: Comparison,
         all: bool,
     },
-    /// Whether the argument is among the keys under this number in the parameters.
+    /// Whether the argument is in the list with this number in the subscription's parameters.
     Member(Ty, usize),
     /// Whether the arguments, as a key of these types, are among a subquery's values. The first `listed`
     /// follow the NULL rules of `IN`. The rest are correlations, which NULL simply fails.
@@ -52,10 +54,10 @@ pub enum Op {
     },
     Coalesce,
     Call(Function),
-    /// A [`Op::Member`] that is not yet part of a plan.
+    /// An `IN` list before planning, which turns it into an [`Op::Member`].
     #[serde(skip)]
     List(Ty, Vec<Key>, Origin),
-    /// An [`Op::In`] that is not yet part of a plan.
+    /// A subquery before planning, which turns it into an [`Op::In`].
     #[serde(skip)]
     Subquery(Box<Subquery>),
 }
@@ -69,7 +71,7 @@ pub struct Subquery {
     pub left: Option<KeySpec>,
     pub types: Vec<Ty>,
     pub listed: usize,
-    /// That of all the parameters in the SQL that it came from.
+    /// Who chose the parameters in the subquery's SQL, taken together.
     pub origin: Origin,
 }
 
@@ -113,7 +115,7 @@ impl Expr {
         if self.op == Op::Not { self.arguments.remove(0) } else { Expr::new(Op::Not, [self]) }
     }
 
-    /// A flat AND, with what is cheap before the subqueries.
+    /// Joins the terms with `AND`. Nested ones are flattened, and subqueries go last because they cost most.
     pub fn all(terms: impl IntoIterator<Item = Expr>) -> Expr {
         let mut terms: Vec<Expr> = terms.into_iter().flat_map(|term| term.split(&Op::And)).collect();
         terms.retain(|term| *term != Expr::boolean(true));
@@ -121,7 +123,7 @@ impl Expr {
         if terms.len() == 1 { terms.remove(0) } else { Expr::new(Op::And, terms) }
     }
 
-    /// A flat OR, in which `a = 1 OR a = 2` has become `a IN (1, 2)`.
+    /// Joins the terms with `OR`. Nested ones are flattened, and `a = 1 OR a = 2` becomes `a IN (1, 2)`.
     pub fn any(terms: impl IntoIterator<Item = Expr>) -> Expr {
         let mut merged: Vec<Expr> = Vec::new();
         for mut term in terms.into_iter().flat_map(|term| term.split(&Op::Or)) {
@@ -140,7 +142,8 @@ impl Expr {
         if merged.len() == 1 { merged.remove(0) } else { Expr::new(Op::Or, merged) }
     }
 
-    /// Its arguments if it is this AND or OR, and otherwise itself.
+    /// Returns the operands if the expression is an `AND` or `OR`, as `junction` says, and otherwise the
+    /// expression.
     pub fn split(self, junction: &Op) -> Vec<Expr> {
         if self.op == *junction { self.arguments } else { vec![self] }
     }
@@ -149,7 +152,7 @@ impl Expr {
         test(&self.op) || self.arguments.iter().any(|argument| argument.has(test))
     }
 
-    /// The relation and slot of every column that it reads, outside its subqueries.
+    /// Returns the relation and slot of every column that the expression reads outside its subqueries.
     pub fn columns(&self) -> Vec<(usize, Slot)> {
         match self.op {
             Op::Column { relation, slot, .. } => vec![(relation, slot)],
@@ -157,7 +160,7 @@ impl Expr {
         }
     }
 
-    /// How to take a key from it, if it is a plain column.
+    /// If the expression is a plain column that can be a key, returns its slot and the key's form.
     pub fn key_column(&self) -> Option<(Slot, sv_model::KeyForm)> {
         if let Op::Column { slot, ty, .. } = &self.op { Some((*slot, ty.key_form()?)) } else { None }
     }

@@ -10,14 +10,14 @@ use crate::value::array::Array;
 use crate::value::text::{self, Casing};
 use crate::value::{Evaluated, MISTYPED, Ty, Value, cast, json};
 
-/// Digests hold each variant's number, so add new ones at the end.
+/// Digests include each variant's number, so add new ones at the end.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub enum Function {
     Cast {
         from: Ty,
         to: Ty,
     },
-    /// With the type of the result, which decides what overflows.
+    /// An arithmetic operator and the type of its result, which decides what overflows.
     Arithmetic(Arithmetic, Ty),
     Negate(Ty),
     Absolute(Ty),
@@ -26,7 +26,7 @@ pub enum Function {
     BitXor,
     Greatest,
     Least,
-    /// An enum's place among these labels.
+    /// The position of an enum's value among these labels. Enums are ordered by comparing these.
     Rank(Vec<String>),
     Lower(Casing),
     Upper(Casing),
@@ -41,29 +41,30 @@ pub enum Function {
     Contains,
     Overlaps,
     ArrayConcatenate,
-    /// An array and an item.
+    /// `array_append`, or `array_prepend` if `in_front`. The arguments are the array and then the item.
     ArrayWith {
         in_front: bool,
     },
     Cardinality,
     Dimensions,
     ArrayLength,
-    /// `->` or `#>`, as the second argument is text, an integer or a path.
+    /// `->` if the second argument is text or an integer, and `#>` if it is an array.
     JsonGet,
     JsonToText,
-    /// Text that is equal if the values are.
+    /// A text form of a jsonb value that is the same for values that are equal.
     JsonKey,
     JsonContains,
     /// `?`, `?|` or `?&`.
     JsonHas {
         all: bool,
     },
-    /// With the type of the result, which decides which bits are lost.
+    /// `<<` or `>>`, and the type of its result, which decides which bits are lost.
     Shift {
         left: bool,
         ty: Ty,
     },
-    /// Whether 24 hours become a day, and whether 30 days become a month.
+    /// The `justify_…` functions. They turn 24 hours into a day if `hours`, and 30 days into a month if
+    /// `days`.
     Justify {
         hours: bool,
         days: bool,

@@ -1,8 +1,10 @@
-//! SQL to a typed plan, and evaluation exactly as Postgres does it. There is no I/O here.
+//! Turns a client's SQL filter into a plan, and evaluates it exactly as Postgres would. There is no I/O here.
 //!
-//! A [`Shape`] is parsed into a [`Query`] (`parse`). Its names and types are resolved against the catalog
-//! (`bind`). Then its constants are lifted out into [`Params`] and its paths are chosen (`planner`,
-//! `paths`), which leaves a [`Plan`] that everyone with the same query shares. `eval` runs it on a row.
+//! `parse` turns a [`Shape`] into a [`Query`]. `bind` resolves its names and types against the catalog.
+//! `planner` lifts its constants out into [`Params`], and `paths` chooses how its rows are reached. That
+//! leaves a [`Plan`], which everyone with the same query shares. `eval` runs a plan's filter on a row, and
+//! `dependencies` says whether a migration has invalidated it. `value` has Postgres's data types, and can be
+//! skipped on a first reading.
 
 mod bind;
 mod dependencies;

@@ -2,10 +2,11 @@
 
 use sv_model::{Cell, Key};
 
-/// One subscription's constants. It is small, since there is one for each.
+/// One subscription's constants. There is one of these for each subscription, so it is kept small.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Params {
-    /// Each is ascending and distinct, so a NULL is first. A scalar is a single key.
+    /// Each constant is a sorted list of distinct keys, in which a NULL comes first. A scalar is a list of
+    /// one.
     constants: Box<[Box<[Key]>]>,
 }
 
@@ -19,7 +20,7 @@ impl Params {
         Params { constants: constants.into_iter().map(sorted).collect() }
     }
 
-    /// Ascending and distinct, and none has a NULL.
+    /// Returns the keys of a constant in ascending order, without any NULL.
     pub fn keys(&self, constant: usize) -> &[Key] {
         match &*self.constants[constant] {
             [first, rest @ ..] if first.has_null() => rest,
@@ -27,7 +28,7 @@ impl Params {
         }
     }
 
-    /// About how much memory it takes.
+    /// Estimates the memory that the constants take.
     pub fn bytes(&self) -> usize {
         let spilled = |key: &Key| Some(key.encoded().len()).filter(|length| *length > 16).unwrap_or(0);
         let keys = self.constants.iter().flatten().map(|key| size_of::<Key>() + spilled(key));
@@ -38,8 +39,8 @@ impl Params {
         self.constants[constant][0].cells().next().flatten()
     }
 
-    /// `cell IN (constant)`
-    pub(crate) fn lists(&self, constant: usize, cell: Cell<'_>) -> Option<bool> {
+    /// Evaluates `cell IN (constant)`. `None` is SQL's unknown.
+    pub(crate) fn is_in_list(&self, constant: usize, cell: Cell<'_>) -> Option<bool> {
         let (text, keys) = (cell?, &self.constants[constant]);
         let found = match &**keys {
             [only] => only.cells().next() == Some(cell),

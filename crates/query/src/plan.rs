@@ -1,4 +1,4 @@
-//! What the rest of the engine knows about a query.
+//! A plan, which is all that the rest of the engine knows about a query.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use serde::Serialize;
 use sv_model::{Arrangement, ArrangementId, Catalog, Key, KeySpec, Position, Row, Slot, Table, TableId};
 
 use crate::dependencies::Dependencies;
-use crate::eval::Context;
+use crate::eval::Evaluator;
 use crate::expr::Expr;
 use crate::{Digest, EvalError, Params, Replica};
 
@@ -18,17 +18,19 @@ pub type SelectId = usize;
 /// whether they write `$1` or a literal, and however long their `IN` lists are.
 #[derive(Debug)]
 pub struct Plan {
-    /// Equal digests mean interchangeable plans. It covers the identity, schema version and type of all that
-    /// the query reads or returns and nothing else, so a harmless migration leaves it alone.
+    /// Two plans with equal digests are interchangeable. The digest covers the filter, and the identity,
+    /// schema version and type of everything that the query reads or returns. A harmless migration leaves it
+    /// alone.
     pub digest: Digest,
-    /// The newest of those schema versions. The plan means nothing before it.
+    /// The last position at which anything that the plan depends on changed. It cannot be evaluated at an
+    /// earlier one.
     pub since: Position,
     /// The outer table.
     pub table: Arc<Table>,
-    /// The columns that clients are sent, ascending.
+    /// The columns that clients are sent, in ascending order.
     pub columns: Vec<Slot>,
     pub replica: Replica,
-    /// The outer query, then every subquery after its parent.
+    /// The outer query first, and then the subqueries, each after the select that contains it.
     pub selects: Vec<Select>,
     /// The table of each select, as it was when planned.
     pub tables: Vec<Arc<Table>>,
@@ -50,7 +52,8 @@ impl Plan {
         self.dependencies.may_lose_a_name(&self.tables[1..], before, after)
     }
 
-    /// All that its paths name, and the terms of the outer query.
+    /// The arrangements that the plan needs: those of its access paths, and those in which the outer table's
+    /// rows can be looked up by a subquery's values.
     pub fn arrangements(&self) -> Vec<Arrangement> {
         let paths = self
             .selects
@@ -69,27 +72,29 @@ impl Plan {
 #[derive(Debug)]
 pub struct Select {
     pub table: TableId,
-    /// Every row that matches is reached by at least one of these. There is always at least one.
+    /// The access paths, of which there is at least one. Together they reach every row that matches.
     pub paths: Vec<AccessPath>,
-    /// Whether matching is exactly [`Select::admits`] and being reached by a path. If not, it takes
-    /// [`Select::matches`].
+    /// Whether every row that an access path reaches and [`Select::admits`] accepts is a match. If not, each
+    /// must also be tested with [`Select::matches`].
     pub keyed: bool,
-    /// The columns that [`Select::matches`] reads, ascending.
+    /// The columns that [`Select::matches`] reads, in ascending order.
     pub reads: Vec<Slot>,
-    /// What a subquery selects. Empty for the outer query, and for an `EXISTS` with no correlation.
+    /// The columns that a subquery selects. It is empty for the outer query, and for an uncorrelated
+    /// `EXISTS`.
     pub output: KeySpec,
-    /// Where a subquery is used. Each is used once.
+    /// How the enclosing filter uses this subquery. It is `None` for the outer query.
     pub term: Option<Term>,
-    /// The filter is this and `varying`.
+    /// The conjuncts of the filter that are the same for every subscriber and cannot fail.
     pub(crate) fixed: Expr,
+    /// The other conjuncts, which have parameters or subqueries, or can fail.
     pub(crate) varying: Expr,
 }
 
 impl Select {
-    /// The part of the filter that has no parameter or subquery and cannot fail. [`Select::matches`]
-    /// implies it.
+    /// Whether the row passes the part of the filter that is the same for every subscriber. A row that fails
+    /// it matches for nobody.
     pub fn admits(&self, row: &Row) -> bool {
-        Context { row, subscription: None }.is(&self.fixed, true) == Ok(true)
+        Evaluator { row, subscription: None }.is(&self.fixed, true) == Ok(true)
     }
 
     /// How many operators and operands the filter has, as a measure of what it costs to evaluate.
@@ -100,14 +105,14 @@ impl Select {
         size(&self.fixed) + size(&self.varying)
     }
 
-    /// Whether the whole filter is true.
+    /// Whether the whole filter is true of the row, for one subscription.
     pub fn matches(&self, row: &Row, params: &Params, views: &dyn Subqueries) -> Result<bool, EvalError> {
         Ok(self.admits(row)
-            && Context { row, subscription: Some((params, views)) }.is(&self.varying, true)?)
+            && Evaluator { row, subscription: Some((params, views)) }.is(&self.varying, true)?)
     }
 }
 
-/// An arrangement, ready to take keys from rows.
+/// An arrangement's id together with its key columns, so that a row's key can be made without the catalog.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Index {
     pub arrangement: ArrangementId,
@@ -120,40 +125,45 @@ impl Index {
     }
 }
 
-/// A way to reach rows: some groups of an arrangement.
+/// A way to reach rows: an arrangement, and the keys to look up in it.
 #[derive(Debug)]
 pub struct AccessPath {
     pub index: Index,
     pub keys: Keys,
-    /// For a subquery, paths with equal digests can share a view, in any plan. It covers the table, the
-    /// index, the output, the filter of `admits`, `reads` unless `keyed`, and their schema versions.
+    /// Identifies the view that stores a subquery's values along this path. Paths with equal digests share a
+    /// view, even in different plans. The digest covers the table, the index, the output, the fixed part of
+    /// the filter, `reads` unless the select is `keyed`, and the schema versions of all these.
     pub view: Digest,
 }
 
+/// Where an access path gets its keys from.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub enum Keys {
-    /// Those in [`Params::keys`] under this number. A scan has one key, the empty one, or none if
-    /// the filter is plainly false.
+    /// The list with this number in [`Params::keys`]. A scan has one key, the empty one. It has none if the
+    /// filter is a constant false.
     Constant(usize),
-    /// The values of a subquery whose term is positive and has this path's index.
+    /// The values of this subquery. Its [`Term`] is positive, and has the same index as the path.
     Values(SelectId),
 }
 
-/// `… IN (subquery)`, as the filter around it uses it.
+/// A condition of the form `left IN (subquery)`. `EXISTS` and joins are rewritten into this form.
 #[derive(Debug)]
 pub struct Term {
+    /// The select whose filter has the condition.
     pub parent: SelectId,
-    /// Set if the left side is plain columns, whose key is equal as bytes to the value that it equals.
+    /// The index in which the subquery's values can be looked up. It exists only if the left side is plain
+    /// columns whose keys are equal as bytes to the values that they equal in SQL.
     pub index: Option<Index>,
-    /// Whether it is under nothing but AND and OR, so that unknown is as good as false.
+    /// Whether only `AND` and `OR` enclose the condition. SQL's unknown then has the same effect as false.
     pub positive: bool,
 }
 
 /// The results of a plan's subqueries, for one subscription at one position.
 pub trait Subqueries {
-    /// Whether the result has exactly this value, taking NULL to be a value like any other. It is cheap.
+    /// Whether the result has exactly this value, with NULL equal to NULL. It is a cheap lookup.
     fn contains(&self, select: SelectId, value: &Key) -> Result<bool, EvalError>;
 
-    /// Whether any value passes the test. It walks the result, so it is only for SQL's NULL rules.
+    /// Whether any value of the result passes the test. It walks the whole result, and only SQL's NULL rules
+    /// need it.
     fn any(&self, select: SelectId, test: &mut dyn FnMut(&Key) -> bool) -> Result<bool, EvalError>;
 }

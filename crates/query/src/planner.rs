@@ -1,4 +1,4 @@
-//! From a typed filter to a plan: constants are lifted out, and each subquery becomes a select.
+//! Turns a typed filter into a plan. Its constants are lifted out, and each subquery becomes a [`Select`].
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,17 +10,19 @@ use crate::dependencies::{Dependencies, description};
 use crate::expr::{Expr, Op};
 use crate::function::Function;
 use crate::parse::Checked;
-use crate::paths::{Chooser, Origins};
+use crate::paths::{AccessPathChooser, Origins};
 use crate::value::Ty;
 use crate::{AccessPath, Index, Params, Plan, Query, Replica, Select, SelectId, Term, digest};
 
-/// The parser allows fewer, but an operand that is repeated repeats its subqueries.
+/// The parser allows fewer subqueries than this, but `BETWEEN` and `IN` repeat their operand with any that it
+/// has.
 const MAX_SELECTS: usize = 33;
-/// Every node may be evaluated for every change to the table, at the cost of all other subscribers.
+/// Limits the size of a filter. It may be evaluated for every change to its table, while other subscribers
+/// wait.
 const MAX_NODES: usize = 10_000;
 const MAX_PARAMS_BYTES: usize = 2 << 20;
 
-/// `dependencies` are those that binding found.
+/// Makes the plan. `dependencies` has what binding took from the catalog, and planning adds to it.
 pub fn plan(
     query: &Query,
     table: Arc<Table>,
@@ -43,22 +45,22 @@ pub fn plan(
         returned.iter().map(|column| column.schema_version).fold(Position::default(), Position::max);
     let mut parts = Vec::new();
     for (select, table) in selects.iter().zip(&tables) {
-        let basis = Basis::of(table, select.reads.iter().copied().chain(slots(&select.output)));
-        since = basis
+        let versions = ColumnVersions::of(table, select.reads.iter().copied().chain(slots(&select.output)));
+        since = versions
             .columns
             .iter()
             .map(|(_, schema_version, _)| *schema_version)
             .fold(since.max(table.schema_version), Position::max);
         let paths: Vec<_> = select.paths.iter().map(|path| (&path.index.by, path.keys)).collect();
-        parts.push((basis, &select.fixed, &select.varying, &select.output, paths));
+        parts.push((versions, &select.fixed, &select.varying, &select.output, paths));
     }
     let schema: Vec<_> = returned.into_iter().map(description).collect();
-    let schema = (&table.name, Basis::of(&table, columns.iter().copied()), schema);
-    // A list of all the columns is not the same as no list, since only one of them gains a new column.
+    let schema = (&table.name, ColumnVersions::of(&table, columns.iter().copied()), schema);
+    // Listing every column is not the same as listing none, since only the second shape gains a new column.
     let replica = query.replica();
     let mut digest = digest(&(schema, query.lists_columns(), replica == Replica::Full, parts));
 
-    // Most plans have neither of these, and keep the digest that earlier releases gave them.
+    // These are hashed only where they apply, so that the handles of all other plans stay as they were.
     let (names_changed_at, casts) = (dependencies.names_changed_at(), dependencies.settle_casts());
     if names_changed_at > Position::default() || !casts.is_empty() {
         digest = crate::digest(&(digest, names_changed_at, &casts));
@@ -67,19 +69,19 @@ pub fn plan(
     Ok((Plan { digest, since, table, columns, replica, selects, tables, dependencies }, params))
 }
 
-/// What must stay as it is for rows of a table to mean the same in some columns.
+/// The identity and schema version of a table and of some of its columns, as they go into a digest.
 #[derive(Serialize)]
-struct Basis<'a> {
+struct ColumnVersions<'a> {
     table: (u32, Position, &'a [Slot]),
     columns: Vec<(Slot, Position, Ty)>,
 }
 
-impl Basis<'_> {
-    /// The primary key always counts, since it is what tells rows apart.
-    fn of(table: &Table, slots: impl Iterator<Item = Slot>) -> Basis<'_> {
+impl ColumnVersions<'_> {
+    /// Includes the primary key besides `slots`, since that is what tells rows apart.
+    fn of(table: &Table, slots: impl Iterator<Item = Slot>) -> ColumnVersions<'_> {
         let slots: BTreeSet<Slot> = slots.chain(table.primary_key.iter().copied()).collect();
         let columns = slots.into_iter().filter_map(|slot| table.column(slot));
-        Basis {
+        ColumnVersions {
             table: (table.id.0, table.schema_version, &table.primary_key),
             columns: columns.map(|column| (column.slot, column.schema_version, Ty::of(&column.ty))).collect(),
         }
@@ -96,11 +98,13 @@ struct Planner {
     tables: Vec<Arc<Table>>,
     constants: Vec<Vec<Key>>,
     nodes: usize,
-    /// Kept only if the client chose a parameter, since no other plan depends on them.
+    /// Who chose each constant. It is tracked only if the client chose a parameter, since it affects no other
+    /// plan.
     origins: Option<Origins>,
 }
 
 impl Planner {
+    /// Plans the outer query or a subquery, and the subqueries in its filter.
     fn select(
         &mut self,
         table: &Arc<Table>,
@@ -111,7 +115,8 @@ impl Planner {
         let id = self.selects.len();
         let reads: BTreeSet<Slot> = filter.columns().into_iter().map(|(_, slot)| slot).collect();
         self.dependencies.on(table.id).read.extend(reads.iter().copied().chain(slots(&output)));
-        // It takes its number before its subqueries do, and its paths after.
+        // A select is numbered before its subqueries. Its access paths are chosen after theirs, which they
+        // depend on.
         self.tables.push(table.clone());
         self.selects.push(Select {
             table: table.id,
@@ -127,24 +132,27 @@ impl Planner {
         let (fixed, varying): (Vec<_>, Vec<_>) =
             Expr::all([filter]).split(&Op::And).into_iter().partition(is_fixed);
         let Planner { selects, tables, constants, origins, .. } = self;
-        let (paths, keyed) = Chooser { table, selects, tables, constants, origins: origins.as_mut() }
-            .choose(id, &fixed, &varying);
+        let (paths, keyed) =
+            AccessPathChooser { table, selects, tables, constants, origins: origins.as_mut() }
+                .choose(id, &fixed, &varying);
 
         let select = &mut self.selects[id];
         (select.keyed, select.fixed, select.varying) = (keyed, Expr::all(fixed), Expr::all(varying));
         for (by, keys) in paths {
             let kept = (!keyed).then_some(&select.reads);
             let used = select.fixed.columns().into_iter().map(|(_, slot)| slot).chain(slots(&by));
-            let basis = Basis::of(
+            let versions = ColumnVersions::of(
                 table,
                 used.chain(slots(&select.output)).chain(kept.into_iter().flatten().copied()),
             );
-            let view = digest(&(basis, &by, &select.output, &select.fixed, kept));
+            let view = digest(&(versions, &by, &select.output, &select.fixed, kept));
             select.paths.push(AccessPath { index: Index::new(table.id, by), keys, view });
         }
         id
     }
 
+    /// Replaces each constant with a reference to the parameters, and each subquery with a reference to its
+    /// select. `positive` says that only `AND` and `OR` enclose the expression.
     fn lift(&mut self, expr: &mut Expr, select: SelectId, positive: bool) {
         self.nodes += 1;
         if let Op::Call(Function::Rank(_)) = expr.op {

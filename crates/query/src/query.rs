@@ -1,4 +1,5 @@
-//! A request, from the client's words to a plan.
+//! The stages of a request: a [`Shape`] as the client sent it, a parsed [`Query`], and the step to a
+//! [`Plan`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use crate::dependencies::Dependencies;
 use crate::parse::{self, Node};
 use crate::{Params, Plan, bind, planner};
 
-/// A subset of a table, in the client's own words.
+/// A subset of a table, as the client's request describes it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Shape {
     pub table: String,
@@ -18,7 +19,7 @@ pub struct Shape {
     pub params: BTreeMap<u32, String>,
     /// Who chose each of those values. One that is missing here counts as part of the filter's text.
     pub origins: BTreeMap<u32, Origin>,
-    /// The comma list as it was sent.
+    /// The columns to return, separated by commas. `None` means all of them.
     pub columns: Option<String>,
     pub replica: Replica,
 }
@@ -43,11 +44,13 @@ impl Origin {
     }
 }
 
+/// Electric's `replica` parameter, which says how much of a row an update or a delete carries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Replica {
-    /// Updates carry the key and the changed columns, and deletes the key.
+    /// An update carries the primary key and the columns that changed, and a delete only the primary key.
     #[default]
     Default,
+    /// Every message carries all the returned columns.
     Full,
 }
 
@@ -61,9 +64,10 @@ pub struct QueryError {
 }
 
 impl QueryError {
-    /// Makes a message into an error in one parameter.
+    /// Returns a function that blames a message on one request parameter.
     pub(crate) fn about(parameter: &'static str) -> impl Fn(String) -> QueryError {
-        // It may quote the client, who must not be able to fill a log through it.
+        // The message may quote the client's text. It is cut short, so that a client cannot fill a log with
+        // it.
         move |message| QueryError { parameter, message: message.chars().take(500).collect() }
     }
 }
@@ -104,13 +108,14 @@ impl Query {
         })))
     }
 
-    /// Every table that it names, the outer one first. They must join before it can be planned.
+    /// Every table that the query names, the outer one first. The engine must follow them all before it can
+    /// plan.
     pub fn tables(&self) -> Vec<TableName> {
         self.0.tables.clone()
     }
 
-    /// Names the shape, parameters included, whatever the catalog says. It is the same on every node and
-    /// in every build, since handles carry it.
+    /// A hash of the shape's text and parameters, which does not depend on the catalog. Handles carry it, so
+    /// it must be the same on every node and in every build.
     pub fn hash(&self) -> u64 {
         self.0.hash
     }
@@ -127,7 +132,8 @@ impl Query {
         self.0.columns.is_some()
     }
 
-    /// A pure function of the query and the catalog's tables.
+    /// Binds and plans the query. The result depends only on the query and the catalog's tables, so every
+    /// node makes the same plan.
     pub fn plan(&self, catalog: &Catalog) -> Result<(Plan, Params), QueryError> {
         let find = |(place, name): (usize, &TableName)| {
             let missing = QueryError::about(if place == 0 { "table" } else { "where" });

@@ -17,7 +17,7 @@ pub enum Arithmetic {
 }
 
 impl Arithmetic {
-    /// `ty` is the type of the result.
+    /// Applies the operator. `ty` is the type of the result.
     pub fn apply(self, ty: &Ty, a: &Value<'_>, b: &Value<'_>) -> Evaluated<Value<'static>> {
         let sign = if self == Arithmetic::Subtract { -1 } else { 1 };
         let signed = |interval: &Interval| if sign < 0 { interval.negated() } else { Ok(*interval) };
@@ -97,7 +97,8 @@ pub fn absolute(ty: &Ty, value: &Value<'_>) -> Evaluated<Value<'static>> {
     }
 }
 
-/// Postgres leaves a shift by more than the width of a word to the processor, which we cannot know.
+/// Shifts an integer. Postgres leaves a shift by the width of a word or more to the processor, so that is
+/// refused.
 pub fn shift(ty: &Ty, value: i64, places: i64, left: bool) -> Evaluated<Value<'static>> {
     if !(0..if *ty == Ty::Int8 { 64 } else { 32 }).contains(&places) {
         return Err(EvalError("a shift by a negative number or by the whole word is not supported"));

@@ -12,7 +12,7 @@ const MAX_DIMENSIONS: usize = 6;
 
 #[derive(Clone, Debug, Default)]
 pub struct Array<'a> {
-    /// An empty array has none.
+    /// The bounds of each dimension. An empty array has no dimensions.
     pub dimensions: Vec<Dimension>,
     pub items: Vec<Value<'a>>,
 }
@@ -24,7 +24,7 @@ pub struct Dimension {
 }
 
 impl<'a> Array<'a> {
-    /// One dimension, with subscripts from `first`.
+    /// Makes an array of one dimension, whose subscripts start at `first`.
     pub fn list(first: i32, items: Vec<Value<'a>>) -> Array<'a> {
         let dimension = (!items.is_empty()).then_some(Dimension { first, length: items.len() });
         Array { dimensions: dimension.into_iter().collect(), items }
@@ -109,7 +109,7 @@ impl<'a> Array<'a> {
         orders.find(|order| order.is_ne()).unwrap_or_else(|| shape(self).cmp(&shape(other)))
     }
 
-    /// NULL is in no array.
+    /// Whether the array contains the value. As in `@>`, no array contains NULL.
     pub fn has(&self, value: &Value<'_>) -> bool {
         !value.is_null() && self.items.iter().any(|item| item.compare(value).is_eq())
     }
@@ -133,7 +133,7 @@ impl<'a> Array<'a> {
         Ok(Array::list(self.dimensions.first().map_or(1, |dimension| dimension.first), self.items))
     }
 
-    /// One array may have a dimension fewer, and then becomes a single slice of the other.
+    /// Concatenates two arrays. If one has a dimension fewer, it becomes a single slice of the other.
     pub fn concatenate(mut self, other: Array<'a>) -> Evaluated<Array<'a>> {
         if self.items.is_empty() || other.items.is_empty() {
             return Ok(if self.items.is_empty() { other } else { self });
@@ -157,7 +157,7 @@ fn is_space(character: char) -> bool {
     character.is_ascii_whitespace() || character == '\x0b'
 }
 
-/// An optional prefix such as `[0:2][1:1]=`.
+/// Reads the bounds that may come before an array's braces, such as `[0:2][1:1]=`.
 fn bounds(scanner: &mut Scanner<'_>) -> Option<Vec<Dimension>> {
     let mut dimensions = Vec::new();
     while scanner.eat("[") {

@@ -12,9 +12,10 @@ pub fn is_supported(from: &Ty, to: &Ty) -> bool {
         (Ty::Bool, Ty::Int4) | (Ty::Int4, Ty::Bool) | (Ty::Timestamp | Ty::Timestamptz, Ty::Time) => true,
         (Ty::Jsonb, to) if to.is_number() || *to == Ty::Bool => true,
         (Ty::Opaque(name), Ty::Jsonb) => name == "json",
-        // The padding of a `char(n)` is gone by now, and would matter to a uuid.
+        // The padding of a `char(n)` has been stripped, and Postgres would see it when it parses another
+        // type.
         (Ty::Char, to) => to.is_text(),
-        // A plan outlives the list of labels that it was made with.
+        // Casting text to an enum would need its current labels, but a plan stays in use when one is added.
         (from, to) if from.is_text() => !matches!(to.element(), Ty::Opaque(_) | Ty::Enum(_)),
         (from, to) if to.is_text() => from.prints_exactly() || *from == Ty::Jsonb,
         (from, to) => from == to || (!from.is_array() && from.common(to).is_some()),

@@ -51,7 +51,8 @@ impl Interval {
         Interval::new(months, days, micros)
     }
 
-    /// What comparisons go by: a month is 30 days, and a day 24 hours.
+    /// The length in microseconds by which Postgres compares intervals: a month is 30 days, and a day 24
+    /// hours.
     pub fn span(self) -> i128 {
         (i128::from(self.months) * 30 + i128::from(self.days)) * DAY + i128::from(self.micros)
     }
@@ -60,7 +61,7 @@ impl Interval {
         if sign < 0 { MINUS_INFINITY } else { INFINITY }
     }
 
-    /// The sign of an infinity, and zero for anything else.
+    /// Returns 1 or -1 for an infinite interval, and zero for any other.
     pub fn infinity(self) -> i8 {
         i8::from(self == INFINITY) - i8::from(self == MINUS_INFINITY)
     }
@@ -81,7 +82,7 @@ impl Interval {
         }
     }
 
-    /// The same span, with the chosen parts carried into the next and all of one sign.
+    /// Carries hours into days, or days into months, or both, so that the parts all have one sign.
     pub fn justified(self, hours: bool, days: bool) -> Evaluated<Interval> {
         let ([months, whole_days, micros], span) = (self.parts(), self.span());
         match (hours, days) {
@@ -106,13 +107,14 @@ impl fmt::Display for Interval {
     }
 }
 
-/// A sign, a whole number, and a fraction in microseconds, which only seconds may have.
+/// Reads a number, and returns its sign, its whole part and its fraction in millionths.
 fn quantity(scanner: &mut Scanner<'_>) -> Option<(i128, i128, i128)> {
     let sign = if scanner.eat("-") { -1 } else { 1 };
     Some((sign, scanner.number(1, 15)?.into(), scanner.fraction()?))
 }
 
-/// Returns the unit's place in [`UNITS`].
+/// Adds a quantity of a unit to the parts, and returns the unit's index in [`UNITS`]. Only seconds may have a
+/// fraction.
 fn add(parts: &mut Parts, (sign, whole, fraction): (i128, i128, i128), unit: &str) -> Option<usize> {
     let place = UNITS.iter().position(|(names, ..)| names.contains(&unit))?;
     let (_, part, size) = UNITS[place];

@@ -14,7 +14,7 @@ const MAX_DEPTH: usize = 64;
 const TOO_DEEP: EvalError = EvalError("comparing jsonb that is nested over 64 deep is not supported");
 const MALFORMED: EvalError = EvalError("malformed JSON");
 
-/// The top level of a value.
+/// The outermost level of a jsonb value. Whatever is nested stays text.
 enum Json<'a> {
     Object(BTreeMap<String, &'a RawValue>),
     Array(Vec<&'a RawValue>),
@@ -41,11 +41,11 @@ fn open(text: &str) -> Evaluated<Json<'_>> {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Numbers {
     AsWritten,
-    /// Without trailing zeros, so that equal values have equal text.
+    /// Numbers lose their trailing zeros, so that equal values have equal text.
     Trimmed,
 }
 
-/// The text that Postgres would print.
+/// Returns the text that Postgres would print for this JSON as jsonb.
 pub fn normalise(text: &str, numbers: Numbers) -> Evaluated<String> {
     normalise_at(parse::<&RawValue>(text)?.get(), numbers, 0)
 }
@@ -75,12 +75,13 @@ fn normalise_at(text: &str, numbers: Numbers, depth: usize) -> Evaluated<String>
     })
 }
 
-/// `-> 'name'`
+/// Evaluates `-> 'name'`.
 pub fn field<'a>(text: &'a str, name: &str) -> Evaluated<Option<&'a str>> {
     Ok(if let Json::Object(fields) = open(text)? { fields.get(name).map(|value| value.get()) } else { None })
 }
 
-/// `-> 2`, which counts from the end if negative. A scalar is stored as an array of one, and it shows.
+/// Evaluates `-> 2`, which counts from the end if it is negative. Postgres stores a scalar as an array of
+/// one, so `-> 0` returns the scalar itself.
 pub fn item(text: &str, place: i64) -> Evaluated<Option<&str>> {
     Ok(match open(text)? {
         Json::Object(_) => None,
@@ -92,7 +93,7 @@ pub fn item(text: &str, place: i64) -> Evaluated<Option<&str>> {
     })
 }
 
-/// One step of `#>`, which names a field or an item as the value requires.
+/// Takes one step of `#>`. The step is a key if the value is an object, and an index if it is an array.
 pub fn step<'a>(text: &'a str, step: &str) -> Evaluated<Option<&'a str>> {
     match (text.starts_with('['), step.trim_ascii_start().parse()) {
         (true, Ok(place)) => item(text, place),
@@ -100,12 +101,12 @@ pub fn step<'a>(text: &'a str, step: &str) -> Evaluated<Option<&'a str>> {
     }
 }
 
-/// What `->>` makes of what `->` gives.
+/// Converts the result of `->` into the result of `->>`.
 pub fn to_text(text: &str) -> Evaluated<Option<String>> {
     if text.starts_with('"') { parse(text).map(Some) } else { Ok((text != "null").then(|| text.into())) }
 }
 
-/// `?`
+/// Evaluates `?`, which looks for a key or a string.
 pub fn has(text: &str, name: &str) -> Evaluated<bool> {
     let is_name = |text: &str| text.starts_with('"') && parse::<String>(text).is_ok_and(|text| text == name);
     Ok(match open(text)? {
@@ -115,7 +116,7 @@ pub fn has(text: &str, name: &str) -> Evaluated<bool> {
     })
 }
 
-/// `@>`. Only at the top does an array contain a bare scalar.
+/// Evaluates `@>`. An array contains a bare scalar only at the outermost level.
 pub fn contains(whole: &str, part: &str) -> Evaluated<bool> {
     if whole.starts_with('[') && !part.starts_with(['[', '{']) {
         return contains_at(whole, &format!("[{part}]"), 0);

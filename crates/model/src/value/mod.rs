@@ -25,19 +25,20 @@ pub type Evaluated<T> = Result<T, EvalError>;
 pub const INVALID: EvalError = EvalError("invalid or unsupported input syntax");
 pub const OUT_OF_RANGE: EvalError = EvalError("value out of range");
 pub const DIVISION_BY_ZERO: EvalError = EvalError("division by zero");
-/// Planning rules this out. It is an error instead of a panic so that it could cost only one query.
+/// Binding makes this impossible. It is an error and not a panic, so that a bug would cost only one query.
 pub const MISTYPED: EvalError = EvalError("a value does not have the type that was planned");
 
-/// It borrows from the row where it can, so that comparing does not allocate.
+/// One SQL value. It borrows from the row where it can, so that comparing does not allocate.
 #[derive(Clone, Debug)]
 pub enum Value<'a> {
     Null,
     Bool(bool),
     Int(i64),
     Float(f64),
-    /// As Postgres prints it.
+    /// A `numeric`, in the text that Postgres prints for it.
     Numeric(Cow<'a, str>),
-    /// Also a uuid, an enum's label or jsonb, each as Postgres prints it, and `char(n)` without its padding.
+    /// Text, with `char(n)` stripped of its padding. A uuid, an enum's label and jsonb are also held as their
+    /// text.
     Text(Cow<'a, str>),
     /// Microseconds since 1970 in UTC for a date or timestamp, and since midnight for a time.
     Micros(i128),
@@ -82,7 +83,8 @@ impl<'a> Value<'a> {
         })
     }
 
-    /// `None` for NULL. It is what Postgres prints if [`Ty::prints_exactly`], and can always be read back.
+    /// Prints the value, or returns `None` for NULL. [`Value::read`] can always read the text back. It is the
+    /// same as Postgres's only if [`Ty::prints_exactly`].
     pub fn print(&self, ty: &Ty) -> Option<Cow<'_, str>> {
         Some(match self {
             Value::Null => return None,
@@ -96,7 +98,7 @@ impl<'a> Value<'a> {
         })
     }
 
-    /// The key of a column of this type that holds the value.
+    /// Returns the key that a column of type `ty` has when it holds this value.
     pub fn key(&self, ty: &Ty) -> Key {
         let form = ty.key_form().unwrap_or(crate::KeyForm::Verbatim);
         Key::new([self.print(ty).as_ref().map(|text| form.canonical(text.as_bytes()))])
@@ -106,7 +108,7 @@ impl<'a> Value<'a> {
         matches!(self, Value::Null)
     }
 
-    /// `None` for NULL, which is SQL's unknown.
+    /// Returns a boolean's truth, or `None` for NULL, which is SQL's unknown.
     pub fn truth(&self) -> Option<bool> {
         if let Value::Bool(value) = self { Some(*value) } else { None }
     }
@@ -170,7 +172,7 @@ fn input_float(ty: &Ty, text: &str) -> Evaluated<Value<'static>> {
     Ok(Value::Float(value))
 }
 
-/// Braces are optional, and a hyphen may follow any group of four digits.
+/// Parses a uuid. As in Postgres, braces are optional, and a hyphen may follow any group of four digits.
 fn input_uuid(text: &str) -> Option<String> {
     let text = text.strip_prefix('{').and_then(|text| text.strip_suffix('}')).unwrap_or(text);
     let is_group = |group: &str| {

@@ -8,9 +8,11 @@ use super::arithmetic::Arithmetic;
 use super::{DIVISION_BY_ZERO, Evaluated, INVALID};
 use crate::EvalError;
 
-/// Postgres allows 131,072 digits, with which one hostile filter could take seconds for each row.
+/// The most digits that arithmetic accepts. With Postgres's 131,072, a hostile filter could take seconds for
+/// each row.
 const MAX_LENGTH: usize = 2000;
-/// Enough to spell every float, and little enough that a short constant cannot become a huge one.
+/// The largest exponent in a constant. It is enough for every float, and keeps a short constant from becoming
+/// a huge one.
 const MAX_EXPONENT: i32 = 400;
 const TOO_LONG: EvalError =
     EvalError("numbers of over 2,000 digits or with an exponent over 400 are not supported");
@@ -63,7 +65,7 @@ pub fn negate(text: &str) -> String {
     }
 }
 
-/// The nearest integer, halves away from zero.
+/// Rounds to the nearest integer, with halves away from zero.
 pub fn round(text: &str) -> Option<i128> {
     let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
     let away = if text.starts_with('-') { -1 } else { 1 };
@@ -94,7 +96,8 @@ fn special(text: &str) -> Option<f64> {
     text.ends_with(['N', 'y']).then(|| text.parse().ok())?
 }
 
-/// With NaN or an infinity on one side, only the other's sign matters, and floats follow the same rules.
+/// Computes with NaN or an infinity. Only the sign of the other operand matters, and floats follow the same
+/// rules.
 fn apply_to_special(operator: Arithmetic, a: &str, b: &str) -> String {
     let float = |text| special(text).unwrap_or_else(|| f64::from(compare(text, "0") as i8));
     match operator.on_floats(float(a), float(b)) {
@@ -131,7 +134,7 @@ impl Decimal {
         Ok(Decimal { units: digits.parse().map_err(|_| INVALID)?, scale: fraction.len() as i32 })
     }
 
-    /// The units at a scale that is no less than its own.
+    /// Returns the value in units of ten to the power of minus `scale`, which must be at least its own scale.
     fn at(&self, scale: i32) -> BigInt {
         &self.units * BigInt::from(10).pow((scale - self.scale).unsigned_abs())
     }
@@ -160,7 +163,8 @@ impl Decimal {
         (place.div_euclid(4), leading.fold(0, |value, digit| value * 10 + u32::from(digit - b'0')))
     }
 
-    /// The scale gives about 16 significant digits, judged from the leading digits as Postgres does.
+    /// Divides to about 16 significant digits. The scale is estimated from the leading digits, as Postgres
+    /// does.
     fn divide(&self, divisor: &Decimal) -> Decimal {
         let (a, b) = (self.leading_digit(), divisor.leading_digit());
         let place = a.0 - b.0 - i32::from(a.1 <= b.1);

@@ -1,4 +1,4 @@
-//! What depends on a collation, and `LIKE`.
+//! Ordering text, changing its case, and `LIKE`.
 
 use crate::Collation;
 use serde::Serialize;
@@ -10,7 +10,7 @@ const UNSETTLED: EvalError =
     EvalError("the case of a letter in the text depends on the source's version of Unicode");
 
 const TOO_COSTLY: EvalError = EvalError("the LIKE pattern is too costly to match against the text");
-/// A match may take so many steps for each byte of text and pattern, and the spare ones besides.
+/// A `LIKE` may take this many steps for each byte of text and pattern, plus a fixed allowance.
 const LIKE_STEPS_PER_BYTE: usize = 64;
 const LIKE_SPARE_STEPS: usize = 1 << 16;
 
@@ -22,7 +22,8 @@ fn is_utf8(locale: &str) -> bool {
     locale.to_ascii_lowercase().replace('-', "").ends_with(".utf8")
 }
 
-/// Whether text sorts by code point, which in UTF-8 is by byte. Any other order is a library's secret.
+/// Whether the collation sorts by code point, which in UTF-8 is by byte. Any other order depends on the
+/// server's libc or ICU, which we cannot reproduce.
 pub fn orders_by_bytes(collation: &Collation) -> bool {
     let locale = &collation.order;
     match collation.provider {
@@ -32,7 +33,7 @@ pub fn orders_by_bytes(collation: &Collation) -> bool {
     }
 }
 
-/// What `lower` and `upper` do.
+/// The rules by which `lower` and `upper` change letters.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub enum Casing {
     Ascii,
@@ -43,7 +44,7 @@ pub enum Casing {
 }
 
 impl Casing {
-    /// `None` for the languages that have rules of their own.
+    /// Returns the rules of a collation, or `None` for a language such as Turkish that has rules of its own.
     pub fn of(collation: &Collation) -> Option<Casing> {
         let (locale, encoding) = collation.case_and_encoding();
         let language = locale.split(['_', '-', '.', '@']).next().unwrap_or_default();
@@ -78,7 +79,8 @@ impl Casing {
     }
 }
 
-/// The letters that gained another case after Unicode 10, which the source's library may not know.
+/// Whether the letter may have gained another case after Unicode 10. The server's library may not know of
+/// that.
 fn is_recent(letter: char) -> bool {
     matches!(u32::from(letter), 0x19b | 0x264 | 0x282 | 0x10d0..=0x10ff | 0x1c89..=0x1cbf | 0x1d8e | 0x2c2f | 0x2c5f
         | 0xa794 | 0xa7b8..=0xa7f6 | 0x10570..=0x105bc | 0x10d50..=0x10d85 | 0x16e40..=0x16ed3)
@@ -96,8 +98,9 @@ fn simple_upper(letter: char) -> char {
     simple.unwrap_or(letter)
 }
 
-/// On a mismatch only the last `%` needs to take another character, so no pattern takes exponential time.
-/// One that nearly matches everywhere takes quadratic time, while every other subscriber waits, so it fails.
+/// Evaluates `LIKE`. On a mismatch only the last `%` needs to take another character, so no pattern takes
+/// exponential time. One that nearly matches everywhere would still take quadratic time while other
+/// subscribers wait, so it fails with an error.
 pub fn like(text: &str, pattern: &str, escape: Option<char>) -> Evaluated<bool> {
     let steps = LIKE_STEPS_PER_BYTE * (text.len() + pattern.len()) + LIKE_SPARE_STEPS;
     let (mut text, mut pattern) = (text.chars(), pattern.chars());

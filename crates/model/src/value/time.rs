@@ -14,7 +14,7 @@ const END_OF_TIMESTAMPS: i128 = days_from(294_277, 1, 1) as i128 * DAY;
 const END_OF_DATES: i128 = days_from(5_874_898, 1, 1) as i128 * DAY;
 const NOT_ISO: EvalError = EvalError("write it as in 2024-12-31 or 2024-12-31T23:59:59.5+01:00");
 
-/// The sign of an infinity, and zero for anything else.
+/// Returns 1 or -1 for an infinite instant, and zero for any other.
 fn infinity(micros: i128) -> i8 {
     i8::from(micros == i128::MAX) - i8::from(micros == i128::MIN)
 }
@@ -23,7 +23,8 @@ pub fn is_infinite(micros: i128) -> bool {
     infinity(micros) != 0
 }
 
-/// The sign of a sum in which at least one of these is infinite.
+/// Takes the `infinity` of two operands. Returns the sign of their sum if it is infinite, and fails if they
+/// conflict.
 pub fn infinite_sum(a: i8, b: i8) -> Evaluated<Option<i8>> {
     if a * b < 0 { Err(OUT_OF_RANGE) } else { Ok(Some((a + b).signum()).filter(|sign| *sign != 0)) }
 }
@@ -51,7 +52,8 @@ fn calendar(micros: i128) -> (i64, i64, i64) {
     (year, month, days - days_from(year, month, 1) + 1)
 }
 
-/// Infinity stays as it is, and any other result must be in the range of `ty`.
+/// Adds microseconds to an instant. Infinity stays as it is, and any other result must be in the range of
+/// `ty`.
 pub fn add(ty: &Ty, instant: i128, micros: i128) -> Evaluated<i128> {
     if is_infinite(instant) {
         return Ok(instant);
@@ -60,7 +62,8 @@ pub fn add(ty: &Ty, instant: i128, micros: i128) -> Evaluated<i128> {
     Some(instant + micros).filter(|sum| (EARLIEST..end).contains(sum)).ok_or(OUT_OF_RANGE)
 }
 
-/// Months come first, and stop at the month's last day.
+/// Adds an interval to an instant. The months are added first, and the day is clamped to the end of the
+/// month.
 pub fn add_interval(instant: i128, interval: Interval) -> Evaluated<i128> {
     if let Some(sign) = infinite_sum(infinity(instant), interval.infinity())? {
         return Ok(if sign < 0 { i128::MIN } else { i128::MAX });
@@ -73,7 +76,7 @@ pub fn add_interval(instant: i128, interval: Interval) -> Evaluated<i128> {
     steps.into_iter().try_fold(date, |instant, step| add(&Ty::Timestamp, instant, step))
 }
 
-/// In days if `ty` is an integer, and otherwise as an interval.
+/// Subtracts two instants. The result is a number of days if `ty` is an integer, and otherwise an interval.
 pub fn difference(ty: &Ty, a: i128, b: i128) -> Evaluated<Value<'static>> {
     match infinite_sum(infinity(a), -infinity(b))? {
         Some(_) if ty.is_integer() => return Err(EvalError("cannot subtract infinite dates")),
@@ -140,7 +143,7 @@ fn print_time(micros: i128) -> String {
     text.trim_end_matches('0').trim_end_matches('.').into()
 }
 
-/// The text that is still to be read.
+/// A cursor for parsing dates, intervals and arrays. It holds the text that is still to be read.
 pub struct Scanner<'a>(pub &'a str);
 
 impl<'a> Scanner<'a> {
@@ -159,7 +162,7 @@ impl<'a> Scanner<'a> {
         (fewest_digits..=most_digits).contains(&digits.len()).then(|| digits.parse().ok())?
     }
 
-    /// An optional fraction of a second, rounded to microseconds through a float as Postgres does.
+    /// Reads an optional fraction of a second, rounded to microseconds through a float as Postgres does.
     pub fn fraction(&mut self) -> Option<i128> {
         let start = self.0;
         if !self.eat(".") {
@@ -170,7 +173,7 @@ impl<'a> Scanner<'a> {
         Some((fraction * 1e6).round_ties_even() as i128)
     }
 
-    /// `:MM` and an optional `:SS.F`, in microseconds.
+    /// Reads `:MM` and an optional `:SS.F`, and returns them in microseconds.
     pub fn minutes_and_seconds(&mut self) -> Option<i128> {
         let minutes = self.eat(":").then(|| self.number(1, 2))??;
         let (seconds, fraction) = if self.eat(":") { (self.number(1, 2)?, self.fraction()?) } else { (0, 0) };
@@ -190,7 +193,7 @@ impl<'a> Scanner<'a> {
         Some(hours * 3600 * SECOND + self.minutes_and_seconds()?).filter(|time| *time <= DAY)
     }
 
-    /// An optional `Z`, `UTC`, `+HH`, `+HHMM` or `+HH:MM`.
+    /// Reads an optional offset from UTC: `Z`, `UTC`, `+HH`, `+HHMM` or `+HH:MM`.
     fn offset(&mut self) -> Option<i128> {
         self.eat(" ");
         let sign = if self.eat("-") { -1 } else { i128::from(self.eat("+")) };

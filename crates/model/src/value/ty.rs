@@ -6,7 +6,8 @@ use std::sync::Arc;
 use crate::{KeyForm, Type, TypeKind};
 use serde::Serialize;
 
-/// Numbers, and then instants, are in the order in which Postgres widens them.
+/// A type in a filter. The numeric types, and the date and timestamp types, are in the order in which
+/// Postgres widens them.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub enum Ty {
     /// A quoted constant or a parameter, which takes its type from where it is used.
@@ -30,14 +31,15 @@ pub enum Ty {
     Jsonb,
     Enum(Arc<Enum>),
     Array(Box<Ty>),
-    /// It can only be tested for NULL.
+    /// Any other type, by its name. Its values can only be tested for NULL.
     Opaque(String),
 }
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct Enum {
     pub oid: u32,
-    /// Neither this nor the labels are in a digest, so that a new label disturbs only plans that order.
+    /// The name and the labels are left out of digests, so that a new label invalidates only the plans that
+    /// order by it.
     #[serde(skip)]
     pub name: String,
     #[serde(skip)]
@@ -90,7 +92,7 @@ impl Ty {
         Ty::Array(Box::new(self))
     }
 
-    /// The type itself unless it is an array.
+    /// Returns the type of an array's elements, or the type itself if it is not an array.
     pub fn element(&self) -> &Ty {
         if let Ty::Array(element) = self { element } else { self }
     }
@@ -123,7 +125,8 @@ impl Ty {
         matches!(self, Ty::Date | Ty::Timestamp | Ty::Timestamptz)
     }
 
-    /// `None` if equal values can print differently in ways that no [`KeyForm`] undoes.
+    /// Returns how values of this type become keys. It is `None` if equal values can print differently in
+    /// ways that no [`KeyForm`] undoes.
     pub fn key_form(&self) -> Option<KeyForm> {
         match self {
             Ty::Numeric => Some(KeyForm::Numeric),
@@ -153,7 +156,7 @@ impl Ty {
         }
     }
 
-    /// The type in which an operator meets the two.
+    /// The type to which an operator converts operands of these two types.
     pub fn operand(&self, other: &Ty) -> Option<Ty> {
         match (self, other) {
             (Ty::Unknown, Ty::Unknown) => Some(Ty::Text),

@@ -1,4 +1,4 @@
-//! Which function an operator or a name means, given the types of its operands.
+//! Resolves an operator or a function from its name and the types of its operands.
 
 use super::collation::Derivation;
 use super::compare::operand_type;
@@ -10,7 +10,7 @@ use crate::parse::Checked;
 use crate::value::arithmetic::Arithmetic;
 use crate::value::{Ty, Value};
 
-/// `None` if nothing of that name takes those types.
+/// The bound call, or `None` if nothing of that name takes those types.
 type Found = Checked<Option<Typed>>;
 
 impl Binder<'_> {
@@ -271,7 +271,7 @@ fn arithmetic(operator: Arithmetic, left: Typed, right: Typed) -> Found {
         .map(Some)
 }
 
-/// Any other zone would need the very rules that the source has.
+/// Binds `AT TIME ZONE` for UTC. Any other zone would need the same zone files as the Postgres server has.
 fn at_time_zone(instant: Typed, zone: &Typed) -> Found {
     if !zone.literal().flatten().is_some_and(|zone| zone.eq_ignore_ascii_case("utc")) {
         return Err("the only time zone that is supported is 'UTC'".into());
@@ -296,7 +296,7 @@ fn json(name: &str, value: Typed, place: Typed) -> Found {
     if name.starts_with('?') {
         return Typed::call(Function::JsonHas { all: name == "?&" }, operands, Ty::Bool).map(Some);
     }
-    // The text takes its collation from the name or path, through a step whose type has none.
+    // In Postgres the result takes its collation from the key or path, although jsonb itself has none.
     let collation = Derivation::among(&operands);
     let part = Typed::call(Function::JsonGet, operands, Ty::Jsonb)?;
     Ok(Some(if name.ends_with(">>") {

@@ -1,4 +1,4 @@
-//! Which collation applies to text, and whether we can do exactly what it does.
+//! Works out which collation applies to text, and refuses what we cannot do exactly as that collation does.
 
 use sv_model::{Collation, Column, TypeKind};
 
@@ -7,8 +7,9 @@ use crate::parse::Checked;
 use crate::value::Ty;
 use crate::value::text::{self, Casing};
 
-/// The collations that Postgres might choose for an expression, or none for the database's default. We
-/// go on only if all of them give the same answer, and so never need to know which it would be.
+/// The collations that Postgres might derive for an expression. No candidates means the database's default.
+/// An operation is accepted only if every candidate gives the same answer, so we never need to know which
+/// would win.
 #[derive(Clone, Default)]
 pub struct Derivation {
     candidates: Vec<Collation>,
@@ -20,7 +21,7 @@ impl Derivation {
         Derivation { candidates: vec![collation.clone()], is_explicit: false }
     }
 
-    /// `COLLATE "C"`
+    /// The derivation of an expression with `COLLATE "C"`, which overrides any other.
     pub fn explicit() -> Derivation {
         let c = Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true };
         Derivation { candidates: vec![c], is_explicit: true }
@@ -41,7 +42,8 @@ impl Derivation {
         merged
     }
 
-    /// Only then is text equal exactly when its bytes are. A database's default always qualifies.
+    /// Refuses a nondeterministic collation, in which different bytes can be equal. A database's default is
+    /// never one.
     pub fn check_deterministic(&self) -> Checked<()> {
         match self.candidates.iter().find(|collation| !collation.deterministic) {
             Some(collation) => Err(format!(
@@ -69,8 +71,8 @@ impl Binder<'_> {
         })
     }
 
-    /// We see text as UTF-8, whatever Postgres holds. `agrees` says in which other encodings `what`
-    /// gives the same answer.
+    /// Refuses the operation `what` unless the database's encoding is UTF-8, or one for which `agrees` says
+    /// that the answer is the same. The engine always sees text as UTF-8.
     pub fn check_encoding(&self, what: &str, agrees: impl Fn(&str) -> bool) -> Checked<()> {
         match self.columns().next().map(|column| column.collation.case_and_encoding().1) {
             Some(encoding) if encoding != "UTF8" && !agrees(encoding) => {
@@ -80,7 +82,7 @@ impl Binder<'_> {
         }
     }
 
-    /// Postgres counts bytes in `SQL_ASCII`.
+    /// Refuses an operation that counts characters in `SQL_ASCII`, where Postgres counts bytes.
     pub fn check_counting(&self, what: &str) -> Checked<()> {
         self.check_encoding(what, |encoding| encoding != "SQL_ASCII")
     }

@@ -1,4 +1,5 @@
-//! Comparisons. Every test of equality with constants becomes a list of keys, which a path can use.
+//! Binds comparisons. Every test for equality with constants becomes a list of keys, which an access path can
+//! use.
 
 use sv_model::Key;
 
@@ -63,7 +64,8 @@ impl<'a> Binder<'a> {
         let (operand, constant) = if left.literal().is_some() { (right, left) } else { (left, right) };
         let (origin, constant) = (constant.origin, constant.cast(&ty)?);
         let equal = match (&ty, constant.literal()) {
-            // There are only two such plans, and as a constant it would stop views being shared.
+            // A boolean constant stays in the plan. That makes at most two plans, and lets their views be
+            // shared.
             (Ty::Bool, Some(Some("t"))) => operand.expr,
             (Ty::Bool, Some(Some(_))) => operand.expr.negated(),
             _ => constant.with_value(|value| list(operand, &ty, &[value], origin))??,
@@ -81,7 +83,7 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Both as `ty`, in a form in which [`Value::compare`] agrees with Postgres.
+    /// Converts both operands to `ty`, in a form for which [`Value::compare`] agrees with Postgres.
     pub fn comparable(&self, operands: [Typed; 2], ty: &Ty, orders: bool) -> Checked<Vec<Typed>> {
         let is_ranked = orders && matches!(ty, Ty::Enum(_));
         self.check_comparable(ty, &Derivation::among(&operands), orders && !is_ranked)?;
@@ -150,7 +152,8 @@ impl<'a> Binder<'a> {
             .expr);
         }
         let member = array.with_value(|array| match array {
-            // Even NULL is plainly not in an empty array. The list stays, so that the path reads nothing.
+            // Nothing is in an empty array, not even NULL. The empty list is kept, so that the access path
+            // reads no rows.
             Value::Array(array) if array.items.is_empty() => {
                 Ok(Expr::all([list(left, &ty, &[], origin)?, Expr::boolean(false)]))
             }
@@ -161,8 +164,8 @@ impl<'a> Binder<'a> {
     }
 }
 
-/// `operand IN (values)`, compared as `ty`. Where widening the operand loses nothing, the values are
-/// narrowed instead, so that a column stays plain and its keys are valid for it.
+/// Makes `operand IN (values)`, compared as `ty`. Where widening the operand would lose nothing, the values
+/// are narrowed instead. The operand then stays a plain column, and the keys are valid input for its type.
 fn list(operand: Typed, ty: &Ty, values: &[Value<'_>], origin: Origin) -> Checked<Expr> {
     let narrows = (operand.ty.is_integer() && ty.is_exact()) || operand.ty.is_instant();
     let operand = if narrows { operand } else { operand.cast(ty)? };

@@ -1,4 +1,4 @@
-//! From syntax to a typed expression: names are resolved, and operators chosen, as Postgres would.
+//! Turns a syntax tree into a typed expression. Names are resolved, and operators chosen, as Postgres would.
 
 mod calls;
 mod collation;
@@ -22,7 +22,7 @@ use crate::value::{Ty, Value};
 const MAX_WEIGHT: usize = 8 << 20;
 const NODE_WEIGHT: usize = 100;
 
-/// `tables` are all that the query names, the outer one first.
+/// Binds a filter. `tables` are all that the query names, the outer one first.
 pub fn filter(node: &Node, tables: &[Arc<Table>], dependencies: &mut Dependencies) -> Checked<Expr> {
     let outer = Relation { table: &tables[0], alias: None };
     Binder {
@@ -36,7 +36,7 @@ pub fn filter(node: &Node, tables: &[Arc<Table>], dependencies: &mut Dependencie
     .condition(node)
 }
 
-/// One mention of a table.
+/// One mention of a table in a `FROM`, or the outer table.
 struct Relation<'a> {
     table: &'a Arc<Table>,
     alias: Option<&'a str>,
@@ -66,7 +66,7 @@ struct Binder<'a> {
     /// The relations of each enclosing select, the innermost last.
     scopes: Vec<std::ops::Range<usize>>,
     weight: usize,
-    /// That of the parameters seen so far under the node that is being bound.
+    /// Who chose the parameters that have been seen so far under the node that is being bound.
     origin: Origin,
 }
 
@@ -128,7 +128,8 @@ impl<'a> Binder<'a> {
         Ok(typed)
     }
 
-    /// The operators that take rows or repeat an operand need its syntax. The rest need only its type.
+    /// Binds an operator. Those that take rows or repeat an operand need the operands' syntax, and the rest
+    /// only their types.
     fn operation(&mut self, name: &str, operands: &'a [Node]) -> Checked<Typed> {
         Ok(Typed::boolean(match (name, operands) {
             ("BETWEEN", [operand, low, high]) => Expr::all([
@@ -145,6 +146,7 @@ impl<'a> Binder<'a> {
         }))
     }
 
+    /// Resolves a column's name, looking in the innermost select first.
     fn column(&mut self, names: &[String]) -> Checked<Typed> {
         let (name, qualifiers) = names.split_last().ok_or("a column needs a name")?;
         for scope in self.scopes.iter().rev() {
@@ -213,7 +215,7 @@ impl<'a> Binder<'a> {
     }
 }
 
-/// A number has the first of these types that holds it.
+/// Binds a number. As in Postgres, its type is the first of `int4`, `int8` and `numeric` that can hold it.
 fn number(digits: &str) -> Checked<Typed> {
     let ty = match digits.parse::<i64>() {
         Ok(value) if i32::try_from(value).is_ok() => Ty::Int4,

@@ -15,7 +15,7 @@ use crate::expr::{Comparison, Expr, Op, Subquery};
 use crate::parse::{self, Checked, Node};
 use crate::value::Ty;
 
-/// A key is made for each row, and stored for each value.
+/// Limits the width of a subquery's values, since one is made for each row and stored in the view.
 const MAX_COLUMNS: usize = 16;
 
 /// The conditions of a select that no table has taken yet.
@@ -32,7 +32,8 @@ fn relations(expr: &Expr) -> BTreeSet<usize> {
 }
 
 impl Conditions {
-    /// Takes the links with a side that reads only `relation`, and another that `is_other`. That one is first.
+    /// Removes and returns the equalities of which one side reads only `relation`, and the other only
+    /// relations that pass `is_other`. That other side comes first in each pair.
     fn take_links(&mut self, relation: usize, is_other: impl Fn(usize) -> bool) -> Vec<[Typed; 2]> {
         let joins = |a: &Typed, b: &Typed| {
             relations(&b.expr) == [relation].into() && relations(&a.expr).into_iter().all(&is_other)
@@ -43,7 +44,7 @@ impl Conditions {
 }
 
 impl<'a> Binder<'a> {
-    pub fn subquery(&mut self, syntax: &'a parse::Subquery) -> Checked<Expr> {
+    pub fn subquery(&mut self, syntax: &'a parse::SubquerySyntax) -> Checked<Expr> {
         let left = self.bind_all(&syntax.left)?;
         let first = self.relations.len();
         for (table, alias) in &syntax.from {
@@ -97,6 +98,7 @@ impl<'a> Binder<'a> {
         }
     }
 
+    /// Splits a condition at each `AND`, and sorts the parts into equalities between tables and the rest.
     fn gather(&mut self, node: &'a Node, conditions: &mut Conditions) -> Checked<()> {
         match node {
             Node::And(terms) => return terms.iter().try_for_each(|term| self.gather(term, conditions)),
@@ -114,7 +116,8 @@ impl<'a> Binder<'a> {
         Ok(())
     }
 
-    /// Each pair is a part of the left side and the column of `relation` that it must equal.
+    /// Makes the subquery over one relation, with the conditions and joined tables that belong to it. Each
+    /// pair is a part of the left side and the column of `relation` that it must equal.
     fn select(
         &self,
         relation: usize,
@@ -153,7 +156,8 @@ impl<'a> Binder<'a> {
     }
 }
 
-/// Returns the left side in a form whose key is the output's key exactly when the two are equal.
+/// Adds one pair to the subquery's output. Returns the left side in a form whose key equals the output's key
+/// exactly when the two values are equal in SQL.
 fn add_column(subquery: &mut Subquery, [left, output]: [Typed; 2]) -> Checked<Expr> {
     Derivation::among([&left, &output]).check_deterministic()?;
     let (Op::Column { ty: stored, .. }, Some(column)) = (&output.expr.op, output.expr.key_column()) else {

@@ -4,7 +4,7 @@ use sv_model::{Column, Row, TypeKind};
 
 use super::collation::Derivation;
 use crate::Origin;
-use crate::eval::Context;
+use crate::eval::Evaluator;
 use crate::expr::{Expr, Op};
 use crate::function::Function;
 use crate::parse::Checked;
@@ -54,12 +54,12 @@ impl Typed {
         Ok(if column.collation.deterministic { typed } else { typed.computed() })
     }
 
-    /// The same value, but no longer a plain column: its key is printed, and no path can use it.
+    /// Wraps the expression so that it no longer counts as a plain column, and no access path can use it.
     pub fn computed(self) -> Typed {
         Typed { expr: Expr::new(Op::Coalesce, [self.expr]), ..self }
     }
 
-    /// A node of type `ty`. If its arguments are all constants, it is evaluated now.
+    /// Makes a node of type `ty`. If its arguments are all constants, it is evaluated now.
     pub fn apply(op: Op, arguments: impl IntoIterator<Item = Typed>, ty: Ty) -> Checked<Typed> {
         let arguments: Vec<Typed> = arguments.into_iter().collect();
         let collation =
@@ -79,15 +79,15 @@ impl Typed {
         Typed::apply(Op::Call(function), arguments, ty)
     }
 
-    /// Its text, or `Some(None)` for NULL, if it is a constant.
+    /// If the expression is a constant, returns its text, which is `None` for NULL.
     pub fn literal(&self) -> Option<Option<&str>> {
         if let Op::Literal(_, text) = &self.expr.op { Some(text.as_deref()) } else { None }
     }
 
     /// Evaluates an expression that reads no column.
     pub fn with_value<T>(&self, then: impl FnOnce(Value<'_>) -> T) -> Checked<T> {
-        let context = Context { row: &Row::default(), subscription: None };
-        context
+        let evaluator = Evaluator { row: &Row::default(), subscription: None };
+        evaluator
             .value(&self.expr)
             .map(then)
             .map_err(|error| format!("a constant in the filter has no value: {error}"))
@@ -100,7 +100,8 @@ impl Typed {
         }
     }
 
-    /// As an operand of type `to`. Instants share one scale, so a date need not fit in a timestamp to meet one.
+    /// Converts an operand to the type in which it is compared. Dates and timestamps share one scale here, so
+    /// they need no cast, and a date that does not fit in a timestamp can still be compared with one.
     pub fn widen(self, to: &Ty) -> Checked<Typed> {
         if self.ty.element().is_instant() && to.element().is_instant() { Ok(self) } else { self.cast(to) }
     }

@@ -1,13 +1,13 @@
-//! Expressions, with their precedence checked against Postgres's.
+//! Converts expressions, and checks that the library gave their operators the precedence that Postgres would.
 
 use sqlparser::ast::{
     AccessExpr, BinaryOperator, CastKind, DataType, Expr, Function, FunctionArg, FunctionArgExpr,
     FunctionArguments, InTarget, Subscript, UnaryOperator, Value,
 };
 
-use super::{Checked, MAX_DEPTH, Node, Reader, TypeName, identifier, qualified, too_deep, unsupported};
+use super::{Checked, Converter, MAX_DEPTH, Node, TypeName, identifier, qualified, too_deep, unsupported};
 
-/// How tightly Postgres binds, loosest first.
+/// Postgres's levels of operator precedence, from the loosest to the tightest.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Level {
     Or,
@@ -80,7 +80,7 @@ pub fn negate_if(negated: bool, node: Node) -> Node {
     if negated { Node::Call("NOT".into(), vec![node]) } else { node }
 }
 
-impl Reader<'_> {
+impl Converter<'_> {
     pub fn node(&mut self, expr: Expr) -> Checked<Node> {
         self.depth += 1;
         if self.depth > MAX_DEPTH {

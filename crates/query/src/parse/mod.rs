@@ -1,4 +1,8 @@
-//! From text to the small syntax tree of what we support. All else is refused here, by name.
+//! Parses a filter into a small syntax tree that has only what the engine supports. Anything else is refused
+//! here, with a message that names it.
+//!
+//! `lexer` splits the text, `tokens` screens the result, and the `sqlparser` library builds its own tree.
+//! `expression` and `subquery` then convert that into ours.
 
 mod expression;
 mod lexer;
@@ -17,17 +21,17 @@ use sv_model::TableName;
 
 use crate::{Origin, QueryError, Shape};
 
-/// Of the filter, and again of its parameters, counted at each use.
+/// The limit on a filter's text. Its parameters, counted at each use, may have as much again.
 const MAX_BYTES: usize = 256 << 10;
 const MAX_DEPTH: usize = 64;
 const MAX_TABLE_MENTIONS: usize = 16;
 
-/// A result whose error says what the client should change.
+/// A result whose error is a message that tells the client what to change.
 pub type Checked<T> = Result<T, String>;
 
 #[derive(Debug)]
 pub enum Node {
-    /// A name, after up to two qualifiers.
+    /// A column's name, preceded by any schema and table.
     Column(Vec<String>),
     Number(String),
     /// A quoted constant, or NULL.
@@ -37,10 +41,11 @@ pub enum Node {
     Bool(bool),
     And(Vec<Node>),
     Or(Vec<Node>),
-    /// An operator or a function, by its name in Postgres. Keywords such as `IS NULL` are in capitals.
+    /// An operator or a function, by its name in Postgres, and its operands. Keywords such as `IS NULL` are
+    /// in capitals.
     Call(String, Vec<Node>),
     Cast(Box<Node>, Box<TypeName>),
-    /// The operand, and then the list.
+    /// `a IN (b, c)`. The first node is the left operand, and the rest are the list.
     InList(Vec<Node>),
     Quantified {
         operator: String,
@@ -49,7 +54,7 @@ pub enum Node {
     },
     Row(Vec<Node>),
     /// `IN (SELECT …)`, or `EXISTS` if there is no left side.
-    Subquery(Box<Subquery>),
+    Subquery(Box<SubquerySyntax>),
 }
 
 /// The type in a cast.
@@ -83,12 +88,13 @@ impl TypeName {
 }
 
 #[derive(Debug)]
-pub struct Subquery {
+pub struct SubquerySyntax {
     pub left: Vec<Node>,
     pub output: Vec<Node>,
-    /// Each table's place among the query's tables, and its alias.
+    /// For each table in `FROM`, its index among the query's tables and its alias.
     pub from: Vec<(usize, Option<String>)>,
-    /// Those of `ON` and of `WHERE`. For an inner join they differ only in which of `from` they can see.
+    /// The conditions of `ON` and `WHERE`, each with the range of `from` that it can see. For an inner join
+    /// that is the only difference between them.
     pub conditions: Vec<(Range<usize>, Node)>,
 }
 
@@ -100,20 +106,20 @@ pub fn columns(text: &str) -> Checked<BTreeSet<String>> {
     Ok(names(text, &Token::Comma)?.into_iter().collect())
 }
 
-/// Adds the tables that the filter names to `tables`.
+/// Parses a filter, and adds the tables that it names to `tables`.
 pub fn filter(
     text: &str,
     Shape { params, origins, .. }: &Shape,
     tables: &mut Vec<TableName>,
 ) -> Result<Node, QueryError> {
-    let mut reader =
-        Reader { params, origins, tables, param_bytes: 0, mentions: 0, depth: 0, at_fault: "where" };
-    let node = syntax(text).and_then(|expr| reader.node(expr));
-    node.map_err(QueryError::about(reader.at_fault))
+    let mut converter =
+        Converter { params, origins, tables, param_bytes: 0, mentions: 0, depth: 0, at_fault: "where" };
+    let node = syntax(text).and_then(|expr| converter.node(expr));
+    node.map_err(QueryError::about(converter.at_fault))
 }
 
-/// Turns the parser's tree into ours.
-struct Reader<'a> {
+/// Converts the library's syntax tree into ours.
+struct Converter<'a> {
     params: &'a BTreeMap<u32, String>,
     origins: &'a BTreeMap<u32, Origin>,
     tables: &'a mut Vec<TableName>,
@@ -123,7 +129,7 @@ struct Reader<'a> {
     at_fault: &'static str,
 }
 
-impl Reader<'_> {
+impl Converter<'_> {
     fn param(&mut self, placeholder: &str) -> Checked<Node> {
         let number = placeholder.strip_prefix('$').and_then(|number| number.parse::<u32>().ok());
         let number =

@@ -1,4 +1,4 @@
-//! `SELECT … FROM … WHERE …` inside a filter.
+//! Converts a `SELECT … FROM … WHERE …` inside a filter.
 
 use std::mem::take;
 
@@ -8,21 +8,22 @@ use sqlparser::ast::{
 };
 
 use super::{
-    Checked, MAX_TABLE_MENTIONS, Node, Reader, Subquery, identifier, qualified, table_name, too_many_tables,
-    unsupported,
+    Checked, Converter, MAX_TABLE_MENTIONS, Node, SubquerySyntax, identifier, qualified, table_name,
+    too_many_tables, unsupported,
 };
 
-impl Reader<'_> {
-    /// `left IN (query)`, or `EXISTS (query)`.
+impl Converter<'_> {
+    /// Converts `left IN (query)`, or `EXISTS (query)` if there is no left side.
     pub fn subquery(&mut self, left: Option<Expr>, mut query: Query) -> Checked<Node> {
         let SetExpr::Select(select) = &mut *query.body else {
             return Err("a subquery must be one SELECT".into());
         };
         let (projection, from, filter) =
             (take(&mut select.projection), take(&mut select.from), select.selection.take());
-        // These change nothing about which values there are.
+        // A plain `DISTINCT` or `ALL` does not change which values there are, so it is dropped.
         select.distinct.take_if(|distinct| !matches!(distinct, Distinct::On(_)));
-        // Whatever else the query has shows when it is printed, even a clause that the parser learns later.
+        // What we support has been taken out. Any clause that is left shows when the query is printed, even
+        // one that the library learns later.
         let rest = query.to_string();
         if rest != "SELECT" {
             return Err(unsupported(&rest.replacen("SELECT", "", 1).trim()));
@@ -32,7 +33,8 @@ impl Reader<'_> {
             Some(Node::Row(items)) => items,
             left => left.into_iter().collect(),
         };
-        let mut subquery = Subquery { left, output: Vec::new(), from: Vec::new(), conditions: Vec::new() };
+        let mut subquery =
+            SubquerySyntax { left, output: Vec::new(), from: Vec::new(), conditions: Vec::new() };
         for item in projection {
             match item {
                 SelectItem::Wildcard(_) if is_exists => {}
@@ -60,7 +62,7 @@ impl Reader<'_> {
         Ok(Node::Subquery(Box::new(subquery)))
     }
 
-    fn join(&mut self, tables: TableWithJoins, subquery: &mut Subquery) -> Checked<()> {
+    fn join(&mut self, tables: TableWithJoins, subquery: &mut SubquerySyntax) -> Checked<()> {
         let first = subquery.from.len();
         subquery.from.push(self.relation(&tables.relation)?);
         for join in tables.joins {
@@ -83,7 +85,7 @@ impl Reader<'_> {
         {
             return Err(unsupported(factor));
         }
-        // Postgres would cut it short, and it might then be the same as another.
+        // Postgres truncates a longer alias, and it might then be the same as another.
         if alias.as_ref().is_some_and(|alias| alias.name.value.len() > 63) {
             return Err("an alias must have at most 63 bytes".into());
         }

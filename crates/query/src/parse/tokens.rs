@@ -1,7 +1,8 @@
-//! What the parser is allowed to see.
+//! Screens tokens before the `sqlparser` library sees them.
 //!
-//! It knows the grammars of a dozen databases, and not all of their rules respect its recursion limit. A
-//! stack overflow would end the process, so every keyword that we have no use for is hidden from it.
+//! The library knows the grammars of a dozen databases, and not all of their rules respect its recursion
+//! limit. A stack overflow would end the process, so every keyword that we have no use for is turned into a
+//! plain name.
 
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
