@@ -4,7 +4,7 @@
 
 use smallvec::SmallVec;
 use sv_model::{Cell, Row, Slot};
-use sv_query::{Plan, Replica};
+use sv_query::{Plan, ReplicaMode};
 use sv_serve::{Event, Operation};
 
 struct Cells<'a>(SmallVec<[Cell<'a>; 32]>);
@@ -33,7 +33,7 @@ pub fn change<'a>(plan: &Plan, event: &'a Event) -> &'a [u8] {
 
 fn encode_change(plan: &Plan, Event { operation, candidate }: &Event) -> Vec<u8> {
     let (before, after) = (Cells::of(candidate.before.as_ref()), Cells::of(candidate.after.as_ref()));
-    let full = plan.replica == Replica::Full;
+    let full = plan.replica == ReplicaMode::Full;
     let always = |slot| full || plan.table.primary_key.contains(&slot);
     let changed = |slot| before.get(slot) != after.get(slot);
     let mut encoded = Vec::with_capacity(512);

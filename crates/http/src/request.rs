@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use sv_query::{Replica, Shape};
+use sv_query::{ReplicaMode, Shape};
 use sv_serve::Handle;
 
 use crate::handle;
@@ -121,10 +121,10 @@ impl<'a> Parameters<'a> {
         given.into_iter().find_map(|(name, given)| given.then_some(name))
     }
 
-    pub fn replica(&self) -> Result<Replica, Problem> {
+    pub fn replica(&self) -> Result<ReplicaMode, Problem> {
         match self.replica.as_deref() {
-            None | Some("default") => Ok(Replica::Default),
-            Some("full") => Ok(Replica::Full),
+            None | Some("default") => Ok(ReplicaMode::Default),
+            Some("full") => Ok(ReplicaMode::Full),
             Some(_) => Err(Problem::invalid("replica", "it must be `default` or `full`")),
         }
     }

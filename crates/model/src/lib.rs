@@ -3,6 +3,7 @@
 //! Start with [`Position`], which is a commit LSN and the engine's only notion of time. A [`Batch`] is a
 //! stretch of Postgres's log, made of [`Change`]s to [`Row`]s. The [`Catalog`] says which tables are followed
 //! and how they are indexed. A [`Key`] names a [`Group`] of rows in such an index.
+//! [`value`] has Postgres's data types, and can be skipped on a first reading.
 
 mod batch;
 mod catalog;

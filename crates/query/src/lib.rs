@@ -3,8 +3,7 @@
 //! `parse` turns a [`Shape`] into a [`Query`]. `bind` resolves its names and types against the catalog.
 //! `planner` lifts its constants out into [`Params`], and `paths` chooses how its rows are reached. That
 //! leaves a [`Plan`], which everyone with the same query shares. `eval` runs a plan's filter on a row, and
-//! `dependencies` says whether a migration has invalidated it. `value` has Postgres's data types, and can be
-//! skipped on a first reading.
+//! `dependencies` says whether a migration has invalidated it.
 
 mod bind;
 mod dependencies;
@@ -21,7 +20,7 @@ mod query;
 
 pub use params::Params;
 pub use plan::{AccessPath, Index, Keys, Plan, Select, SelectId, Subqueries, Term};
-pub use query::{Origin, Query, QueryError, Replica, Shape};
+pub use query::{Origin, Query, QueryError, ReplicaMode, Shape};
 pub use sv_model::EvalError;
 use sv_model::value;
 

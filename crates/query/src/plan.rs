@@ -9,7 +9,7 @@ use sv_model::{Arrangement, ArrangementId, Catalog, Key, KeySpec, Position, Row,
 use crate::dependencies::Dependencies;
 use crate::eval::Evaluator;
 use crate::expr::Expr;
-use crate::{Digest, EvalError, Params, Replica};
+use crate::{Digest, EvalError, Params, ReplicaMode};
 
 /// An index into [`Plan::selects`].
 pub type SelectId = usize;
@@ -29,7 +29,7 @@ pub struct Plan {
     pub table: Arc<Table>,
     /// The columns that clients are sent, in ascending order.
     pub columns: Vec<Slot>,
-    pub replica: Replica,
+    pub replica: ReplicaMode,
     /// The outer query first, and then the subqueries, each after the select that contains it.
     pub selects: Vec<Select>,
     /// The table of each select, as it was when planned.

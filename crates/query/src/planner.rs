@@ -12,7 +12,7 @@ use crate::function::Function;
 use crate::parse::Checked;
 use crate::paths::{AccessPathChooser, Origins};
 use crate::value::Ty;
-use crate::{AccessPath, Index, Params, Plan, Query, Replica, Select, SelectId, Term, digest};
+use crate::{AccessPath, Index, Params, Plan, Query, ReplicaMode, Select, SelectId, Term, digest};
 
 /// The parser allows fewer subqueries than this, but `BETWEEN` and `IN` repeat their operand with any that it
 /// has.
@@ -58,7 +58,7 @@ pub fn plan(
     let schema = (&table.name, ColumnVersions::of(&table, columns.iter().copied()), schema);
     // Listing every column is not the same as listing none, since only the second shape gains a new column.
     let replica = query.replica();
-    let mut digest = digest(&(schema, query.lists_columns(), replica == Replica::Full, parts));
+    let mut digest = digest(&(schema, query.lists_columns(), replica == ReplicaMode::Full, parts));
 
     // These are hashed only where they apply, so that the handles of all other plans stay as they were.
     let (names_changed_at, casts) = (dependencies.names_changed_at(), dependencies.settle_casts());

@@ -21,7 +21,7 @@ pub struct Shape {
     pub origins: BTreeMap<u32, Origin>,
     /// The columns to return, separated by commas. `None` means all of them.
     pub columns: Option<String>,
-    pub replica: Replica,
+    pub replica: ReplicaMode,
 }
 
 /// Who chose a constant. One that is computed from several has the last of their origins in this order.
@@ -46,7 +46,7 @@ impl Origin {
 
 /// Electric's `replica` parameter, which says how much of a row an update or a delete carries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub enum Replica {
+pub enum ReplicaMode {
     /// An update carries the primary key and the columns that changed, and a delete only the primary key.
     #[default]
     Default,
@@ -82,7 +82,7 @@ struct Parsed {
     tables: Vec<TableName>,
     filter: Node,
     columns: Option<BTreeSet<String>>,
-    replica: Replica,
+    replica: ReplicaMode,
     hash: u64,
     has_client_params: bool,
 }
@@ -93,7 +93,8 @@ impl Query {
         let columns =
             shape.columns.as_deref().map(parse::columns).transpose().map_err(QueryError::about("columns"))?;
         let text = shape.filter.as_deref().map(str::trim_ascii).filter(|text| !text.is_empty());
-        let digest = crate::digest(&(&table, text, &shape.params, &columns, shape.replica == Replica::Full));
+        let digest =
+            crate::digest(&(&table, text, &shape.params, &columns, shape.replica == ReplicaMode::Full));
         let hash = u64::from_le_bytes(*digest.first_chunk().expect("16 bytes"));
         let mut tables = vec![table];
         let filter = parse::filter(text.unwrap_or("true"), shape, &mut tables)?;
@@ -124,7 +125,7 @@ impl Query {
         self.0.has_client_params
     }
 
-    pub(crate) fn replica(&self) -> Replica {
+    pub(crate) fn replica(&self) -> ReplicaMode {
         self.0.replica
     }
 

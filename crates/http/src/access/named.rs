@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::Value;
-use sv_query::{Origin, Query, QueryError, Replica, Shape};
+use sv_query::{Origin, Query, QueryError, ReplicaMode, Shape};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::quota::{Limits, too_many};
@@ -57,7 +57,9 @@ impl NamedShape {
     pub fn new(definition: Definition) -> Result<NamedShape, QueryError> {
         let requests = definition.max_requests.map_or(Semaphore::MAX_PERMITS, |most| most as usize);
         let named = NamedShape { definition, requests: Arc::new(Semaphore::new(requests)) };
-        Query::parse(&named.with(vec![Default::default(); named.definition.params.len()], Replica::Default))?;
+        Query::parse(
+            &named.with(vec![Default::default(); named.definition.params.len()], ReplicaMode::Default),
+        )?;
         Ok(named)
     }
 
@@ -85,7 +87,7 @@ impl NamedShape {
         Ok(self.with(values.collect::<Result<_, _>>()?, parameters.replica()?))
     }
 
-    fn with(&self, values: Vec<(String, Origin)>, replica: Replica) -> Shape {
+    fn with(&self, values: Vec<(String, Origin)>, replica: ReplicaMode) -> Shape {
         let Definition { table, filter, columns, .. } = &self.definition;
         let (params, origins) =
             (1..).zip(values).map(|(number, (value, origin))| ((number, value), (number, origin))).unzip();

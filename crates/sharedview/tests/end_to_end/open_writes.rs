@@ -31,7 +31,7 @@ const COMMANDS: [(&str, &[(&str, &str)]); 10] = [
     ("DROP DOMAIN extra CASCADE", &[("fragile", "'(1,2)'")]),
     ("ALTER TABLE template ADD z int", &[("template", "'(1,2)'"), ("template[]", "'{\"(1,2)\"}'")]),
     ("ALTER TABLE template DROP x", &[("template", "'(1,2)'")]),
-    // The rest leave the text as it is.
+    // The rest leave the text of their first type as it is.
     (
         "ALTER TYPE state ADD VALUE 'new' BEFORE 'done'; ALTER TYPE pair RENAME ATTRIBUTE x TO y;
          ALTER DOMAIN checked SET DEFAULT 'open'",
@@ -46,6 +46,8 @@ const COMMANDS: [(&str, &[(&str, &str)]); 10] = [
         &[("text COLLATE own", "'a'")],
     ),
 ];
+/// How many of those change the text.
+const CHANGING: usize = 7;
 const MADE_OF_STATE: &[(&str, &str)] = &[
     ("state", "'done'"),
     ("state[]", "'{open,done}'"),
@@ -103,7 +105,7 @@ impl Stage {
 
 async fn each_command(options: PostgresOptions, role: &str) -> Result<()> {
     let stage = Stage::start(options, role, "").await?;
-    for (command, types) in COMMANDS {
+    for (place, (command, types)) in COMMANDS.into_iter().enumerate() {
         let schema =
             "DROP SCHEMA IF EXISTS public, elsewhere, far CASCADE; SET ROLE app; CREATE SCHEMA public";
         let (mut schema, mut write, mut queries) = (format!("{schema}; {TYPES};"), String::new(), Vec::new());
@@ -123,11 +125,15 @@ async fn each_command(options: PostgresOptions, role: &str) -> Result<()> {
         if role == "postgres" {
             stage.check(&mut mirrors).await.context(command)?;
         }
+        let refetches = mirrors[0].refetches;
         writer.batch_execute("COMMIT").await?;
         stage.check(&mut mirrors).await.context(command)?;
         stage.synced(&queries).await.context(command)?;
         stage.check(&mut bystander).await.context(command)?;
-        assert!(role != "postgres" || bystander[0].refetches == 0, "{command}");
+        if role == "postgres" {
+            assert_eq!(mirrors[0].refetches - refetches, usize::from(place < CHANGING), "{command}");
+            assert_eq!(bystander[0].refetches, 0, "{command}");
+        }
     }
     Ok(())
 }
@@ -241,6 +247,29 @@ async fn a_transaction_that_writes_the_table_only_after_the_command_costs_no_sec
         stage.postgres.execute("UPDATE tasks SET state = 'closed' WHERE id = 2").await?;
         stage.check(&mut mirrors).await?;
         assert_eq!(mirrors[0].refetches, 1);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_write_to_a_partition_costs_a_second_refetch_only_if_its_text_may_be_old() -> Result<()> {
+    let schema = "CREATE TYPE state AS ENUM ('open', 'done');
+        CREATE TABLE tasks (id int PRIMARY KEY, state state) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF tasks FOR VALUES FROM (0) TO (10);
+        CREATE TABLE high (LIKE tasks); INSERT INTO high VALUES (10, 'done')";
+    let attach = "ALTER TABLE tasks ATTACH PARTITION high FOR VALUES FROM (10) TO (20)";
+    for options in each_version() {
+        let stage = Stage::start(options, "postgres", schema).await?;
+        let mut mirrors = stage.synced(&[Query::all("tasks")]).await?;
+        for (id, (command, refetches)) in
+            [(attach, 1), ("TRUNCATE high", 2), (RENAME, 4)].into_iter().enumerate()
+        {
+            let writer = stage.overlap(&format!("INSERT INTO tasks VALUES ({id}, 'done')"), command).await?;
+            stage.check(&mut mirrors).await?;
+            writer.batch_execute("COMMIT").await?;
+            stage.check(&mut mirrors).await?;
+            assert_eq!(mirrors[0].refetches, refetches, "{command}");
+        }
     }
     Ok(())
 }
