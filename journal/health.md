@@ -67,7 +67,8 @@ and waiting in ingest would still hold the store's turn. So the read fails after
 | none locked | 103 to 110 ms | 104 to 106 ms |
 
 About 100 ms of each figure is the test client's own pause. Joins had the same flaw, with four at a time, and now take turns only to start.
-The price: a read no longer queues for its lock, so a table that is exclusively locked without any gap is never read, and each attempt is an error in Postgres's log, at most two a second for a table once the lock has lasted 2 s.
+At first no read queued for its lock at all, on the guess that a table is never locked without a gap. That was wrong: a table that workers lock in turn could not be read.
+So one read at a time, among all tables, may still wait 2 s. The price is that each failed attempt is an error in Postgres's log, at most two a second for a table once the lock has lasted 2 s.
 The short timeout was first sent ahead of each read, which made a fill two statements. It is now the pooled connection's default.
 
 ## A purged log

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use sv_model::{Arrangement, Catalog, Column, NameChanges, Position, Slot, Table, TableId, TypeKind};
 use sv_ports::{CatalogEvent, Rewritten};
 
-/// Each costs the store a write for every change to the table.
+/// Each arrangement costs the store a write for every change to the table.
 pub const MAX_ARRANGEMENTS_PER_TABLE: usize = 64;
-/// One more deletion makes every shape on the table refetch, which clears the list.
+/// Past this many deleted shapes, one more deletion makes every shape on the table refetch, which clears the list.
 const MAX_DELETED_SHAPES: usize = 1024;
-/// The same for the history of names. A table can have only 1,600 columns, counting those that were dropped.
+/// Past this many renames, the table's clients refetch, which clears the list. A table can have only 1,600 columns,
+/// counting those that were dropped.
 const MAX_NAME_CHANGES: usize = 4096;
 
 /// Applies an event of the transaction that commits at `at`.
@@ -71,7 +72,8 @@ fn update_arrangements(catalog: &mut Catalog) {
     });
 }
 
-/// The last position at which the arrangement's keys changed unseen, or `None` if it cannot be kept.
+/// The earliest position that the arrangement can have history from: the newest schema version of its table or key
+/// columns. It is `None` if a key column is gone or cannot be read.
 pub fn earliest_start(table: &Table, arrangement: &Arrangement) -> Option<Position> {
     arrangement.by.0.iter().try_fold(table.schema_version, |start, (slot, _)| {
         let column = table.column(*slot).filter(|column| column.unavailable.is_none())?;
@@ -89,7 +91,8 @@ fn arrange(catalog: &mut Catalog, arrangement: Arrangement, at: Position) {
     }
 }
 
-/// A name means one table, so another that had it must have gone unnoticed.
+/// Adds or replaces a table. Any other table of that name must have been dropped or renamed unnoticed, and is
+/// removed.
 fn put(catalog: &mut Catalog, table: Table) {
     catalog.tables.retain(|_, other| other.name != table.name);
     catalog.tables.insert(table.id, Arc::new(table));

@@ -25,7 +25,7 @@ pub struct Config {
     pub move_reads: usize,
     pub first_sync_reads: usize,
     pub scan_reads: usize,
-    /// Keeps standbys from acting at the same moment.
+    /// Seeds the random delay that keeps standbys from evicting at the same moment.
     pub seed: u64,
 }
 

@@ -8,44 +8,62 @@ use sv_model::Position;
 use sv_ports::{Anchor, Saved};
 
 /// Why the source does not continue the log.
-pub type Break = &'static str;
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum Discontinuity {
+    #[error("the saved log is empty or cannot be continued")]
+    NoSavedLog,
+    #[error("the source is another database")]
+    OtherDatabase,
+    #[error("the slot has moved past the end of the log")]
+    SlotAhead,
+    #[error("the source is behind what was broadcast")]
+    SourceBehind,
+    #[error("the source has a transaction where readers were told that there is none")]
+    ExtraTransaction,
+    #[error("the source lacks a transaction that was broadcast")]
+    MissingTransaction,
+}
 
 pub struct Proof {
-    /// Until it has been seen.
+    /// The transaction that the stream must repeat. It is `None` once the stream has done so.
     anchor: Option<Anchor>,
+    /// Readers were told that nothing committed between the anchor and this position.
     broadcast: Position,
 }
 
 impl Proof {
     /// Checks what can be known without reading the stream, which holds everything after `start`.
-    pub fn begin(saved: &Saved, identity: &str, start: Position, head: Position) -> Result<Proof, Break> {
+    pub fn begin(
+        saved: &Saved,
+        identity: &str,
+        start: Position,
+        head: Position,
+    ) -> Result<Proof, Discontinuity> {
         if identity != saved.source {
-            return Err("the source is another database");
+            return Err(Discontinuity::OtherDatabase);
         }
         if start > saved.checkpoint.position || start >= saved.anchor.position {
-            return Err("the slot has moved past the end of the log");
+            return Err(Discontinuity::SlotAhead);
         }
         if head < saved.broadcast.max(saved.anchor.position) {
-            return Err("the source is behind what was broadcast");
+            return Err(Discontinuity::SourceBehind);
         }
         Ok(Proof { anchor: Some(saved.anchor), broadcast: saved.broadcast })
     }
 
-    /// Whether the proof is complete now that this transaction has begun.
-    pub fn transaction(&mut self, transaction: Anchor) -> Result<bool, Break> {
+    /// Checks the next transaction of the stream, and returns whether the proof is now complete.
+    pub fn transaction(&mut self, transaction: Anchor) -> Result<bool, Discontinuity> {
         if self.anchor.is_none() && transaction.position <= self.broadcast {
-            return Err("the source has a transaction where readers were told that there is none");
+            return Err(Discontinuity::ExtraTransaction);
         }
         self.anchor.take_if(|anchor| *anchor == transaction);
         self.progress(transaction.position)
     }
 
-    /// Whether the proof is complete now that the stream has reached this position.
-    pub fn progress(&self, position: Position) -> Result<bool, Break> {
+    /// Returns whether the proof is complete, given that the stream has reached this position.
+    pub fn progress(&self, position: Position) -> Result<bool, Discontinuity> {
         match self.anchor {
-            Some(anchor) if position >= anchor.position => {
-                Err("the source lacks a transaction that was broadcast")
-            }
+            Some(anchor) if position >= anchor.position => Err(Discontinuity::MissingTransaction),
             Some(_) => Ok(false),
             None => Ok(position >= self.broadcast),
         }

@@ -1,4 +1,7 @@
-//! Standing by for the slot, which is the leader lock, and starting to lead.
+//! Leader election. Postgres lets one connection hold a replication slot, so the slot is the leader's lock.
+//!
+//! A leader that dies frees the slot at once. One that is paused or cut off does not, so the leader sends
+//! keepalives over the log's network, and a standby that hears none ends the leader's walsender.
 
 use std::convert::Infallible;
 use std::io;
@@ -15,200 +18,210 @@ use sv_ports::{
 };
 use tokio::time::{Instant, sleep};
 
-use crate::continuity::{Break, Proof};
-use crate::ingester::{Failures, Role};
+use crate::continuity::{Discontinuity, Proof};
+use crate::ingester::{Failures, Phase};
 use crate::leader::Leader;
 use crate::{Config, incarnations};
 
-const POLL: Duration = Duration::from_millis(100);
-const PULSE: Duration = Duration::from_millis(250);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
 
 pub const NAME_TAKEN: &str = "the engine of another database is using this log. Give each database a --name \
     of its own, after `sharedview uninstall` has removed the slot that this one made";
 
 /// Why an ingester stopped leading, or could not start.
-pub enum Stop {
-    Broken(Break),
+pub enum StepDown {
+    /// The log cannot be continued, so a new epoch must begin.
+    Discontinuous(Discontinuity),
     Failed(Outage),
     /// The engine of another database is writing this log.
     NameTaken,
 }
 
-impl From<IngestError> for Stop {
-    fn from(error: IngestError) -> Stop {
+impl From<IngestError> for StepDown {
+    fn from(error: IngestError) -> StepDown {
         match error {
-            IngestError::Unavailable(outage) => Stop::Failed(outage),
-            other => Stop::Failed(Outage::Source(other.to_string())),
+            IngestError::Unavailable(outage) => StepDown::Failed(outage),
+            other => StepDown::Failed(Outage::Source(other.to_string())),
         }
     }
 }
 
-impl From<LogError> for Stop {
-    fn from(error: LogError) -> Stop {
-        Stop::Failed(Outage::Log(error.to_string()))
+impl From<LogError> for StepDown {
+    fn from(error: LogError) -> StepDown {
+        StepDown::Failed(Outage::Log(error.to_string()))
     }
 }
 
-impl From<io::Error> for Stop {
-    fn from(error: io::Error) -> Stop {
-        Stop::Failed(Outage::Disk(format!("cannot spill a large transaction to disk: {error}")))
+impl From<io::Error> for StepDown {
+    fn from(error: io::Error) -> StepDown {
+        StepDown::Failed(Outage::Disk(format!("cannot spill a large transaction to disk: {error}")))
     }
 }
 
-pub async fn next_events(opened: &mut Opened) -> Result<Vec<SourceEvent>, Stop> {
+pub async fn next_events(opened: &mut Opened) -> Result<Vec<SourceEvent>, StepDown> {
     Ok(opened
         .events
         .next()
         .await
-        .ok_or_else(|| Stop::Failed(Outage::Source("the source ended its stream".into())))??)
+        .ok_or_else(|| StepDown::Failed(Outage::Source("the source ended its stream".into())))??)
 }
 
-/// An ingester's whole incarnation: it stands by, leads, and after any failure stands by again.
-pub struct Contender {
+/// An ingester's main loop: it stands by, leads, and after any failure stands by again.
+pub struct Election {
     config: Arc<Config>,
     source: Arc<dyn Source>,
     log: Arc<dyn LogWriter>,
-    role: watch::Sender<Role>,
+    phase: watch::Sender<Phase>,
     failures: watch::Sender<Failures>,
     random: StdRng,
-    /// Evictions since another ingester was last heard. Each doubles the wait for the next, since
-    /// whoever keeps taking the slot back is alive, though not on this log.
+    /// How often this ingester has evicted the slot's holder since it last heard a keepalive. Each eviction doubles
+    /// the wait for the next: a holder that keeps taking the slot back is alive, and is writing some other log.
     evictions: u32,
 }
 
-impl Contender {
+impl Election {
     pub fn new(
         config: Config,
         source: Arc<dyn Source>,
         log: Arc<dyn LogWriter>,
-        role: watch::Sender<Role>,
+        phase: watch::Sender<Phase>,
         failures: watch::Sender<Failures>,
-    ) -> Contender {
+    ) -> Election {
         let random = StdRng::seed_from_u64(config.seed);
-        Contender { config: Arc::new(config), source, log, role, failures, random, evictions: 0 }
+        Election { config: Arc::new(config), source, log, phase, failures, random, evictions: 0 }
     }
 
     pub async fn run(mut self) {
-        let mut retry = POLL;
+        let mut retry = POLL_INTERVAL;
         loop {
             let started = Instant::now();
-            let reason = match self.serve().await {
-                Err(Stop::Broken(reason)) => Outage::Source(reason.into()),
-                Err(Stop::Failed(reason)) => reason,
-                Err(Stop::NameTaken) => {
+            let reason = match self.attempt().await {
+                Err(StepDown::Discontinuous(reason)) => Outage::Source(reason.to_string()),
+                Err(StepDown::Failed(reason)) => reason,
+                Err(StepDown::NameTaken) => {
                     self.failures.send_modify(|failures| failures.is_name_taken = true);
                     Outage::Misconfigured(NAME_TAKEN.into())
                 }
             };
             self.failures.send_modify(|failures| failures.latest = Some((Instant::now(), reason.clone())));
-            if !matches!(&*self.role.borrow(), Role::Failing(known) if *known == reason) {
+            if !matches!(&*self.phase.borrow(), Phase::Failing(known) if *known == reason) {
                 tracing::warn!(%reason, "ingest stopped, and will try again");
             }
-            self.role.send_replace(Role::Failing(reason));
-            retry = if started.elapsed() > LONGEST_RETRY { POLL } else { LONGEST_RETRY.min(retry * 2) };
+            self.phase.send_replace(Phase::Failing(reason));
+            retry =
+                if started.elapsed() > LONGEST_RETRY { POLL_INTERVAL } else { LONGEST_RETRY.min(retry * 2) };
             sleep(retry).await;
         }
     }
 
-    async fn serve(&mut self) -> Result<Infallible, Stop> {
+    /// Stands by until the slot is free, and then leads until something fails.
+    async fn attempt(&mut self) -> Result<Infallible, StepDown> {
         // An ingester that cannot reach the log must leave the slot to one that can.
         self.log.tail().await?;
         let mut opened = self.stand_by().await?;
-        self.leave_others_alone(&mut opened).await?;
-        let pulses = async {
+        self.check_log_is_free(&mut opened).await?;
+        let keepalives = async {
             loop {
-                self.log.pulse();
-                sleep(PULSE).await;
+                self.log.send_keepalive();
+                sleep(KEEPALIVE_INTERVAL).await;
             }
         };
         tokio::select! {
             biased;
-            never = pulses => never,
+            never = keepalives => never,
             stop = self.lead(opened) => stop,
         }
     }
 
-    async fn stand_by(&mut self) -> Result<Opened, Stop> {
-        let mut pulses = self.log.pulses_heard();
-        let mut patience = self.patience();
+    /// Returns once this ingester has the slot.
+    async fn stand_by(&mut self) -> Result<Opened, StepDown> {
+        let mut keepalives = self.log.keepalives_heard();
+        let mut until_eviction = self.eviction_delay();
         loop {
             match self.source.open(false).await {
-                Err(IngestError::NotLeader) => _ = self.role.send_replace(Role::Standby),
+                Err(IngestError::NotLeader) => _ = self.phase.send_replace(Phase::Standby),
                 opened => return Ok(opened?),
             }
             // Silence is counted in polls and not by the clock, so that a standby that was itself paused
             // does not blame the leader for it.
-            sleep(POLL).await;
-            patience = patience.saturating_sub(POLL);
+            sleep(POLL_INTERVAL).await;
+            until_eviction = until_eviction.saturating_sub(POLL_INTERVAL);
             // An empty log has never had a leader, so the slot may well be another installation's.
-            let evict = patience.is_zero() && self.log.tail().await?.saved.is_some();
-            if self.log.pulses_heard() != pulses {
-                (pulses, self.evictions) = (self.log.pulses_heard(), 0);
-                patience = self.patience();
+            let evict = until_eviction.is_zero() && self.log.tail().await?.saved.is_some();
+            if self.log.keepalives_heard() != keepalives {
+                (keepalives, self.evictions) = (self.log.keepalives_heard(), 0);
+                until_eviction = self.eviction_delay();
             } else if evict {
                 tracing::warn!("the slot's holder is silent: evicting it");
                 counter!("sharedview_ingest_evictions_total").increment(1);
                 self.evictions += 1;
                 // This starts the other standbys' wait again, so that they do not evict this one in turn.
-                self.log.pulse();
+                self.log.send_keepalive();
                 match self.source.open(true).await {
-                    Err(IngestError::NotLeader) => patience = self.patience(),
+                    Err(IngestError::NotLeader) => until_eviction = self.eviction_delay(),
                     opened => return Ok(opened?),
                 }
-            } else if patience.is_zero() {
-                patience = self.patience();
+            } else if until_eviction.is_zero() {
+                until_eviction = self.eviction_delay();
             }
         }
     }
 
-    /// Another database's log is taken over only if nobody is writing it. Otherwise two engines would take
-    /// it from each other for ever, and each would serve the other's rows half of the time.
-    async fn leave_others_alone(&self, opened: &mut Opened) -> Result<(), Stop> {
+    /// Fails if the log belongs to another database and that database's engine is still writing it. Otherwise the
+    /// two engines would take the log from each other for ever, and each would serve the other's rows half of the
+    /// time.
+    async fn check_log_is_free(&self, opened: &mut Opened) -> Result<(), StepDown> {
         if self.log.tail().await?.saved.is_none_or(|saved| opened.is_same_database(&saved.source)) {
             return Ok(());
         }
-        let pulses = self.log.pulses_heard();
-        sleep(4 * PULSE).await;
-        // A single one may be that of a standby of our own.
-        if self.log.pulses_heard() > pulses + 1 { Err(Stop::NameTaken) } else { Ok(()) }
+        let keepalives = self.log.keepalives_heard();
+        sleep(4 * KEEPALIVE_INTERVAL).await;
+        // One keepalive proves nothing, since a standby of this database sends one when it evicts.
+        if self.log.keepalives_heard() > keepalives + 1 { Err(StepDown::NameTaken) } else { Ok(()) }
     }
 
-    fn patience(&mut self) -> Duration {
+    /// How long the leader may be silent. It is partly random, so that two standbys do not evict at the same
+    /// moment.
+    fn eviction_delay(&mut self) -> Duration {
         self.config.evict_after.mul_f64(self.random.random_range(1.0..1.2)) * (1 << self.evictions.min(5))
     }
 
-    async fn lead(&self, mut opened: Opened) -> Result<Infallible, Stop> {
-        self.role.send_replace(Role::Starting);
+    async fn lead(&self, mut opened: Opened) -> Result<Infallible, StepDown> {
+        self.phase.send_replace(Phase::Starting);
         let tail = self.log.tail().await?;
         let reason = match &tail.saved {
-            None => "the saved log is empty or cannot be continued",
+            None => Discontinuity::NoSavedLog,
             Some(saved) => match self.resume(&mut opened, saved).await {
-                Err(Stop::Broken(reason)) => reason,
+                Err(StepDown::Discontinuous(reason)) => reason,
                 Err(failure) => return Err(failure),
             },
         };
         let (saved, events) = self.begin_epoch(&mut opened, tail.revision).await?;
-        tracing::info!(epoch = %saved.checkpoint.epoch, reason, "began a new epoch");
+        tracing::info!(epoch = %saved.checkpoint.epoch, reason = reason.to_string(), "began a new epoch");
         counter!("sharedview_ingest_epochs_total").increment(1);
         self.leader(&opened, &saved, saved.broadcast, None, Vec::new()).run(&mut opened, events).await
     }
 
-    async fn resume(&self, opened: &mut Opened, saved: &Saved) -> Result<Infallible, Stop> {
+    /// Continues the saved log, provided that the source passes the proof of continuity.
+    async fn resume(&self, opened: &mut Opened, saved: &Saved) -> Result<Infallible, StepDown> {
         let head = opened.session.head().await?;
-        let proof = Proof::begin(saved, &opened.identity, opened.start, head).map_err(Stop::Broken)?;
+        let proof =
+            Proof::begin(saved, &opened.identity, opened.start, head).map_err(StepDown::Discontinuous)?;
         let starts = incarnations::ahead(&*opened.session, saved).await?;
         opened.session.follow(saved.checkpoint.catalog.clone());
         self.leader(opened, saved, head, Some(proof), starts).run(opened, Vec::new()).await
     }
 
-    /// An epoch starts at a transaction committed just now, so it has an anchor from its first moment.
-    /// Seeing it also shows that this ingester still had the slot after it read `revision`.
+    /// Commits an empty transaction, and begins an epoch there, so that the epoch has an anchor from its first
+    /// moment. Seeing that commit on the stream also shows that this ingester still had the slot after it read
+    /// `revision`. Returns the events that were read past the anchor.
     async fn begin_epoch(
         &self,
         opened: &mut Opened,
         revision: u64,
-    ) -> Result<(Saved, Vec<SourceEvent>), Stop> {
+    ) -> Result<(Saved, Vec<SourceEvent>), StepDown> {
         let session = opened.session.clone();
         session.follow(Arc::default());
         let head = session.head().await?;
@@ -235,6 +248,6 @@ impl Contender {
         starts: Vec<IncarnationStart>,
     ) -> Leader {
         let (config, session) = (self.config.clone(), opened.session.clone());
-        Leader::new(config, session, self.log.resume(saved, head), self.role.clone(), saved, proof, starts)
+        Leader::new(config, session, self.log.resume(saved, head), self.phase.clone(), saved, proof, starts)
     }
 }

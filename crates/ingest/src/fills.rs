@@ -14,14 +14,15 @@ use sv_ports::{Fill, FillPart, FillRequest, IngestError, Outage, Priority};
 use tokio::sync::mpsc;
 
 use crate::Config;
-use crate::term::Term;
+use crate::leadership::Leadership;
 
-/// For each lane. Beyond it, fills are turned away.
+/// The size of the requests that may wait in one lane. Beyond it, fills are refused.
 const MAX_WAITING_BYTES: usize = 32 << 20;
 /// Requests are added to a read until it has this many keys.
 const KEYS_PER_READ: usize = 2048;
-/// A reader that takes no rows for this long loses its fill, since it holds a connection and its fellows.
-const READER_PATIENCE: Duration = Duration::from_secs(10);
+/// A reader that takes no rows for this long loses its fill, since it ties up a connection and delays the others
+/// who share the read.
+const READER_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct Waiting {
     request: FillRequest,
@@ -34,7 +35,7 @@ impl Waiting {
     }
 
     async fn send(&self, part: Result<FillPart, IngestError>) -> bool {
-        self.parts.send_timeout(part, READER_PATIENCE).await.is_ok()
+        self.parts.send_timeout(part, READER_TIMEOUT).await.is_ok()
     }
 }
 
@@ -53,7 +54,7 @@ struct Lane {
 }
 
 impl Lane {
-    /// The oldest request and those that can share its read. With none, the turn is given back.
+    /// Takes the oldest request, and those that can share its read. If none is waiting, it gives the turn back.
     fn next_read(&mut self) -> Vec<Waiting> {
         let (mut together, mut keys) = (Vec::<Waiting>::new(), 0);
         for waiting in std::mem::take(&mut self.waiting) {
@@ -85,8 +86,8 @@ impl Fills {
     }
 }
 
-pub fn fill(term: Arc<Term>, request: FillRequest) -> Result<Fill, IngestError> {
-    if request.epoch != term.epoch || Some(request.incarnation) != term.incarnation() {
+pub fn fill(leadership: Arc<Leadership>, request: FillRequest) -> Result<Fill, IngestError> {
+    if request.epoch != leadership.epoch || Some(request.incarnation) != leadership.incarnation() {
         return Err(Outage::Stale.into());
     }
     let kind = match request.priority {
@@ -96,7 +97,7 @@ pub fn fill(term: Arc<Term>, request: FillRequest) -> Result<Fill, IngestError> 
     };
     let (parts, received) = mpsc::channel(2);
     let waiting = Waiting { request, parts };
-    let mut lane = term.fills.lanes[kind as usize].lock();
+    let mut lane = leadership.fills.lanes[kind as usize].lock();
     if lane.bytes > MAX_WAITING_BYTES {
         counter!("sharedview_ingest_fills_refused_total").increment(1);
         return Err(Outage::Overloaded.into());
@@ -106,7 +107,7 @@ pub fn fill(term: Arc<Term>, request: FillRequest) -> Result<Fill, IngestError> 
     lane.waiting.push_back(waiting);
     if lane.free_turns > 0 {
         lane.free_turns -= 1;
-        tokio::spawn(take_turns(term.clone(), kind));
+        tokio::spawn(take_turns(leadership.clone(), kind));
     }
     // The stream ends with its last part, or with an error if the sender gave up on this reader.
     let next = |received: Option<mpsc::Receiver<_>>| async {
@@ -119,17 +120,17 @@ pub fn fill(term: Arc<Term>, request: FillRequest) -> Result<Fill, IngestError> 
     Ok(stream::unfold(Some(received), next).boxed())
 }
 
-async fn take_turns(term: Arc<Term>, kind: Kind) {
+async fn take_turns(leadership: Arc<Leadership>, kind: Kind) {
     loop {
-        let readers = term.fills.lanes[kind as usize].lock().next_read();
+        let readers = leadership.fills.lanes[kind as usize].lock().next_read();
         let Some(first) = readers.first() else { return };
         let (arrangement, priority) = (first.request.arrangement.clone(), first.request.priority);
         let mut readers = Readers::new(readers);
-        let read = term.while_leading(read(&term, arrangement, priority, &mut readers)).await;
+        let read = leadership.while_leading(read(&leadership, arrangement, priority, &mut readers)).await;
         // The wait for the log needs no connection, so the next read does not wait for it.
-        let term = term.clone();
+        let leadership = leadership.clone();
         tokio::spawn(async move {
-            let last = async { settle(&term, read?, priority).await }.await;
+            let last = async { await_watermark(&leadership, read?, priority).await }.await;
             join_all(readers.waiting.iter().flatten().map(|reader| reader.send(last.clone()))).await;
         });
     }
@@ -143,14 +144,14 @@ struct Read {
 }
 
 async fn read(
-    term: &Term,
+    leadership: &Leadership,
     arrangement: Arrangement,
     priority: Priority,
     readers: &mut Readers,
 ) -> Result<Read, IngestError> {
-    let table = term.catalog().tables.get(&arrangement.table).cloned().ok_or(Outage::Stale)?;
+    let table = leadership.catalog().tables.get(&arrangement.table).cloned().ok_or(Outage::Stale)?;
     let keys: Vec<_> = readers.by_key.keys().cloned().collect();
-    let mut parts = term.session.read(table.clone(), arrangement.clone(), keys, priority).await?;
+    let mut parts = leadership.session.read(table.clone(), arrangement.clone(), keys, priority).await?;
     while let Some(part) = parts.next().await {
         match part? {
             FillPart::Rows(rows) => readers.hand_out(&arrangement.by, rows).await?,
@@ -162,15 +163,20 @@ async fn read(
     Err(Outage::Source("the source ended a read early".into()).into())
 }
 
-/// Rows count only once this same term has broadcast their watermark, with the table still as it was read.
-async fn settle(term: &Term, read: Read, priority: Priority) -> Result<FillPart, IngestError> {
+/// Waits until this leader has broadcast the read's watermark. The rows are valid only then, and only if the
+/// table's definition has not changed.
+async fn await_watermark(
+    leadership: &Leadership,
+    read: Read,
+    priority: Priority,
+) -> Result<FillPart, IngestError> {
     let Read { table, visible_through, watermark } = read;
     // A first sync can wait for the next batch, and there are too many to wake every node for each.
     if priority == Priority::Move {
-        term.hurry(watermark);
+        leadership.request_flush(watermark);
     }
-    term.until(|published| published.frontier >= watermark).await?;
-    match term.catalog().tables.get(&table.id) {
+    leadership.until(|published| published.frontier >= watermark).await?;
+    match leadership.catalog().tables.get(&table.id) {
         Some(now) if (now.schema_version, &now.columns) == (table.schema_version, &table.columns) => {
             Ok(FillPart::End { visible_through, watermark })
         }
@@ -178,9 +184,9 @@ async fn settle(term: &Term, read: Read, priority: Priority) -> Result<FillPart,
     }
 }
 
-/// Those who share one read.
+/// The requests that share one read.
 struct Readers {
-    /// `None` once a reader has gone, or has been cut loose.
+    /// An entry becomes `None` when its reader has gone, or was too slow.
     waiting: Vec<Option<Waiting>>,
     by_key: BTreeMap<Key, BTreeSet<usize>>,
 }

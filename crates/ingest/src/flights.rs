@@ -18,7 +18,8 @@ impl<K: Ord + Clone + Send + 'static> Flights<K> {
         Flights(Arc::default())
     }
 
-    /// `work` runs unless the key is in flight already, and goes on even if its callers give up.
+    /// Runs `work`, unless a call with the same key is under way, in which case it shares that outcome. The work
+    /// goes on even if its callers give up.
     pub async fn share(&self, key: K, work: impl Future<Output = Outcome> + Send + 'static) -> Outcome {
         let mut outcome = self.board(key, work)?;
         let landed = outcome.wait_for(Option::is_some).await.ok().and_then(|outcome| outcome.clone());

@@ -1,14 +1,15 @@
 //! Whether a new leader goes on in the same incarnation.
 //!
-//! It may only if it heard its predecessor, and the source has not stopped since. Otherwise the source may have been
-//! put back, and a client may hold a position that now names another state. So the incarnation ends as far on as the
-//! source itself says that it was broadcast. If nothing was put back, no client is past that.
+//! It may do so only if it heard its predecessor's broadcasts, and the source has not stopped since. Otherwise the
+//! source may have been restored from a backup, and a client may hold a position that now names another state. The
+//! leader then ends the incarnation at the broadcast limit that the source itself has recorded. If there was no
+//! restore, no client is past that limit, and so none has to refetch.
 
 use metrics::counter;
 use sv_model::Checkpoint;
 use sv_ports::{IncarnationStart, IngestError, RestartRecord, Saved, SourceSession};
 
-/// The incarnations that the saved log has yet to come to, in order.
+/// Returns the incarnations that begin after the end of the saved log, in order. It begins a new one if it must.
 pub async fn ahead(session: &dyn SourceSession, saved: &Saved) -> Result<Vec<IncarnationStart>, IngestError> {
     let Checkpoint { epoch, position, catalog } = &saved.checkpoint;
     let RestartRecord { mut starts, broadcast_limit, is_same_run } = session.restart_record(saved).await?;

@@ -1,4 +1,4 @@
-//! The role as the rest of the process sees it.
+//! The ingest role, as the rest of the process sees it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,34 +11,35 @@ use sv_ports::{
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use crate::election::{Contender, NAME_TAKEN};
-use crate::term::Term;
+use crate::election::{Election, NAME_TAKEN};
+use crate::leadership::Leadership;
 use crate::{Config, Policy, fills};
 
 /// How long a request waits for an ingester that is about to lead.
-const START_PATIENCE: Duration = Duration::from_secs(2);
+const START_TIMEOUT: Duration = Duration::from_secs(2);
 /// A failure that is older than this is no longer offered as the reason for a standstill.
 const FAILURE_MEMORY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Status {
-    /// It has only just started, or has the slot and is checking the source against the log.
+    /// The ingester has only just started, or has the slot and is checking the source against the log.
     Starting,
     /// Another process has the slot.
     Standby,
     Leading(Epoch),
-    /// It keeps trying. The message says what is wrong, and how to fix it where the source knows.
+    /// The last attempt to lead failed, and another will follow.
     Failing(Outage),
 }
 
-pub enum Role {
+/// [`Status`], with what a leader needs to answer requests.
+pub enum Phase {
     Starting,
     Standby,
-    Leading(Arc<Term>),
+    Leading(Arc<Leadership>),
     Failing(Outage),
 }
 
-/// What has gone wrong so far. It outlasts the [`Role`], which changes with every new attempt.
+/// What has gone wrong so far. It outlasts the [`Phase`], which changes with every new attempt.
 #[derive(Default)]
 pub struct Failures {
     pub latest: Option<(Instant, Outage)>,
@@ -47,49 +48,50 @@ pub struct Failures {
 
 /// Leads or stands by until it is dropped.
 pub struct Ingester {
-    role: watch::Receiver<Role>,
+    phase: watch::Receiver<Phase>,
     failures: watch::Sender<Failures>,
     source: Arc<dyn Source>,
     policy: Policy,
-    _contender: JoinSet<()>,
+    _election: JoinSet<()>,
 }
 
 impl Ingester {
     pub fn start(config: Config, source: Arc<dyn Source>, log: Arc<dyn LogWriter>) -> Arc<Ingester> {
-        let (sender, role) = watch::channel(Role::Starting);
+        let (sender, phase) = watch::channel(Phase::Starting);
         let (policy, failures) = (config.policy.clone(), watch::Sender::default());
-        let mut contender = JoinSet::new();
-        contender.spawn(Contender::new(config, source.clone(), log, sender, failures.clone()).run());
-        Arc::new(Ingester { role, failures, source, policy, _contender: contender })
+        let mut election = JoinSet::new();
+        election.spawn(Election::new(config, source.clone(), log, sender, failures.clone()).run());
+        Arc::new(Ingester { phase, failures, source, policy, _election: election })
     }
 
     pub fn status(&self) -> Status {
-        match &*self.role.borrow() {
-            Role::Starting => Status::Starting,
-            Role::Standby => Status::Standby,
-            Role::Leading(term) => Status::Leading(term.epoch),
-            Role::Failing(reason) => Status::Failing(reason.clone()),
+        match &*self.phase.borrow() {
+            Phase::Starting => Status::Starting,
+            Phase::Standby => Status::Standby,
+            Phase::Leading(leadership) => Status::Leading(leadership.epoch),
+            Phase::Failing(reason) => Status::Failing(reason.clone()),
         }
     }
 
     pub fn is_leader(&self) -> bool {
-        matches!(*self.role.borrow(), Role::Leading(_))
+        matches!(*self.phase.borrow(), Phase::Leading(_))
     }
 
-    /// Returns once it leads, stands by or has failed.
+    /// Returns once the ingester leads, stands by or has failed.
     pub async fn started(&self) {
-        _ = self.role.clone().wait_for(|role| !matches!(role, Role::Starting)).await;
+        _ = self.phase.clone().wait_for(|phase| !matches!(phase, Phase::Starting)).await;
     }
 
-    /// Returns, with the fix, if the log turns out to be that of another database's engine.
+    /// Resolves only if another database's engine turns out to be writing this log. The text tells the operator
+    /// what to do.
     pub async fn misplaced(&self) -> &'static str {
         self.failures.until(|failures| failures.is_name_taken.then_some(NAME_TAKEN)).await
     }
 
-    async fn term(&self) -> Result<Arc<Term>, IngestError> {
-        _ = timeout(START_PATIENCE, self.started()).await;
-        match &*self.role.borrow() {
-            Role::Leading(term) => Ok(term.clone()),
+    async fn leadership(&self) -> Result<Arc<Leadership>, IngestError> {
+        _ = timeout(START_TIMEOUT, self.started()).await;
+        match &*self.phase.borrow() {
+            Phase::Leading(leadership) => Ok(leadership.clone()),
             _ => Err(IngestError::NotLeader),
         }
     }
@@ -99,41 +101,41 @@ impl Ingester {
 impl Ingest for Ingester {
     async fn join(&self, table: TableName) -> Result<Position, IngestError> {
         self.policy.check_name(&table)?;
-        self.term().await?.join(table).await
+        self.leadership().await?.join(table).await
     }
 
     async fn arrange(&self, arrangements: Vec<Arrangement>) -> Result<Position, IngestError> {
-        let term = self.term().await?;
-        let catalog = term.catalog();
+        let leadership = self.leadership().await?;
+        let catalog = leadership.catalog();
         arrangements.iter().try_for_each(|wanted| self.policy.check_table(&catalog, wanted.table))?;
-        term.arrange(arrangements).await
+        leadership.arrange(arrangements).await
     }
 
     async fn delete_shape(&self, table: TableId, query: Option<u64>) -> Result<Position, IngestError> {
         self.policy.check_shape_deletion()?;
-        let term = self.term().await?;
-        self.policy.check_table(&term.catalog(), table)?;
-        term.delete_shape(table, query).await
+        let leadership = self.leadership().await?;
+        self.policy.check_table(&leadership.catalog(), table)?;
+        leadership.delete_shape(table, query).await
     }
 
     async fn head(&self) -> Result<Position, IngestError> {
-        self.term().await?.head().await
+        self.leadership().await?.head().await
     }
 
     async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError> {
-        let term = self.term().await?;
-        self.policy.check_table(&term.catalog(), request.arrangement.table)?;
-        fills::fill(term, request)
+        let leadership = self.leadership().await?;
+        self.policy.check_table(&leadership.catalog(), request.arrangement.table)?;
+        fills::fill(leadership, request)
     }
 
     async fn health(&self) -> Health {
         let SourceHealth { delay, reads } = self.source.health();
-        let has_advanced = match &*self.role.borrow() {
-            Role::Standby => return Outage::NoLeader.into(),
-            Role::Failing(outage) => return outage.clone().into(),
-            Role::Leading(term) if term.is_delivering(delay.is_none()) => return reads,
-            Role::Leading(term) => term.has_advanced(),
-            Role::Starting => false,
+        let has_advanced = match &*self.phase.borrow() {
+            Phase::Standby => return Outage::NoLeader.into(),
+            Phase::Failing(outage) => return outage.clone().into(),
+            Phase::Leading(leadership) if leadership.is_delivering(delay.is_none()) => return reads,
+            Phase::Leading(leadership) => leadership.has_advanced(),
+            Phase::Starting => false,
         };
         let unexplained =
             || Outage::Delayed("the leader is sorting a large transaction, or cannot save the log".into());

@@ -12,22 +12,24 @@ use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep_until};
 
 use crate::Config;
+use crate::batcher::Batcher;
 use crate::continuity::Proof;
-use crate::cutter::Cutter;
-use crate::election::{Stop, next_events};
-use crate::ingester::Role;
+use crate::election::{StepDown, next_events};
+use crate::ingester::Phase;
+use crate::leadership::{Leadership, Published};
 use crate::netting::Netting;
 use crate::spill::Spill;
-use crate::term::{Published, Term};
 
-/// The least time between batches that only move the frontier, and between those that do not even that.
+/// The least time between batches that have no transactions, and only advance the position.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
+/// The time between empty batches while the source is idle. They show readers that the log is alive.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Batches that wait until the source has proved itself: the stretch that was broadcast but not saved.
+/// A new leader's first batches, which repeat what its predecessor broadcast but did not save. They are kept back
+/// until the proof of continuity is complete.
 struct Unproven {
     proof: Proof,
-    /// Each is encoded.
+    /// The newest batches, encoded. Older ones are in `spill`.
     batches: Vec<Bytes>,
     bytes: usize,
     spill: Spill,
@@ -35,22 +37,24 @@ struct Unproven {
 
 pub struct Leader {
     config: Arc<Config>,
-    term: Arc<Term>,
+    leadership: Arc<Leadership>,
     publisher: Box<dyn Publisher>,
-    role: watch::Sender<Role>,
+    phase: watch::Sender<Phase>,
     published: watch::Sender<Published>,
     unproven: Option<Unproven>,
-    /// Those that no transaction has followed yet. The frontier waits at the first, where the present incarnation ends.
+    /// The incarnations that have had no transaction yet. The frontier does not pass the start of the first until
+    /// one comes, since only a transaction can carry the new incarnation to readers.
     starts: Vec<IncarnationStart>,
     netting: Netting,
-    cutter: Cutter,
-    /// The transaction that is streaming in, unless the log has it already.
+    batcher: Batcher,
+    /// The transaction that is being received. It is `None` between transactions, and during one that the log
+    /// already has.
     open: Option<Anchor>,
     last_batch: Instant,
     last_transactions: Instant,
     /// Whether the source has shown since the last batch that it is alive.
     alive: bool,
-    chores: JoinSet<()>,
+    background_tasks: JoinSet<()>,
 }
 
 impl Leader {
@@ -58,7 +62,7 @@ impl Leader {
         config: Arc<Config>,
         session: Arc<dyn SourceSession>,
         publisher: Box<dyn Publisher>,
-        role: watch::Sender<Role>,
+        phase: watch::Sender<Phase>,
         saved: &Saved,
         proof: Option<Proof>,
         starts: Vec<IncarnationStart>,
@@ -66,41 +70,51 @@ impl Leader {
         let Checkpoint { epoch, position, catalog } = saved.checkpoint.clone();
         let netting = Netting::new(catalog, config.transaction_memory_bytes, config.spill_directory.clone());
         let published = watch::Sender::new(Published::new(saved));
-        let last_birth = starts.last().map(|start| start.after);
+        let previous_incarnation_end = starts.last().map(|start| start.after);
         Leader {
-            term: Term::new(config.clone(), epoch, last_birth, session, published.subscribe()),
+            leadership: Leadership::new(
+                config.clone(),
+                epoch,
+                previous_incarnation_end,
+                session,
+                published.subscribe(),
+            ),
             unproven: proof.map(|proof| Unproven {
                 proof,
                 batches: Vec::new(),
                 bytes: 0,
                 spill: Spill::default(),
             }),
-            cutter: Cutter::new(epoch, position, config.batch_bytes),
+            batcher: Batcher::new(epoch, position, config.batch_bytes),
             open: None,
             last_batch: Instant::now(),
             last_transactions: Instant::now(),
             alive: false,
-            chores: JoinSet::new(),
+            background_tasks: JoinSet::new(),
             config,
             publisher,
-            role,
+            phase,
             published,
             starts,
             netting,
         }
     }
 
-    /// `events` have already been taken from the stream.
-    pub async fn run(mut self, opened: &mut Opened, events: Vec<SourceEvent>) -> Result<Infallible, Stop> {
-        self.chores.spawn(self.term.clone().commit_anchors(self.unproven.is_some()));
+    /// Leads until something fails. `events` are those that the caller has already taken from the stream.
+    pub async fn run(
+        mut self,
+        opened: &mut Opened,
+        events: Vec<SourceEvent>,
+    ) -> Result<Infallible, StepDown> {
+        self.background_tasks.spawn(self.leadership.clone().commit_anchors(self.unproven.is_some()));
         if self.unproven.is_none() {
-            self.take_office().await?;
+            self.start_leading().await?;
         }
         self.take(events).await?;
-        let mut hurried = self.term.hurried();
+        let mut flush_through = self.leadership.flush_requests();
         let mut timer = std::pin::pin!(sleep_until(Instant::now()));
         loop {
-            let due = self.due(*hurried.borrow_and_update());
+            let due = self.due(*flush_through.borrow_and_update());
             if due.is_some_and(|due| due <= Instant::now()) {
                 self.flush().await?;
                 continue;
@@ -113,20 +127,22 @@ impl Leader {
                 released = self.publisher.released() => self.acknowledge(released?),
                 events = next_events(opened) => self.take(events?).await?,
                 () = &mut timer, if due.is_some() => {}
-                _ = hurried.changed() => {}
+                _ = flush_through.changed() => {}
             }
         }
     }
 
-    /// When to cut the next batch. On a quiet source that is as soon as there is a transaction.
-    fn due(&self, hurried: Position) -> Option<Instant> {
+    /// When the next batch is due, if one is. On a quiet source that is as soon as there is a transaction.
+    /// `flush_through` is a position that a fill is waiting for.
+    fn due(&self, flush_through: Position) -> Option<Instant> {
         if self.unproven.is_some() {
             None
-        } else if self.published.borrow().frontier < hurried && hurried <= self.cutter.frontier() {
+        } else if self.published.borrow().frontier < flush_through && flush_through <= self.batcher.frontier()
+        {
             Some(self.last_batch + self.config.batch_interval / 8)
-        } else if self.cutter.has_transactions() {
+        } else if self.batcher.has_transactions() {
             Some(self.last_transactions + self.config.batch_interval)
-        } else if self.cutter.has_progress() {
+        } else if self.batcher.has_progress() {
             Some(self.last_batch + PROGRESS_INTERVAL)
         } else {
             self.alive.then(|| self.last_batch + HEARTBEAT_INTERVAL)
@@ -135,15 +151,15 @@ impl Leader {
 
     fn acknowledge(&self, position: Position) {
         if self.unproven.is_none() {
-            self.term.session.acknowledge(position);
+            self.leadership.session.acknowledge(position);
         }
     }
 
-    async fn take(&mut self, events: Vec<SourceEvent>) -> Result<(), Stop> {
+    async fn take(&mut self, events: Vec<SourceEvent>) -> Result<(), StepDown> {
         self.alive = true;
         for event in events {
             if self.proves(&event)? {
-                self.take_office().await?;
+                self.start_leading().await?;
             }
             match event {
                 SourceEvent::Begin(anchor) => self.begin(anchor),
@@ -155,73 +171,75 @@ impl Leader {
                 }
                 SourceEvent::Commit => self.commit().await?,
                 SourceEvent::Progress(position) if self.open.is_none() => {
-                    self.cutter
+                    self.batcher
                         .progress(self.starts.first().map_or(position, |next| position.min(next.after)));
                 }
                 SourceEvent::Change(..) | SourceEvent::CatalogEvent(_) | SourceEvent::Progress(_) => {}
             }
         }
-        // A source that always has more must not keep the pulse from being sent.
+        // Yields now and then, or a busy source would keep this task from sending keepalives.
         tokio::task::coop::consume_budget().await;
         Ok(())
     }
 
-    fn proves(&mut self, event: &SourceEvent) -> Result<bool, Stop> {
+    /// Feeds the event to the proof of continuity, and returns whether that has just become complete.
+    fn proves(&mut self, event: &SourceEvent) -> Result<bool, StepDown> {
         let verdict = match (&mut self.unproven, event) {
             (Some(unproven), SourceEvent::Begin(anchor)) => unproven.proof.transaction(*anchor),
             (Some(unproven), SourceEvent::Progress(position)) => unproven.proof.progress(*position),
             _ => Ok(false),
         };
-        verdict.map_err(Stop::Broken)
+        verdict.map_err(StepDown::Discontinuous)
     }
 
-    async fn take_office(&mut self) -> Result<(), Stop> {
-        self.term.session.record_broadcast_limit().await?;
+    /// Publishes what was kept back during the proof, and starts to answer requests.
+    async fn start_leading(&mut self) -> Result<(), StepDown> {
+        self.leadership.session.record_broadcast_limit().await?;
         if let Some(Unproven { batches, spill, .. }) = self.unproven.take() {
             for batch in spill.into_runs().flatten().chain(batches.into_iter().map(Ok)) {
                 self.publish(Batch::decode(&batch?).map_err(std::io::Error::other)?).await?;
             }
         }
         self.flush().await?;
-        tracing::info!(epoch = %self.term.epoch, position = %self.cutter.frontier(), "leading");
-        self.chores.spawn(self.term.clone().abandon_unused());
-        self.role.send_replace(Role::Leading(self.term.clone()));
+        tracing::info!(epoch = %self.leadership.epoch, position = %self.batcher.frontier(), "leading");
+        self.background_tasks.spawn(self.leadership.clone().abandon_unused());
+        self.phase.send_replace(Phase::Leading(self.leadership.clone()));
         Ok(())
     }
 
     fn begin(&mut self, anchor: Anchor) {
-        self.open = Some(anchor).filter(|anchor| anchor.position > self.cutter.frontier());
+        self.open = Some(anchor).filter(|anchor| anchor.position > self.batcher.frontier());
         self.netting.begin(anchor.position);
         let passed = self.starts.partition_point(|start| start.after < anchor.position);
-        // An incarnation without a transaction was never named to anybody.
+        // No client can know of an incarnation that had no transaction, so all but the last are skipped.
         if passed > 0 {
             self.netting.begin_incarnation(self.starts[0].after, self.starts[passed - 1].incarnation);
             self.starts.drain(..passed);
         }
     }
 
-    async fn commit(&mut self) -> Result<(), Stop> {
+    async fn commit(&mut self) -> Result<(), StepDown> {
         let Some(anchor) = self.open.take() else { return Ok(()) };
         let netted = self.netting.commit()?;
         if let Some(catalog) = &netted.catalog {
-            self.term.session.follow(catalog.clone());
+            self.leadership.session.follow(catalog.clone());
         }
-        self.cutter.begin(anchor, netted.catalog);
+        self.batcher.begin(anchor, netted.catalog);
         for change in netted.changes {
-            if let Some(batch) = self.cutter.push(change?) {
+            if let Some(batch) = self.batcher.push(change?) {
                 self.publish(batch).await?;
             }
         }
-        self.cutter.progress(anchor.position);
-        if self.cutter.is_full() { self.flush().await } else { Ok(()) }
+        self.batcher.progress(anchor.position);
+        if self.batcher.is_full() { self.flush().await } else { Ok(()) }
     }
 
-    async fn flush(&mut self) -> Result<(), Stop> {
-        let batch = self.cutter.cut();
+    async fn flush(&mut self) -> Result<(), StepDown> {
+        let batch = self.batcher.cut();
         self.publish(batch).await
     }
 
-    async fn publish(&mut self, batch: Batch) -> Result<(), Stop> {
+    async fn publish(&mut self, batch: Batch) -> Result<(), StepDown> {
         let bytes = batch.bytes();
         if let Some(unproven) = &mut self.unproven {
             unproven.bytes += bytes;
@@ -242,11 +260,12 @@ impl Leader {
                 self.last_transactions = self.last_batch;
             }
             measure(&batch);
-            // First, or a node that has heard of a table's end could be told that it has joined already.
+            // This must come before the broadcast. Otherwise a node could hear that a table has left, ask for it to
+            // join, and be told from the old catalog that it already has.
             self.published.send_modify(|published| published.advance(&batch));
             self.publisher.publish(Arc::new(batch));
         }
-        // Cutting a large transaction never waits for anything, and would starve the pulse.
+        // Splitting a large transaction into batches never awaits anything, so it would starve the keepalives.
         if bytes >= self.config.batch_bytes / 2 {
             yield_now().await;
         }

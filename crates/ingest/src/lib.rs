@@ -1,25 +1,31 @@
-//! Ingest turns the source's stream into the log, and is the other roles' only way to the source.
+//! Ingest turns the source's replication stream into the log, and is the other roles' only way to the source.
 //!
-//! One ingester leads, by holding the source's slot, and the others stand by (`election`). A leader
-//! proves that the source continues the log, or else begins an epoch (`continuity`). It then nets each
-//! transaction (`netting`), folds its catalog events into the catalog (`catalog_events`), and cuts the result into batches
-//! (`cutter`), all as a pure function of the source's log. `leader` drives these, and `term` and `fills`
-//! answer requests for as long as it leads.
+//! Only the ingester that holds the replication slot leads. In the order that a leader's work happens:
+//!
+//! 1. `election` waits for the slot, and starts again after any failure.
+//! 2. `continuity` verifies that the source still has the history that was broadcast. If it does not, a new epoch
+//!    begins. `incarnations` decides whether the source may have been restored without that showing.
+//! 3. `leader` reads the stream. `netting` reduces each transaction to one change for each primary key,
+//!    `catalog_events` applies its schema changes to the catalog, and `batcher` packs the result into batches. All
+//!    three are pure functions of the stream, so two leaders can never disagree about a transaction.
+//! 4. `leadership` and `fills` answer the other roles' requests, within the operator's `policy`.
+//!
+//! `ingester` is the handle that the rest of the process holds.
 
+mod batcher;
 mod catalog_events;
 mod config;
 mod continuity;
-mod cutter;
 mod election;
 mod fills;
 mod flights;
 mod incarnations;
 mod ingester;
 mod leader;
+mod leadership;
 mod netting;
 mod policy;
 mod spill;
-mod term;
 
 pub use config::Config;
 pub use ingester::{Ingester, Status};

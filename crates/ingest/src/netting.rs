@@ -1,8 +1,8 @@
-//! Nets a transaction to one change for each primary key, in order of table and key.
+//! Reduces a transaction to its net effect: one change for each primary key, in order of table and key.
 //!
-//! A change takes a row away and puts a row there. Under a deferred constraint a key can have several
-//! rows for a while, so rows are matched by content and not by order: taking away a row that the
-//! transaction itself put there cancels out, and any other was there before it began.
+//! Each change removes an old row, adds a new one, or both. Under a deferred constraint a key can have several rows
+//! for a while, so rows are matched by content and not by order. Removing a row that the same transaction added
+//! cancels out, and any other removed row must have existed before the transaction.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -34,20 +34,20 @@ impl Step {
     }
 }
 
-/// What a transaction came to.
+/// A transaction's net effect.
 pub struct Netted {
-    /// Set if it changed.
+    /// The new catalog, if the transaction changed it.
     pub catalog: Option<Arc<Catalog>>,
     pub changes: Changes,
 }
 
-/// Takes in one transaction after another.
+/// Collects the changes of one transaction at a time. A large one is sorted on disk.
 pub struct Netting {
     catalog: Arc<Catalog>,
-    /// The catalog before the open transaction, once that has had a catalog event.
+    /// The catalog as it was before the open transaction. It is saved at the first catalog event.
     before: Option<Arc<Catalog>>,
     position: Position,
-    /// Most transactions are this one change, and need no sorting and no keys.
+    /// The transaction's only change so far. Most have no other, and then need no sorting and no keys.
     only: Option<Change>,
     steps: Vec<Step>,
     resident_bytes: usize,
@@ -168,7 +168,8 @@ impl Netting {
     }
 }
 
-/// A table has no changes at the position where its schema version starts.
+/// The table, if its changes at this position are wanted. They are not when its schema version starts there, since
+/// every client then reads the table again.
 fn followed(catalog: &Catalog, id: TableId, position: Position) -> Option<&Table> {
     catalog.tables.get(&id).map(Arc::as_ref).filter(|table| table.schema_version != position)
 }
@@ -234,7 +235,8 @@ impl Sorted {
                     match others.iter().rposition(|put| same_row(table, put, &taken)) {
                         Some(index) => _ = others.remove(index),
                         None if old.is_none() => old = Some(taken),
-                        // Only one row was there before, so this is one of ours that prints differently now.
+                        // Only one row existed before, so this transaction added this one, and a migration has
+                        // since changed how it prints.
                         None => _ = others.pop(),
                     }
                 }

@@ -1,4 +1,4 @@
-//! A queue's overflow on disk: runs of items in one file that vanishes when it is closed.
+//! Temporary storage for what does not fit in memory: runs of items, in one file that is deleted when it is closed.
 
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Seek, Write};

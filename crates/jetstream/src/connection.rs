@@ -21,19 +21,20 @@ use crate::stream::StreamRecords;
 /// The third unanswered ping in a row moves the client to another server.
 const PING_INTERVAL: Duration = Duration::from_millis(400);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// The stream keeps older versions too. One may take a 32nd of this, which lists about 1,000 store nodes.
+/// The size of the member list's stream, which keeps older versions too. One version may take a 32nd of it, which
+/// is enough for about 1,000 store nodes.
 const MEMBER_LIST_BYTES: u64 = 4 << 20;
 
-/// It has no `Debug`, since the URLs may hold secrets.
+/// This type has no `Debug`, since the URLs may hold secrets.
 #[derive(Clone)]
 pub struct Options {
-    /// Separated by commas. A URL may carry `user:password@` or `token@`, and `tls://` demands TLS.
+    /// The servers, separated by commas. A URL may carry `user:password@` or `token@`, and `tls://` demands TLS.
     pub urls: String,
-    /// Starts every subject and names the stream, so that installations can share servers.
+    /// The prefix of every subject and stream name, so that installations can share servers.
     pub prefix: String,
     /// A `.creds` file.
     pub credentials: Option<PathBuf>,
-    /// The authorities to trust, if not the system's.
+    /// The certificate authorities to trust, if not the system's.
     pub root_certificates: Option<PathBuf>,
     /// A certificate and its key, for servers that ask for one.
     pub client_certificate: Option<(PathBuf, PathBuf)>,
@@ -98,15 +99,16 @@ impl Options {
     }
 }
 
-/// The client logs the addresses that it is given.
+/// Removes the credentials from an address, because the NATS client logs the addresses that it is given.
 fn without_secrets(server: &ServerAddr) -> Option<ServerAddr> {
     let mut url = server.clone().into_inner();
     url.set_password(None).and(url.set_username("")).ok()?;
     ServerAddr::from_url(url).ok()
 }
 
-/// The client reports a certificate that it rejects as an I/O error, though waiting will not cure that.
-fn may_pass(error: &async_nats::ConnectError) -> bool {
+/// Whether waiting may cure the error. The client reports a rejected certificate as an I/O error, and that will not
+/// pass.
+fn is_transient(error: &async_nats::ConnectError) -> bool {
     let cause = error.source().and_then(|cause| cause.downcast_ref::<io::Error>());
     matches!(error.kind(), ConnectErrorKind::Io | ConnectErrorKind::Dns | ConnectErrorKind::TimedOut)
         && cause.is_none_or(|cause| cause.kind() != io::ErrorKind::InvalidData)
@@ -158,7 +160,7 @@ impl Nats {
         let last_error = LastError::default();
         let mut connected = options.for_client(&servers, last_error.clone()).await?.connect(&addresses).await;
         if let Err(error) = &connected
-            && may_pass(error)
+            && is_transient(error)
             && options.patient
         {
             tracing::warn!(%error, "cannot reach NATS yet");
@@ -191,14 +193,15 @@ impl Nats {
         Arc::new(StreamRecords::new(self.client(), &self.prefix, "census", MEMBER_LIST_BYTES))
     }
 
-    /// Call it once and share the result, since each subscribes anew.
+    /// Opens the log. Call this once and share the result, since each call makes its own subscription.
     pub fn log(&self, config: sv_log::Config) -> Arc<Chain> {
         let records = StreamRecords::new(self.client(), &self.prefix, "log", config.max_bytes);
         Chain::new(Arc::new(records), Some(Arc::new(NatsNetwork::new(self.client(), &self.prefix))), config)
     }
 }
 
-/// Half the server's limit, because JetStream's own replies carry a message in base64.
+/// The largest message that we send. It is half the server's limit, because JetStream's own replies carry a message
+/// in base64.
 pub(crate) fn max_message_bytes(client: &Client) -> usize {
     client.max_payload().min(1 << 20) / 2
 }

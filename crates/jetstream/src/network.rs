@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 
 use crate::connection::max_message_bytes;
 
-/// Beyond this many waiting, broadcasts are dropped, and readers repair the gap.
+/// When this many broadcasts are waiting to be sent, further ones are dropped. Readers then repair the gap.
 const QUEUED_BROADCASTS: usize = 128;
 
 pub struct NatsNetwork {
@@ -45,7 +45,8 @@ impl NatsNetwork {
 
 async fn send(client: Client, subject: Subject, mut queued: mpsc::Receiver<Bytes>) {
     while let Some(message) = queued.recv().await {
-        // What waited out a disconnection would be stale, and a pulse would be a lie.
+        // Nothing is queued during a disconnection. A late batch would be of no use, and a late keepalive would
+        // tell standbys that this leader is connected when it is not.
         if client.connection_state() != State::Connected
             || client.publish(subject.clone(), message).await.is_err()
         {
@@ -79,7 +80,7 @@ impl Network for NatsNetwork {
         Box::pin(async move {
             while let Some(Message { reply, payload, .. }) = questions.next().await {
                 if let Some(reply) = reply {
-                    // The asker has the saved log to turn to.
+                    // If the reply is lost, the reader falls back on the saved log.
                     _ = client.publish(reply, answerer(&payload)).await;
                 }
             }

@@ -19,10 +19,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::max_message_bytes;
 
-/// A request that is sent during an election is never answered.
-const PATIENCE: Duration = Duration::from_secs(2);
-const CREATION_PATIENCE: Duration = Duration::from_secs(10);
-const REVIEW_INTERVAL: Duration = Duration::from_secs(10);
+/// JetStream never answers a request that is sent while it elects a leader, so every request needs a timeout.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const CREATION_TIMEOUT: Duration = Duration::from_secs(10);
+const RECONCILE_INTERVAL: Duration = Duration::from_secs(10);
 const REPLICAS: usize = 3;
 
 pub struct StreamRecords {
@@ -30,22 +30,20 @@ pub struct StreamRecords {
     context: Context,
     config: Config,
     subject: String,
-    next_review: Mutex<Instant>,
+    next_reconcile: Mutex<Instant>,
 }
 
 fn unavailable(error: impl Display) -> LogError {
     Outage::Log(format!("JetStream: {error}")).into()
 }
 
-async fn within<T>(
-    patience: Duration,
-    call: impl Future<Output = Result<T, LogError>>,
-) -> Result<T, LogError> {
+async fn within<T>(limit: Duration, call: impl Future<Output = Result<T, LogError>>) -> Result<T, LogError> {
     let silent = |_| unavailable("no answer; check that most NATS servers are up, with JetStream enabled");
-    timeout(patience, call).await.map_err(silent)?
+    timeout(limit, call).await.map_err(silent)?
 }
 
-/// With any other value of these, appends fail for good or what was saved is dropped at once. The rest, such as
+/// Applies the stream settings that the log depends on. With other values, appends would fail for ever, or records
+/// would be dropped at once. The other settings, such as
 /// placement and compression, are the operator's to choose.
 fn with_needed_settings(config: Config, ours: &Config) -> Config {
     Config {
@@ -63,7 +61,8 @@ fn with_needed_settings(config: Config, ours: &Config) -> Config {
 impl StreamRecords {
     pub fn new(client: Client, prefix: &str, name: &str, max_bytes: u64) -> StreamRecords {
         let subject = format!("{prefix}.{name}.record");
-        // There is no age limit here: the writer trims by age, so that the end outlives a long stop.
+        // The stream has no age limit. The writer trims it by age instead, so that its last records survive a long
+        // stop.
         let config = Config {
             name: format!("{prefix}_{name}"),
             subjects: vec![subject.clone()],
@@ -73,11 +72,11 @@ impl StreamRecords {
             ..Config::default()
         };
         let mut context = jetstream::new(client.clone());
-        context.set_timeout(CREATION_PATIENCE);
-        StreamRecords { client, context, config, subject, next_review: Mutex::new(Instant::now()) }
+        context.set_timeout(CREATION_TIMEOUT);
+        StreamRecords { client, context, config, subject, next_reconcile: Mutex::new(Instant::now()) }
     }
 
-    /// With as many replicas as the servers can give now.
+    /// Creates the stream unless it exists, with as many replicas as the servers can give now.
     async fn create(&self) -> Result<(), LogError> {
         let mut refusal = String::new();
         for num_replicas in (1..=REPLICAS).rev() {
@@ -98,14 +97,15 @@ impl StreamRecords {
         Err(Outage::Misconfigured(problem).into())
     }
 
-    /// Now and then, gives the stream the replicas that it could not have at first, today's size, and the settings
+    /// At most once an interval, updates the stream in the background. It gets the replicas that it could not have
+    /// at first, the configured size, and the settings
     /// that the log needs, in case someone else made it or has edited it.
-    fn review(&self) {
-        let mut next_review = self.next_review.lock();
-        if Instant::now() < *next_review {
+    fn reconcile_config(&self) {
+        let mut next_reconcile = self.next_reconcile.lock();
+        if Instant::now() < *next_reconcile {
             return;
         }
-        *next_review = Instant::now() + REVIEW_INTERVAL;
+        *next_reconcile = Instant::now() + RECONCILE_INTERVAL;
         let (context, wanted) = (self.context.clone(), self.config.clone());
         let replicas = if self.client.server_info().cluster.is_some() { REPLICAS } else { 1 };
         tokio::spawn(async move {
@@ -141,7 +141,7 @@ impl StreamRecords {
         self.context.get_stream_no_info(&self.config.name).await.map_err(unavailable)
     }
 
-    /// The first record from a sequence on, or with `None` the last.
+    /// Reads the first record at or after a sequence number, or with `None` the last record.
     async fn get(&self, from: Option<u64>, freshness: Freshness) -> Result<Option<Stored>, LogError> {
         let (stream, subject) = (self.stream().await?, self.subject.as_str());
         let stored =
@@ -178,11 +178,11 @@ impl Records for StreamRecords {
 
     async fn append(&self, after: u64, record: Bytes) -> Result<u64, LogError> {
         if after == 0 {
-            within(CREATION_PATIENCE, self.create()).await?;
-            // The other servers learn a moment later where to send to a new stream.
+            within(CREATION_TIMEOUT, self.create()).await?;
+            // The other servers take a moment to learn the route to a new stream.
             sleep(Duration::from_millis(100)).await;
         }
-        self.review();
+        self.reconcile_config();
         let message = PublishMessage::build().payload(record).expected_last_subject_sequence(after);
         let append = async {
             let sent = self.context.send_publish(self.subject.clone(), message).await.map_err(unavailable)?;
@@ -191,32 +191,32 @@ impl Records for StreamRecords {
                 _ => unavailable(error),
             })
         };
-        Ok(within(PATIENCE, append).await?.sequence)
+        Ok(within(REQUEST_TIMEOUT, append).await?.sequence)
     }
 
     async fn last(&self, freshness: Freshness) -> Result<Option<Stored>, LogError> {
-        within(PATIENCE, self.get(None, freshness)).await
+        within(REQUEST_TIMEOUT, self.get(None, freshness)).await
     }
 
     async fn first_from(&self, sequence: u64, freshness: Freshness) -> Result<Option<Stored>, LogError> {
-        within(PATIENCE, self.get(Some(sequence), freshness)).await
+        within(REQUEST_TIMEOUT, self.get(Some(sequence), freshness)).await
     }
 
     async fn trim(&self, sequence: u64) -> Result<(), LogError> {
         // To JetStream, a purge up to zero is a purge of everything.
         let purge =
             async { self.stream().await?.purge().sequence(sequence.max(1)).await.map_err(unavailable) };
-        within(PATIENCE, purge).await.map(drop)
+        within(REQUEST_TIMEOUT, purge).await.map(drop)
     }
 }
 
-/// The last record is the value.
+/// A register's value is the stream's last record, and its revision is that record's sequence number.
 #[async_trait]
 impl Register for StreamRecords {
     async fn read(&self) -> Result<(u64, Bytes), LogError> {
         let last = self.last(Freshness::Latest).await?;
-        // Writes are too rare to be left with this.
-        self.review();
+        // A register is written too rarely for its writes alone to keep the stream's settings right.
+        self.reconcile_config();
         Ok(last.map(|last| (last.sequence, last.bytes)).unwrap_or_default())
     }
 

@@ -64,21 +64,21 @@ pub struct Shared {
     pub bookmark: Arc<OnceLock<Bookmark>>,
     /// The latest failure to read or save the log. Whoever meets one tries again, and so renews it.
     outage: Mutex<Option<(Instant, Outage)>>,
-    pulses: Arc<AtomicU64>,
+    keepalives: Arc<AtomicU64>,
     current_epoch: SharedReading<Result<Option<Epoch>, LogError>>,
     _listener: JoinSet<()>,
 }
 
 impl Shared {
     fn new(records: Arc<dyn Records>, network: Option<Arc<dyn Network>>, config: Config) -> Shared {
-        let (heard, pulses) = (watch::Sender::new(Heard::default()), Arc::<AtomicU64>::default());
+        let (heard, keepalives) = (watch::Sender::new(Heard::default()), Arc::<AtomicU64>::default());
         let (bookmark, mut listener) = (Arc::<OnceLock<Bookmark>>::default(), JoinSet::new());
         if let Some(network) = &network {
             listener.spawn(listen(
                 network.listen(),
                 config.seed,
                 heard.clone(),
-                pulses.clone(),
+                keepalives.clone(),
                 bookmark.clone(),
             ));
         }
@@ -90,7 +90,7 @@ impl Shared {
             heard,
             bookmark,
             outage: Mutex::default(),
-            pulses,
+            keepalives,
             current_epoch,
             _listener: listener,
         }
@@ -153,14 +153,14 @@ async fn listen(
     mut messages: BoxStream<'static, Bytes>,
     own_id: u64,
     heard: watch::Sender<Heard>,
-    pulses: Arc<AtomicU64>,
+    keepalives: Arc<AtomicU64>,
     bookmark: Arc<OnceLock<Bookmark>>,
 ) {
     let mut assembler = Assembler::default();
     let mut take = |broadcast| {
         match broadcast {
             Broadcast::Pulse { sender } | Broadcast::Links { sender, .. } if sender == own_id => {}
-            Broadcast::Pulse { .. } => _ = pulses.fetch_add(1, Ordering::Relaxed),
+            Broadcast::Pulse { .. } => _ = keepalives.fetch_add(1, Ordering::Relaxed),
             Broadcast::Forked(epoch) => heard.send_modify(|heard| heard.forked = Some(epoch)),
             Broadcast::Links { tip, part, .. } => {
                 let mut links: Result<Vec<Link>, _> = assembler.push(&part).map(Option::unwrap_or_default);
@@ -186,7 +186,7 @@ async fn listen(
     while let Some(message) = messages.next().await {
         if let Err(error) = unseal(&message).and_then(&mut take) {
             // A leader that speaks a newer format is still a leader, and must not be evicted.
-            pulses.fetch_add((error != DecodeError::Damaged).into(), Ordering::Relaxed);
+            keepalives.fetch_add((error != DecodeError::Damaged).into(), Ordering::Relaxed);
             if unreadable.is_multiple_of(1024) {
                 tracing::error!(%error, "cannot read a broadcast");
             }
@@ -246,13 +246,13 @@ impl LogWriter for Chain {
         Box::new(ChainPublisher::start(self.0.clone(), saved, source_head))
     }
 
-    fn pulse(&self) {
+    fn send_keepalive(&self) {
         if let Some(network) = &self.0.network {
             network.broadcast(seal(&Broadcast::Pulse { sender: self.0.id() }));
         }
     }
 
-    fn pulses_heard(&self) -> u64 {
-        self.0.pulses.load(Ordering::Relaxed)
+    fn keepalives_heard(&self) -> u64 {
+        self.0.keepalives.load(Ordering::Relaxed)
     }
 }

@@ -157,10 +157,10 @@ pub trait LogWriter: Send + Sync + 'static {
     fn resume(&self, saved: &Saved, source_head: Position) -> Box<dyn Publisher>;
 
     /// Tells the other ingesters that this one is at work, even if it has nothing to publish yet.
-    fn pulse(&self);
+    fn send_keepalive(&self);
 
-    /// How many pulses have come from the others.
-    fn pulses_heard(&self) -> u64;
+    /// How many keepalives have come from the others.
+    fn keepalives_heard(&self) -> u64;
 }
 
 #[async_trait]

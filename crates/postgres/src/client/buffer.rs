@@ -1,4 +1,4 @@
-//! Gives a socket a receive window of a chosen width, without dropping what was already promised room.
+//! Gives a socket a receive window of a chosen width, without dropping data that the sender was already allowed to send.
 //!
 //! A clamp limits what is in flight, which is enough across a millisecond or more. Nearer than that,
 //! acknowledgements come back too soon, and the window closes only when the buffer is full. So both are set.
@@ -23,7 +23,7 @@ const SEGMENT_BYTES: u32 = 4 << 10;
 /// During a read, Linux drops what arrives beyond twice the receive buffer plus this, which it allows by default.
 const SEND_BYTES: usize = 208 << 10;
 
-/// For a socket that has yet to connect. Before Linux 5.15 it fails, with nothing changed.
+/// Prepares a socket that has yet to connect. Before Linux 5.15 this fails, and changes nothing.
 pub fn prepare(socket: &Socket) -> io::Result<()> {
     getsockopt(socket, BufferLocks)?;
     socket.set_tcp_mss(SEGMENT_BYTES)?;
@@ -32,13 +32,13 @@ pub fn prepare(socket: &Socket) -> io::Result<()> {
     Ok(setsockopt(socket, WindowClamp, &WIDEST_BYTES)?)
 }
 
-/// The shortest of the last few minutes, in seconds.
+/// The shortest round trip of the last few minutes, in seconds.
 pub fn round_trip(socket: &Socket) -> io::Result<f64> {
     let [.., micros] = getsockopt(socket, Info)?;
     Ok(f64::from(micros) / 1e6)
 }
 
-/// For just before a read, which is what opens the window.
+/// Sets the window's width. Call it just before a read, since that is when the kernel advertises a new window.
 pub fn resize(socket: &Socket, bytes: usize) -> io::Result<()> {
     let current = socket.recv_buffer_size()?;
     // The buffer may be full, so it shrinks by little more than half at a time: see `SEND_BYTES`.

@@ -1,5 +1,7 @@
-//! A small client of our own, because no library offers all three of: the replication protocol, results as
-//! text together with bound parameters, and a statement with its commit in one round trip.
+//! A small client for Postgres's wire protocol.
+//!
+//! The engine needs three things that no library offers together: the replication protocol, results as text from a
+//! statement with bound parameters, and a statement with its commit in one round trip.
 
 mod address;
 #[cfg_attr(not(target_os = "linux"), path = "buffer_elsewhere.rs")]
@@ -37,10 +39,10 @@ impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for T {}
 pub struct Connection {
     socket: Box<dyn Socket>,
     input: BytesMut,
-    /// How much of `input` has been handed out.
+    /// How many bytes at the front of `input` have been returned as messages.
     taken: usize,
     output: BytesMut,
-    /// Nothing is under way, and no transaction is open.
+    /// True when no statement is running and no transaction is open.
     idle: bool,
     steering: Option<Steering>,
 }
@@ -57,7 +59,8 @@ impl Connection {
         }
     }
 
-    /// An idle server says nothing, unless it is to say goodbye.
+    /// Whether the connection is idle and still open. Postgres writes to an idle connection only to close it, so
+    /// anything that can be read means that it is gone.
     pub fn is_reusable(&mut self) -> bool {
         self.idle && self.read_more().now_or_never().is_none()
     }
@@ -83,21 +86,22 @@ impl Connection {
         serde_json::from_slice(&json).map_err(|error| Error::Protocol(error.to_string()))
     }
 
-    /// The simple protocol, which is the only one that replication commands can use.
+    /// Sends SQL with the simple query protocol, which is the only one that a replication connection accepts.
     pub async fn send_command(&mut self, sql: &str) -> Result<()> {
         self.idle = false;
         frontend::query(sql, &mut self.output)?;
         self.flush().await
     }
 
-    /// Parameters and results are text. The statement commits by itself.
+    /// Sends one statement with the extended query protocol. Its parameters and results are text, and outside a
+    /// transaction block it commits by itself.
     pub async fn send_statement(&mut self, sql: &str, parameters: &[impl AsRef<str>]) -> Result<()> {
         self.queue_statement(sql, parameters)?;
         frontend::sync(&mut self.output);
         self.flush().await
     }
 
-    /// Applies to the next statement only, and shares its round trip.
+    /// Sets `lock_timeout` for the next statement only. The two are sent together, in one round trip.
     pub fn set_next_lock_timeout(&mut self, lock_timeout: &str) -> Result<()> {
         self.queue_statement("SELECT WHERE set_config('lock_timeout', $1, true) IS NULL", &[lock_timeout])
     }
@@ -170,7 +174,8 @@ impl Connection {
         }
     }
 
-    /// For the stream: how much the last read gave, and when the newest message so far was sent.
+    /// Tells the TCP window's controller how many bytes the last read returned, and when Postgres sent the newest
+    /// message. Only the replication stream has such a controller.
     pub fn note_read(&mut self, bytes: usize, sent_micros: i64) {
         self.steering.iter_mut().for_each(|steering| steering.observe(bytes, sent_micros));
     }
@@ -202,7 +207,7 @@ impl Connection {
     }
 }
 
-/// For work that is quick, so that silence means a lost connection.
+/// Puts a timeout on work that should be quick, so that a server which has gone silent counts as lost.
 pub async fn answered<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let outcome = tokio::time::timeout(ANSWER_TIMEOUT, work).await;
     outcome.map_err(|_| Error::Timeout)?
@@ -212,7 +217,7 @@ pub fn quote(identifier: &str) -> String {
     format!("\"{}\"", identifier.replace('"', "\"\""))
 }
 
-/// An array parameter.
+/// Formats the elements as a Postgres array literal, for use as a parameter.
 pub fn array(elements: impl IntoIterator<Item = impl AsRef<str>>) -> String {
     let quoted = |element: &str| format!("\"{}\"", element.replace('\\', "\\\\").replace('"', "\\\""));
     let elements: Vec<String> = elements.into_iter().map(|element| quoted(element.as_ref())).collect();

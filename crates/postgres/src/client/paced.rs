@@ -1,4 +1,4 @@
-//! A socket that rests between reads.
+//! A socket that pauses ("rests") between reads, so that each read returns many messages.
 //!
 //! The walsender sends each of a commit's three messages by itself. A reader that waits on the socket is
 //! woken for nearly every one, at a cost to both sides. Merely sleeping does not help, since the runtime
@@ -50,7 +50,7 @@ pub struct Paced {
 }
 
 impl Paced {
-    /// With no rest, it is an ordinary socket.
+    /// With a `rest` of zero, the result behaves as an ordinary socket.
     pub async fn connect(host: &str, port: u16, rest: Duration) -> io::Result<(Paced, Option<Steering>)> {
         let prepare = |socket: &SockRef<'_>| !rest.is_zero() && buffer::prepare(socket).is_ok();
         let (socket, is_steered) = dial::any(lookup_host((host, port)).await?, prepare).await?;

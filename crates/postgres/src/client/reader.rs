@@ -2,7 +2,7 @@ use sv_model::Cell;
 
 use crate::error::{Error, Result};
 
-/// Takes fields off the front of a message. One that is cut short is an error, never a panic.
+/// Takes fields off the front of a protocol message. A truncated message gives an error, never a panic.
 #[derive(Clone, Copy)]
 pub struct Reader<'a>(pub &'a [u8]);
 
@@ -38,13 +38,13 @@ impl<'a> Reader<'a> {
         self.array().map(u64::from_be_bytes)
     }
 
-    /// Up to a zero byte.
+    /// Reads a string that ends in a zero byte.
     pub fn string(&mut self) -> Result<&'a [u8]> {
         let length = self.0.iter().position(|byte| *byte == 0).ok_or_else(cut_short)?;
         Ok(&self.bytes(length + 1)?[..length])
     }
 
-    /// A length, which is -1 for NULL, and then the value.
+    /// Reads a column value: its length, which is -1 for NULL, and then its bytes.
     #[inline]
     pub fn cell(&mut self) -> Result<Cell<'a>> {
         match self.u32()? {

@@ -10,7 +10,7 @@ use super::paced::Paced;
 use super::{Address, Connection, Reader, Socket, answered, settings};
 use crate::error::{Error, Result, code};
 
-/// See `journal/walsender.md`.
+/// How long the replication stream pauses between reads of its socket. `paced.rs` says why.
 const STREAM_REST: Duration = Duration::from_millis(1);
 /// The engine gives a statement up by closing its connection. Postgres would run it to its end, holding its locks.
 const STOP_WHEN_ABANDONED: &str = "SET client_connection_check_interval = '1s'";
@@ -24,7 +24,8 @@ impl Connection {
         Connection::open_with(address, Some(("replication", "database")), STREAM_REST).await
     }
 
-    /// For a stretch of the WAL that is already written, so there is no use in resting between reads.
+    /// Opens a replication connection for WAL that is already written, where pausing between reads would gain
+    /// nothing.
     pub async fn open_for_wal(address: &Address) -> Result<Connection> {
         Connection::open_with(address, Some(("replication", "database")), Duration::ZERO).await
     }

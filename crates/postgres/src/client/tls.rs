@@ -72,7 +72,8 @@ impl Tls {
         Ok(Arc::new(config).into())
     }
 
-    /// Also returns the data that binds a SCRAM exchange to this channel, if it is encrypted.
+    /// Asks Postgres for TLS, and performs the handshake if it agrees. For an encrypted connection it also returns
+    /// SCRAM's channel binding data.
     pub async fn negotiate(
         &self,
         mut socket: Paced,
@@ -142,7 +143,7 @@ fn load_roots(path: &str) -> Result<Vec<CertificateDer<'static>>> {
 
 #[derive(Debug)]
 struct Verifier {
-    /// Without any, the connection is encrypted but the server is not authenticated.
+    /// The trusted certificates. With `None`, the connection is encrypted but the server is not authenticated.
     roots: Option<Vec<CertificateDer<'static>>>,
     check_name: bool,
     algorithms: WebPkiSupportedAlgorithms,

@@ -1,14 +1,16 @@
 //! How wide the stream's TCP window should be.
 //!
-//! Each of the walsender's sends is a packet, unless the window is closed, when it only appends to a buffer.
-//! Each message says when it was sent, so we can tell how much is waiting there, and open the window by a little
-//! less. Messages then wait about one rest and a third of a round trip, whatever the rate and the distance.
+//! While the receive window is open, the kernel sends a packet for each small message of the walsender. While it is
+//! closed, messages collect in the sender's buffer and later go out in bulk, which is much cheaper. Each message
+//! carries the time when it was sent, so we can estimate how much is waiting there, and open the window by a little
+//! less. Messages then wait for about one pause between reads and a third of a round trip, whatever the rate and
+//! the distance.
 
 // Times are in seconds, and rates in bytes a second.
 
-/// How much to let through of what will be waiting when the sender hears of the room.
+/// The window is this share of the bytes that will be waiting when the sender learns that it has opened.
 const SHARE: f64 = 0.75;
-/// A stream that fits in this is never held up.
+/// The narrowest window. A stream that sends less than this between two reads is never delayed.
 const NARROWEST_BYTES: f64 = 16e3;
 /// Half of Linux's largest send buffer. If all of that could be in flight, nothing would wait.
 pub const WIDEST_BYTES: usize = 2_000_000;
@@ -21,14 +23,16 @@ const PROBE_INTERVAL: f64 = 2.0;
 const PROBE: f64 = 0.01;
 /// How far the two clocks may part between probes.
 const DRIFT: f64 = 0.001;
-/// If the transit is found to be this much shorter, it had hidden a wait, and may hide more.
+/// If the transit time drops by this much, the old estimate included time spent waiting, and so may the new one.
+/// The window then opens fully, to measure it again.
 const SURPRISE: f64 = 0.005;
 
 pub struct Window {
     bytes: f64,
     rate: f64,
     last_sent: f64,
-    /// The least that our clock has been ahead of a message's. The rest of a message's age is its wait.
+    /// The smallest age that a message has had on arrival, which is the network's delay plus the offset between the
+    /// two clocks. Any greater age is time that the message spent waiting.
     transit: f64,
     transit_at_probe: f64,
     last_probe: f64,
@@ -59,7 +63,7 @@ impl Window {
             self.transit += DRIFT;
             (self.transit_at_probe, self.last_probe, waiting) = (self.transit, now, 3.0 * waiting + PROBE);
         }
-        // Room that was promised cannot be taken back until it is used.
+        // TCP cannot take back a window that it has advertised, so the width shrinks only as data arrives.
         let promised = self.bytes - received as f64 / 2.0;
         let wanted = self.rate.max(SLOWEST) * (waiting + round_trip) * SHARE;
         self.bytes = wanted.max(promised).clamp(NARROWEST_BYTES, WIDEST_BYTES as f64);

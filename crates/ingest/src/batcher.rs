@@ -1,22 +1,22 @@
-//! Cuts netted transactions into batches.
+//! Packs netted transactions into batches of a bounded size.
 
 use std::sync::Arc;
 
 use sv_model::{Batch, Catalog, Change, Epoch, Mark, Position, Transaction};
 use sv_ports::Anchor;
 
-pub struct Cutter {
+pub struct Batcher {
     batch: Batch,
     bytes: usize,
-    /// How much of that is the open transaction's.
+    /// The part of `bytes` that belongs to the open transaction.
     open_bytes: usize,
     limit_bytes: usize,
 }
 
-impl Cutter {
-    pub fn new(epoch: Epoch, from: Position, limit_bytes: usize) -> Cutter {
+impl Batcher {
+    pub fn new(epoch: Epoch, from: Position, limit_bytes: usize) -> Batcher {
         let from = Mark::whole(from);
-        Cutter {
+        Batcher {
             batch: Batch { epoch, from, to: from, transactions: Vec::new() },
             bytes: 0,
             open_bytes: 0,
@@ -24,7 +24,7 @@ impl Cutter {
         }
     }
 
-    /// The last position that has been taken in whole.
+    /// The position of the last transaction that has been added completely, or of later progress.
     pub fn frontier(&self) -> Position {
         self.batch.to.frontier()
     }
@@ -41,14 +41,14 @@ impl Cutter {
         self.bytes >= self.limit_bytes
     }
 
-    /// Nothing commits after the last transaction, up to here.
+    /// Records that the source has no further commit up to this position.
     pub fn progress(&mut self, position: Position) {
         self.batch.to = self.batch.to.max(Mark::whole(position));
     }
 
-    /// Opens a transaction, which [`Cutter::progress`] to its position closes.
+    /// Opens a transaction, which [`Batcher::progress`] to its position closes.
     pub fn begin(&mut self, Anchor { position, xid, committed_at }: Anchor, catalog: Option<Arc<Catalog>>) {
-        // A catalog is of no fixed size, so a batch carries only a few.
+        // A catalog can be large, so each counts as a quarter of a batch.
         self.bytes += size_of::<Transaction>() + catalog.as_ref().map_or(0, |_| self.limit_bytes / 4);
         self.open_bytes = 0;
         self.batch.to = Mark { position, changes: 0 };
@@ -61,8 +61,8 @@ impl Cutter {
         });
     }
 
-    /// Returns a batch that ends inside the open transaction, if that alone has filled one. A split
-    /// transaction is dearer for readers, so a small one is never split.
+    /// Adds a change to the open transaction. If that transaction alone has filled a batch, it returns the batch. A
+    /// split transaction costs readers more, so a small one is never split.
     pub fn push(&mut self, change: Change) -> Option<Batch> {
         let full = (self.open_bytes > self.limit_bytes).then(|| self.cut());
         self.open_bytes += change.bytes();
@@ -72,6 +72,7 @@ impl Cutter {
         full
     }
 
+    /// Takes the batch so far. An open transaction goes on in the next one.
     pub fn cut(&mut self) -> Batch {
         let open = self.batch.transactions.last().filter(|_| !self.batch.to.is_whole());
         let rest = open.map(|open| Transaction { catalog: None, changes: Default::default(), ..*open });

@@ -1,4 +1,7 @@
-//! What a leader does on request. It all ends with its hold on the slot.
+//! The requests that a leader answers, and its periodic work.
+//!
+//! A request that changes the catalog commits a catalog event to the source, and waits until that has come back
+//! through the stream and been broadcast. Everything here is given up when the leader loses the slot.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,7 +22,8 @@ use crate::catalog_events::{MAX_ARRANGEMENTS_PER_TABLE, arrangement_count, earli
 use crate::fills::Fills;
 use crate::flights::Flights;
 
-const PATIENCE: Duration = Duration::from_secs(30);
+/// How long a request waits for its commit to come back through the stream.
+const BROADCAST_TIMEOUT: Duration = Duration::from_secs(30);
 /// This many joins may start in each turn, which bounds what clients can make the source do by naming tables that
 /// it lacks. A join does not keep its turn, since it may wait long for the application's transactions.
 const JOINS_PER_TURN: usize = 4;
@@ -32,7 +36,7 @@ const HEAD_INTERVAL: Duration = Duration::from_millis(10);
 pub struct Published {
     pub frontier: Position,
     pub catalog: Arc<Catalog>,
-    /// A position from which the catalog has been as it is.
+    /// The catalog has not changed since this position.
     catalog_at: Position,
     last_transaction: Position,
     /// The furthest that this leader or an earlier one is known to have broadcast.
@@ -73,21 +77,25 @@ impl Published {
 
 #[derive(Default)]
 struct Usage {
-    /// An arrangement that is missing here is timed from when it is next looked at.
+    /// When each arrangement was last asked for. One that a new leader inherits counts as used when the leader
+    /// first checks.
     last_used: BTreeMap<ArrangementId, Instant>,
-    /// Their end is on its way through the source's log, so they must not be promised to anyone.
+    /// The arrangements whose `Abandoned` event is still on its way through the source. A request for one must
+    /// wait, and then begin it again.
     abandoning: BTreeSet<ArrangementId>,
 }
 
-pub struct Term {
+/// One ingester's period as the leader.
+pub struct Leadership {
     pub epoch: Epoch,
-    /// Where the incarnation before the source's present one ended, if the log had yet to pass that.
-    last_birth: Option<Position>,
+    /// The last position of the source's previous incarnation, if the log had not passed it when this leader
+    /// started.
+    previous_incarnation_end: Option<Position>,
     pub session: Arc<dyn SourceSession>,
     pub fills: Fills,
     config: Arc<Config>,
     published: watch::Receiver<Published>,
-    hurried: watch::Sender<Position>,
+    flush_through: watch::Sender<Position>,
     joins: Flights<TableName>,
     joining: Semaphore,
     arrangings: Flights<Vec<Arrangement>>,
@@ -96,17 +104,17 @@ pub struct Term {
     head: SharedReading<Result<Position, IngestError>>,
 }
 
-impl Term {
+impl Leadership {
     pub fn new(
         config: Arc<Config>,
         epoch: Epoch,
-        last_birth: Option<Position>,
+        previous_incarnation_end: Option<Position>,
         session: Arc<dyn SourceSession>,
         published: watch::Receiver<Published>,
-    ) -> Arc<Term> {
-        Arc::new(Term {
+    ) -> Arc<Leadership> {
+        Arc::new(Leadership {
             fills: Fills::new(&config),
-            hurried: watch::Sender::default(),
+            flush_through: watch::Sender::default(),
             joins: Flights::new(),
             joining: Semaphore::new(JOINS_PER_TURN),
             arrangings: Flights::new(),
@@ -114,7 +122,7 @@ impl Term {
             usage: Mutex::default(),
             head: SharedReading::new(HEAD_INTERVAL),
             epoch,
-            last_birth,
+            previous_incarnation_end,
             session,
             config,
             published,
@@ -132,37 +140,39 @@ impl Term {
         latest.is_some_and(|at| at.elapsed() < STANDSTILL)
     }
 
-    /// Whether it has got further than the leaders before it.
+    /// Whether this leader has got further than the leaders before it.
     pub fn has_advanced(&self) -> bool {
         self.published.borrow().advanced_at.is_some()
     }
 
-    /// The incarnation of the source that answers queries, once the log has come to it.
+    /// The source's present incarnation. It is `None` until the log has reached it, and until then no fill can be
+    /// used.
     pub fn incarnation(&self) -> Option<Incarnation> {
         let published = self.published.borrow();
-        (Some(published.frontier) > self.last_birth).then(|| published.catalog.lineage.current())
+        (Some(published.frontier) > self.previous_incarnation_end)
+            .then(|| published.catalog.lineage.current())
     }
 
-    /// Asks for the position to be broadcast without waiting for more.
-    pub fn hurry(&self, position: Position) {
+    /// Asks the leader to broadcast this position as soon as it has it, without waiting for the batch interval.
+    pub fn request_flush(&self, position: Position) {
         let frontier = self.published.borrow().frontier;
-        self.hurried.send_modify(|hurried| {
-            if *hurried <= frontier || (frontier < position && position < *hurried) {
-                *hurried = position;
+        self.flush_through.send_modify(|flush_through| {
+            if *flush_through <= frontier || (frontier < position && position < *flush_through) {
+                *flush_through = position;
             }
         });
     }
 
-    pub fn hurried(&self) -> watch::Receiver<Position> {
-        self.hurried.subscribe()
+    pub fn flush_requests(&self) -> watch::Receiver<Position> {
+        self.flush_through.subscribe()
     }
 
-    /// Abandons the work if the term ends first.
+    /// Abandons the work if the leadership ends first.
     pub async fn while_leading<T>(
         &self,
         work: impl Future<Output = Result<T, IngestError>>,
     ) -> Result<T, IngestError> {
-        // Nothing else ever closes the channel, and a look every so often spares a wake-up for each batch.
+        // The channel closes when the leader stops. Polling for that avoids being woken for every batch.
         let ended = async {
             while self.published.has_changed().is_ok() {
                 sleep(Duration::from_millis(100)).await;
@@ -178,7 +188,7 @@ impl Term {
     /// Waits until what has been broadcast passes the test, and returns the catalog's position.
     pub async fn until(&self, test: impl Fn(&Published) -> bool) -> Result<Position, IngestError> {
         let mut published = self.published.clone();
-        match timeout(PATIENCE, published.wait_for(test)).await {
+        match timeout(BROADCAST_TIMEOUT, published.wait_for(test)).await {
             Ok(Ok(published)) => Ok(published.catalog_at),
             Ok(Err(_)) => Err(IngestError::NotLeader),
             Err(_) => Err(Outage::Behind.into()),
@@ -189,13 +199,13 @@ impl Term {
         if self.catalog().table_named(&name).is_some() {
             return self.until(|_| true).await;
         }
-        let term = self.clone();
+        let leadership = self.clone();
         let key = name.clone();
         let work = async move {
-            let permit = term.joining.acquire().await;
+            let permit = leadership.joining.acquire().await;
             let turn = sleep(JOIN_TURN).map(|()| drop(permit));
-            join(turn, term.while_leading(term.session.join(name.clone()))).await.1?;
-            term.until(|published| published.catalog.table_named(&name).is_some()).await
+            join(turn, leadership.while_leading(leadership.session.join(name.clone()))).await.1?;
+            leadership.until(|published| published.catalog.table_named(&name).is_some()).await
         };
         self.joins.share(key, work).await
     }
@@ -214,13 +224,15 @@ impl Term {
         if new.is_empty() {
             return self.until(|_| true).await;
         }
-        let term = self.clone();
+        let leadership = self.clone();
         let key = new.clone();
         let arrange = async move {
-            term.while_leading(term.session.emit(Some(CatalogEvent::Arranged(new.clone())))).await?;
+            leadership
+                .while_leading(leadership.session.emit(Some(CatalogEvent::Arranged(new.clone()))))
+                .await?;
             let settled = |it: &Published| !missing(&it.catalog, &new).is_ok_and(|left| !left.is_empty());
-            let position = term.until(settled).await?;
-            missing(&term.catalog(), &new).map(|_| position)
+            let position = leadership.until(settled).await?;
+            missing(&leadership.catalog(), &new).map(|_| position)
         };
         self.arrangings.share(key, arrange).await
     }
@@ -237,12 +249,14 @@ impl Term {
                 table.schema_version > before || shape.is_some_and(|deleted| *deleted > before)
             })
         };
-        let term = self.clone();
+        let leadership = self.clone();
         let delete = async move {
-            if term.catalog().tables.contains_key(&id) {
-                term.while_leading(term.session.emit(Some(CatalogEvent::ShapeDeleted(id, query)))).await?;
+            if leadership.catalog().tables.contains_key(&id) {
+                leadership
+                    .while_leading(leadership.session.emit(Some(CatalogEvent::ShapeDeleted(id, query))))
+                    .await?;
             }
-            term.until(deleted).await
+            leadership.until(deleted).await
         };
         self.deletions.share((id, query), delete).await
     }
@@ -251,8 +265,9 @@ impl Term {
         self.head.get(self.while_leading(self.session.head())).await
     }
 
-    /// The slot stays behind the newest transaction, so an idle source needs one now and then. One at
-    /// the start makes sure that the stream goes far enough to settle a proof.
+    /// Commits an empty transaction whenever the source has been idle for a while. The slot is kept behind the
+    /// newest transaction, so it could not advance otherwise. With `idle`, it commits one at once, so that the
+    /// stream goes far enough to complete a proof of continuity.
     pub async fn commit_anchors(self: Arc<Self>, mut idle: bool) {
         loop {
             if idle && let Err(error) = self.session.emit(None).await {
@@ -265,6 +280,7 @@ impl Term {
         }
     }
 
+    /// Drops the arrangements that no serve node has asked for within the retention period.
     pub async fn abandon_unused(self: Arc<Self>) {
         loop {
             let unused = self.unused();
@@ -272,7 +288,7 @@ impl Term {
                 tracing::info!(count = unused.len(), "abandoning arrangements that nobody has used");
                 let gone = |it: &Published| unused.iter().all(|id| !it.catalog.arrangements.contains_key(id));
                 let emitted = self.session.emit(Some(CatalogEvent::Abandoned(unused.clone()))).await;
-                // Even a failed commit may have happened, so there is no way back.
+                // A commit that reported an error may still have happened, so the only safe course is to try again.
                 if emitted.is_err() || self.until(gone).await.is_err() {
                     sleep(Duration::from_secs(1)).await;
                     continue;
@@ -290,7 +306,8 @@ impl Term {
         for (id, (arrangement, _)) in &catalog.arrangements {
             // The store would otherwise go on answering for a table that was allowed under earlier flags.
             let is_forbidden = self.config.policy.check_table(&catalog, arrangement.table).is_err();
-            // Users renew only now and then, so the last use may be well after the last renewal.
+            // Serve nodes renew an arrangement only now and then, so its last use may be well after its last
+            // renewal.
             let idle = last_used.entry(*id).or_insert_with(Instant::now).elapsed();
             if is_forbidden || idle > self.config.retention * 5 / 4 {
                 last_used.remove(id);
@@ -301,7 +318,7 @@ impl Term {
     }
 }
 
-/// Those that have not begun, provided that they all can.
+/// Returns the wanted arrangements that the catalog lacks. It fails if any of them cannot be created.
 fn missing(catalog: &Catalog, wanted: &[Arrangement]) -> Result<Vec<Arrangement>, IngestError> {
     let new: BTreeSet<_> = wanted.iter().filter(|it| !catalog.arrangements.contains_key(&it.id())).collect();
     for arrangement in &new {
