@@ -17,7 +17,7 @@ Only the last was built. The others fail on paper, for reasons that no measureme
 | The event trigger locks every table that uses the type | A rename would wait for the longest writer, and every other writer would queue behind it. A prepared transaction could hold it for ever. |
 | Make the table leave and join again, since a join waits for writers | Every shape on the table would refetch, and get a 503 for as long as the longest writer lasts. |
 | The trigger lists the open writers in its catalog event | One can begin after the trigger and before the commit. |
-| Translate old labels into new ones | It would save the second refetch. But the walsender prints from its cache if it can, and another transaction may have loaded the new label already, so the text is *either*. After two labels swap, it cannot be told which. Composites and ranges would need parsers too. |
+| Translate old labels into new ones | It would save the second refetch. But the walsender prints from its cache if it can, and another transaction may have loaded the new label already, so the text is *either* (seen on 15 to 18). After two labels swap, it cannot be told which. Composites and ranges would need parsers too. |
 | **Compare each change's own LSN with where the column was last altered** | Chosen. |
 
 The stream gives the LSN of every change, and we had been skipping it. Each column now has `altered_at`, the position of the last migration that changed its values.
@@ -57,6 +57,19 @@ objects, its own code, and settings. Arrays, domains, ranges and multiranges onl
 | A rename in an extension's update script (18 only) | Failed. |
 | All the commands without event triggers | Passed: the history ends, and a join waits for writers. |
 | A transaction that writes the table only after the rename | Passed, and still costs no second refetch. |
+
+## On a cluster
+
+These rounds drew only migrations, each with a write open across it, and in the first four also kills of ingest and serve nodes. They ran on Postgres 18 at 232 commits a second, on a machine
+with a load average of over 30. None had a wrong state, a gap or a needless refetch.
+
+| seed | build | faults | states | outcome |
+|---|---|--:|--:|---|
+| 1301 | after `dab5d09` | 20 | 650,521 | Failed: two deliveries were late. Both were to the campaign's own health probe, which is tied to one node and was timed while that node was killed. `ed23548` stopped timing it. |
+| 1302 | the same | | | Not judged: the disk filled up. |
+| 1301 | `aeced56` | 20 | 647,774 | Passed. |
+| 1302 | `aeced56` | 20 | 639,741 | Passed, with the role that owns nothing. |
+| 1303 | `aeced56` | 24 | 1,439,517 | Failed: two deliveries took 2.75 s. Both were of one nested `NOT IN` query on tables that no migration touched. The cause was not found here. |
 
 ## `lc_monetary`
 
