@@ -288,6 +288,7 @@ impl Client {
     async fn exchange(&mut self, node: Option<usize>) -> Result<()> {
         let node = self.nodes.urls[node.context("no nodes")?].clone();
         let Place { handle, offset, live, .. } = self.place.clone();
+        let sent_at = Some(now());
         let sse = live && self.transport == Transport::Sse;
         let response =
             self.send(&node, sse).await.map_err(reqwest::Error::without_url).context(node.clone())?;
@@ -304,7 +305,7 @@ impl Client {
         let body = Body::new(header("content-encoding").is_some());
         let (gzip, refusal) = (self.gzip, String::new());
         let mut exchange =
-            Box::new(Exchange { node, handle, offset, live, sse, gzip, status, headers, refusal });
+            Box::new(Exchange { node, sent_at, handle, offset, live, sse, gzip, status, headers, refusal });
         if status != 200 {
             exchange.refusal = self.decoded(body.whole(&response.bytes().await?))?;
             self.record(Event::Response(exchange));

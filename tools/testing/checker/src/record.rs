@@ -62,6 +62,8 @@ pub type Values = BTreeMap<String, Option<String>>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Exchange {
     pub node: String,
+    #[serde(default)]
+    pub sent_at: Option<Micros>,
     pub handle: Option<String>,
     pub offset: String,
     pub live: bool,

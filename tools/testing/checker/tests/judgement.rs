@@ -203,6 +203,36 @@ async fn a_write_that_is_open_across_a_rename_is_judged_by_the_label_at_its_comm
 }
 
 #[tokio::test]
+async fn clients_are_compared_with_each_other() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let history = history(&postgres).await?;
+    let with_second_client = |deliveries: &Deliveries| {
+        let mut both = record(&history, &right_answer(&history));
+        both.clients.insert("two".to_owned(), record(&history, deliveries).clients["one"].clone());
+        both
+    };
+    let mut deliveries = right_answer(&history);
+    assert_eq!(kinds(&postgres, &with_second_client(&deliveries)).await?, []);
+    deliveries[3].swap(0, 1);
+    assert_eq!(kinds(&postgres, &with_second_client(&deliveries)).await?, [Kind::Unrepeatable]);
+
+    // The second client's first sync is at the start, though it asked after the first had reached the end.
+    let mut both = with_second_client(&right_answer(&history));
+    for (name, delay) in [("one", 0), ("two", 1)] {
+        let (events, at) = (both.clients.get_mut(name).unwrap(), history.began_at + delay);
+        let exchange = json!({
+            "node": "a", "sent_at": at, "handle": null, "offset": "-1", "live": false, "sse": false, "gzip": false,
+            "status": 200, "refusal": "",
+            "headers": {"electric-handle": "h", "electric-offset": "1_0", "electric-schema": "{}"},
+        });
+        events.insert(1, (at, Event::Response(serde_json::from_value(exchange)?)));
+        events.iter_mut().for_each(|event| event.0 = at);
+    }
+    assert_eq!(kinds(&postgres, &both).await?, [Kind::Stale]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_client_may_outlive_a_restore_only_if_it_saw_nothing_that_was_undone() -> Result<()> {
     let postgres = Postgres::start().await?;
     let undone = history(&postgres).await?;

@@ -2,6 +2,7 @@
 
 mod protocol;
 mod report;
+mod staleness;
 mod stream;
 mod timing;
 
@@ -17,7 +18,11 @@ use self::timing::calm_time;
 use crate::oracle::{self, Step};
 use crate::{Disturbance, Event, Micros, Query, Record, Refetches};
 
+const THREADS: usize = 8;
+
 type Events<'a> = [&'a (Micros, Event)];
+/// The order in which some client got each step's messages, by the step's address, and that client's name.
+type Orders<'a> = HashMap<*const Step, (u64, &'a str)>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -41,16 +46,19 @@ pub async fn judge(record: &Record, oracle_url: &str, limits: Limits) -> Result<
         });
         clients.push((name, number, events));
     }
+    // The clients of one query are judged on one thread, so that they can be compared.
+    clients.sort_by_key(|(_, number, _)| number % THREADS);
     let answers =
         oracle::answers(oracle_url, &record.histories, &queries).await.context("the oracle failed")?;
 
     let judge_share = |share: &[(&String, usize, Vec<_>)]| {
         let mut report = Report::default();
+        let mut orders = Orders::new();
         for (name, number, events) in share {
             let answers = answers.iter().map(|steps| &steps[*number][..]).collect();
             let case =
                 Case { name, query: queries[*number], answers, disturbances: &record.disturbances, limits };
-            report.merge(case.judge(events));
+            report.merge(case.judge(events, &mut orders));
         }
         report
     };
@@ -60,10 +68,11 @@ pub async fn judge(record: &Record, oracle_url: &str, limits: Limits) -> Result<
     let mut report =
         Report { transactions, queries: queries.len(), clients: clients.len(), ..Report::default() };
     std::thread::scope(|scope| {
-        let shares = clients.chunks(clients.len().div_ceil(8));
+        let shares = clients.chunk_by(|one, next| one.1 % THREADS == next.1 % THREADS);
         let threads: Vec<_> = shares.map(|share| scope.spawn(|| judge_share(share))).collect();
         threads.into_iter().for_each(|thread| report.merge(thread.join().expect("judging does not panic")));
     });
+    report.violations.extend(staleness::check(record));
     report.violations.sort_by_key(|violation| violation.at);
     report.calm_latencies.sort_unstable();
     report.disturbances = record.disturbances.iter().map(|d| (d.from, d.what.clone())).collect();
@@ -86,11 +95,12 @@ struct Case<'a> {
 struct Reading<'a> {
     report: Report,
     received: Vec<(Micros, &'a Step)>,
+    orders: Vec<(&'a Step, u64)>,
     live_since: Option<Micros>,
 }
 
 impl<'a> Case<'a> {
-    fn judge(&self, events: &Events) -> Report {
+    fn judge(&self, events: &Events, orders: &mut Orders<'a>) -> Report {
         let mut report = Report::default();
         let is_slow = events.iter().any(|(_, event)| matches!(event, Event::ReadsSlowly));
         let mut sessions = events.split_inclusive(|(_, event)| matches!(event, Event::Refetch)).peekable();
@@ -100,6 +110,7 @@ impl<'a> Case<'a> {
             // One that ends with a refetch has not recovered, but what it had may well have been right.
             let reading = self.best_reading(session, is_last && !matches!(ending, Event::Refetch));
             self.judge_latency(&reading, session, &mut report);
+            report.violations.extend(self.violation(self.judge_orders(&reading, orders), session));
             let last_commit = reading.received.last().map(|(_, step)| step.committed_at);
             report.merge(reading.report);
             if matches!(ending, Event::Refetch) {
@@ -137,7 +148,16 @@ impl<'a> Case<'a> {
             }
         }
         (reading.report.states, reading.report.changes) = (stream.states, stream.changes);
+        reading.orders = stream.orders;
         reading
+    }
+
+    fn judge_orders(&self, reading: &Reading<'a>, orders: &mut Orders<'a>) -> Verdict {
+        for &(step, order) in reading.orders.iter().filter(|(step, _)| step.changes.len() > 1) {
+            let (first, other) = *orders.entry(step).or_insert((order, self.name));
+            require!(first == order, Unrepeatable, "client {other} got {} in another order", step.position);
+        }
+        Ok(())
     }
 
     /// Whether the query had no result at some position that a node could have been at, at this time.

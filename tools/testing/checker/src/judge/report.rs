@@ -19,6 +19,10 @@ pub enum Kind {
     ChangeOfAbsentKey,
     WrongTxid,
     WrongOldValue,
+    /// Two clients of one query got a transaction's messages in different orders, or numbered differently.
+    Unrepeatable,
+    /// A request that was not live ended in an up-to-date that was behind its node.
+    Stale,
     /// A rule that Electric's clients depend on was broken.
     Protocol,
     NeedlessRefetch,

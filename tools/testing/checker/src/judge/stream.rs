@@ -1,6 +1,7 @@
 //! Follows one client's messages, from a first sync to a refetch, beside the oracle's steps.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use serde::Deserialize;
 
@@ -36,6 +37,7 @@ struct Headers {
     control: Option<String>,
     lsn: Option<String>,
     global_last_seen_lsn: Option<String>,
+    op_position: Option<u64>,
     #[serde(default)]
     txids: Vec<u64>,
     #[serde(default)]
@@ -57,11 +59,14 @@ pub(super) struct Stream<'a> {
     pub rows: BTreeMap<String, Values>,
     pub states: usize,
     pub changes: usize,
+    /// For each transaction received, a digest of its keys and their `op_position`s, in order.
+    pub orders: Vec<(&'a Step, u64)>,
 }
 
 impl<'a> Stream<'a> {
     pub fn new(query: &'a Query, steps: &'a [Step]) -> Self {
-        Self { query, ahead: steps, position: None, rows: BTreeMap::new(), states: 0, changes: 0 }
+        let (rows, orders) = Default::default();
+        Self { query, ahead: steps, position: None, rows, states: 0, changes: 0, orders }
     }
 
     /// Checks messages that arrived together, and adds the transactions among them to `received`.
@@ -147,6 +152,9 @@ impl<'a> Stream<'a> {
             require!(!last || index + 1 == messages.len(), Protocol, "`last` before the end: {message:?}");
         }
         step.changes.iter().try_for_each(|(key, row)| self.compare(key, row.as_deref()))?;
+        let mut order = DefaultHasher::new();
+        messages.iter().for_each(|message| (&message.key, message.headers.op_position).hash(&mut order));
+        self.orders.push((step, order.finish()));
         Ok(step)
     }
 
