@@ -19,3 +19,10 @@ fn a_short_round_of_faults_breaks_no_promise() {
 fn nor_do_restores_or_a_migration_with_the_triggers_off() {
     round("--seed 2 --faults 4 --only Restore,Unannounced");
 }
+
+#[test]
+fn nor_do_everyday_operations_with_a_role_that_owns_nothing() {
+    let operations =
+        "enum_value_of_a,swap_columns,drop_attribute,move_primary_key,detach_and,password_expires";
+    round(&format!("--seed 3 --faults 6 --only {operations}"));
+}
