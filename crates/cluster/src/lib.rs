@@ -22,7 +22,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use sv_ports::{Health, NodeId, Outage, Peers, Shard};
+use sv_ports::{Health, NodeId, Outage, Peers, Priority, Shard};
 
 pub use hot::HotGroups;
 pub use node::{Ingester, Node};
@@ -86,18 +86,20 @@ impl Peers for Cluster {
         Some(holders[..count].iter().map(|member| member.id).filter(|id| *id != self.id).collect())
     }
 
-    async fn ask(&self, node: NodeId, urgent: bool, request: Bytes) -> Result<Bytes, String> {
-        let (member, _) = self.roster.member(node).ok_or("that node has gone")?;
+    async fn ask(&self, node: NodeId, priority: Priority, request: Bytes) -> Result<Bytes, Outage> {
+        let (member, _) = self.roster.member(node).ok_or(Outage::Peer("that node has gone".into()))?;
         let reply = tokio::select! {
             biased;
-            // Waits for a paused node follow one another, and this is what bounds their sum.
-            () = self.roster.silenced(node), if urgent => return Err(format!("{} has gone silent", member.address)),
-            reply = async { self.call(&member, Request::Copy { urgent, request }).next().await } => reply,
+            // A move can wait for a paused node several times in a row. This bounds the sum of those waits.
+            () = self.roster.silenced(node), if priority != Priority::Background => {
+                return Err(Outage::Peer(format!("{} has gone silent", member.address)));
+            }
+            reply = async { self.call(&member, Request::Copy { priority, request }).next().await } => reply,
         };
         match reply {
             Some(Ok(Reply::Copy(reply))) => Ok(reply),
-            Some(Err(Unreachable(reason))) => Err(reason),
-            _ => Err(format!("{} did not answer as a store node", member.address)),
+            Some(Err(Unreachable(reason))) => Err(Outage::Peer(reason)),
+            _ => Err(Outage::Peer(format!("{} did not answer as a store node", member.address))),
         }
     }
 }

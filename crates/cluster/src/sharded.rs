@@ -33,30 +33,7 @@ type Shards = BTreeMap<Shard, Vec<u32>>;
 impl Store for Cluster {
     async fn read(&self, read: Read) -> Result<Page, StoreError> {
         self.credits.fetch_update(Relaxed, Relaxed, |credits| Some(MOST_CREDITS.min(credits + 1))).ok();
-        let mut shards = Shards::new();
-        for (index, group) in (0..).zip(&read.groups) {
-            shards.entry(Shard::of(group)).or_default().push(index);
-        }
-        let placement = self.roster.placement();
-        let search = Search {
-            cluster: self,
-            placement: &placement,
-            read: &read,
-            asked: Vec::new(),
-            failure: None,
-            is_lacking: false,
-            may_fill: true,
-        };
-        let parts = match search.gather(shards.clone()).await {
-            // Each node may have meant a different shard, while between them they have all the history.
-            Err(StoreError::TooOld) if shards.len() > 1 => {
-                let singly: Vec<_> =
-                    shards.into_iter().map(|shard| search.gather(Shards::from([shard]))).collect();
-                stream::iter(singly).buffered(CONCURRENT_SHARDS).try_concat().await?
-            }
-            parts => parts?,
-        };
-        merge(&read, parts)
+        read.in_windows(|window| read_page(self, window)).await
     }
 
     /// One working node is enough, since it is given the shards of the others. While all is well, one is asked.
@@ -101,6 +78,34 @@ impl Store for Cluster {
         let failures = join_all(awake.into_iter().map(fails)).await;
         failures.contains(&true) && !failures.contains(&false)
     }
+}
+
+/// Splits the read among the store nodes, and merges their pages.
+async fn read_page(cluster: &Cluster, read: Read) -> Result<Page, StoreError> {
+    let mut shards = Shards::new();
+    for (index, group) in (0..).zip(&read.groups) {
+        shards.entry(Shard::of(group)).or_default().push(index);
+    }
+    let placement = cluster.roster.placement();
+    let search = Search {
+        cluster,
+        placement: &placement,
+        read: &read,
+        asked: Vec::new(),
+        failure: None,
+        is_lacking: false,
+        may_fill: true,
+    };
+    let parts = match search.gather(shards.clone()).await {
+        // Each node may have meant a different shard, while between them they have all the history.
+        Err(StoreError::TooOld) if shards.len() > 1 => {
+            let singly: Vec<_> =
+                shards.into_iter().map(|shard| search.gather(Shards::from([shard]))).collect();
+            stream::iter(singly).buffered(CONCURRENT_SHARDS).try_concat().await?
+        }
+        parts => parts?,
+    };
+    merge(&read, parts)
 }
 
 /// The search for some shards' parts of a read, after some nodes have been asked.

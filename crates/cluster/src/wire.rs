@@ -25,7 +25,7 @@ pub enum Request {
     ReadResident(Read),
     /// From one store node to another.
     Copy {
-        urgent: bool,
+        priority: Priority,
         request: Bytes,
     },
     Join(TableName),
@@ -45,10 +45,10 @@ impl Request {
     pub fn priority(&self) -> Priority {
         match self {
             Request::Read(read) | Request::ReadResident(read) => read.priority,
-            Request::Fill(fill) if fill.arrangement.by.is_whole_table() => Priority::FirstSync,
             Request::Fill(fill) => fill.priority,
-            Request::Copy { urgent: false, .. } => Priority::FirstSync,
-            Request::Copy { urgent: true, .. } | Request::Silence | Request::Head => Priority::Move,
+            Request::Copy { priority: Priority::Background, .. } => Priority::Background,
+            // Clients are waiting, and a peer that is slow to say what it has is passed over.
+            Request::Copy { .. } | Request::Silence | Request::Head => Priority::Move,
             Request::IngestHealth | Request::StoreHealth => Priority::Move,
             Request::Join(_) | Request::Arrange(_) | Request::DeleteShape(..) => Priority::Move,
         }

@@ -39,13 +39,6 @@ impl Waiting {
     }
 }
 
-#[derive(Clone, Copy)]
-enum Kind {
-    Move,
-    FirstSync,
-    Scan,
-}
-
 #[derive(Default)]
 struct Lane {
     waiting: VecDeque<Waiting>,
@@ -75,29 +68,36 @@ impl Lane {
 }
 
 pub struct Fills {
-    lanes: [Mutex<Lane>; 3],
+    moves: Mutex<Lane>,
+    first_syncs: Mutex<Lane>,
+    scans: Mutex<Lane>,
 }
 
 impl Fills {
     pub fn new(config: &Config) -> Fills {
         let lane = |turns: usize| Mutex::new(Lane { free_turns: turns.max(1), ..Lane::default() });
-        let lanes = [config.move_reads, config.first_sync_reads, config.scan_reads].map(lane);
-        Fills { lanes }
+        let [moves, first_syncs, scans] =
+            [config.move_reads, config.first_sync_reads, config.scan_reads].map(lane);
+        Fills { moves, first_syncs, scans }
+    }
+
+    fn lane(&self, priority: Priority) -> &Mutex<Lane> {
+        match priority {
+            Priority::Move => &self.moves,
+            Priority::Resume | Priority::FirstSync => &self.first_syncs,
+            Priority::Scan | Priority::Background => &self.scans,
+        }
     }
 }
 
 pub fn fill(leadership: Arc<Leadership>, request: FillRequest) -> Result<Fill, IngestError> {
-    if request.epoch != leadership.epoch || Some(request.incarnation) != leadership.incarnation() {
+    if Some(request.history) != leadership.source_history() {
         return Err(Outage::Stale.into());
     }
-    let kind = match request.priority {
-        _ if request.arrangement.by.is_whole_table() => Kind::Scan,
-        Priority::Move => Kind::Move,
-        Priority::FirstSync | Priority::Resume => Kind::FirstSync,
-    };
+    let priority = if request.arrangement.by.is_whole_table() { Priority::Scan } else { request.priority };
     let (parts, received) = mpsc::channel(2);
     let waiting = Waiting { request, parts };
-    let mut lane = leadership.fills.lanes[kind as usize].lock();
+    let mut lane = leadership.fills.lane(priority).lock();
     if lane.bytes > MAX_WAITING_BYTES {
         counter!("sharedview_ingest_fills_refused_total").increment(1);
         return Err(Outage::Overloaded.into());
@@ -107,7 +107,7 @@ pub fn fill(leadership: Arc<Leadership>, request: FillRequest) -> Result<Fill, I
     lane.waiting.push_back(waiting);
     if lane.free_turns > 0 {
         lane.free_turns -= 1;
-        tokio::spawn(take_turns(leadership.clone(), kind));
+        tokio::spawn(take_turns(leadership.clone(), priority));
     }
     // The stream ends with its last part, or with an error if the sender gave up on this reader.
     let next = |received: Option<mpsc::Receiver<_>>| async {
@@ -120,9 +120,9 @@ pub fn fill(leadership: Arc<Leadership>, request: FillRequest) -> Result<Fill, I
     Ok(stream::unfold(Some(received), next).boxed())
 }
 
-async fn take_turns(leadership: Arc<Leadership>, kind: Kind) {
+async fn take_turns(leadership: Arc<Leadership>, priority: Priority) {
     loop {
-        let readers = leadership.fills.lanes[kind as usize].lock().next_read();
+        let readers = leadership.fills.lane(priority).lock().next_read();
         let Some(first) = readers.first() else { return };
         let (arrangement, priority) = (first.request.arrangement.clone(), first.request.priority);
         let mut readers = Readers::new(readers);

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::join;
 use parking_lot::Mutex;
 use sv_model::{
-    Arrangement, ArrangementId, Batch, Catalog, Epoch, Incarnation, Position, TableId, TableName,
+    Arrangement, ArrangementId, Batch, Catalog, Epoch, Position, SourceHistory, TableId, TableName,
 };
 use sv_ports::{CatalogEvent, IngestError, Outage, Saved, SharedReading, SourceSession, watch};
 use tokio::sync::Semaphore;
@@ -145,12 +145,12 @@ impl Leadership {
         self.published.borrow().advanced_at.is_some()
     }
 
-    /// The source's present incarnation. It is `None` until the log has reached it, and until then no fill can be
+    /// The source's present history. It is `None` until the log has reached it, and until then no fill can be
     /// used.
-    pub fn incarnation(&self) -> Option<Incarnation> {
+    pub fn source_history(&self) -> Option<SourceHistory> {
         let published = self.published.borrow();
         (Some(published.frontier) > self.previous_incarnation_end)
-            .then(|| published.catalog.lineage.current())
+            .then(|| SourceHistory { epoch: self.epoch, incarnation: published.catalog.lineage.current() })
     }
 
     /// Asks the leader to broadcast this position as soon as it has it, without waiting for the batch interval.

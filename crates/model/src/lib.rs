@@ -22,7 +22,7 @@ pub use catalog::{
 };
 pub use format::{DecodeError, UnknownFields};
 pub use key::{Group, Key, KeyForm, KeySpec};
-pub use lineage::{Incarnation, Lineage};
+pub use lineage::{Incarnation, Lineage, SourceHistory};
 pub use names::NameChanges;
 pub use position::{Epoch, Mark, Position, Xid};
 pub use read::{Cursor, Item, Page, Priority, Want};

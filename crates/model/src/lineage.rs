@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Position;
+use crate::{Epoch, Position};
 
 /// How many past incarnations are remembered. A client or node that was away for more must refetch.
 const MAX_ENDED: usize = 256;
@@ -15,6 +15,13 @@ const MAX_ENDED: usize = 256;
 /// The default value names the first incarnation of an epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
+
+/// Names one history of the source. Together with a position, it names one state of the database.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceHistory {
+    pub epoch: Epoch,
+    pub incarnation: Incarnation,
+}
 
 /// The incarnations that led up to a point in the log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

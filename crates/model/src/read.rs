@@ -9,9 +9,6 @@ use crate::{Group, Key, Position, Row, Xid};
 pub enum Want {
     /// The rows at a position. A group that is not resident is first read from Postgres.
     Rows { at: Position },
-    /// The same, less the rows that the transaction at exactly that position wrote: those that it can
-    /// only have moved.
-    Untouched { at: Position },
     /// Every change in `(after, through]` whose old or new row is in the group. It needs no fill.
     Changes { after: Position, through: Position },
 }
@@ -21,7 +18,6 @@ impl Want {
     pub fn span(self) -> (Position, Position) {
         match self {
             Want::Rows { at } => (at, at),
-            Want::Untouched { at } => (at.before(), at),
             Want::Changes { after, through } => (after, through),
         }
     }
@@ -60,12 +56,28 @@ pub struct Page {
     pub filled_bytes: u64,
 }
 
-/// Who is waiting for a read. Moves have connections reserved for them, since they hold up live clients.
+/// Who is waiting for a piece of work, the most urgent first. Every queue between a client and the source keeps
+/// separate turns for these, so that no kind of work can crowd out another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Priority {
+    /// Live clients, which need the rows of a move.
     Move,
-    FirstSync,
-    /// Clients that resume from another node or from long ago. They come in waves, which must not hold up the
-    /// others.
+    /// Clients that come from another node, or from long ago. They arrive in waves.
     Resume,
+    FirstSync,
+    /// Anybody who needs a whole table, or a long roll-back. The store lowers a read to this by itself.
+    Scan,
+    /// Nobody: one store node is copying from another.
+    Background,
+}
+
+impl Priority {
+    /// In order, so that `priority as usize` is an index into it.
+    pub const ALL: [Priority; 5] =
+        [Priority::Move, Priority::Resume, Priority::FirstSync, Priority::Scan, Priority::Background];
+
+    /// The priority at which this reader gets a group's rows.
+    pub fn for_rows_of(self, group: &Group) -> Priority {
+        if group.is_whole_table() { self.max(Priority::Scan) } else { self }
+    }
 }

@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
-use sv_model::{Arrangement, Epoch, Incarnation, Key, Position, Priority, Row, TableId, TableName};
+use sv_model::{Arrangement, Key, Position, Priority, Row, SourceHistory, TableId, TableName};
 
 use crate::{Health, Outage};
 
@@ -21,10 +21,8 @@ pub enum IngestError {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FillRequest {
-    pub epoch: Epoch,
-    /// Only the source's present incarnation can be read.
-    pub incarnation: Incarnation,
-    /// With no key columns this is a scan, whatever its priority, and scans are capped.
+    /// Only the source's present history can be read.
+    pub history: SourceHistory,
     pub arrangement: Arrangement,
     pub keys: Vec<Key>,
     pub priority: Priority,

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sv_model::{Epoch, Group, Position};
 
-use crate::{Page, Read, Store, StoreError};
+use crate::{Outage, Page, Priority, Read, Store, StoreError};
 
 pub const SHARDS: usize = 256;
 
@@ -81,8 +81,8 @@ pub trait Peers: Send + Sync + 'static {
     fn holders(&self, shard: Shard) -> Option<Vec<NodeId>>;
 
     /// Calls [`StoreCopy::answer`] there, and fails soon if the node is dead or paused. Requests and
-    /// replies are a few megabytes at most, plus one row. An `urgent` call holds up clients.
-    async fn ask(&self, node: NodeId, urgent: bool, request: Bytes) -> Result<Bytes, String>;
+    /// replies are a few megabytes at most, plus one row.
+    async fn ask(&self, node: NodeId, priority: Priority, request: Bytes) -> Result<Bytes, Outage>;
 }
 
 /// The peers of a store that is alone.
@@ -94,8 +94,8 @@ impl Peers for NoPeers {
         Some(Vec::new())
     }
 
-    async fn ask(&self, _: NodeId, _: bool, _: Bytes) -> Result<Bytes, String> {
-        Err("this store has no peers".into())
+    async fn ask(&self, _: NodeId, _: Priority, _: Bytes) -> Result<Bytes, Outage> {
+        Err(Outage::Peer("this store has no peers".into()))
     }
 }
 

@@ -2,15 +2,17 @@
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use sv_model::{Cursor, Epoch, Group, Incarnation, Lineage, Page, Position, Priority, Want};
+use sv_model::{Cursor, Group, Item, Lineage, Page, Position, Priority, SourceHistory, Want};
 
-use crate::{Health, Outage};
+use crate::{Health, IngestError, Outage};
+
+/// See [`Read::in_windows`].
+const FIRST_WINDOW: usize = 1024;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
-    pub epoch: Epoch,
-    /// The reader's. After a restore, it and the store may hold different histories for a moment.
-    pub incarnation: Incarnation,
+    /// The reader's. After a restore, the reader and the store may be in different ones for a moment.
+    pub history: SourceHistory,
     /// Ascending and distinct, and no key has a NULL. There may be tens of thousands.
     #[serde(with = "sv_model::format::packed")]
     pub groups: Vec<Group>,
@@ -28,7 +30,44 @@ pub struct Read {
 impl Read {
     /// Whether all that the reader has heard and wants is part of this history.
     pub fn is_within(&self, lineage: &Lineage) -> bool {
-        lineage.includes(self.incarnation, self.heard.max(self.want.span().1))
+        lineage.includes(self.history.incarnation, self.heard.max(self.want.span().1))
+    }
+
+    /// The groups that can have items after the cursor, and the index of the first of them.
+    pub fn remaining_groups(&self) -> (usize, &[Group]) {
+        let last = self.want.span().1;
+        let is_done =
+            |group: &Group| self.after.as_ref().is_some_and(|at| (last, group) < (at.position, &at.group));
+        let first = self.groups.partition_point(is_done);
+        (first, &self.groups[first..])
+    }
+
+    /// Gets a page through `read_page`, for which every group has a cost, as it has over a network.
+    ///
+    /// Once the cursor is at the read's last position, the items come in the order of their groups. The groups
+    /// are then asked for in growing windows until the page is full, or paging would take quadratic time. A first
+    /// page asks for them all, so that they are filled together.
+    pub async fn in_windows<E, Answer>(&self, read_page: impl Fn(Read) -> Answer) -> Result<Page, E>
+    where
+        Answer: Future<Output = Result<Page, E>>,
+    {
+        let is_by_group = self.after.as_ref().is_some_and(|at| at.position >= self.want.span().1);
+        let ((mut first, mut rest), mut page) = (self.remaining_groups(), Page::default());
+        let (mut window, mut limit_bytes) =
+            (if is_by_group { FIRST_WINDOW } else { usize::MAX }, self.limit_bytes);
+        while !rest.is_empty() && page.more.is_none() {
+            let groups = rest.split_off(..window.min(rest.len())).expect("it is no longer than the rest");
+            let part =
+                read_page(Read { groups: groups.to_vec(), after: self.after.clone(), limit_bytes, ..*self })
+                    .await?;
+            let rows = part.items.iter().flat_map(|item| item.old.iter().chain(&item.new));
+            limit_bytes = limit_bytes.saturating_sub(rows.map(|row| row.encoded().len()).sum());
+            let renumbered = |item: Item| Item { group: item.group.saturating_add(first as u32), ..item };
+            page.items.extend(part.items.into_iter().map(renumbered));
+            (page.more, page.filled_bytes) = (part.more, page.filled_bytes.saturating_add(part.filled_bytes));
+            (first, window) = (first + groups.len(), window.saturating_mul(4));
+        }
+        Ok(page)
     }
 }
 
@@ -47,6 +86,16 @@ pub enum StoreError {
     /// as the cluster's patience, so the reader must not wait for it while it has a turn that others need.
     #[error("a store node that may have that history is away")]
     Awaited,
+}
+
+impl From<IngestError> for StoreError {
+    fn from(error: IngestError) -> StoreError {
+        match error {
+            IngestError::Invalid(reason) => StoreError::Invalid(reason),
+            IngestError::Unavailable(outage) => outage.into(),
+            IngestError::NotLeader => Outage::NoLeader.into(),
+        }
+    }
 }
 
 #[async_trait]
@@ -68,5 +117,67 @@ pub trait Store: Send + Sync + 'static {
     /// Whether store nodes say that they are up, and none of them answers. Another serve node may fare better.
     async fn is_out_of_reach(&self) -> bool {
         false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures::FutureExt;
+    use sv_model::{ArrangementId, Key, Row};
+
+    use super::*;
+
+    const AT: Position = Position(5);
+
+    /// A store in which every third group has one row of two bytes.
+    fn answer(read: Read) -> Page {
+        let (mut page, (first, groups)) = (Page::default(), read.remaining_groups());
+        let is_new = |group: &Group| read.after.as_ref().is_none_or(|after| after.group < *group);
+        for (index, group) in
+            (first as u32..).zip(groups).filter(|(_, it)| it.arrangement.0 % 3 == 0 && is_new(it))
+        {
+            page.items.push(Item {
+                position: AT,
+                group: index,
+                xid: 0,
+                old: None,
+                new: Some(Row::new([None; 2])),
+            });
+            if 2 * page.items.len() > read.limit_bytes {
+                page.more = Some(Cursor { position: AT, group: group.clone(), primary_key: Key::default() });
+                break;
+            }
+        }
+        page
+    }
+
+    #[test]
+    fn paging_in_windows_gives_every_row_once_and_sends_each_group_only_a_few_times() {
+        const GROUPS: u32 = 90_000;
+        let group = |id: u32| Group { arrangement: ArrangementId(id.into()), key: Key::default() };
+        for limit_bytes in [500, 682, 5000, 1 << 20] {
+            let (history, want, groups) =
+                (SourceHistory::default(), Want::Rows { at: AT }, (0..GROUPS).map(group).collect());
+            let mut read =
+                Read { history, groups, want, heard: AT, after: None, limit_bytes, priority: Priority::Move };
+            let (sent, mut found) = (Cell::new(0), Vec::new());
+            let read_page = |window: Read| {
+                sent.set(sent.get() + window.groups.len());
+                std::future::ready(Ok::<_, ()>(answer(window)))
+            };
+            loop {
+                let page = read.in_windows(read_page).now_or_never().unwrap().unwrap();
+                assert!(2 * page.items.len() <= limit_bytes + 2);
+                found.extend(page.items.iter().map(|item| item.group));
+                read.after = page.more;
+                if read.after.is_none() {
+                    break;
+                }
+            }
+            assert!(found.into_iter().eq((0..GROUPS).step_by(3)));
+            assert!(sent.get() < 6 * GROUPS as usize, "{} groups were sent", sent.get());
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sv_engine::{Engine, Map, ReadFailure, ReadId, ReadRequest, SubscriptionId};
-use sv_model::{Group, Page, Priority, Want};
+use sv_model::{Group, Page, Priority, SourceHistory, Want};
 use sv_ports::{Outage, Read, SharedReading, Store, StoreError};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::{AbortHandle, JoinSet};
@@ -72,8 +72,7 @@ impl Reads {
                 sleep(delay).await;
             }
             let read = Read {
-                epoch,
-                incarnation,
+                history: SourceHistory { epoch, incarnation },
                 groups: groups.to_vec(),
                 want,
                 heard,
@@ -123,13 +122,14 @@ impl Gateway {
             Priority::Move => &self.moves,
             Priority::FirstSync => &self.first_syncs,
             Priority::Resume => &self.resumes,
+            Priority::Scan | Priority::Background => &self.scans,
         };
         // Other clients wait for as long as the queue moves. Sent away, they would bring the same work to another node.
         let permit = match read.priority {
             Priority::FirstSync => {
                 timeout(QUEUE_TIME, queue.acquire()).await.map_err(|_| Outage::Overloaded)?
             }
-            Priority::Move | Priority::Resume => queue.acquire().await,
+            _ => queue.acquire().await,
         };
         Ok(permit.expect("the semaphore is never closed"))
     }

@@ -226,8 +226,7 @@ fn proc_number(file: &str, name: &str) -> f64 {
 async fn read(node: &StoreNode, groups: Vec<Group>, want: Want) -> usize {
     let epoch = Epoch::default();
     let mut read = Read {
-        incarnation: Default::default(),
-        epoch,
+        history: SourceHistory { incarnation: Default::default(), epoch },
         groups,
         want,
         heard: sv_model::Position(u64::MAX),
@@ -272,7 +271,7 @@ async fn time_fresh_moves(node: &StoreNode, source: &Source, name: &str, seconds
         while source.position() == last {
             std::thread::sleep(Duration::from_micros(50));
         }
-        let (asked, want) = (Instant::now(), Want::Untouched { at: source.position() });
+        let (asked, want) = (Instant::now(), Want::Rows { at: source.position() });
         read(node, groups(PROJECT, [rand::random_range(1..PROJECTS / 10) * 10].into_iter()), want).await;
         times.push(asked.elapsed());
     }
@@ -286,11 +285,9 @@ async fn time_reads(node: &StoreNode, seconds: u64) {
     let quiet = |count| any(count, 1).map(|project| project + 2 * PROJECTS);
     let since =
         |at: Position, seconds: u64| Want::Changes { after: Position(at.0 - seconds * RATE), through: at };
-    time(node, "move: 1 group", 5000, |at| (groups(PROJECT, any(1, 10)), Want::Untouched { at })).await;
-    time(node, "move: the hottest resident group", 500, |at| {
-        (groups(PROJECT, 10..11), Want::Untouched { at })
-    })
-    .await;
+    time(node, "move: 1 group", 5000, |at| (groups(PROJECT, any(1, 10)), Want::Rows { at })).await;
+    time(node, "move: the hottest resident group", 500, |at| (groups(PROJECT, 10..11), Want::Rows { at }))
+        .await;
     time(node, "first sync: 10 groups", 1000, |at| (groups(PROJECT, any(10, 10)), Want::Rows { at })).await;
     for back in [5, seconds] {
         for (count, repeats) in [(1, 5000), (100, 500), (50_000, 3)] {
@@ -323,8 +320,7 @@ async fn watch_steady(node: &StoreNode, source: &Arc<Source>, seconds: u64) {
         let name =
             format!("{second:>4} s: {cores:.2} cores, {tree:.2} the tree's, {megabytes:>3.0} MB/s; a move:");
         let project = || (source.project)(rand::random()) / 2 * 2;
-        time(node, &name, 2000, |at| (groups(PROJECT, [project()].into_iter()), Want::Untouched { at }))
-            .await;
+        time(node, &name, 2000, |at| (groups(PROJECT, [project()].into_iter()), Want::Rows { at })).await;
     }
 }
 

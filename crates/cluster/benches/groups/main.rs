@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use source::{FULL, Source, groups, task_count};
-use sv_model::Position;
+use sv_model::{Position, SourceHistory};
 use sv_ports::{Priority, Read, Store, Want};
 use tokio::time::sleep;
 
@@ -47,8 +47,7 @@ impl Bench {
     /// Reads every page. Like the engine, it sends the whole list of groups for each.
     async fn read(&self, projects: Range<u64>, want: Want, expected: u64) {
         let mut read = Read {
-            epoch: self.source.epoch,
-            incarnation: Default::default(),
+            history: SourceHistory { epoch: self.source.epoch, incarnation: Default::default() },
             groups: groups(projects),
             want,
             heard: want.span().1,

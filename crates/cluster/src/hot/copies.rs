@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
-use sv_model::{ArrangementId, Catalog, Epoch, Group, Key, Mark, Row, Transaction};
+use sv_model::{ArrangementId, Catalog, Epoch, Group, Key, Mark, Row, SourceHistory, Transaction};
 use sv_ports::{LogEvent, Page, Read, Want};
 use tokio::time::Instant;
 
@@ -49,7 +49,10 @@ impl Copies {
         // Inside a transaction, some of its changes have already gone by.
         let (epoch, mark, catalog) = self.log.as_ref().filter(|(_, mark, _)| mark.is_whole())?;
         let (arrangement, _) = catalog.arrangements.get(&group.arrangement)?;
-        let start = Start { epoch: *epoch, incarnation: catalog.lineage.current(), at: mark.position };
+        let start = Start {
+            history: SourceHistory { epoch: *epoch, incarnation: catalog.lineage.current() },
+            at: mark.position,
+        };
         let copy = GroupCopy::new(catalog.tables.get(&arrangement.table)?.clone(), group, start);
         self.bytes += copy.bytes;
         self.loading += 1;
@@ -156,7 +159,7 @@ impl Copies {
     pub fn read(&mut self, read: &Read) -> (Part, Vec<u32>) {
         let (from, to) = read.want.span();
         let log = self.log.clone().filter(|(epoch, mark, catalog)| {
-            *epoch == read.epoch && to <= mark.frontier() && read.is_within(&catalog.lineage)
+            *epoch == read.history.epoch && to <= mark.frontier() && read.is_within(&catalog.lineage)
         });
         let (mut near, mut far, mut found) = (Vec::new(), Vec::new(), Found::default());
         for (index, group) in (0..).zip(&read.groups) {
@@ -173,7 +176,7 @@ impl Copies {
                 _ if found.bytes > read.limit_bytes => {}
                 _ => {
                     let belongs = |row: &Row| arrangement.by.key(row) == group.key;
-                    copy.rows(read, group, near.len() as u32, (from, to), belongs, &mut found);
+                    copy.rows(read, group, near.len() as u32, to, belongs, &mut found);
                 }
             }
             near.push(index);

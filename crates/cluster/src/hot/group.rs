@@ -166,27 +166,26 @@ impl GroupCopy {
         }
     }
 
-    /// The rows at `to` that nothing after `from` wrote, until the page is full.
+    /// Adds the rows at a position, until the page is full.
     pub fn rows(
         &self,
         read: &Read,
         group: &Group,
         index: u32,
-        (from, to): (Position, Position),
+        at: Position,
         belongs: impl Fn(&Row) -> bool,
         found: &mut Found,
     ) {
         let start = match &read.after {
-            Some(after) if (to, group) < (after.position, &after.group) => return,
-            Some(after) if (to, group) == (after.position, &after.group) => {
+            Some(after) if (at, group) < (after.position, &after.group) => return,
+            Some(after) if (at, group) == (after.position, &after.group) => {
                 Bound::Excluded(&after.primary_key)
             }
             _ => Bound::Unbounded,
         };
         let mut last_words = BTreeMap::new();
-        for noted in self.changes.iter().take_while(|noted| noted.position <= to) {
-            last_words
-                .insert(&noted.primary_key, noted.change.new.as_ref().filter(|_| noted.position <= from));
+        for noted in self.changes.iter().take_while(|noted| noted.position <= at) {
+            last_words.insert(&noted.primary_key, noted.change.new.as_ref());
         }
         let written = last_words.range::<Key, _>((start, Bound::Unbounded));
         let mut written =
@@ -196,7 +195,7 @@ impl GroupCopy {
         while found.bytes <= read.limit_bytes {
             let earlier = written.next_if(|(key, _)| kept.peek().is_none_or(|(other, _)| key < other));
             let Some((key, row)) = earlier.or_else(|| kept.next()) else { return };
-            found.push(Item { position: to, group: index, xid: 0, old: None, new: Some(row.clone()) }, key);
+            found.push(Item { position: at, group: index, xid: 0, old: None, new: Some(row.clone()) }, key);
         }
     }
 }

@@ -14,7 +14,7 @@ use foldhash::fast::FixedState;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
-use sv_model::{Epoch, Group, Incarnation, Position};
+use sv_model::{Epoch, Group, Position, SourceHistory};
 use sv_ports::{Health, Log, LogError, LogEvent, Page, Place, Priority, Read, Store, StoreError, Want};
 use tokio::time::Instant;
 
@@ -128,15 +128,13 @@ impl Log for HotGroups {
 /// Where a copy begins. Changes after it are already being noted while its rows load.
 #[derive(Clone, Copy, PartialEq)]
 struct Start {
-    epoch: Epoch,
-    incarnation: Incarnation,
+    history: SourceHistory,
     at: Position,
 }
 
 async fn load(store: Arc<dyn Store>, copies: Arc<Mutex<Copies>>, group: Group, start: Start) {
     let mut read = Read {
-        epoch: start.epoch,
-        incarnation: start.incarnation,
+        history: start.history,
         groups: vec![group.clone()],
         want: Want::Rows { at: start.at },
         heard: start.at,

@@ -27,7 +27,7 @@ const BULK_PATIENCE: Duration = Duration::from_secs(3);
 type Connection = Shared<BoxFuture<'static, Result<SendRequest<Full<Bytes>>, String>>>;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
-struct Lane {
+struct Route {
     id: NodeId,
     address: String,
     priority: Priority,
@@ -35,7 +35,7 @@ struct Lane {
 
 pub struct Dialer {
     credentials: Credentials,
-    connections: Arc<Mutex<HashMap<Lane, Connection>>>,
+    connections: Arc<Mutex<HashMap<Route, Connection>>>,
 }
 
 impl Dialer {
@@ -44,14 +44,15 @@ impl Dialer {
     }
 
     /// A task owns each connection, and takes it out of the map when it ends.
-    fn connect(&self, lane: Lane) -> Connection {
+    fn connect(&self, route: Route) -> Connection {
         let (credentials, connections) = (self.credentials.clone(), self.connections.clone());
         let (opened, connection) = tokio::sync::oneshot::channel();
         tokio::spawn(async move {
-            let patience = if lane.priority == Priority::FirstSync { BULK_PATIENCE } else { URGENT_PATIENCE };
+            let patience =
+                if route.priority >= Priority::FirstSync { BULK_PATIENCE } else { URGENT_PATIENCE };
             let open = async {
                 let socket =
-                    credentials.dial(&lane.address, lane.id).await.map_err(|error| error.to_string())?;
+                    credentials.dial(&route.address, route.id).await.map_err(|error| error.to_string())?;
                 let mut builder = Builder::new(TokioExecutor::new());
                 builder.timer(TokioTimer::new()).keep_alive_interval(PING_AFTER).keep_alive_timeout(patience);
                 builder.initial_stream_window_size(CALL_WINDOW_BYTES).max_frame_size(HTTP2_FRAME_BYTES);
@@ -66,7 +67,7 @@ impl Dialer {
                 }
                 Err(reason) => drop(opened.send(Err(reason))),
             }
-            connections.lock().remove(&lane);
+            connections.lock().remove(&route);
         });
         connection.unwrap_or_else(|_| Err("this node is stopping".to_owned())).boxed().shared()
     }
@@ -74,9 +75,13 @@ impl Dialer {
 
 impl Transport for Dialer {
     fn call(&self, to: &Announcement, request: Request) -> Replies {
-        let lane = Lane { id: to.id, address: to.address.clone(), priority: request.priority() };
-        let connection =
-            self.connections.lock().entry(lane).or_insert_with_key(|lane| self.connect(lane.clone())).clone();
+        let route = Route { id: to.id, address: to.address.clone(), priority: request.priority() };
+        let connection = self
+            .connections
+            .lock()
+            .entry(route)
+            .or_insert_with_key(|route| self.connect(route.clone()))
+            .clone();
         let address = to.address.clone();
         let call = async move {
             let body = Full::new(frame(&request).map_err(|error| error.to_string())?);

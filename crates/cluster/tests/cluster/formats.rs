@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use sv_cluster::wire::*;
 use sv_fixtures::{golden, sample};
-use sv_model::{Incarnation, Position, TableId, format};
+use sv_model::{Incarnation, Position, SourceHistory, TableId, format};
 use sv_ports::*;
 
 fn cursor() -> Cursor {
@@ -20,8 +20,7 @@ fn announcement() -> Announcement {
 fn other_builds_can_read_and_extend_every_request() {
     let (epoch, incarnation, arrangement) = (sample::EPOCH, Incarnation(4), sample::arrangement());
     let read = |want, priority| Read {
-        epoch,
-        incarnation,
+        history: SourceHistory { epoch, incarnation },
         groups: vec![sample::group("1"), sample::group("2")],
         want,
         heard: Position(10),
@@ -36,12 +35,17 @@ fn other_builds_can_read_and_extend_every_request() {
             Want::Changes { after: Position(7), through: Position(9) },
             Priority::Resume,
         )),
-        Request::Copy { urgent: true, request: Bytes::from_static(b"opaque") },
+        Request::Copy { priority: Priority::Background, request: Bytes::from_static(b"opaque") },
         Request::Join(sample::table_name()),
         Request::Arrange(vec![arrangement.clone()]),
         Request::DeleteShape(TableId(1), Some(2)),
         Request::Head,
-        Request::Fill(FillRequest { epoch, incarnation, arrangement, keys, priority }),
+        Request::Fill(FillRequest {
+            history: SourceHistory { epoch, incarnation },
+            arrangement,
+            keys,
+            priority,
+        }),
         Request::Silence,
     ];
     golden::check("peer-requests", &requests);

@@ -22,14 +22,9 @@ fn seeds(random: &mut StdRng, announcement: &Announcement, secret: &Secret) -> V
     let page = history.read(&read);
     read.after = page.more.clone();
     let keys = read.groups.iter().map(|group| group.key.clone()).collect();
-    let fill = FillRequest {
-        epoch: read.epoch,
-        incarnation: read.incarnation,
-        arrangement: arrangement(),
-        keys,
-        priority: read.priority,
-    };
-    let copy = Request::Copy { urgent: true, request: Bytes::from_static(b"opaque") };
+    let fill =
+        FillRequest { history: read.history, arrangement: arrangement(), keys, priority: read.priority };
+    let copy = Request::Copy { priority: Priority::Move, request: Bytes::from_static(b"opaque") };
     let requests = [Request::Read(read), Request::Fill(fill), Request::Arrange(vec![arrangement()]), copy];
     let rows = FillPart::Rows(page.items.iter().filter_map(|item| item.new.clone()).collect());
     let replies =

@@ -48,8 +48,7 @@ pub fn groups(keys: impl IntoIterator<Item = u32>) -> Vec<Group> {
 
 pub fn read_of(groups: Vec<Group>, want: Want) -> Read {
     Read {
-        incarnation: Default::default(),
-        epoch: Epoch::default(),
+        history: SourceHistory { incarnation: Default::default(), epoch: Epoch::default() },
         groups,
         want,
         heard: sv_model::Position(u64::MAX),
@@ -127,11 +126,9 @@ impl History {
             }
         };
         match read.want {
-            Want::Rows { at } | Want::Untouched { at } => {
-                for (written, row) in self.rows(at).into_values() {
-                    if read.want != (Want::Untouched { at: written }) {
-                        add(&row, Item { position: at, group: 0, xid: 0, old: None, new: Some(row.clone()) });
-                    }
+            Want::Rows { at } => {
+                for (_, row) in self.rows(at).into_values() {
+                    add(&row, Item { position: at, group: 0, xid: 0, old: None, new: Some(row.clone()) });
                 }
             }
             Want::Changes { after, through } => {
@@ -162,7 +159,7 @@ impl History {
             [(); 2].map(|()| Position((random.random_range(oldest.0..=self.head().0) / 5 * 5).max(oldest.0)));
         ends.sort();
         let [after, at] = ends;
-        let want = [Want::Rows { at }, Want::Untouched { at }, Want::Changes { after, through: at }]
+        let want = [Want::Rows { at }, Want::Rows { at }, Want::Changes { after, through: at }]
             [random.random_range(0..3)];
         let (share, limit_bytes) = (random.random_range(0.0..1.0), 1 << random.random_range(6..14));
         Read { limit_bytes, ..read_of(groups((0..GROUPS).filter(|_| random.random_bool(share))), want) }

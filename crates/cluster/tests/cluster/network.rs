@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use sv_cluster::net::{Credentials, Dialer, Tls, listen};
 use sv_cluster::wire::{Announcement, Reply, Request, Secret};
 use sv_cluster::{Node, Roster, Transport};
+use sv_model::SourceHistory;
 use sv_ports::*;
 use sv_testbed::{Link, Proxy, eventually};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -60,8 +61,7 @@ async fn refused(dialer: &Dialer, to: &Announcement, reason: &str) {
 
 fn fill(priority: Priority) -> Request {
     Request::Fill(FillRequest {
-        incarnation: Default::default(),
-        epoch: Default::default(),
+        history: SourceHistory { incarnation: Default::default(), epoch: Default::default() },
         arrangement: arrangement(),
         keys: vec![],
         priority,

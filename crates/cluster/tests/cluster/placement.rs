@@ -397,7 +397,7 @@ async fn a_store_that_holds_up_clients_stops_waiting_for_a_peer_once_that_is_sil
     world.pause(&[0]);
     let paused = Instant::now();
     for _ in 0..3 {
-        assert!(cluster.ask(NodeId(0), true, Bytes::new()).await.is_err());
+        assert!(cluster.ask(NodeId(0), Priority::Move, Bytes::new()).await.is_err());
     }
     assert!(paused.elapsed() <= SECOND * 3 / 2, "{:?}", paused.elapsed());
 }

@@ -1,7 +1,7 @@
 use futures::StreamExt;
 use futures::future::join_all;
 use sv_ingest::Config;
-use sv_model::{Key, Position, Row};
+use sv_model::{Key, Position, Row, SourceHistory};
 use sv_ports::*;
 use tokio::time::{Instant, sleep};
 
@@ -11,8 +11,7 @@ use crate::world::*;
 fn request(reader: &Reader, keys: &[usize], priority: Priority) -> FillRequest {
     let keys = keys.iter().map(|key| Key::new([Some(key.to_string().as_bytes())])).collect();
     FillRequest {
-        epoch: reader.seen().place.unwrap().0,
-        incarnation: Default::default(),
+        history: SourceHistory { epoch: reader.seen().place.unwrap().0, incarnation: Default::default() },
         arrangement: by(&[1]),
         keys,
         priority,
@@ -92,10 +91,10 @@ async fn a_fill_fails_if_its_table_its_leader_or_its_epoch_is_not_what_it_was() 
     let disconnect = |world: &World| world.database.set(|state| state.holder = None);
     for fault in [truncate, disconnect] {
         let (world, leader, reader) = World::running(config()).await;
-        let undone =
-            FillRequest { incarnation: sv_model::Incarnation(7), ..request(&reader, &[1], Priority::Move) };
+        let mut undone = request(&reader, &[1], Priority::Move);
+        undone.history.incarnation = sv_model::Incarnation(7);
         assert!(matches!(leader.fill(undone).await, Err(IngestError::Unavailable(_))));
-        let elsewhen = FillRequest { epoch: Default::default(), ..request(&reader, &[1], Priority::Move) };
+        let elsewhen = FillRequest { history: Default::default(), ..request(&reader, &[1], Priority::Move) };
         assert!(leader.fill(elsewhen).await.is_err());
         world.database.set(|state| state.read_delay = millis(50));
         let fill = leader.fill(request(&reader, &[1], Priority::Move)).await.unwrap();

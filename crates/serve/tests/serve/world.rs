@@ -89,7 +89,7 @@ impl Store for World {
         if read.priority == Priority::Resume && !resume_delay.is_zero() {
             tokio::time::sleep(resume_delay).await;
         }
-        if read.epoch != self.0.lock().database.epoch {
+        if read.history.epoch != self.0.lock().database.epoch {
             // A store waits, since the epoch may be one that it has yet to hear of.
             tokio::time::sleep(Duration::from_secs(10)).await;
             return Err(StoreError::Unavailable(Outage::Stale));

@@ -51,6 +51,31 @@ impl From<DecodeError> for DiskError {
 /// New values by key, with `None` to remove one.
 pub type Writes = BTreeMap<Vec<u8>, Option<Bytes>>;
 
+/// Gathers writes, and passes them to the volume whenever they reach a size.
+pub struct ChunkedWrites<'a> {
+    volume: &'a dyn Volume,
+    writes: Writes,
+    bytes: usize,
+    chunk_bytes: usize,
+}
+
+impl<'a> ChunkedWrites<'a> {
+    pub fn new(volume: &'a dyn Volume, chunk_bytes: usize) -> ChunkedWrites<'a> {
+        ChunkedWrites { volume, writes: Writes::new(), bytes: 0, chunk_bytes }
+    }
+
+    pub fn push(&mut self, key: Vec<u8>, value: Option<Bytes>) -> Result<(), DiskError> {
+        self.bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
+        self.writes.insert(key, value);
+        if self.bytes > self.chunk_bytes { self.flush() } else { Ok(()) }
+    }
+
+    pub fn flush(&mut self) -> Result<(), DiskError> {
+        self.bytes = 0;
+        if self.writes.is_empty() { Ok(()) } else { self.volume.write(std::mem::take(&mut self.writes)) }
+    }
+}
+
 pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
 
 pub trait Disk: Send + Sync + 'static {

@@ -25,7 +25,7 @@ impl quick_cache::Weighter<(u64, u64), Words> for ByBytes {
     }
 }
 
-pub struct Files {
+pub struct SegmentFiles {
     pub volume: Arc<dyn Volume>,
     /// By file and offset. Blocks are left to the operating system, which keeps them compressed.
     cache: Mutex<Cache<(u64, u64), Words, ByBytes, FixedState>>,
@@ -40,11 +40,11 @@ fn damaged(file: u64, offset: u64) -> DiskError {
     DiskError::Corrupt(format!("history segment {file} is damaged at byte {offset}"))
 }
 
-impl Files {
-    pub fn new(volume: Arc<dyn Volume>, cache_bytes: u64) -> Files {
+impl SegmentFiles {
+    pub fn new(volume: Arc<dyn Volume>, cache_bytes: u64) -> SegmentFiles {
         let (pages, hasher) = (cache_bytes as usize / 4096, FixedState::default());
         let cache = Cache::with(pages, cache_bytes, ByBytes, hasher, DefaultLifecycle::default());
-        Files { volume, cache: Mutex::new(cache) }
+        SegmentFiles { volume, cache: Mutex::new(cache) }
     }
 
     /// Returns the offset after the frame.

@@ -7,7 +7,7 @@ use std::ops::Range;
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
-use super::files::{Files, HEADER_BYTES};
+use super::files::{HEADER_BYTES, SegmentFiles};
 use crate::disk::DiskError;
 
 const PAGE_WORDS: usize = 512;
@@ -41,8 +41,8 @@ impl Postings {
         std::iter::successors(newest, move |(_, before)| link(*before)).map(|(block, _)| *block)
     }
 
-    pub fn filter(&self) -> Filter {
-        let mut filter = Filter(vec![0; self.newest.len() / 4 + 1]);
+    pub fn filter(&self) -> BloomFilter {
+        let mut filter = BloomFilter(vec![0; self.newest.len() / 4 + 1]);
         for hash in self.newest.keys() {
             let (word, bits) = filter.place(*hash);
             filter.0[word] |= bits;
@@ -51,7 +51,7 @@ impl Postings {
     }
 
     /// Writes sorted pages of `(hash, block)`, and then the first entry of each page.
-    pub fn write(&self, files: &Files, file: u64, start: u64) -> Result<Pages, DiskError> {
+    pub fn write(&self, files: &SegmentFiles, file: u64, start: u64) -> Result<IndexPages, DiskError> {
         let mut hashes: Vec<_> = self.newest.keys().copied().collect();
         hashes.sort_unstable();
         let mut entries = Vec::with_capacity(self.count());
@@ -63,7 +63,7 @@ impl Postings {
         let fences: Vec<_> = entries.iter().copied().step_by(PAGE_WORDS).collect();
         let middle =
             entries.chunks(PAGE_WORDS).try_fold(start, |at, page| files.write_words(file, at, page))?;
-        Ok(Pages { start, fences: middle..files.write_words(file, middle, &fences)? })
+        Ok(IndexPages { start, fences: middle..files.write_words(file, middle, &fences)? })
     }
 }
 
@@ -73,16 +73,16 @@ fn entry(hash: u32, block: u32) -> u64 {
 
 /// Where a sealed segment's index lies in its file.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Pages {
+pub struct IndexPages {
     start: u64,
     pub fences: Range<u64>,
 }
 
-impl Pages {
+impl IndexPages {
     /// Ascending.
     pub fn blocks(
         &self,
-        files: &Files,
+        files: &SegmentFiles,
         file: u64,
         hash: u32,
         from_block: u32,
@@ -102,9 +102,9 @@ impl Pages {
 }
 
 /// A Bloom filter of 16 bits a hash, each hash within one word. About one miss in 200 gets through.
-pub struct Filter(Vec<u64>);
+pub struct BloomFilter(Vec<u64>);
 
-impl Filter {
+impl BloomFilter {
     fn place(&self, hash: u32) -> (usize, u64) {
         let mixed = u64::from(hash).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let bits = (0..5).fold(0, |bits, nth| bits | 1 << (mixed >> (58 - 6 * nth) & 63));

@@ -11,13 +11,13 @@ use std::sync::Arc;
 use sv_model::{Catalog, Group, Key, Position, Row};
 use sv_ports::{Cursor, Item, group_hash};
 
-use super::files::Files;
-use super::record::Record;
+use super::files::SegmentFiles;
+use super::record::ChangeRecord;
 use super::segment::{BlockAt, Segment};
 use crate::disk::DiskError;
 
 #[derive(Clone, Copy)]
-pub struct Query<'a> {
+pub struct HistoryQuery<'a> {
     /// It must have the groups' arrangements, none of them starting later than `after`.
     pub catalog: &'a Catalog,
     pub groups: &'a [Group],
@@ -27,9 +27,9 @@ pub struct Query<'a> {
 }
 
 /// A cursor, with the group as an index.
-type Place = (Position, usize, Key);
+type MergeKey = (Position, usize, Key);
 
-enum Step {
+enum MergeStep {
     /// Look these groups up in a segment's index.
     Search(usize, Range<usize>),
     /// Read the next of a group's blocks in a segment. They are listed from the last.
@@ -37,45 +37,49 @@ enum Step {
     Yield(Item),
 }
 
-struct Waiting(Place, Step);
+struct QueuedStep(MergeKey, MergeStep);
 
-impl Ord for Waiting {
-    fn cmp(&self, other: &Waiting) -> Ordering {
+impl Ord for QueuedStep {
+    fn cmp(&self, other: &QueuedStep) -> Ordering {
         self.0.cmp(&other.0)
     }
 }
 
-impl PartialOrd for Waiting {
-    fn partial_cmp(&self, other: &Waiting) -> Option<Ordering> {
+impl PartialOrd for QueuedStep {
+    fn partial_cmp(&self, other: &QueuedStep) -> Option<Ordering> {
         Some(self.cmp(other))
     }
 }
 
-impl PartialEq for Waiting {
-    fn eq(&self, other: &Waiting) -> bool {
+impl PartialEq for QueuedStep {
+    fn eq(&self, other: &QueuedStep) -> bool {
         self.0 == other.0
     }
 }
 
-impl Eq for Waiting {}
+impl Eq for QueuedStep {}
 
 /// Yields each change with its primary key.
-pub struct Changes<'a> {
-    files: &'a Files,
-    query: Query<'a>,
+pub struct MergedChanges<'a> {
+    files: &'a SegmentFiles,
+    query: HistoryQuery<'a>,
     segments: Vec<Arc<Segment>>,
     hashes: Vec<u64>,
-    heap: BinaryHeap<Reverse<Waiting>>,
-    yielded: Option<Place>,
+    heap: BinaryHeap<Reverse<QueuedStep>>,
+    yielded: Option<MergeKey>,
     /// The block that was read last, by segment and number: the next group often wants it too.
-    block: Option<((usize, u32), Vec<Record>)>,
+    block: Option<((usize, u32), Vec<ChangeRecord>)>,
 }
 
-impl<'a> Changes<'a> {
-    pub(super) fn new(files: &'a Files, segments: Vec<Arc<Segment>>, query: Query<'a>) -> Changes<'a> {
+impl<'a> MergedChanges<'a> {
+    pub(super) fn new(
+        files: &'a SegmentFiles,
+        segments: Vec<Arc<Segment>>,
+        query: HistoryQuery<'a>,
+    ) -> MergedChanges<'a> {
         let hashes = query.groups.iter().map(group_hash).collect();
         let heap = BinaryHeap::new();
-        let mut changes = Changes { files, query, segments, hashes, heap, yielded: None, block: None };
+        let mut changes = MergedChanges { files, query, segments, hashes, heap, yielded: None, block: None };
         let (resume, split) = query.cursor.map_or((Position(0), 0), |cursor| {
             (cursor.position, query.groups.partition_point(|group| *group < cursor.group))
         });
@@ -85,21 +89,21 @@ impl<'a> Changes<'a> {
             for (groups, from) in [(0..split, next(resume)), (split..query.groups.len(), resume)] {
                 let from = from.max(extent.first).max(next(query.after));
                 if from <= extent.last && !groups.is_empty() {
-                    changes.wait((from, groups.start, Key::default()), Step::Search(segment, groups));
+                    changes.wait((from, groups.start, Key::default()), MergeStep::Search(segment, groups));
                 }
             }
         }
         changes
     }
 
-    fn wait(&mut self, place: Place, step: Step) {
+    fn wait(&mut self, place: MergeKey, step: MergeStep) {
         if place.0 <= self.query.through {
-            self.heap.push(Reverse(Waiting(place, step)));
+            self.heap.push(Reverse(QueuedStep(place, step)));
         }
     }
 
     fn search(&mut self, segment: usize, from: Position, groups: Range<usize>) -> Result<(), DiskError> {
-        let Some(skipped) = self.segments[segment].first_suspect(&self.hashes[groups.clone()], from) else {
+        let Some(skipped) = self.segments[segment].first_candidate(&self.hashes[groups.clone()], from) else {
             return Ok(());
         };
         let group = groups.start + skipped;
@@ -110,7 +114,7 @@ impl<'a> Changes<'a> {
         blocks.reverse();
         self.read_later(segment, blocks, (from, group, Key::default()));
         if group + 1 < groups.end {
-            self.wait((from, group + 1, Key::default()), Step::Search(segment, group + 1..groups.end));
+            self.wait((from, group + 1, Key::default()), MergeStep::Search(segment, group + 1..groups.end));
         }
         Ok(())
     }
@@ -129,9 +133,9 @@ impl<'a> Changes<'a> {
         Ok(low)
     }
 
-    fn read_later(&mut self, segment: usize, blocks: Vec<BlockAt>, reached: Place) {
+    fn read_later(&mut self, segment: usize, blocks: Vec<BlockAt>, reached: MergeKey) {
         if let Some((_, first)) = blocks.last() {
-            self.wait((*first, reached.1, Key::default()).max(reached), Step::Read(segment, blocks));
+            self.wait((*first, reached.1, Key::default()).max(reached), MergeStep::Read(segment, blocks));
         }
     }
 
@@ -139,14 +143,14 @@ impl<'a> Changes<'a> {
         &mut self,
         segment: usize,
         mut blocks: Vec<BlockAt>,
-        mut reached: Place,
+        mut reached: MergeKey,
     ) -> Result<(), DiskError> {
         let Some((block, _)) = blocks.pop() else { return Ok(()) };
         let records = match self.block.take() {
             Some((last, records)) if last == (segment, block) => records,
             _ => self.segments[segment].read(self.files, block)?,
         };
-        let (Query { catalog, groups, after, cursor, .. }, index) = (self.query, reached.1);
+        let (HistoryQuery { catalog, groups, after, cursor, .. }, index) = (self.query, reached.1);
         let (group, (arrangement, _)) = (&groups[index], &catalog.arrangements[&groups[index].arrangement]);
         for record in records.iter().filter(|r| r.position > after && r.change.table == arrangement.table) {
             if !record.change.rows().any(|row| arrangement.by.key(row) == group.key) {
@@ -158,7 +162,7 @@ impl<'a> Changes<'a> {
                 let [old, new] =
                     [&record.change.old, &record.change.new].map(|row| row.as_ref().map(Row::detached));
                 let item = Item { position, group: index as u32, xid: record.xid, old, new };
-                self.wait((position, index, key), Step::Yield(item));
+                self.wait((position, index, key), MergeStep::Yield(item));
             }
         }
         self.block = Some(((segment, block), records));
@@ -167,18 +171,18 @@ impl<'a> Changes<'a> {
     }
 }
 
-impl Iterator for Changes<'_> {
+impl Iterator for MergedChanges<'_> {
     type Item = Result<(Item, Key), DiskError>;
 
     fn next(&mut self) -> Option<Self::Item> {
         loop {
-            let Reverse(Waiting(place, step)) = self.heap.pop()?;
+            let Reverse(QueuedStep(place, step)) = self.heap.pop()?;
             let done = match step {
-                Step::Search(segment, groups) => self.search(segment, place.0, groups),
-                Step::Read(segment, blocks) => self.read(segment, blocks, place),
+                MergeStep::Search(segment, groups) => self.search(segment, place.0, groups),
+                MergeStep::Read(segment, blocks) => self.read(segment, blocks, place),
                 // A change can be there twice: once from the log, and once copied from a peer.
-                Step::Yield(_) if self.yielded.as_ref() == Some(&place) => Ok(()),
-                Step::Yield(item) => return Some(Ok((item, self.yielded.insert(place).2.clone()))),
+                MergeStep::Yield(_) if self.yielded.as_ref() == Some(&place) => Ok(()),
+                MergeStep::Yield(item) => return Some(Ok((item, self.yielded.insert(place).2.clone()))),
             };
             if let Err(error) = done {
                 return Some(Err(error));

@@ -8,36 +8,37 @@ mod files;
 mod index;
 mod merge;
 mod record;
-mod retention;
 mod segment;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use files::Files;
-pub use merge::{Changes, Query};
+use files::SegmentFiles;
+pub use merge::{HistoryQuery, MergedChanges};
 use parking_lot::{Mutex, RwLock};
-use record::Order;
-pub use record::{Filed, Record, each_group};
-pub use retention::Manifest;
-use segment::Segment;
+use record::RecordOrder;
+pub use record::{ChangeRecord, IndexedRecord, each_group};
+use segment::{Extent, Segment};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use sv_model::{Group, Position};
+use sv_model::{Catalog, Group, Position};
 use sv_ports::group_hash;
 
 use crate::Config;
-use crate::disk::DiskError;
+use crate::disk::{DiskError, Volume};
 
 /// A segment is closed at either of these. The first bounds the memory of its index, to about 20 MB.
 const SEGMENT_POSTINGS: usize = 900_000;
 const SEGMENT_BYTES: u64 = 64 << 20;
 /// Sealing is left to the next save, unless so many segments are waiting for it.
 const MAX_CLOSED: usize = 2;
+/// A full disk never costs history that is younger than this.
+const SHED_AGE: Duration = Duration::from_secs(600);
 
 pub struct History {
-    files: Files,
+    files: SegmentFiles,
     config: Config,
     segments: RwLock<Segments>,
     /// By [`Origin`].
@@ -57,7 +58,21 @@ struct Segments {
     /// Those of the unsealed that take no more records.
     closed: Vec<Arc<Segment>>,
     /// Below the floor, but their files may still be in use.
-    retired: Vec<Arc<Segment>>,
+    retired: Vec<(Extent, Weak<Segment>)>,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    floor: Position,
+    /// The sealed ones come first, ascending by last position.
+    extents: Vec<Extent>,
+}
+
+impl Segments {
+    fn extents(&self) -> impl Iterator<Item = Extent> {
+        let all = self.sealed.iter().map(|(_, segment)| segment).chain(&self.unsealed);
+        all.map(|segment| segment.extent().clone())
+    }
 }
 
 /// Each has a segment of its own to append to, since they are at different places in the log.
@@ -69,14 +84,14 @@ pub enum Origin {
 
 struct Appending {
     segment: Arc<Segment>,
-    last: Order,
+    last: RecordOrder,
     /// The uptime when retention first saw it.
     seen_at: Option<Duration>,
 }
 
 /// How far an export has come. It means nothing once the history has been closed.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Bookmark {
+pub struct ExportCursor {
     file: u64,
     block: u32,
     /// Files begun since the export did are left out. Otherwise two nodes that copy from each other would
@@ -85,10 +100,40 @@ pub struct Bookmark {
 }
 
 impl History {
-    pub fn append(&self, origin: Origin, mut records: Vec<Filed>) -> Result<(), DiskError> {
+    pub fn open(
+        volume: Arc<dyn Volume>,
+        config: &Config,
+        manifest: Manifest,
+        catalog: &Catalog,
+        now: Duration,
+    ) -> Result<History, DiskError> {
+        let mut unclaimed: BTreeSet<_> = volume.files()?.into_iter().collect();
+        let files = SegmentFiles::new(volume, config.cache_bytes / 2);
+        let mut segments = Segments { floor: manifest.floor, ..Segments::default() };
+        for extent in manifest.extents {
+            let (file, last, sealed) = (extent.file, extent.last, extent.seal.is_some());
+            segments.next_file = segments.next_file.max(file + 1);
+            match (unclaimed.remove(&file), sealed) {
+                (true, true) => {
+                    segments.sealed.push((last, Segment::recover(&files, extent, catalog)?.into()))
+                }
+                (true, false) => segments.unsealed.push(Segment::recover(&files, extent, catalog)?.into()),
+                // It was shed.
+                (false, true) if segments.sealed.is_empty() => segments.floor = segments.floor.max(last),
+                (false, _) => return Err(DiskError::Corrupt(format!("history segment {file} is missing"))),
+            }
+        }
+        unclaimed.into_iter().try_for_each(|file| files.volume.remove_file(file))?;
+        segments.sealed.sort_by_key(|(last, _)| *last);
+        segments.closed = segments.unsealed.clone();
+        let (segments, sealing) = (RwLock::new(segments), Mutex::new(now));
+        Ok(History { files, config: config.clone(), segments, appending: Default::default(), sealing })
+    }
+
+    pub fn append(&self, origin: Origin, mut records: Vec<IndexedRecord>) -> Result<(), DiskError> {
         records.sort_by(|one, other| one.order.cmp(&other.order));
         let mut slot = self.appending[origin as usize].lock();
-        for Filed { record, order, groups } in records {
+        for IndexedRecord { record, order, groups } in records {
             // The next part of a large transaction is sorted only within itself.
             if slot.as_ref().is_some_and(|appending| order <= appending.last) {
                 self.close(&mut slot)?;
@@ -113,7 +158,7 @@ impl History {
         self.close(&mut self.appending[origin as usize].lock())
     }
 
-    fn begin_segment(&self, first: &Order) -> Appending {
+    fn begin_segment(&self, first: &RecordOrder) -> Appending {
         let mut segments = self.segments.write();
         let segment = Arc::new(Segment::new(segments.next_file, first.0));
         segments.next_file += 1;
@@ -152,19 +197,18 @@ impl History {
         sealed.iter().map(|(_, segment)| segment).chain(&segments.unsealed).cloned().collect()
     }
 
-    /// True only if none of the groups has changed since the position. It reads no file.
-    pub fn is_quiet(&self, groups: &[Group], after: Position) -> bool {
+    /// For each group, false only if it has not changed since the position. It reads no file.
+    pub fn may_have_changed(&self, groups: &[Group], after: Position) -> Vec<bool> {
         let hashes: SmallVec<[u64; 16]> = groups.iter().map(group_hash).collect();
-        let quiet = |segment: &Arc<Segment>| {
-            // The segment's lock must be given back before it is taken again.
-            let last = segment.extent().last;
-            last <= after || segment.first_suspect(&hashes, merge::next(after)).is_none()
-        };
-        self.reaching_past(after).iter().rev().all(quiet)
+        let mut changed = vec![false; groups.len()];
+        for segment in self.reaching_past(after).iter().filter(|segment| segment.extent().last > after) {
+            segment.mark_candidates(&hashes, merge::next(after), &mut changed);
+        }
+        changed
     }
 
-    pub fn changes<'a>(&'a self, query: Query<'a>) -> Changes<'a> {
-        Changes::new(&self.files, self.reaching_past(query.after), query)
+    pub fn changes<'a>(&'a self, query: HistoryQuery<'a>) -> MergedChanges<'a> {
+        MergedChanges::new(&self.files, self.reaching_past(query.after), query)
     }
 
     /// Visits the records in `(after, through]` a block at a time, starting at the bookmark. If the visitor
@@ -172,9 +216,9 @@ impl History {
     pub fn export(
         &self,
         (after, through): (Position, Position),
-        from: Bookmark,
-        mut visit: impl FnMut(Vec<Record>) -> ControlFlow<()>,
-    ) -> Result<Option<Bookmark>, DiskError> {
+        from: ExportCursor,
+        mut visit: impl FnMut(Vec<ChangeRecord>) -> ControlFlow<()>,
+    ) -> Result<Option<ExportCursor>, DiskError> {
         let mut segments: Vec<_> =
             self.reaching_past(after).into_iter().map(|s| (s.extent().file, s.clone())).collect();
         segments.sort_by_key(|(file, _)| *file);
@@ -187,10 +231,91 @@ impl History {
                 }
                 records.retain(|record| after < record.position && record.position <= through);
                 if visit(records).is_break() {
-                    return Ok(Some(Bookmark { file, block: block + 1, end: Some(end) }));
+                    return Ok(Some(ExportCursor { file, block: block + 1, end: Some(end) }));
                 }
             }
         }
         Ok(None)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.segments.read().extents().map(|extent| extent.bytes()).sum()
+    }
+
+    /// Retires what is too old, too much, or before `needed_after`. The floor only ever rises to a change
+    /// that was removed, so an offset with no change after it never ages.
+    pub fn trim(&self, now: Duration, needed_after: Position) -> Result<(), DiskError> {
+        for slot in &self.appending {
+            let mut slot = slot.lock();
+            let spent = slot.as_mut().is_some_and(|appending| {
+                now > *appending.seen_at.get_or_insert(now) + self.config.retention / 8
+                    || appending.last.0 <= needed_after && appending.seen_at < Some(now)
+            });
+            if spent {
+                self.close(&mut slot)?;
+            }
+        }
+        let mut sealing = self.sealing.lock();
+        *sealing = now;
+        self.seal_closed(&sealing)?;
+        let mut bytes = self.bytes();
+        let mut guard = self.segments.write();
+        let segments = &mut *guard;
+        for (last, segment) in &segments.sealed {
+            let extent = segment.extent();
+            // A segment that was sealed between two saves has the time of the first.
+            let keep = self.config.retention + self.config.save_interval * 2;
+            let expired = extent.seal.as_ref().is_some_and(|seal| now > seal.at + keep);
+            if expired || *last <= needed_after.max(segments.floor) || bytes > self.config.max_history_bytes {
+                segments.floor = segments.floor.max(*last);
+                bytes = bytes.saturating_sub(extent.bytes());
+            }
+        }
+        let retired = segments.sealed.partition_point(|(last, _)| *last <= segments.floor);
+        let retire = |(_, segment): (_, Arc<Segment>)| (segment.extent().clone(), Arc::downgrade(&segment));
+        segments.retired.extend(segments.sealed.drain(..retired).map(retire));
+        segments.sealed.iter().rev().fold(self.config.cache_bytes / 2, |budget, (_, s)| s.fit_filter(budget));
+        Ok(())
+    }
+
+    /// Writes out, and describes, all that has been appended.
+    pub fn cut(&self) -> Result<Manifest, DiskError> {
+        let slots = self.appending.each_ref().map(Mutex::lock);
+        slots
+            .iter()
+            .flat_map(|slot| &**slot)
+            .try_for_each(|appending| appending.segment.flush(&self.files))?;
+        let segments = self.segments.read();
+        Ok(Manifest { floor: segments.floor, extents: segments.extents().collect() })
+    }
+
+    /// Makes what `next` describes durable, given that `previous` is.
+    pub fn sync(&self, previous: &Manifest, next: &Manifest) -> Result<(), DiskError> {
+        let synced: BTreeMap<_, _> = previous.extents.iter().map(|extent| (extent.file, extent)).collect();
+        let mut changed = next.extents.iter().filter(|extent| synced.get(&extent.file) != Some(extent));
+        changed.try_for_each(|extent| self.files.volume.sync_file(extent.file))
+    }
+
+    /// Removes the retired segments that nobody is reading. A manifest without them must be durable.
+    pub fn remove_retired(&self) -> Result<(), DiskError> {
+        let is_dropped = |(_, segment): &mut (_, Weak<Segment>)| segment.upgrade().is_none();
+        let dropped: Vec<_> = self.segments.write().retired.extract_if(.., is_dropped).collect();
+        dropped.iter().try_for_each(|(extent, _)| self.files.volume.remove_file(extent.file))
+    }
+
+    /// Makes room on a full disk, where no manifest can be written, by removing the oldest quarter.
+    pub fn shed(&self) -> Result<(), DiskError> {
+        let (mut wanted, now) = (self.bytes() / 4, *self.sealing.lock());
+        let segments = self.segments.read();
+        let old = |extent: &Extent| extent.seal.as_ref().is_some_and(|seal| now > seal.at + SHED_AGE);
+        let retired = segments.retired.iter().map(|(extent, _)| extent.clone());
+        for extent in retired.chain(segments.extents().take_while(old)) {
+            if wanted == 0 {
+                break;
+            }
+            wanted = wanted.saturating_sub(extent.bytes());
+            self.files.volume.remove_file(extent.file)?;
+        }
+        Ok(())
     }
 }

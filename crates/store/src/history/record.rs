@@ -8,24 +8,24 @@ use sv_model::{Catalog, Change, Group, Key, Position, Row, TableId, Xid};
 use crate::disk::DiskError;
 
 #[derive(Serialize, Deserialize)]
-pub struct Record {
+pub struct ChangeRecord {
     pub position: Position,
     pub xid: Xid,
     pub change: Change,
 }
 
 /// Within one group this is the order of cursors.
-pub type Order = (Position, TableId, Key);
+pub type RecordOrder = (Position, TableId, Key);
 
 /// A record on its way in, with the hashes of the groups under which it is to be found.
-pub struct Filed {
-    pub record: Record,
-    pub order: Order,
+pub struct IndexedRecord {
+    pub record: ChangeRecord,
+    pub order: RecordOrder,
     pub groups: SmallVec<[u64; 8]>,
 }
 
-impl Record {
-    pub fn order(&self, catalog: &Catalog) -> Order {
+impl ChangeRecord {
+    pub fn order(&self, catalog: &Catalog) -> RecordOrder {
         let table = catalog.tables.get(&self.change.table);
         let key = table.zip(self.change.rows().next()).map(|(table, row)| table.primary_key_of(row));
         (self.position, self.change.table, key.unwrap_or_default())
@@ -36,13 +36,17 @@ impl Record {
     }
 
     /// The rows share the block's memory.
-    pub fn decode_all(block: &Bytes) -> Result<Vec<Record>, DiskError> {
+    pub fn decode_all(block: &Bytes) -> Result<Vec<ChangeRecord>, DiskError> {
         let row = |encoded: Option<&[u8]>| encoded.map(|encoded| Row::from_encoded(block.slice_ref(encoded)));
         let (mut records, mut rest) = (Vec::with_capacity(32), &block[..]);
         while !rest.is_empty() {
             let (position, xid, table, old, new);
             ((position, xid, table, old, new), rest) = postcard::take_from_bytes(rest)?;
-            records.push(Record { position, xid, change: Change { table, old: row(old), new: row(new) } });
+            records.push(ChangeRecord {
+                position,
+                xid,
+                change: Change { table, old: row(old), new: row(new) },
+            });
         }
         Ok(records)
     }

@@ -1,4 +1,4 @@
-//! A segment is one file: compressed blocks of records in [`Record::order`], and, once it is sealed, its
+//! A segment is one file: compressed blocks of records in [`ChangeRecord::order`], and, once it is sealed, its
 //! index and its table of blocks. Until then those are in memory, and are rebuilt after a crash.
 
 use std::ops::Range;
@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use sv_model::{Catalog, Position};
 use sv_ports::group_hash;
 
-use super::files::Files;
-use super::index::{Filter, Pages, Postings};
-use super::record::{Record, each_group};
+use super::files::SegmentFiles;
+use super::index::{BloomFilter, IndexPages, Postings};
+use super::record::{ChangeRecord, each_group};
 use crate::disk::DiskError;
 
 /// Reading one change costs decompressing this much.
@@ -25,14 +25,14 @@ pub struct Extent {
     pub first: Position,
     pub last: Position,
     blocks_end: u64,
-    pub seal: Option<Seal>,
+    pub seal: Option<SealedIndex>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Seal {
+pub struct SealedIndex {
     /// The node's uptime. Every change in the segment is older.
     pub at: Duration,
-    pages: Pages,
+    pages: IndexPages,
     table: Range<u64>,
 }
 
@@ -45,18 +45,29 @@ impl Extent {
 /// An entry in the table of blocks: the block's offset, and the position of its first record.
 type BlockEntry = [u64; 2];
 
-pub struct Segment(RwLock<State>);
+pub struct Segment(RwLock<SegmentState>);
 
-struct State {
+struct SegmentState {
     extent: Extent,
     /// Empty once it is sealed.
-    open: Open,
+    open: OpenIndex,
     /// Only recently sealed segments have one.
-    filter: Option<Filter>,
+    filter: Option<BloomFilter>,
+}
+
+impl SegmentState {
+    /// Tests whether the group with a hash may have a record at or after the position.
+    fn candidate_test(&self, from: Position) -> impl Fn(&u64) -> bool {
+        let first = first_block(&self.open.table, from);
+        move |hash| match self.extent.seal {
+            Some(_) => self.filter.as_ref().is_none_or(|filter| filter.may_have(*hash as u32)),
+            None => self.open.postings.newest_first(*hash as u32).next() >= Some(first),
+        }
+    }
 }
 
 #[derive(Default)]
-struct Open {
+struct OpenIndex {
     postings: Postings,
     table: Vec<BlockEntry>,
     /// The last block of the table, if it has not been written yet.
@@ -78,14 +89,14 @@ fn frame(table: &[BlockEntry], block: usize, blocks_end: u64) -> Option<Range<u6
 impl Segment {
     pub fn new(file: u64, first: Position) -> Segment {
         let extent = Extent { file, first, last: first, blocks_end: 0, seal: None };
-        Segment(RwLock::new(State { extent, open: Open::default(), filter: None }))
+        Segment(RwLock::new(SegmentState { extent, open: OpenIndex::default(), filter: None }))
     }
 
-    pub fn recover(files: &Files, extent: Extent, catalog: &Catalog) -> Result<Segment, DiskError> {
-        let (mut open, mut offset) = (Open::default(), 0);
+    pub fn recover(files: &SegmentFiles, extent: Extent, catalog: &Catalog) -> Result<Segment, DiskError> {
+        let (mut open, mut offset) = (OpenIndex::default(), 0);
         while extent.seal.is_none() && offset < extent.blocks_end {
             let end = files.frame_end(extent.file, offset..extent.blocks_end)?;
-            let records = Record::decode_all(&files.read_block(extent.file, offset..end)?)?;
+            let records = ChangeRecord::decode_all(&files.read_block(extent.file, offset..end)?)?;
             let block = open.table.len() as u32;
             for record in &records {
                 each_group(catalog, &record.change, |group, _| {
@@ -95,7 +106,7 @@ impl Segment {
             open.table.push([offset, records.first().map_or(extent.first, |first| first.position).0]);
             offset = end;
         }
-        Ok(Segment(RwLock::new(State { extent, open, filter: None })))
+        Ok(Segment(RwLock::new(SegmentState { extent, open, filter: None })))
     }
 
     pub fn extent(&self) -> MappedRwLockReadGuard<'_, Extent> {
@@ -103,9 +114,14 @@ impl Segment {
     }
 
     /// For one writer at a time, as are `flush` and `seal`. Returns the size of the index and of the file.
-    pub fn push(&self, files: &Files, record: &Record, groups: &[u64]) -> Result<(usize, u64), DiskError> {
+    pub fn push(
+        &self,
+        files: &SegmentFiles,
+        record: &ChangeRecord,
+        groups: &[u64],
+    ) -> Result<(usize, u64), DiskError> {
         let mut state = self.0.write();
-        let State { extent, open, .. } = &mut *state;
+        let SegmentState { extent, open, .. } = &mut *state;
         if open.tail.is_empty() {
             open.table.push([extent.blocks_end, record.position.0]);
         }
@@ -117,7 +133,7 @@ impl Segment {
         if full { self.flush(files).map(|()| size) } else { Ok(size) }
     }
 
-    pub fn flush(&self, files: &Files) -> Result<(), DiskError> {
+    pub fn flush(&self, files: &SegmentFiles) -> Result<(), DiskError> {
         let state = self.0.read();
         if state.open.tail.is_empty() {
             return Ok(());
@@ -132,22 +148,24 @@ impl Segment {
     }
 
     /// It must have been flushed.
-    pub fn seal(&self, files: &Files, now: Duration) -> Result<(), DiskError> {
+    pub fn seal(&self, files: &SegmentFiles, now: Duration) -> Result<(), DiskError> {
         let state = self.0.read();
         let pages = state.open.postings.write(files, state.extent.file, state.extent.blocks_end)?;
         let start = pages.fences.end;
         let table = start..files.write_words(state.extent.file, start, state.open.table.as_flattened())?;
         let filter = Some(state.open.postings.filter());
-        let extent = Extent { seal: Some(Seal { at: now, pages, table }), ..state.extent };
+        let extent = Extent { seal: Some(SealedIndex { at: now, pages, table }), ..state.extent };
         drop(state);
-        let _freed_after_the_lock =
-            std::mem::replace(&mut *self.0.write(), State { extent, open: Open::default(), filter });
+        let _freed_after_the_lock = std::mem::replace(
+            &mut *self.0.write(),
+            SegmentState { extent, open: OpenIndex::default(), filter },
+        );
         Ok(())
     }
 
     /// Drops the filter unless it fits in the budget, and returns what is left of that.
     pub fn fit_filter(&self, budget: u64) -> u64 {
-        let Some(bytes) = self.0.read().filter.as_ref().map(Filter::bytes) else { return budget };
+        let Some(bytes) = self.0.read().filter.as_ref().map(BloomFilter::bytes) else { return budget };
         if bytes > budget {
             self.0.write().filter = None;
         }
@@ -155,23 +173,23 @@ impl Segment {
     }
 
     /// The index of the first group that may have a record at or after the position. It reads no file.
-    pub fn first_suspect(&self, hashes: &[u64], from: Position) -> Option<usize> {
+    pub fn first_candidate(&self, hashes: &[u64], from: Position) -> Option<usize> {
+        hashes.iter().position(self.0.read().candidate_test(from))
+    }
+
+    /// Sets the flag of every such group.
+    pub fn mark_candidates(&self, hashes: &[u64], from: Position, flags: &mut [bool]) {
         let state = self.0.read();
-        if state.extent.seal.is_some() {
-            return hashes
-                .iter()
-                .position(|hash| state.filter.as_ref().is_none_or(|f| f.may_have(*hash as u32)));
-        }
-        let first = first_block(&state.open.table, from);
-        hashes.iter().position(|hash| state.open.postings.newest_first(*hash as u32).next() >= Some(first))
+        let is_candidate = state.candidate_test(from);
+        flags.iter_mut().zip(hashes).for_each(|(flag, hash)| *flag = *flag || is_candidate(hash));
     }
 
     /// The blocks that may have a record of the group at or after the position, in order.
-    pub fn blocks(&self, files: &Files, hash: u64, from: Position) -> Result<Vec<BlockAt>, DiskError> {
+    pub fn blocks(&self, files: &SegmentFiles, hash: u64, from: Position) -> Result<Vec<BlockAt>, DiskError> {
         let state = self.0.read();
         let locate = |table: &[BlockEntry], block: u32| (block, Position(table[block as usize][1]));
         let Extent { file, seal: Some(seal), first, .. } = state.extent.clone() else {
-            let (Open { postings, table, .. }, mut blocks) = (&state.open, Vec::new());
+            let (OpenIndex { postings, table, .. }, mut blocks) = (&state.open, Vec::new());
             let first = first_block(table, from);
             blocks.extend(
                 postings.newest_first(hash as u32).take_while(|b| *b >= first).map(|b| locate(table, b)),
@@ -188,10 +206,10 @@ impl Segment {
     }
 
     /// The records of a block, or none if there is no such block.
-    pub fn read(&self, files: &Files, block: u32) -> Result<Vec<Record>, DiskError> {
+    pub fn read(&self, files: &SegmentFiles, block: u32) -> Result<Vec<ChangeRecord>, DiskError> {
         let (state, block) = (self.0.read(), block as usize);
         if block + 1 == state.open.table.len() && !state.open.tail.is_empty() {
-            return Record::decode_all(&Bytes::copy_from_slice(&state.open.tail));
+            return ChangeRecord::decode_all(&Bytes::copy_from_slice(&state.open.tail));
         }
         let Extent { file, blocks_end, seal, .. } = state.extent.clone();
         let mut found = frame(&state.open.table, block, blocks_end);
@@ -199,6 +217,6 @@ impl Segment {
         if let Some(seal) = seal {
             found = frame(files.read_words(file, seal.table)?.as_chunks().0, block, blocks_end);
         }
-        found.map_or(Ok(Vec::new()), |frame| Record::decode_all(&files.read_block(file, frame)?))
+        found.map_or(Ok(Vec::new()), |frame| ChangeRecord::decode_all(&files.read_block(file, frame)?))
     }
 }

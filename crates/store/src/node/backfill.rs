@@ -9,15 +9,16 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use sv_model::Position;
-use sv_ports::{NodeId, Outage, Shard, ShardSet, StoreError};
+use sv_ports::{NodeId, Outage, Priority, Shard, ShardSet, StoreError};
 use tokio::time::timeout;
 
-use super::mirror::{Place, copy_resident};
-use super::peer::{Export, PeerError, Request, ask};
+use super::mirror::{MirrorCursor, copy_resident};
+use super::peer::{ExportReply, PeerError, PeerRequest, ask};
 use super::salvage::{Orphans, salvage};
-use super::session::{Lane, Session};
-use crate::history::Bookmark;
-use crate::replica::{Coverage, Inventory, Range, Wanted};
+use super::session::Session;
+use crate::history::ExportCursor;
+use crate::replica::transfer::{ExportRequest, Inventory, finish_import, import};
+use crate::replica::{Coverage, ShardRange};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -25,14 +26,14 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 type Sources = BTreeMap<(NodeId, Position), ShardSet>;
 
 #[derive(Default)]
-struct Plan {
+struct BackfillPlan {
     history: Sources,
     /// Shards that are left to the saved log.
     orphans: Orphans,
     /// There is no older history of these.
     current: ShardSet,
     /// The peers that may hold groups of those.
-    lenders: BTreeMap<NodeId, ShardSet>,
+    with_groups: BTreeMap<NodeId, ShardSet>,
 }
 
 pub async fn run(session: &Arc<Session>) -> Infallible {
@@ -62,19 +63,20 @@ async fn advance(
     coverage: Arc<Coverage>,
     log_start: &mut Position,
 ) -> Result<bool, PeerError> {
-    let Plan { history, orphans, current, lenders } = plan(session, &coverage, *log_start).await;
+    let BackfillPlan { history, orphans, current, with_groups } = plan(session, &coverage, *log_start).await;
     for ((node, through), shards) in &history {
         copy_history(session, *node, *shards, *through).await?;
     }
-    for (node, shards) in lenders {
-        copy_resident(session, node, shards, &mut Place::default()).await?;
+    for (node, shards) in with_groups {
+        copy_resident(session, node, shards, &mut MirrorCursor::default()).await?;
     }
     if !current.is_empty() {
         // Once this node says that it is complete, the old copy may be discarded.
         session.work(|replica| replica.save(Duration::ZERO)).await?;
     }
     // A shard that was lost and gained again meanwhile has a new range, of which nothing has been learnt.
-    let complete = move |shard, range: &mut Range| range.complete |= coverage.range(shard) == Some(*range);
+    let complete =
+        move |shard, range: &mut ShardRange| range.complete |= coverage.range(shard) == Some(*range);
     session.update_ranges(current, complete).await;
     let Some(through) = orphans.values().copied().max() else {
         return Ok(!history.is_empty() || !current.is_empty());
@@ -86,13 +88,15 @@ async fn advance(
     Ok(true)
 }
 
-async fn plan(session: &Session, coverage: &Coverage, log_start: Position) -> Plan {
+async fn plan(session: &Session, coverage: &Coverage, log_start: Position) -> BackfillPlan {
     let holders = |shard| Some((shard, session.context.peers.holders(shard)?));
     let shards: Vec<_> = coverage.shards(|range| !range.complete).iter().filter_map(holders).collect();
     let nodes: BTreeSet<_> = shards.iter().flat_map(|(_, nodes)| nodes.clone()).collect();
-    let inquire = async |node| (node, ask::<Inventory>(session, node, Lane::Copy, Request::Inventory).await);
+    let inquire = async |node| {
+        (node, ask::<Inventory>(session, node, Priority::Background, PeerRequest::Inventory).await)
+    };
     let inventories: BTreeMap<_, _> = join_all(nodes.into_iter().map(inquire)).await.into_iter().collect();
-    let (floor, mut plan) = (session.replica.floor(), Plan::default());
+    let (floor, mut plan) = (session.replica.floor(), BackfillPlan::default());
     for (shard, nodes) in shards {
         let Some(own) = coverage.range(shard).map(|range| range.since) else { continue };
         let since = |node: &NodeId| Some((inventories[node].as_ref().ok()?.since(shard)?, *node));
@@ -113,7 +117,7 @@ async fn plan(session: &Session, coverage: &Coverage, log_start: Position) -> Pl
                 nodes
                     .iter()
                     .filter_map(since)
-                    .for_each(|(_, node)| plan.lenders.entry(node).or_default().insert(shard));
+                    .for_each(|(_, node)| plan.with_groups.entry(node).or_default().insert(shard));
             }
         }
     }
@@ -129,28 +133,29 @@ async fn copy_history(
     tracing::info!(node = node.0, shards = shards.len(), "copying history from a peer");
     let after = session.replica.floor();
     // The copy is good from the latest start that the peer had at any time during it.
-    let mut inventory: Inventory = ask(session, node, Lane::Copy, Request::Inventory).await?;
-    let (mut next, mut peer_session) = (Some(Bookmark::default()), None);
+    let mut inventory: Inventory = ask(session, node, Priority::Background, PeerRequest::Inventory).await?;
+    let (mut next, mut peer_session) = (Some(ExportCursor::default()), None);
     while let Some(from) = next {
         // A node that was only restarting takes its shards back, long before their copy would be over.
         let coverage = session.replica.coverage();
         shards = shards.iter().filter(|shard| coverage.range(*shard).is_some()).collect();
         if shards.is_empty() {
-            return Ok(session.work(|replica| replica.import(ShardSet::default(), Vec::new(), true)).await?);
+            return Ok(session.work(finish_import).await?);
         }
-        let wanted = Wanted { shards, after, through };
-        let export: Export = ask(session, node, Lane::Copy, Request::Export(wanted, from)).await?;
+        let request = PeerRequest::Export(ExportRequest { shards, after, through, from });
+        let export: ExportReply = ask(session, node, Priority::Background, request).await?;
         if *peer_session.get_or_insert(export.session) != export.session {
             return Err(StoreError::Unavailable(Outage::Stale).into());
         }
         inventory.narrow(&export.inventory);
         next = export.next;
         metrics::counter!("sharedview_store_copied_changes_total").increment(export.records.len() as u64);
-        session.work(move |replica| replica.import(shards, export.records, next.is_none())).await?;
+        session.work(move |replica| import(replica, shards, export.records)).await?;
     }
+    session.work(finish_import).await?;
     // The peer left out arrangements that it had dropped, so they must be gone here too.
-    session.reach(inventory.mark, session.context.config.fill_timeout).await?;
-    let extend = move |shard: Shard, range: &mut Range| {
+    session.wait_for(inventory.mark, session.context.config.fill_timeout).await?;
+    let extend = move |shard: Shard, range: &mut ShardRange| {
         if let Some(since) = inventory.since(shard).filter(|_| range.since <= through) {
             range.since = range.since.min(since.max(after));
         }

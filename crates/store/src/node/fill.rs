@@ -1,4 +1,6 @@
-//! Filling groups: from a peer that holds them, or else from the source.
+//! Carries out fills: from a peer where the groups are resident there, and otherwise from the source.
+//!
+//! A fill that fails is not tried again here. Its readers get the error, and decide whether to ask again.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -6,119 +8,80 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::select_all;
-use sv_model::{Group, Mark, Position, Row};
-use sv_ports::{FillPart, FillRequest, IngestError, Outage, Priority, StoreError};
-use tokio::time::{sleep, timeout};
+use sv_model::{Group, Mark};
+use sv_ports::{FillPart, FillRequest, Outage, Priority, StoreError};
+use tokio::time::timeout;
 
-use super::borrow::{borrow, offer};
-use super::flights::Flight;
-use super::session::{Lane, Session};
+use super::fill_queue::SharedFill;
+use super::peer_fill::fill_from_peers;
+use super::session::{Session, concurrency};
 use crate::replica::Intake;
 
-/// How long a fill waits for its next part, and for its watermark.
-const PATIENCE: Duration = Duration::from_secs(120);
-/// A read that a migration or a new shard has outrun is made again after each of these.
-const REDO_DELAYS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(500)];
+/// How long a fill waits for its next part, and for the log to reach its watermark.
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub async fn run(session: &Arc<Session>) -> Infallible {
-    let lanes = Lane::ALL.into_iter().flat_map(|lane| std::iter::repeat_n(lane, lane.width()));
-    select_all(lanes.map(|lane| Box::pin(run_lane(session, lane)))).await.0
+    let workers =
+        Priority::ALL.into_iter().flat_map(|priority| std::iter::repeat_n(priority, concurrency(priority)));
+    select_all(workers.map(|priority| Box::pin(work(session, priority)))).await.0
 }
 
-async fn run_lane(session: &Arc<Session>, lane: Lane) -> Infallible {
+async fn work(session: &Arc<Session>, priority: Priority) -> Infallible {
     loop {
-        let (flight, mut groups) = session.flights.depart(lane).await;
-        let outcome = fly(session, &flight, &mut groups).await;
+        let (fill, groups) = session.fills.start_next(priority).await;
+        let outcome = carry_out(session, &fill, groups).await;
         if let Err(error) = &outcome {
-            tracing::debug!(%error, ?lane, "a fill failed");
+            tracing::debug!(%error, ?priority, "a fill failed");
         }
-        let from_source = outcome.is_ok() && lane != Lane::Copy;
-        session.flights.land(&flight, outcome);
-        if from_source {
-            offer(session, lane, &groups).await;
-        }
+        session.fills.finish(&fill, outcome);
     }
 }
 
-/// Leaves in `groups` those that it reads from the source.
-async fn fly(session: &Arc<Session>, flight: &Flight, groups: &mut Vec<Group>) -> Result<(), StoreError> {
-    groups.retain(|group| !session.replica.holds(group));
-    borrow(session, flight, groups).await;
-    if groups.is_empty() || flight.lane == Lane::Copy {
+async fn carry_out(
+    session: &Arc<Session>,
+    fill: &SharedFill,
+    mut groups: Vec<Group>,
+) -> Result<(), StoreError> {
+    groups.retain(|group| !session.replica.resident.contains(group));
+    let groups = fill_from_peers(session, fill, groups).await;
+    if groups.is_empty() || fill.priority == Priority::Background {
         return Ok(());
     }
-    flight.claim(groups.clone());
-    let mut delays = REDO_DELAYS.into_iter();
-    loop {
-        let intake = session.replica.begin_intake(flight.arrangement, groups.clone())?;
-        let Some((intake, visible_through)) = read_source(session, flight.lane, intake).await? else {
-            return Ok(());
-        };
-        match (finish(session, intake, visible_through).await, delays.next()) {
-            (Ok(()), _) => return Ok(()),
-            (Err(_), Some(delay)) => sleep(delay).await,
-            (Err(error), None) => return Err(error),
-        }
-    }
+    fill.claim(groups.clone());
+    fill_from_source(session, fill.priority, Intake::begin(&session.replica, fill.arrangement, groups)?).await
 }
 
-/// Returns once the watermark is here, or with `None` if every group was refused.
-async fn read_source(
+async fn fill_from_source(
     session: &Arc<Session>,
-    lane: Lane,
+    priority: Priority,
     mut intake: Intake,
-) -> Result<Option<(Intake, Position)>, StoreError> {
+) -> Result<(), StoreError> {
     metrics::counter!("sharedview_store_filled_groups_total", "from" => "source")
         .increment(intake.groups.len() as u64);
-    let incarnation = session.replica.incarnation();
+    let history = session.replica.source_history();
     let request = FillRequest {
-        epoch: session.replica.epoch,
-        incarnation,
+        history,
         arrangement: intake.arrangement.clone(),
         keys: intake.groups.iter().map(|group| group.key.clone()).collect(),
-        priority: if lane == Lane::Move { Priority::Move } else { Priority::FirstSync },
+        // The source has no connections of its own for clients that resume.
+        priority: if priority == Priority::Resume { Priority::FirstSync } else { priority },
     };
-    let silent = |_| StoreError::Unavailable(Outage::Source("the database did not answer".into()));
-    let mut parts =
-        timeout(PATIENCE, session.context.ingest.fill(request)).await.map_err(silent)?.map_err(failed)?;
-    while let Some(part) = timeout(PATIENCE, parts.next()).await.map_err(silent)? {
-        match part.map_err(failed)? {
-            FillPart::Rows(rows) => intake = take(session, intake, rows).await?,
+    let silent = |_| Outage::Source("the database did not answer".into());
+    let mut parts = timeout(SOURCE_TIMEOUT, session.context.ingest.fill(request)).await.map_err(silent)??;
+    while let Some(part) = timeout(SOURCE_TIMEOUT, parts.next()).await.map_err(silent)? {
+        match part? {
+            FillPart::Rows(rows) => intake = session.take_rows(intake, rows).await?,
             FillPart::End { visible_through, watermark } => {
                 drop(parts);
-                session.reach(Mark::whole(watermark), PATIENCE).await?;
-                session.replica.check_incarnation(incarnation)?;
-                return Ok(Some((intake, visible_through)));
+                session.wait_for(Mark::whole(watermark), SOURCE_TIMEOUT).await?;
+                session.replica.check_source_history(history)?;
+                return session.finish_intake(intake, visible_through).await;
             }
         }
         if intake.is_refused() {
-            session.flights.refuse(intake.refusals());
-            return Ok(None);
+            session.fills.refuse(intake.refusals());
+            return Ok(());
         }
     }
     Err(Outage::Source("the read from the database was cut short".into()).into())
-}
-
-fn failed(error: IngestError) -> StoreError {
-    match error {
-        IngestError::Invalid(reason) => StoreError::Invalid(reason),
-        IngestError::Unavailable(outage) => outage.into(),
-        IngestError::NotLeader => Outage::NoLeader.into(),
-    }
-}
-
-pub async fn take(session: &Arc<Session>, mut intake: Intake, rows: Vec<Row>) -> Result<Intake, StoreError> {
-    session.work(move |replica| replica.take_rows(&mut intake, &rows).map(|()| intake)).await
-}
-
-pub async fn finish(
-    session: &Arc<Session>,
-    mut intake: Intake,
-    visible_through: Position,
-) -> Result<(), StoreError> {
-    let finished =
-        session.work(move |replica| replica.finish_intake(&mut intake, visible_through).map(|()| intake));
-    let intake = finished.await?;
-    session.flights.refuse(intake.refusals());
-    Ok(())
 }

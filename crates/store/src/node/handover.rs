@@ -10,12 +10,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
-use sv_ports::{NodeId, Shard, ShardSet};
+use sv_ports::{NodeId, Priority, Shard, ShardSet};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::peer::{Request, ask};
-use super::session::{Lane, Session};
-use crate::replica::Inventory;
+use super::peer::{PeerRequest, ask};
+use super::session::Session;
+use crate::replica::transfer::Inventory;
 
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 /// A node that reaches its peers' marks within this long is as good as current.
@@ -63,11 +63,11 @@ async fn is_current(session: &Session) -> bool {
     let holders = kept(session).iter().map(|shard| session.context.peers.holders(shard));
     let Some(holders) = holders.collect::<Option<Vec<_>>>() else { return false };
     let nodes: BTreeSet<_> = holders.into_iter().flatten().collect();
-    let inquire = |node| ask::<Inventory>(session, node, Lane::Move, Request::Inventory);
+    let inquire = |node| ask::<Inventory>(session, node, Priority::Move, PeerRequest::Inventory);
     let marks =
         join_all(nodes.into_iter().map(inquire)).await.into_iter().flatten().map(|theirs| theirs.mark);
     let Some(newest) = marks.max() else { return true };
-    session.reach(newest, CLOSE_BEHIND).await.is_ok()
+    session.wait_for(newest, CLOSE_BEHIND).await.is_ok()
 }
 
 pub async fn gain(session: &Arc<Session>) {
@@ -76,7 +76,7 @@ pub async fn gain(session: &Arc<Session>) {
 }
 
 fn kept(session: &Session) -> ShardSet {
-    session.replica.coverage().shards(|_| true)
+    session.replica.coverage().kept()
 }
 
 async fn keep(session: &Arc<Session>, shards: ShardSet) {
@@ -93,8 +93,8 @@ async fn compare(session: &Session) -> ShardSet {
     let mut answers: BTreeMap<NodeId, ShardSet> =
         shards.iter().flat_map(|(_, nodes)| nodes).map(|node| (*node, ShardSet::default())).collect();
     let inquire = async |(node, covered): (&NodeId, &mut ShardSet)| {
-        let request = Request::Compare(session.replica.inventory());
-        *covered = ask(session, *node, Lane::Copy, request).await.unwrap_or_default();
+        let request = PeerRequest::Compare(Inventory::of(&session.replica));
+        *covered = ask(session, *node, Priority::Background, request).await.unwrap_or_default();
     };
     join_all(answers.iter_mut().map(inquire)).await;
     let spare =

@@ -1,74 +1,103 @@
-//! Holding what the other copies hold, so that losing one of them costs the source nothing.
-//!
-//! A fill is offered to them at once. But an offer can be lost, and a node that is away gets none, so each
-//! also reads on through the others' lists of resident groups.
+//! Copies the groups that are resident on the other copies of a shard, so that the loss of a node costs the source
+//! nothing. Each node numbers its groups as they become resident, and its peers keep asking for the next ones.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_ports::{NodeId, ShardSet};
-use tokio::time::sleep;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use sv_ports::{NodeId, Priority, ShardSet};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use super::peer::{Listing, PeerError, Request, ask};
-use super::session::{Lane, Session};
+use super::peer::{ListReply, PeerError, PeerRequest, ask};
+use super::session::{Session, SessionId};
 
-const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A group that was filled less than this long before its node is lost is read from the source again.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(900);
 
-/// This node has had every group of the shards that a peer listed before `next`.
+/// This node has copied every group of the shards that a peer has numbered below `next`.
 #[derive(Clone, Copy, Default)]
-pub struct Place {
-    session: [u8; 8],
+pub struct MirrorCursor {
+    session: SessionId,
     shards: ShardSet,
     next: u64,
 }
 
 pub async fn run(session: &Arc<Session>) -> Infallible {
-    let mut places = BTreeMap::<NodeId, Place>::new();
-    loop {
-        sleep(LOOK_EVERY).await;
-        let mut shared = BTreeMap::<NodeId, ShardSet>::new();
-        for shard in session.replica.coverage().shards(|range| range.complete).iter() {
-            for node in session.context.peers.holders(shard).unwrap_or_default() {
-                shared.entry(node).or_default().insert(shard);
-            }
+    // A peer's cursor is `None` while it is being copied from. A slow peer therefore delays no other.
+    let mut cursors = BTreeMap::<NodeId, Option<MirrorCursor>>::new();
+    let (mut copying, mut polls) = (FuturesUnordered::new(), interval(POLL_INTERVAL));
+    polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let copy = |node, shards, mut cursor| async move {
+        if !matches!(copy_resident(session, node, shards, &mut cursor).await, Ok(true)) {
+            sleep(PAUSE_AFTER_FAILURE).await;
         }
-        places.retain(|node, _| shared.contains_key(node));
-        for (node, shards) in shared {
-            if let Err(error) = copy_resident(session, node, shards, places.entry(node).or_default()).await {
-                tracing::debug!(%error, "a peer's resident groups could not be listed");
+        (node, cursor)
+    };
+    loop {
+        tokio::select! {
+            biased;
+            Some((node, cursor)) = copying.next() => {
+                cursors.insert(node, Some(cursor));
+            }
+            _ = polls.tick() => {
+                let peers = shared_shards(session);
+                cursors.retain(|node, cursor| peers.contains_key(node) || cursor.is_none());
+                for (node, shards) in peers {
+                    let idle = cursors.insert(node, None).unwrap_or(Some(MirrorCursor::default()));
+                    copying.extend(idle.map(|cursor| copy(node, shards, cursor)));
+                }
             }
         }
     }
 }
 
-/// Borrows the groups that the peer lists after the place, and moves that up to the first that fails to come.
+/// The complete shards that this node has in common with each peer. The others are left to `backfill`.
+fn shared_shards(session: &Session) -> BTreeMap<NodeId, ShardSet> {
+    let mut shared = BTreeMap::<NodeId, ShardSet>::new();
+    for shard in session.replica.coverage().shards(|range| range.complete).iter() {
+        for node in session.context.peers.holders(shard).unwrap_or_default() {
+            shared.entry(node).or_default().insert(shard);
+        }
+    }
+    shared
+}
+
+/// Copies the groups that the peer lists after the cursor, and returns whether it got them all. The cursor stops
+/// before the first that could not be copied.
 pub async fn copy_resident(
     session: &Arc<Session>,
     node: NodeId,
     shards: ShardSet,
-    place: &mut Place,
-) -> Result<(), PeerError> {
-    if !shards.iter().all(|shard| place.shards.contains(shard)) {
-        place.next = 0;
+    cursor: &mut MirrorCursor,
+) -> Result<bool, PeerError> {
+    if !shards.iter().all(|shard| cursor.shards.contains(shard)) {
+        cursor.next = 0;
     }
-    place.shards = shards;
-    let (replica, mut from) = (&session.replica, Some(place.next));
-    while let Some(first) = from.filter(|_| replica.has_room()) {
-        let listing: Listing = ask(session, node, Lane::Copy, Request::ListResident(shards, first)).await?;
-        if std::mem::replace(&mut place.session, listing.session) != listing.session && first != 0 {
-            (place.next, from) = (0, Some(0));
+    cursor.shards = shards;
+    let (resident, mut from) = (&session.replica.resident, cursor.next);
+    while resident.has_room() {
+        let request = PeerRequest::ListResident { shards, from };
+        let ListReply { list, session: peer_session } =
+            ask(session, node, Priority::Background, request).await?;
+        if std::mem::replace(&mut cursor.session, peer_session) != peer_session && from != 0 {
+            (cursor.next, from) = (0, 0);
             continue;
         }
-        let lacks = |group: &_| !replica.holds(group) && !session.flights.is_refused(group);
-        let mut groups: Vec<_> = listing.groups.into_iter().filter(lacks).collect();
-        groups.sort_unstable();
-        let _ = session.flights.fill(groups.clone(), |_| Lane::Copy, false).await;
-        if place.next == first && !groups.iter().any(lacks) {
-            place.next = listing.next;
+        let is_missing = |group: &_| !resident.contains(group) && !session.fills.is_refused(group);
+        let mut groups: Vec<_> = list.groups.into_iter().filter(is_missing).collect();
+        groups.sort();
+        let _ = session.fills.fill(&groups, Priority::Background, false).await;
+        if cursor.next == from && !groups.iter().any(is_missing) {
+            cursor.next = list.next;
         }
-        from = listing.more.then_some(listing.next);
+        from = list.next;
+        if !list.more {
+            break;
+        }
     }
-    Ok(())
+    Ok(cursor.next == from)
 }

@@ -1,13 +1,13 @@
 //! The running node. It has at most one [`Session`], and answers trouble by closing it and opening another.
 
+mod applied;
 mod backfill;
-mod borrow;
 mod fill;
-mod flights;
+mod fill_queue;
 mod handover;
 mod mirror;
 mod peer;
-mod progress;
+mod peer_fill;
 mod salvage;
 mod session;
 mod supervise;
@@ -35,7 +35,7 @@ pub struct StoreNode {
     found: ShardSet,
 }
 
-struct Context {
+struct NodeContext {
     config: Config,
     disk: Arc<dyn Disk>,
     log: Arc<dyn Log>,
@@ -44,7 +44,7 @@ struct Context {
     shards: watch::Sender<Option<ShardSet>>,
 }
 
-impl Context {
+impl NodeContext {
     async fn blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         if !self.disk.blocks() {
             return work();
@@ -69,13 +69,13 @@ impl StoreNode {
         peers: Arc<dyn Peers>,
     ) -> Result<StoreNode, DiskError> {
         let shards = watch::Sender::new(config.shards);
-        let context = Arc::new(Context { config, disk, log, ingest, peers, shards });
+        let context = Arc::new(NodeContext { config, disk, log, ingest, peers, shards });
         let recovered = match supervise::recover(&context).await {
             Err(error @ (DiskError::Unsupported(_) | DiskError::Io(_))) => return Err(error),
             other => other,
         };
         let found = match &recovered {
-            Ok(Some(replica)) => replica.coverage().shards(|_| true),
+            Ok(Some(replica)) => replica.coverage().kept(),
             Err(DiskError::Full) => ShardSet::ALL,
             _ => ShardSet::default(),
         };
@@ -108,7 +108,7 @@ impl Drop for StoreNode {
 #[async_trait]
 impl Store for StoreNode {
     async fn read(&self, read: Read) -> Result<Page, StoreError> {
-        self.session(read.epoch).await?.read(read, true).await
+        self.session(read.history.epoch).await?.read(read, true).await
     }
 
     async fn health(&self) -> Health {
@@ -145,7 +145,7 @@ impl StoreCopy for StoreNode {
     }
 
     async fn read_resident(&self, read: Read) -> Result<Page, StoreError> {
-        self.session(read.epoch).await?.read(read, false).await
+        self.session(read.history.epoch).await?.read(read, false).await
     }
 
     async fn answer(&self, request: Bytes) -> Bytes {

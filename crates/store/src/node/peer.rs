@@ -1,4 +1,4 @@
-//! What store nodes say to each other, and the answering side of it.
+//! What store nodes ask of each other, and how they answer.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,88 +7,84 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sv_model::format::{self, packed};
-use sv_model::{DecodeError, Epoch, Group, Incarnation};
-use sv_ports::{NodeId, Outage, Read, Shard, ShardSet, StoreError};
+use sv_model::{DecodeError, Group, Mark, SourceHistory};
+use sv_ports::{NodeId, Outage, Priority, Read, ShardSet, StoreError};
 use tokio::time::timeout;
 
 use super::handover;
-use super::session::{Lane, Session};
-use crate::history::{Bookmark, Record};
-use crate::replica::{Inventory, Wanted};
+use super::session::{Session, SessionId};
+use crate::history::{ChangeRecord, ExportCursor};
+use crate::replica::transfer::{self, ExportRequest, Inventory, ResidentList};
 
 /// The first byte of every message. The types below grow by the rules in `docs/formats.md`, without a new one.
 const VERSION: u8 = 4;
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
-struct Call {
-    epoch: Epoch,
-    incarnation: Incarnation,
-    lane: Lane,
-    request: Request,
+struct PeerCall {
+    /// The caller's. It is answered only from the same one.
+    history: SourceHistory,
+    priority: Priority,
+    request: PeerRequest,
 }
 
 /// Each has its own type of reply.
 #[derive(Serialize, Deserialize)]
-pub enum Request {
-    /// A [`Holding`] for each group.
-    Holdings(#[serde(with = "packed")] Vec<Group>),
-    /// A page, from resident groups only.
+pub enum PeerRequest {
+    /// Asks for a [`ResidencyReply`].
+    Residency(#[serde(with = "packed")] Vec<Group>),
+    /// Asks for a page, from resident groups only.
     Read(Read),
-    /// The sender has filled these from the source, and the receiver should hold them too. No reply.
-    Offer(#[serde(with = "packed")] Vec<Group>),
-    /// An [`Inventory`].
+    /// Asks for an [`Inventory`].
     Inventory,
-    /// An [`Export`].
-    Export(Wanted, Bookmark),
-    /// A [`Listing`] of the resident groups in the shards, from a number on.
-    ListResident(ShardSet, u64),
-    /// The shards in which the receiver is complete, and has all the history that the sender has.
+    /// Asks for an [`ExportReply`].
+    Export(ExportRequest),
+    /// Asks for a [`ListReply`].
+    ListResident { shards: ShardSet, from: u64 },
+    /// Shows the caller's inventory, and asks for the shards in which the receiver is complete and has all of that history.
     Compare(Inventory),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Holding {
-    No,
-    /// It is being read from the source, or will be unless a peer objects.
-    Soon,
-    Yes,
+pub enum Residency {
+    Absent,
+    /// The node is reading the group from the source, or will unless a peer objects.
+    Claimed,
+    Resident,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct ResidencyReply {
+    /// In the order of the request.
+    #[serde(with = "packed")]
+    pub groups: Vec<Residency>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Export {
+pub struct ExportReply {
     #[serde(with = "packed")]
-    pub records: Vec<Record>,
-    pub next: Option<Bookmark>,
+    pub records: Vec<ChangeRecord>,
+    /// It is valid only in the same `session`.
+    pub next: Option<ExportCursor>,
     /// As it was after the records were read.
     pub inventory: Inventory,
-    /// Bookmarks are good only while this stays the same.
-    pub session: [u8; 8],
+    pub session: SessionId,
 }
 
-/// Groups are numbered in the order in which they came to be resident.
 #[derive(Serialize, Deserialize)]
-pub struct Listing {
-    #[serde(with = "packed")]
-    pub groups: Vec<Group>,
-    pub next: u64,
-    /// Whether there may be some from `next` on already.
-    pub more: bool,
-    /// The numbers are good only while this stays the same.
-    pub session: [u8; 8],
+pub struct ListReply {
+    /// Its numbers are valid only in the same `session`.
+    pub list: ResidentList,
+    pub session: SessionId,
 }
 
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]
 pub enum PeerError {
-    /// It has nothing of this epoch, and is not about to open a disk that might.
+    /// The peer has no history of this epoch, and is not about to open a disk that might.
     #[error("the peer has nothing of this epoch")]
-    Nothing,
+    OtherEpoch,
     #[error(transparent)]
     Failed(#[from] StoreError),
-}
-
-fn peer_failed(error: impl ToString) -> StoreError {
-    Outage::Peer(error.to_string()).into()
 }
 
 fn encode(message: &impl Serialize) -> Bytes {
@@ -110,61 +106,103 @@ fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T, StoreError> {
 pub async fn ask<T: DeserializeOwned>(
     session: &Session,
     node: NodeId,
-    lane: Lane,
-    request: Request,
+    priority: Priority,
+    request: PeerRequest,
 ) -> Result<T, PeerError> {
-    let (epoch, incarnation) = (session.replica.epoch, session.replica.incarnation());
-    let request = encode(&Call { epoch, incarnation, lane, request });
-    let call = session.context.peers.ask(node, lane != Lane::Copy, request);
-    let reply = timeout(TIMEOUT, call).await.map_err(peer_failed)?.map_err(peer_failed)?;
-    decode::<Result<T, PeerError>>(&reply)?
+    let call = encode(&PeerCall { history: session.replica.source_history(), priority, request });
+    let reply = timeout(TIMEOUT, session.context.peers.ask(node, priority, call)).await;
+    let reply = reply.unwrap_or_else(|_| Err(Outage::Peer("a store peer did not answer in time".into())));
+    decode::<Result<T, PeerError>>(&reply.map_err(StoreError::from)?)?
 }
 
-pub async fn answer(session: Option<Arc<Session>>, request: &[u8]) -> Bytes {
+/// There is no session while the disk is closed.
+pub async fn answer(session: Option<Arc<Session>>, call: &[u8]) -> Bytes {
     let reply = async {
-        let Call { epoch, incarnation, lane, request } = decode(request)?;
-        let session = session.ok_or(StoreError::Unavailable(Outage::NotResident))?;
-        if session.replica.epoch != epoch {
-            return Err(PeerError::Nothing);
+        let PeerCall { history, priority, request } = decode(call)?;
+        let session = session.ok_or(StoreError::from(Outage::NotResident))?;
+        if session.replica.epoch != history.epoch {
+            return Err(PeerError::OtherEpoch);
         }
-        let reply = session.while_open(reply(&session, lane, request)).await;
-        Ok(session.replica.check_incarnation(incarnation).and(reply)?)
+        let reply = session.while_open(reply(&session, priority, request)).await;
+        Ok(session.replica.check_source_history(history).and(reply)?)
     };
     reply.await.unwrap_or_else(|error: PeerError| encode(&Err::<(), _>(error)))
 }
 
-async fn reply(session: &Arc<Session>, lane: Lane, request: Request) -> Result<Bytes, StoreError> {
+async fn reply(
+    session: &Arc<Session>,
+    priority: Priority,
+    request: PeerRequest,
+) -> Result<Bytes, StoreError> {
     fn ok(reply: impl Serialize) -> Bytes {
         encode(&Ok::<_, PeerError>(reply))
     }
     let replica = &session.replica;
     Ok(match request {
-        Request::Holdings(groups) => {
-            // In this order, a fill that ends in between is not missed.
-            let holding = |group| match (session.flights.is_claimed(group), replica.holds(group)) {
-                (_, true) => Holding::Yes,
-                (true, false) => Holding::Soon,
-                (false, false) => Holding::No,
+        PeerRequest::Residency(groups) => {
+            // The claim is looked at first, so that a fill which ends in between is not missed.
+            let residency = |group| match (session.fills.is_claimed(group), replica.resident.contains(group))
+            {
+                (_, true) => Residency::Resident,
+                (true, false) => Residency::Claimed,
+                (false, false) => Residency::Absent,
             };
-            ok(groups.iter().map(holding).collect::<Vec<_>>())
+            ok(ResidencyReply { groups: groups.iter().map(residency).collect() })
         }
-        Request::Read(read) => ok(session.read_in(lane, read, false).await?),
-        Request::Offer(mut groups) => {
-            let coverage = replica.coverage();
-            groups.retain(|group| coverage.range(Shard::of(group)).is_some() && !replica.holds(group));
-            ok(session.flights.book(groups, |_| Lane::Copy, false).map(drop)?)
+        PeerRequest::Read(read) => ok(session.read(read, false).await?),
+        PeerRequest::Compare(theirs) => ok(handover::answer(session, &theirs).await),
+        PeerRequest::Inventory => ok(Inventory::of(replica)),
+        PeerRequest::Export(request) => {
+            session.wait_for(Mark::whole(request.through), TIMEOUT / 2).await?;
+            let (records, next) =
+                session.work_at(priority, move |replica| transfer::export(replica, request)).await?;
+            ok(ExportReply { records, next, inventory: Inventory::of(replica), session: session.id })
         }
-        Request::Compare(theirs) => ok(handover::answer(session, &theirs).await),
-        Request::Inventory => ok(replica.inventory()),
-        Request::Export(wanted, from) => {
-            session.reach(sv_model::Mark::whole(wanted.through), TIMEOUT / 2).await?;
-            let (records, next) = session.work_in(lane, move |replica| replica.export(wanted, from)).await?;
-            ok(Export { records, next, inventory: replica.inventory(), session: session.id })
-        }
-        Request::ListResident(shards, from) => {
-            let (groups, next, more) =
-                session.work_in(lane, move |it| it.list_resident(shards, from)).await?;
-            ok(Listing { groups, next, more, session: session.id })
+        PeerRequest::ListResident { shards, from } => {
+            let list =
+                session.work_at(priority, move |replica| ResidentList::of(replica, shards, from)).await?;
+            ok(ListReply { list, session: session.id })
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use sv_fixtures::{golden, sample};
+    use sv_model::{Checkpoint, Position};
+
+    use super::*;
+    use crate::memory_disk::MemoryDisk;
+    use crate::replica::Replica;
+    use crate::{Config, Disk};
+
+    #[test]
+    fn other_builds_can_read_and_extend_every_message() {
+        let (position, shards) = (Position(9), [sv_ports::Shard(70)].into_iter().collect());
+        let start = Checkpoint { epoch: sample::EPOCH, position, catalog: sample::catalog() };
+        let replica =
+            Replica::create(MemoryDisk::default().open().unwrap(), &Config::default(), start, shards)
+                .unwrap();
+        let (inventory, groups, from) =
+            (Inventory::of(&replica), vec![sample::group("1")], ExportCursor::default());
+        let requests = [
+            PeerRequest::Residency(groups.clone()),
+            PeerRequest::Inventory,
+            PeerRequest::Export(ExportRequest { shards, after: Position(1), through: position, from }),
+            PeerRequest::ListResident { shards, from: 3 },
+            PeerRequest::Compare(inventory.clone()),
+        ];
+        let call =
+            |request| PeerCall { history: replica.source_history(), priority: Priority::Scan, request };
+        golden::check("store-calls", &requests.map(call));
+
+        let records = vec![ChangeRecord { position, xid: 7, change: sample::change() }];
+        let replies = (
+            ResidencyReply { groups: vec![Residency::Absent, Residency::Claimed, Residency::Resident] },
+            ExportReply { records, next: Some(from), inventory, session: 5 },
+            ListReply { list: ResidentList { groups, next: 4, more: true }, session: 5 },
+            [Ok(shards), Err(PeerError::OtherEpoch), Err(StoreError::TooOld.into())],
+        );
+        golden::check("store-replies", &replies);
+    }
 }

@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use sv_model::{Batch, Mark, Position, Transaction};
-use sv_ports::{Outage, Place, Shard, ShardSet, StoreError};
+use sv_ports::{Outage, Place, Shard, StoreError};
 
 use super::session::Session;
-use crate::history::Record;
-use crate::replica::Range;
+use crate::history::ChangeRecord;
+use crate::replica::ShardRange;
+use crate::replica::transfer::{finish_import, import};
 
 /// Shards, each with where its history starts. One pass over the log serves them all.
 pub type Orphans = BTreeMap<Shard, Position>;
@@ -31,7 +32,7 @@ pub async fn salvage(
     }
     tracing::info!(shards = orphans.len(), since = %reached.position, "took history from the saved log");
     let shards = orphans.keys().copied().collect();
-    let extend = move |shard, range: &mut Range| {
+    let extend = move |shard, range: &mut ShardRange| {
         if range.since <= orphans[&shard] {
             range.since = range.since.min(reached.position);
         }
@@ -57,16 +58,16 @@ async fn import_stretch(
         }
         let lacking = orphans.iter().filter(|(_, since)| batch.from < Mark::whole(**since));
         let shards = lacking.map(|(shard, _)| *shard).collect();
-        session.work(move |replica| replica.import(shards, records(batch, to.position), false)).await?;
+        session.work(move |replica| import(replica, shards, records(batch, to.position))).await?;
     }
-    session.work(|replica| replica.import(ShardSet::default(), Vec::new(), true)).await?;
+    session.work(finish_import).await?;
     Ok(unbroken.filter(|(_, end)| *end >= to).map(|(from, _)| from))
 }
 
-fn records(batch: Batch, through: Position) -> Vec<Record> {
+fn records(batch: Batch, through: Position) -> Vec<ChangeRecord> {
     let wanted = batch.transactions.into_iter().filter(|transaction| transaction.position <= through);
     let split = |Transaction { position, xid, changes, .. }| {
-        changes.into_iter().map(move |change| Record { position, xid, change })
+        changes.into_iter().map(move |change| ChangeRecord { position, xid, change })
     };
     let records: Vec<_> = wanted.flat_map(split).collect();
     metrics::counter!("sharedview_store_salvaged_changes_total").increment(records.len() as u64);

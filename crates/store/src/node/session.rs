@@ -1,103 +1,106 @@
-//! An open replica, and the waiting and queueing that it leaves to others.
+//! A replica whose disk is open. It adds what the replica leaves out: waiting for the log, queueing by priority,
+//! and threads for the work that touches the disk.
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use sv_model::{Group, Mark};
+use sv_model::{Mark, Position, Row};
 use sv_ports::{CopyStatus, Outage, Page, Priority, Read, Shard, ShardSet, StoreError, Want, watch};
-use tokio::sync::{Notify, Semaphore};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::time::{Instant, timeout, timeout_at};
 
-use super::Context;
-use super::flights::Flights;
-use super::progress::Progress;
+use super::NodeContext;
+use super::applied::AppliedMark;
+use super::fill_queue::FillQueue;
 use crate::DiskError;
-use crate::replica::{Answer, Failure, Range, Replica};
+use crate::replica::{Intake, PageReader, ReadOutcome, Replica, ReplicaError, ShardRange};
 
-/// A read of more groups is too much work for the caller's thread, and for the lane of moves.
-const FEW_GROUPS: usize = 256;
-/// A read gives up if its groups are released this often between their fill and its turn.
-const MAX_ATTEMPTS: usize = 5;
-/// Batches come at least twice as often.
+/// For up to this many groups, a look in memory takes less time than handing the read to another thread.
+const INLINE_GROUPS: usize = 256;
+/// A read asks for its groups to be filled at most this often. It takes more than once if a peer had claimed some
+/// of them, or if they are evicted before the read's turn.
+const MAX_FILLS: usize = 4;
+/// While the source is up, batches come at least twice as often as this.
 const SILENCE: Duration = Duration::from_secs(1);
 
-/// Each kind of work queues on its own, so that none can crowd out another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Lane {
-    Move,
-    Resume,
-    FirstSync,
-    /// Whole tables, and long roll-backs.
-    Scan,
-    /// What peers have and nobody here is waiting for.
-    Copy,
-}
-
-impl Lane {
-    pub const ALL: [Lane; 5] = [Lane::Move, Lane::Resume, Lane::FirstSync, Lane::Scan, Lane::Copy];
-
-    /// How many reads, and how many fills, it runs at once.
-    pub fn width(self) -> usize {
-        match self {
-            Lane::Move | Lane::Resume | Lane::FirstSync => 8,
-            Lane::Scan => 4,
-            Lane::Copy => 2,
-        }
-    }
-
-    pub fn of(priority: Priority, scan: bool) -> Lane {
-        match priority {
-            _ if scan => Lane::Scan,
-            Priority::Move => Lane::Move,
-            Priority::Resume => Lane::Resume,
-            Priority::FirstSync => Lane::FirstSync,
-        }
+/// How many reads of a priority run at once, and how many fills. Each has its own turns, so none crowds out another.
+pub fn concurrency(priority: Priority) -> usize {
+    match priority {
+        Priority::Move | Priority::Resume | Priority::FirstSync => 8,
+        Priority::Scan => 4,
+        Priority::Background => 2,
     }
 }
+
+/// Random, and only ever compared for equality. It tells a peer that this node has opened its disk again.
+pub type SessionId = u64;
 
 pub struct Session {
-    pub context: Arc<Context>,
-    pub replica: Replica,
-    /// Random, and only ever compared for equality.
-    pub id: [u8; 8],
-    pub flights: Flights,
+    pub context: Arc<NodeContext>,
+    pub replica: Arc<Replica>,
+    pub id: SessionId,
+    pub fills: FillQueue,
     pub shards_changed: Notify,
-    /// Whether it has replayed what it missed while it was closed or cut off.
+    /// Whether it has replayed what it missed while it was closed, or cut off from the log.
     pub caught_up: AtomicBool,
-    progress: Progress,
-    /// Set when the session must end.
+    applied: AppliedMark,
+    /// It is set when the session must end.
     failure: watch::Sender<Option<DiskError>>,
-    lanes: [Arc<Semaphore>; Lane::ALL.len()],
+    /// By priority.
+    turns: [Arc<Semaphore>; Priority::ALL.len()],
+    /// Dropping it tells the [`Closer`] that nobody uses the replica any more, so it must be the last field.
+    _in_use: oneshot::Sender<()>,
+}
+
+/// Ends a session, and closes its disk.
+pub struct Closer(oneshot::Receiver<()>);
+
+impl Closer {
+    pub async fn close(self, session: Arc<Session>) {
+        session.fail(DiskError::Io("closed".into()));
+        let (context, replica, began) = (session.context.clone(), session.replica.clone(), Instant::now());
+        let is_full = session.failed().await == DiskError::Full;
+        drop(session);
+        let _ = self.0.await;
+        let work_ended_after = began.elapsed();
+        // The closure drops the last reference to the replica, which waits for the disk.
+        if let Some(Err(error)) = context.blocking(move || is_full.then(|| replica.shed())).await {
+            tracing::error!(%error, "old history could not be removed from the full disk");
+        }
+        tracing::info!(?work_ended_after, closed_after = ?began.elapsed(), "the store has closed its disk");
+    }
 }
 
 impl Session {
-    pub fn new(context: Arc<Context>, replica: Replica) -> Arc<Session> {
-        Arc::new(Session {
+    pub fn new(context: Arc<NodeContext>, replica: Replica) -> (Arc<Session>, Closer) {
+        let (in_use, unused) = oneshot::channel();
+        let session = Session {
             context,
-            progress: Progress::new(replica.coverage().mark),
-            replica,
-            id: RandomState::new().hash_one(()).to_le_bytes(),
-            flights: Flights::default(),
+            applied: AppliedMark::new(replica.coverage().mark),
+            replica: Arc::new(replica),
+            id: RandomState::new().hash_one(()) | 1 << 63,
+            fills: FillQueue::default(),
             shards_changed: Notify::new(),
             caught_up: AtomicBool::new(false),
             failure: watch::Sender::new(None),
-            lanes: Lane::ALL.map(|lane| Arc::new(Semaphore::new(lane.width()))),
-        })
+            turns: Priority::ALL.map(|priority| Arc::new(Semaphore::new(concurrency(priority)))),
+            _in_use: in_use,
+        };
+        (Arc::new(session), Closer(unused))
     }
 
-    /// Runs something that may touch the disk. An error of the disk ends the session.
-    pub async fn work<T: Send + 'static, E: Into<Failure>>(
+    /// Runs something that may touch the disk. If the disk fails, the session ends.
+    pub async fn work<T: Send + 'static, E: Into<ReplicaError>>(
         self: &Arc<Self>,
         work: impl FnOnce(&Replica) -> Result<T, E> + Send + 'static,
     ) -> Result<T, StoreError> {
         let session = self.clone();
         let work = move || {
-            work(&session.replica).map_err(|failure| match failure.into() {
-                Failure::Request(error) => error,
-                Failure::Disk(error) => {
+            work(&session.replica).map_err(|error| match error.into() {
+                ReplicaError::Request(error) => error,
+                ReplicaError::Disk(error) => {
                     session.fail(error.clone());
                     Outage::Disk(error.to_string()).into()
                 }
@@ -106,23 +109,43 @@ impl Session {
         self.context.blocking(work).await
     }
 
-    pub async fn work_in<T: Send + 'static, E: Into<Failure>>(
+    /// The same, once the priority has a turn free.
+    pub async fn work_at<T: Send + 'static, E: Into<ReplicaError>>(
         self: &Arc<Self>,
-        lane: Lane,
+        priority: Priority,
         work: impl FnOnce(&Replica) -> Result<T, E> + Send + 'static,
     ) -> Result<T, StoreError> {
         // The work keeps its turn even if its caller leaves, since its thread is still busy.
-        let turn = self.lanes[lane as usize].clone().acquire_owned().await.expect("it is never closed");
+        let turn = self.turns[priority as usize].clone().acquire_owned().await.expect("it is never closed");
         self.work(move |replica| (work(replica), turn).0).await
     }
 
     pub async fn update_ranges(
         self: &Arc<Self>,
         shards: ShardSet,
-        update: impl Fn(Shard, &mut Range) + Send + 'static,
+        update: impl Fn(Shard, &mut ShardRange) + Send + 'static,
     ) {
         let session = self.clone();
         self.context.blocking(move || session.replica.update_ranges(shards, update)).await;
+    }
+
+    pub async fn take_rows(
+        self: &Arc<Self>,
+        mut intake: Intake,
+        rows: Vec<Row>,
+    ) -> Result<Intake, StoreError> {
+        self.work(move |replica| intake.take_rows(replica, &rows).map(|()| intake)).await
+    }
+
+    pub async fn finish_intake(
+        self: &Arc<Self>,
+        mut intake: Intake,
+        visible_through: Position,
+    ) -> Result<(), StoreError> {
+        let intake =
+            self.work(move |replica| intake.finish(replica, visible_through).map(|()| intake)).await?;
+        self.fills.refuse(intake.refusals());
+        Ok(())
     }
 
     fn fail(&self, error: DiskError) {
@@ -133,7 +156,7 @@ impl Session {
         self.failure.until(Option::clone).await
     }
 
-    /// Everything that has the session while it waits must run under this, or the disk could not be closed.
+    /// Anything that waits while it holds the session must run under this, or the disk could not be closed.
     pub async fn while_open<T>(
         &self,
         work: impl Future<Output = Result<T, StoreError>>,
@@ -145,113 +168,81 @@ impl Session {
         }
     }
 
-    pub async fn close(self: Arc<Self>) {
-        self.fail(DiskError::Io("closed".into()));
-        let began = Instant::now();
-        while Arc::strong_count(&self) > 1 {
-            sleep(Duration::from_millis(2)).await;
-        }
-        let work_ended_after = began.elapsed();
-        let (context, full) = (self.context.clone(), self.failed().await == DiskError::Full);
-        let shed =
-            context.blocking(move || Arc::into_inner(self).filter(|_| full).map(|last| last.replica.shed()));
-        if let Some(Err(error)) = shed.await {
-            tracing::error!(%error, "old history could not be removed from the full disk");
-        }
-        tracing::info!(?work_ended_after, closed_after = ?began.elapsed(), "the store has closed its disk");
-    }
-
+    /// Wakes the reads whose position has now been applied.
     pub fn announce_mark(&self) {
-        self.progress.advance(self.replica.coverage().mark);
+        self.applied.advance(self.replica.coverage().mark);
     }
 
     pub fn is_silent(&self) -> bool {
-        self.progress.silence() > SILENCE
+        self.applied.silence() > SILENCE
     }
 
     pub fn status(&self) -> CopyStatus {
-        let (coverage, (resident_groups, resident_bytes)) =
-            (self.replica.coverage(), self.replica.resident());
+        let (coverage, resident) = (self.replica.coverage(), self.replica.resident.totals());
         let caught_up = self.caught_up.load(Relaxed);
         CopyStatus {
             frontier: Some((self.replica.epoch, coverage.mark.frontier())),
             silent: self.is_silent(),
-            kept: coverage.shards(|_| true),
+            kept: coverage.kept(),
             complete: coverage.shards(|range| range.complete && caught_up),
-            resident_groups,
-            resident_bytes,
+            resident_groups: resident.groups,
+            resident_bytes: resident.bytes,
             history_bytes: self.replica.history_bytes(),
         }
     }
 
-    pub async fn reach(&self, mark: Mark, patience: Duration) -> Result<(), StoreError> {
-        let reached = self.progress.reach(mark);
-        timeout(patience, reached).await.map_err(|_| StoreError::Unavailable(Outage::Behind))
+    /// Waits until the log has been applied up to the mark.
+    pub async fn wait_for(&self, mark: Mark, limit: Duration) -> Result<(), StoreError> {
+        timeout(limit, self.applied.wait_for(mark)).await.map_err(|_| Outage::Behind.into())
     }
 
     pub async fn read(self: &Arc<Self>, read: Read, may_fill: bool) -> Result<Page, StoreError> {
-        let scan =
-            !matches!(read.want, Want::Changes { .. }) && read.groups.iter().any(Group::is_whole_table);
-        let bulky = read.after.is_some() || read.groups.len() > FEW_GROUPS;
-        let priority =
-            if bulky && read.priority == Priority::Move { Priority::FirstSync } else { read.priority };
-        self.read_in(Lane::of(priority, scan), read, may_fill).await
-    }
-
-    pub async fn read_in(
-        self: &Arc<Self>,
-        lane: Lane,
-        read: Read,
-        may_fill: bool,
-    ) -> Result<Page, StoreError> {
         let began = Instant::now();
         let (kind, mark) = match read.want {
             Want::Rows { at } => ("rows", Mark::whole(at).max(self.replica.rows_ready_at())),
-            Want::Untouched { at } => ("untouched", Mark::whole(at).max(self.replica.rows_ready_at())),
             Want::Changes { through, .. } => ("changes", Mark::whole(through)),
         };
         let answer = async {
-            self.reach(mark, self.context.config.position_timeout).await?;
+            self.wait_for(mark, self.context.config.position_timeout).await?;
             if !read.is_within(&self.replica.coverage().catalog.lineage) {
                 return Err(Outage::Stale.into());
             }
-            if read.groups.len() <= FEW_GROUPS && self.replica.is_empty(&read) {
+            if read.groups.len() <= INLINE_GROUPS
+                && PageReader::new(&self.replica, &read, false).is_known_to_be_empty()
+            {
                 return Ok(Page::default());
             }
-            self.read_from_disk(lane, Arc::new(read), may_fill).await
+            self.read_from_disk(Arc::new(read), may_fill).await
         };
         let result = self.while_open(answer).await;
         metrics::histogram!("sharedview_store_read_seconds", "want" => kind).record(began.elapsed());
         result
     }
 
-    async fn read_from_disk(
-        self: &Arc<Self>,
-        mut lane: Lane,
-        read: Arc<Read>,
-        may_fill: bool,
-    ) -> Result<Page, StoreError> {
+    async fn read_from_disk(self: &Arc<Self>, read: Arc<Read>, may_fill: bool) -> Result<Page, StoreError> {
         let deadline = Instant::now() + self.context.config.fill_timeout;
-        let mut filled_bytes = 0;
-        for attempt in 0..MAX_ATTEMPTS {
-            let shared = read.clone();
-            match self.work_in(lane, move |replica| replica.read(&shared, lane >= Lane::Scan)).await? {
-                Answer::Page(page) => return Ok(Page { filled_bytes, ..page }),
-                Answer::Missing(groups) if may_fill || groups.is_empty() => {
-                    let lane = |group: &Group| Lane::of(read.priority, group.is_whole_table());
-                    let filled = self.flights.fill(groups.clone(), lane, attempt > 0);
-                    let late = |_| {
-                        StoreError::Unavailable(Outage::Source(
-                            "the rows are still being read from the database".into(),
-                        ))
-                    };
-                    tokio::time::timeout_at(deadline, filled).await.map_err(late)??;
-                    filled_bytes += self.replica.resident_bytes_of(&groups);
+        let (mut priority, mut fills, mut filled_bytes) = (read.priority, 0, 0);
+        if matches!(read.want, Want::Rows { .. }) {
+            priority = read.groups.iter().fold(priority, Priority::for_rows_of);
+        }
+        loop {
+            let (shared, may_be_slow) = (read.clone(), priority >= Priority::Scan);
+            match self
+                .work_at(priority, move |replica| PageReader::new(replica, &shared, may_be_slow).run())
+                .await?
+            {
+                ReadOutcome::Page(page) => return Ok(Page { filled_bytes, ..page }),
+                ReadOutcome::Slow => priority = Priority::Scan,
+                ReadOutcome::Missing(groups) if fills < MAX_FILLS && (may_fill || groups.is_empty()) => {
+                    let filled = self.fills.fill(&groups, read.priority, fills > 0);
+                    let late = |_| Outage::Source("the rows are still being read from the database".into());
+                    timeout_at(deadline, filled).await.map_err(late)??;
+                    let locations = groups.iter().filter_map(|group| self.replica.resident.get(group));
+                    filled_bytes += locations.map(|location| location.bytes).sum::<u64>();
+                    fills += 1;
                 }
-                Answer::Missing(_) => break,
-                Answer::Slow => lane = Lane::Scan,
+                ReadOutcome::Missing(_) => return Err(Outage::NotResident.into()),
             }
         }
-        Err(Outage::NotResident.into())
     }
 }

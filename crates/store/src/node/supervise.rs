@@ -12,7 +12,7 @@ use sv_ports::{LogEvent, watch};
 use tokio::time::{Instant, sleep};
 
 use super::session::Session;
-use super::{Context, backfill, fill, handover, mirror};
+use super::{NodeContext, backfill, fill, handover, mirror};
 use crate::DiskError;
 use crate::replica::Replica;
 
@@ -29,7 +29,7 @@ enum Ending {
     Outdated(Checkpoint, Events),
 }
 
-pub async fn recover(context: &Context) -> Result<Option<Replica>, DiskError> {
+pub async fn recover(context: &NodeContext) -> Result<Option<Replica>, DiskError> {
     let (disk, config) = (context.disk.clone(), context.config.clone());
     let began = Instant::now();
     let recovered = context.blocking(move || Replica::recover(disk.open()?, &config)).await?;
@@ -37,7 +37,7 @@ pub async fn recover(context: &Context) -> Result<Option<Replica>, DiskError> {
     Ok(recovered)
 }
 
-async fn create(context: &Context, start: Checkpoint) -> Result<Replica, DiskError> {
+async fn create(context: &NodeContext, start: Checkpoint) -> Result<Replica, DiskError> {
     tracing::info!(epoch = %start.epoch, position = %start.position, "the store starts empty");
     let (disk, config) = (context.disk.clone(), context.config.clone());
     let shards = context.shards.get().unwrap_or_default();
@@ -47,7 +47,7 @@ async fn create(context: &Context, start: Checkpoint) -> Result<Replica, DiskErr
 }
 
 pub struct Supervisor {
-    pub context: Arc<Context>,
+    pub context: Arc<NodeContext>,
     pub current: watch::Sender<Option<Arc<Session>>>,
     /// Why the disk was last closed, until it is open again.
     pub disk_error: Mutex<Option<DiskError>>,
@@ -56,7 +56,7 @@ pub struct Supervisor {
 }
 
 impl Supervisor {
-    pub fn new(context: Arc<Context>) -> Supervisor {
+    pub fn new(context: Arc<NodeContext>) -> Supervisor {
         Supervisor {
             context,
             current: watch::Sender::default(),
@@ -129,7 +129,7 @@ impl Supervisor {
     }
 
     async fn serve(&self, replica: Replica, events: Events) -> Ending {
-        let session = Session::new(self.context.clone(), replica);
+        let (session, closer) = Session::new(self.context.clone(), replica);
         handover::gain(&session).await;
         *self.disk_error.lock() = None;
         self.current.send_replace(Some(session.clone()));
@@ -153,7 +153,7 @@ impl Supervisor {
         if let Ending::Stopped = ending {
             let _ = session.work(|replica| replica.save(Duration::ZERO)).await;
         }
-        session.close().await;
+        closer.close(session).await;
         ending
     }
 }

@@ -1,164 +1,205 @@
-//! Turning rows that were read elsewhere into resident groups.
+//! Makes groups resident from rows that were read from the source or from a peer.
 //!
-//! The rows go to disk as they come. They reflect every transaction up to some position and any number of
-//! later ones, so the history since that position is written over them: each row that it touches gets its
-//! last word, and the others were right already.
+//! The rows go to disk as they arrive. They reflect every transaction up to some position, and any number of later
+//! ones. So the history since that position is then written over them. Each row that it touches ends with its
+//! latest value, and the other rows were right already.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use sv_model::{Arrangement, ArrangementId, Group, Position, Row, Table};
 use sv_ports::{Outage, StoreError};
 
-use super::apply::{Stamp, stored};
-use super::resident::stored_bytes;
-use super::space::{Lease, Space, row_key};
-use super::{Failure, Replica};
-use crate::disk::Writes;
-use crate::history::Query;
+use super::coverage::Footprint;
+use super::resident::{Location, stored_bytes};
+use super::space::{Space, SpaceLease, row_key, row_value};
+use super::writer::RowsVersion;
+use super::{Replica, ReplicaError};
+use crate::disk::{ChunkedWrites, DiskError};
+use crate::history::HistoryQuery;
 
-/// How often the history is chased before the log is held up for the rest.
+/// The history is written over the rows this often while the log goes on, before the log is stopped for the rest.
 const OVERLAY_PASSES: usize = 3;
-/// The log's own writes wait behind each of a fill's.
-const ROWS_PER_WRITE: usize = 256;
+/// The log's own writes wait behind each of a fill's, so those are kept small.
+const WRITE_BYTES: usize = 64 << 10;
+/// The log is stopped while this many groups at most become resident.
+const GROUPS_AT_ONCE: usize = 1024;
 
 pub struct Intake {
     pub arrangement: Arrangement,
-    /// Ascending. The other lists and the spaces are in the same order.
+    /// In ascending order. The sizes, the refusals and the spaces are in the same order.
     pub groups: Vec<Group>,
+    /// See [`Location::bytes`].
     sizes: Vec<u64>,
+    /// The size of the groups that have not been refused.
+    accepted_bytes: u64,
     refusals: Vec<Option<StoreError>>,
-    lease: Lease,
+    refused_count: usize,
+    first_space: Space,
+    /// The spaces of the groups that are not resident yet.
+    lease: SpaceLease,
     id: ArrangementId,
     table: Arc<Table>,
-    stamp: Stamp,
+    version: RowsVersion,
 }
 
 impl Intake {
-    /// No more rows are of any use.
+    pub fn begin(replica: &Replica, id: ArrangementId, groups: Vec<Group>) -> Result<Intake, StoreError> {
+        assert!(groups.is_sorted_by(|one, next| one < next), "a fill's groups are ascending and distinct");
+        assert!(groups.iter().all(|group| group.arrangement == id), "a fill is of one arrangement");
+        let catalog = &replica.coverage().catalog;
+        let version = RowsVersion::of(catalog, id).ok_or(Outage::Stale)?;
+        let (arrangement, lease) =
+            (catalog.arrangements[&id].0.clone(), replica.resident.spaces.lease(groups.len()));
+        Ok(Intake {
+            table: catalog.tables[&arrangement.table].clone(),
+            sizes: vec![0; groups.len()],
+            accepted_bytes: 0,
+            refusals: vec![None; groups.len()],
+            refused_count: 0,
+            first_space: lease.spaces.start,
+            arrangement,
+            groups,
+            lease,
+            id,
+            version,
+        })
+    }
+
+    /// Whether every group has been refused, so that no more rows are of any use.
     pub fn is_refused(&self) -> bool {
-        self.refusals.iter().all(Option::is_some)
+        self.refused_count == self.groups.len()
     }
 
     pub fn refusals(&self) -> impl Iterator<Item = (Group, StoreError)> {
-        let refused =
-            |(group, refusal): (&Group, &Option<_>)| refusal.clone().map(|why| (group.clone(), why));
-        self.groups.iter().zip(&self.refusals).filter_map(refused)
+        let refusals = self.groups.iter().zip(&self.refusals);
+        refusals.filter_map(|(group, refusal)| refusal.clone().map(|why| (group.clone(), why)))
     }
 
-    fn space(&self, group: usize) -> Space {
-        self.lease.spaces.start + group as u64
+    fn refuse(&mut self, group: usize, why: StoreError) {
+        self.refusals[group] = Some(why);
+        self.refused_count += 1;
+        self.accepted_bytes -= self.sizes[group];
     }
 
     fn group_of(&self, row: &Row) -> Option<usize> {
-        let key = self.arrangement.by.key(row);
-        self.groups.binary_search_by(|group| group.key.cmp(&key)).ok()
+        let key = self.arrangement.by.encoded_key(row);
+        self.groups.binary_search_by(|group| group.key.encoded().cmp(&key)).ok()
     }
 
-    fn put(&mut self, group: usize, row: &Row, present: bool, writes: &mut Writes) {
-        match row_key(self.space(group), &self.table.primary_key_of(row)) {
-            Ok(key) if self.refusals[group].is_none() => _ = writes.insert(key, present.then(|| stored(row))),
-            Ok(_) => {}
-            Err(refusal) => self.refusals[group] = Some(refusal),
+    /// Writes the row to the group's space, or deletes it there. The group grows by `bytes`.
+    fn put(
+        &mut self,
+        group: usize,
+        row: &Row,
+        is_present: bool,
+        bytes: u64,
+        writes: &mut ChunkedWrites,
+    ) -> Result<(), DiskError> {
+        if self.refusals[group].is_some() {
+            return Ok(());
         }
-    }
-}
-
-impl Replica {
-    /// The groups must be of one arrangement, ascending and distinct.
-    pub fn begin_intake(&self, id: ArrangementId, groups: Vec<Group>) -> Result<Intake, StoreError> {
-        let catalog = &self.coverage().catalog;
-        let stamp = Stamp::of(catalog, id).ok_or(StoreError::Unavailable(Outage::Stale))?;
-        let arrangement = catalog.arrangements[&id].0.clone();
-        let table = catalog.tables[&arrangement.table].clone();
-        let (sizes, refusals) = (vec![0; groups.len()], vec![None; groups.len()]);
-        let lease = self.spaces.lease(groups.len());
-        Ok(Intake { arrangement, groups, sizes, refusals, lease, id, table, stamp })
-    }
-
-    pub fn take_rows(&self, intake: &mut Intake, rows: &[Row]) -> Result<(), Failure> {
-        rows.chunks(ROWS_PER_WRITE).try_for_each(|rows| self.write_taken(intake, rows))?;
-        let kept = intake.sizes.iter().zip(&intake.refusals).filter(|(_, refusal)| refusal.is_none());
-        if kept.map(|(size, _)| size).sum::<u64>() > self.config.max_resident_bytes {
-            let advice = "narrow the query, or raise the store's limit on resident rows";
-            return Err(StoreError::Invalid(format!(
-                "this needs more rows than the store can hold: {advice}"
-            ))
-            .into());
+        let size = (self.sizes[group] + bytes).max(1);
+        self.accepted_bytes += size - std::mem::replace(&mut self.sizes[group], size);
+        match row_key(self.first_space + group as u64, &self.table.primary_key_of(row)) {
+            Ok(key) => writes.push(key, is_present.then(|| row_value(row)))?,
+            Err(why) => self.refuse(group, why),
         }
         Ok(())
     }
 
-    fn write_taken(&self, intake: &mut Intake, rows: &[Row]) -> Result<(), Failure> {
-        let limit = self.config.max_group_bytes.min(self.config.max_resident_bytes);
-        let mut writes = Writes::new();
+    pub fn take_rows(&mut self, replica: &Replica, rows: &[Row]) -> Result<(), ReplicaError> {
+        let limit = replica.config.max_group_bytes.min(replica.config.max_resident_bytes);
+        let mut writes = ChunkedWrites::new(&*replica.volume, WRITE_BYTES);
         for row in rows {
-            let Some(group) = intake.group_of(row) else { continue };
-            intake.sizes[group] += stored_bytes(Some(row));
-            if intake.sizes[group] > limit && intake.refusals[group].is_none() {
-                intake.refusals[group] = Some(StoreError::Invalid(format!(
+            let Some(group) = self.group_of(row) else { continue };
+            self.put(group, row, true, stored_bytes(Some(row)), &mut writes)?;
+            if self.sizes[group] > limit && self.refusals[group].is_none() {
+                let why = format!(
                     "this would read over {limit} bytes of {} at once: narrow the query with an equality \
                      on a selective column, or raise the store's limit on the size of a group",
-                    intake.table.name
-                )));
+                    self.table.name
+                );
+                self.refuse(group, StoreError::Invalid(why));
             }
-            intake.put(group, row, true, &mut writes);
         }
-        Ok(self.volume.write(writes)?)
+        writes.flush()?;
+        if self.accepted_bytes > replica.config.max_resident_bytes {
+            let why = "this needs more rows than the store can hold: narrow the query, or raise the store's \
+                       limit on resident rows";
+            return Err(StoreError::Invalid(why.into()).into());
+        }
+        Ok(())
     }
 
-    /// Holds the groups that were not refused. The rows must reflect every transaction up to
-    /// `visible_through`, and none that has not been applied here.
-    pub fn finish_intake(&self, intake: &mut Intake, visible_through: Position) -> Result<(), Failure> {
+    /// Makes the groups resident, except those that were refused. The rows must reflect every transaction up to
+    /// `visible_through`, and none that the replica has not applied.
+    pub fn finish(&mut self, replica: &Replica, visible_through: Position) -> Result<(), ReplicaError> {
+        for first in (0..self.groups.len()).step_by(GROUPS_AT_ONCE) {
+            self.finish_groups(
+                replica,
+                first..self.groups.len().min(first + GROUPS_AT_ONCE),
+                visible_through,
+            )?;
+        }
+        Ok(())
+    }
+
+    fn finish_groups(
+        &mut self,
+        replica: &Replica,
+        indexes: Range<usize>,
+        visible_through: Position,
+    ) -> Result<(), ReplicaError> {
+        let groups = self.groups[indexes.clone()].to_vec();
         let mut after = visible_through;
         for _ in 0..OVERLAY_PASSES {
-            let through = self.coverage().mark.frontier();
-            self.overlay(intake, after, through)?;
-            after = after.max(through);
-        }
-        let mut writer = self.writer.lock();
-        self.overlay(intake, after, Position(u64::MAX))?;
-        let stamp = Stamp::of(&self.coverage().catalog, intake.id);
-        if stamp.is_none_or(|stamp| stamp != intake.stamp || visible_through < stamp.rewritten_at) {
-            return Err(StoreError::Unavailable(Outage::Stale).into());
-        }
-        let mut groups = Vec::new();
-        for (index, group) in intake.groups.iter().enumerate() {
-            let space = intake.space(index);
-            if intake.refusals[index].is_none() && !self.holds(group) {
-                groups.push((group.clone(), space, intake.sizes[index]));
-            } else {
-                self.spaces.discard(space..space + 1);
+            let through = replica.coverage().mark.frontier();
+            if after < through {
+                self.overlay(replica, indexes.start, &groups, after..through)?;
+                after = through;
             }
         }
-        intake.lease.spaces = 0..0;
-        Ok(self.hold_groups(&mut writer, groups)?)
+        let mut writer = replica.writer();
+        self.overlay(replica, indexes.start, &groups, after..Position(u64::MAX))?;
+        let version = RowsVersion::of(&replica.coverage().catalog, self.id);
+        if version.is_none_or(|version| version != self.version || visible_through < version.rewritten_at) {
+            return Err(StoreError::from(Outage::Stale).into());
+        }
+        self.lease.spaces.start = self.first_space + indexes.end as u64;
+        let mut accepted = Vec::with_capacity(groups.len());
+        for (index, group) in indexes.zip(groups) {
+            let location = Location { space: self.first_space + index as u64, bytes: self.sizes[index] };
+            if self.refusals[index].is_none() && !replica.resident.contains(&group) {
+                accepted.push((group, location));
+            } else if location.bytes > 0 {
+                replica.resident.spaces.discard(location.space..location.space + 1);
+            }
+        }
+        Ok(writer.make_resident(accepted)?)
     }
 
-    fn overlay(&self, intake: &mut Intake, after: Position, through: Position) -> Result<(), Failure> {
-        let groups = intake.groups.clone();
-        let check = || {
-            let outrun = |_| StoreError::Unavailable(Outage::Stale);
-            self.check_history(&groups, after).map_err(outrun)
-        };
-        let query = Query { catalog: &check()?.catalog, groups: &groups, after, through, cursor: None };
-        let (mut writes, mut bytes) = (Writes::new(), 0);
-        for change in self.history.changes(query) {
+    /// Applies the changes after the start of `span` and through its end. `first` is the index of the first group.
+    fn overlay(
+        &mut self,
+        replica: &Replica,
+        first: usize,
+        groups: &[Group],
+        span: Range<Position>,
+    ) -> Result<(), ReplicaError> {
+        let (after, through, footprint) = (span.start, span.end, Footprint::of(groups));
+        let check = || replica.check_history(&footprint, after).map_err(|_| StoreError::from(Outage::Stale));
+        let query = HistoryQuery { catalog: &check()?.catalog, groups, after, through, cursor: None };
+        let mut writes = ChunkedWrites::new(&*replica.volume, WRITE_BYTES);
+        for change in replica.history.changes(query) {
             let (item, _) = change?;
-            let group = item.group as usize;
-            let inside = item.new.as_ref().filter(|row| intake.group_of(row) == Some(group));
+            let group = first + item.group as usize;
+            let inside = item.new.as_ref().filter(|row| self.group_of(row) == Some(group));
             if let Some(row) = inside.or(item.old.as_ref()) {
-                intake.put(group, row, inside.is_some(), &mut writes);
-                bytes += row.encoded().len();
-            }
-            if bytes > self.config.chunk_bytes {
-                self.volume.write(std::mem::take(&mut writes))?;
-                bytes = 0;
+                self.put(group, row, inside.is_some(), 0, &mut writes)?;
             }
         }
-        if !writes.is_empty() {
-            self.volume.write(writes)?;
-        }
-        check()?;
-        Ok(())
+        writes.flush()?;
+        Ok(check().map(drop)?)
     }
 }

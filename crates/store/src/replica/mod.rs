@@ -1,55 +1,71 @@
-//! One node's copy of some shards, in one epoch.
+//! One node's copy of some shards, in one epoch. It has no clock and no runtime.
 //!
-//! The rows of a resident group are written blindly as changes arrive, so they are always at the newest
-//! position, and a read rolls them back through the history. A change reaches the history before the rows,
-//! and a read looks at the rows before the history. So a reader needs no snapshot and blocks no writer:
-//! whatever it saw of a later change, it also finds that change, and undoes it.
+//! Each change to a resident group overwrites the row on disk, so those rows are always at the newest position.
+//! A read at an earlier position rolls them back through the history. A change reaches the history before the
+//! rows, and a read looks at the rows before the history. A reader therefore needs no snapshot and blocks no
+//! writer: if it saw the effect of a later change, it also finds that change, and undoes it.
+//!
+//! ```text
+//! writer    applies the log                       coverage  what the history is complete for
+//! read      answers a read                        resident  which groups have their rows here
+//! rollback  undoes a group's later changes        space     where those rows are on disk
+//! intake    makes a fill's rows resident          saved     what a restart begins from
+//! transfer  what peers copy from each other
+//! ```
 
-mod apply;
+mod coverage;
 mod intake;
 mod read;
 mod resident;
-mod save;
+mod rollback;
+mod saved;
 mod space;
-mod transfer;
-mod undo;
+pub mod transfer;
+mod writer;
 
 use std::sync::Arc;
+use std::time::Duration;
 
+pub use coverage::{Coverage, ShardRange};
 pub use intake::Intake;
-use parking_lot::{Mutex, RwLock};
-pub use read::Answer;
-use serde::{Deserialize, Serialize};
-use sv_model::{Catalog, Epoch, Group, Incarnation, Mark, Position};
-use sv_ports::{Anchor, Outage, Place, Shard, ShardSet, StoreError};
-pub use transfer::{Inventory, Wanted};
+use parking_lot::Mutex;
+pub use read::{PageReader, ReadOutcome};
+use sv_model::{Batch, Checkpoint, Epoch, Mark, Position, SourceHistory};
+use sv_ports::{Outage, Place, Shard, ShardSet, StoreError};
 
 use crate::Config;
-use crate::disk::{DiskError, Volume};
-use crate::history::History;
+use crate::disk::{DiskError, FailStop, Volume};
+use crate::history::{History, Manifest};
+use coverage::Footprint;
+use resident::ResidentGroups;
+use rollback::SortedUndos;
+use saved::{RowsMark, SavedState};
+use writer::{Received, Writer};
+
+/// Each opening of the disk takes this many bits' worth of new numbers for its spaces and resident groups.
+const NUMBER_BITS: u32 = 36;
 
 pub struct Replica {
     pub epoch: Epoch,
-    /// After a crash the rows can be ahead of the history. They cannot be read until the log is here.
+    /// It changes only under the `writer` lock.
+    pub resident: ResidentGroups,
+    /// After a crash the rows can be ahead of the history. They cannot be read until the log is applied up to here.
     rows_ready_at: Mutex<Mark>,
-    /// No table's columns have changed since.
+    /// No table's columns have changed since this position.
     migrated_at: Mutex<Position>,
     config: Config,
     volume: Arc<dyn Volume>,
     history: History,
-    /// Replaced as a whole, by whoever has `writer`.
+    /// It changes only under the `writer` lock. Readers take a snapshot.
     coverage: Mutex<Arc<Coverage>>,
-    /// Changed only by whoever has `writer`.
-    resident: RwLock<resident::Resident>,
-    writer: Mutex<apply::Writer>,
-    spaces: Arc<space::Spaces>,
-    undos: Mutex<undo::Undos>,
-    saved: Mutex<save::Saved>,
+    writer: Mutex<Received>,
+    sorted_undos: Mutex<SortedUndos>,
+    saved: Mutex<SavedState>,
 }
 
-/// Whether the replica or only the request is at fault.
+/// Says whether the replica or only the request is at fault.
 #[derive(Clone, Debug, thiserror::Error)]
-pub enum Failure {
+pub enum ReplicaError {
     /// The replica must be closed.
     #[error(transparent)]
     Disk(#[from] DiskError),
@@ -57,43 +73,62 @@ pub enum Failure {
     Request(#[from] StoreError),
 }
 
-/// What the history is known to be complete for.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Coverage {
-    pub mark: Mark,
-    /// The last transaction up to the mark. It lets the log prove that it continues this history.
-    #[serde(default)]
-    last: Option<Anchor>,
-    pub catalog: Arc<Catalog>,
-    /// By shard, with `None` for one that is not kept.
-    #[serde(with = "sv_model::format::packed")]
-    ranges: Arc<[Option<Range>]>,
-}
-
-/// A shard's history is unbroken from `since` up to the replica's mark.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Range {
-    pub since: Position,
-    /// Neither a peer nor the log has anything older to copy.
-    pub complete: bool,
-}
-
-impl Coverage {
-    pub fn range(&self, shard: Shard) -> Option<Range> {
-        self.ranges[shard.index()]
-    }
-
-    /// Where the oldest arrangement begins.
-    pub fn first_start(&self) -> Option<Position> {
-        self.catalog.arrangements.values().map(|(_, start)| *start).min()
-    }
-
-    pub fn shards(&self, wanted: impl Fn(Range) -> bool) -> ShardSet {
-        Shard::all().filter(|shard| self.range(*shard).is_some_and(&wanted)).collect()
-    }
-}
-
 impl Replica {
+    /// Starts on an empty volume. The shards are part of the first save, so that the log is replayed for them
+    /// after a crash.
+    pub fn create(
+        volume: Arc<dyn Volume>,
+        config: &Config,
+        start: Checkpoint,
+        shards: ShardSet,
+    ) -> Result<Replica, DiskError> {
+        let (epoch, coverage) = (start.epoch, Arc::new(Coverage::new(start, shards)));
+        let saved =
+            SavedState { epoch, coverage, history: Manifest::default(), openings: 0, uptime: Duration::ZERO };
+        Replica::open(volume, config, saved)
+    }
+
+    /// Returns `None` if nothing was ever saved on the volume.
+    pub fn recover(volume: Arc<dyn Volume>, config: &Config) -> Result<Option<Replica>, DiskError> {
+        SavedState::read(&*volume)?.map(|saved| Replica::open(volume, config, saved)).transpose()
+    }
+
+    fn open(volume: Arc<dyn Volume>, config: &Config, mut saved: SavedState) -> Result<Replica, DiskError> {
+        let (volume, coverage) = (FailStop::wrap(volume), saved.coverage.clone());
+        let history =
+            History::open(volume.clone(), config, saved.history.clone(), &coverage.catalog, saved.uptime)?;
+        saved.openings += 1;
+        saved.write(&*volume)?;
+        let rows = RowsMark::read(&*volume)?;
+        // Rows from a later incarnation than the history's may be from one that a restore has since undone.
+        let is_doubtful = rows.is_some_and(|rows| !coverage.catalog.lineage.knows(rows.incarnation));
+        let rows_mark = rows.filter(|_| !is_doubtful).map_or(coverage.mark, |rows| rows.mark);
+        let replica = Replica {
+            epoch: saved.epoch,
+            resident: ResidentGroups::open(volume.clone(), config, saved.openings << NUMBER_BITS)?,
+            rows_ready_at: Mutex::new(rows_mark),
+            migrated_at: Mutex::new(rows_mark.max(coverage.mark).position),
+            config: config.clone(),
+            volume,
+            history,
+            coverage: Mutex::new(coverage.clone()),
+            writer: Mutex::new(Received::new(coverage.mark)),
+            sorted_undos: Mutex::default(),
+            saved: Mutex::new(saved),
+        };
+        // Replaying the log would not keep a group current if its shard or arrangement came after the save.
+        replica.writer().release(|group| {
+            is_doubtful
+                || coverage.range(Shard::of(group)).is_none()
+                || !coverage.catalog.arrangements.contains_key(&group.arrangement)
+        })?;
+        Ok(replica)
+    }
+
+    fn writer(&self) -> Writer<'_> {
+        Writer::new(self, self.writer.lock())
+    }
+
     pub fn coverage(&self) -> Arc<Coverage> {
         self.coverage.lock().clone()
     }
@@ -103,83 +138,81 @@ impl Replica {
     }
 
     pub fn place(&self) -> Place {
-        let coverage = self.coverage();
-        Place {
-            epoch: self.epoch,
-            mark: coverage.mark,
-            catalog: coverage.catalog.clone(),
-            last: coverage.last,
-        }
+        let Coverage { mark, last, catalog, .. } = &*self.coverage();
+        Place { epoch: self.epoch, mark: *mark, catalog: catalog.clone(), last: *last }
     }
 
-    pub fn incarnation(&self) -> Incarnation {
-        self.coverage().catalog.lineage.current()
+    pub fn source_history(&self) -> SourceHistory {
+        SourceHistory { epoch: self.epoch, incarnation: self.coverage().catalog.lineage.current() }
     }
 
-    /// What was learnt from a node in another incarnation of the source may be of a history that a restore undid.
-    pub fn check_incarnation(&self, incarnation: Incarnation) -> Result<(), StoreError> {
-        if self.incarnation() == incarnation { Ok(()) } else { Err(Outage::Stale.into()) }
+    /// What was read in another incarnation of the source may be something that a restore has undone.
+    pub fn check_source_history(&self, history: SourceHistory) -> Result<(), StoreError> {
+        if self.source_history() == history { Ok(()) } else { Err(Outage::Stale.into()) }
     }
 
-    /// Changes at or before this position may be gone.
+    /// Retention may have removed changes at or before this position.
     pub fn floor(&self) -> Position {
         self.history.floor()
     }
 
-    fn update_coverage(&self, _: &mut apply::Writer, update: impl FnOnce(&mut Coverage)) {
-        update(Arc::make_mut(&mut self.coverage.lock()));
-    }
-
-    /// Whether every change to the groups after the position is in the history. Retention and lost shards
-    /// take history away at any time, so ask both before and after reading it.
-    fn check_history(&self, groups: &[Group], after: Position) -> Result<Arc<Coverage>, StoreError> {
-        let (coverage, floor) = (self.coverage(), self.history.floor());
-        for group in groups {
-            // An arrangement that is missing here can only begin later.
-            let start = coverage.catalog.arrangements.get(&group.arrangement).map(|(_, start)| *start);
-            match coverage.range(Shard::of(group)) {
-                None => return Err(Outage::NotResident.into()),
-                Some(_) if after < floor || start.is_none_or(|start| after < start) => {
-                    return Err(StoreError::TooOld);
-                }
-                Some(range) if range.since <= after => {}
-                Some(Range { complete: true, .. }) => return Err(StoreError::TooOld),
-                Some(_) => return Err(StoreError::Awaited),
-            }
-        }
-        Ok(coverage)
-    }
-
-    /// A shard that is gained starts its range here, whatever is left of it from an earlier time.
-    pub fn keep(&self, shards: ShardSet) -> Result<(), DiskError> {
-        let mut writer = self.writer.lock();
-        let before = self.coverage();
-        let gained = Range { since: before.mark.position, complete: false };
-        let range = |shard| shards.contains(shard).then(|| before.range(shard).unwrap_or(gained));
-        self.update_coverage(&mut writer, |coverage| coverage.ranges = Shard::all().map(range).collect());
-        if before.shards(|_| true).iter().all(|shard| shards.contains(shard)) {
-            return Ok(());
-        }
-        self.release_groups(&mut writer, |group, _| !shards.contains(Shard::of(group)))
-    }
-
-    /// Changes the ranges of those of the shards that are kept.
-    pub fn update_ranges(&self, shards: ShardSet, update: impl Fn(Shard, &mut Range)) {
-        self.update_coverage(&mut self.writer.lock(), |coverage| {
-            let ranges = Shard::all().zip(Arc::make_mut(&mut coverage.ranges));
-            for (shard, range) in ranges.filter(|(shard, _)| shards.contains(*shard)) {
-                range.iter_mut().for_each(|range| update(shard, range));
-            }
-        });
-    }
-
-    /// How many groups are resident, and their bytes.
-    pub fn resident(&self) -> (u64, u64) {
-        let resident = self.resident.read();
-        (resident.count() as u64, resident.bytes())
-    }
-
     pub fn history_bytes(&self) -> u64 {
         self.history.bytes()
+    }
+
+    /// Succeeds if the history has every change to the groups after the position. Retention or the loss of a
+    /// shard can remove history at any time, so a reader checks both before and after it reads.
+    fn check_history(&self, groups: &Footprint, after: Position) -> Result<Arc<Coverage>, StoreError> {
+        let coverage = self.coverage();
+        coverage.check(groups, after, self.history.floor()).map(|()| coverage)
+    }
+
+    /// Skips what it has already applied. Returns false, having done nothing, if the batch would leave a gap.
+    pub fn apply(&self, batch: &Batch) -> Result<bool, DiskError> {
+        self.writer().apply(batch)
+    }
+
+    /// Keeps exactly these shards from now on.
+    pub fn keep(&self, shards: ShardSet) -> Result<(), DiskError> {
+        let mut writer = self.writer();
+        let loses_none = self.coverage().kept().iter().all(|shard| shards.contains(shard));
+        writer.update_coverage(|coverage| coverage.keep(shards));
+        if loses_none { Ok(()) } else { writer.release(|group| !shards.contains(Shard::of(group))) }
+    }
+
+    pub fn update_ranges(&self, shards: ShardSet, update: impl Fn(Shard, &mut ShardRange)) {
+        self.writer().update_coverage(|coverage| coverage.update_ranges(shards, update));
+    }
+
+    /// Enforces the bounds, and makes all that has been applied durable. `elapsed` is the time since the last call.
+    pub fn save(&self, elapsed: Duration) -> Result<(), DiskError> {
+        let mut saved = self.saved.lock();
+        let uptime = saved.uptime + elapsed;
+        self.resident.evict(|| self.writer())?;
+        self.sorted_undos.lock().age(elapsed);
+        let coverage = self.coverage();
+        let frontier = coverage.mark.frontier();
+        self.history.trim(uptime, coverage.first_start().map_or(frontier, |start| start.min(frontier)))?;
+        let writer = self.writer();
+        let next = SavedState { coverage: self.coverage(), history: self.history.cut()?, uptime, ..*saved };
+        drop(writer);
+        // An idle node writes only once a minute, to record its uptime.
+        let is_idle = (&next.coverage, &next.history) == (&saved.coverage, &saved.history);
+        if !is_idle || uptime.as_secs() / 60 != saved.uptime.as_secs() / 60 {
+            self.history.sync(&saved.history, &next.history)?;
+            next.write(&*self.volume)?;
+        }
+        *saved = next;
+        self.history.remove_retired()
+    }
+
+    /// Gives up the oldest history, to make room on a full disk.
+    pub fn shed(&self) -> Result<(), DiskError> {
+        self.history.shed()
+    }
+
+    /// Deletes a few of the rows of groups that are no longer resident. Returns whether there may be more.
+    pub fn sweep(&self) -> Result<bool, DiskError> {
+        self.resident.spaces.sweep(&*self.volume)
     }
 }

@@ -1,183 +1,195 @@
-//! Answering a read whose position has arrived.
+//! Makes one page of the answer to a read whose position has arrived.
 
-use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use bytes::Bytes;
-use sv_model::{Group, Key, Position, Row};
+use sv_model::{Catalog, Group, Key, Position};
 use sv_ports::{Cursor, Item, Outage, Page, Read, StoreError, Want};
 
-use super::resident::stored_bytes;
-use super::space::{self, Space};
-use super::undo::Rollback;
-use super::{Failure, Replica};
-use crate::history::Query;
+use super::coverage::Footprint;
+use super::resident::{Location, stored_bytes};
+use super::rollback::Rollback;
+use super::space::RowRange;
+use super::{Replica, ReplicaError};
+use crate::history::HistoryQuery;
 
-/// Whatever is asked for, a page must fit in memory.
+/// A page must fit in memory, whatever size is asked for.
 const MAX_PAGE_BYTES: usize = 16 << 20;
+/// Groups are looked up this many at a time, so that a page does not pay for the groups beyond its end.
+const GROUPS_AT_ONCE: usize = 256;
 
-pub enum Answer {
+pub enum ReadOutcome {
     Page(Page),
-    /// These must be filled first.
+    /// These groups must be filled first.
     Missing(Vec<Group>),
-    /// It needs a long roll-back, which the caller did not allow.
+    /// The read needs a long roll-back, which the caller did not allow.
     Slow,
 }
 
-/// A stretch of a group in primary key order, with `None` for a row that is known to be absent.
-#[derive(Default)]
-pub struct Stretch {
-    pub rows: BTreeMap<Key, Option<Row>>,
-    /// Where it stops, if that is short of the group's end.
-    pub end: Option<Key>,
-    bytes: usize,
+/// Why a reader stops before the last group.
+enum Interruption {
+    PageIsFull,
+    /// The group at this index is not resident.
+    NotResident(usize),
+    Slow,
 }
 
-impl Stretch {
-    /// Takes the first word on each key after `after`, in key order, until it has passed `limit`.
-    pub fn push(&mut self, key: &[u8], row: Option<&[u8]>, after: &Key, limit: usize) -> ControlFlow<()> {
-        let last = self.rows.last_key_value().map_or(after, |(last, _)| last);
-        if key <= last.encoded() {
-            return ControlFlow::Continue(());
-        }
-        if self.bytes > limit {
-            self.end = Some(last.clone());
-            return ControlFlow::Break(());
-        }
-        self.bytes += row.map_or(key.len(), <[u8]>::len);
-        let row = row.map(|row| Row::from_encoded(Bytes::copy_from_slice(row)));
-        self.rows.insert(Key::from_encoded(key), row);
-        ControlFlow::Continue(())
-    }
-}
-
-struct PageBuilder {
+pub struct PageReader<'a> {
+    replica: &'a Replica,
+    read: &'a Read,
+    /// The answer depends on the history after this position.
+    after: Position,
+    may_be_slow: bool,
     page: Page,
     bytes: usize,
-    limit: usize,
+    limit_bytes: usize,
 }
 
-impl PageBuilder {
-    fn push(&mut self, item: Item, group: &Group, primary_key: Key) -> ControlFlow<()> {
-        self.bytes += (stored_bytes(item.old.as_ref()) + stored_bytes(item.new.as_ref())) as usize;
-        let position = item.position;
-        self.page.items.push(item);
-        if self.bytes <= self.limit {
-            return ControlFlow::Continue(());
-        }
-        self.end(position, group, primary_key)
+impl<'a> PageReader<'a> {
+    pub fn new(replica: &'a Replica, read: &'a Read, may_be_slow: bool) -> PageReader<'a> {
+        let after = match (read.want, &read.after) {
+            (Want::Changes { after, .. }, Some(cursor)) => after.max(cursor.position.before()),
+            (want, _) => want.span().0,
+        };
+        let limit_bytes = read.limit_bytes.min(MAX_PAGE_BYTES);
+        PageReader { replica, read, after, may_be_slow, page: Page::default(), bytes: 0, limit_bytes }
     }
 
-    fn end(&mut self, position: Position, group: &Group, primary_key: Key) -> ControlFlow<()> {
-        self.page.more = Some(Cursor { position, group: group.clone(), primary_key });
-        ControlFlow::Break(())
-    }
-}
-
-/// The history that a read depends on is all that came after this.
-fn history_start(read: &Read) -> Position {
-    match read.want {
-        Want::Rows { at } => at,
-        Want::Untouched { at } => at.before(),
-        Want::Changes { after, .. } => {
-            read.after.as_ref().map_or(after, |at| after.max(at.position.before()))
-        }
-    }
-}
-
-impl Replica {
-    /// True if it is certain, without touching the disk, that the answer is empty.
-    pub fn is_empty(&self, read: &Read) -> bool {
-        let Want::Changes { after, .. } = read.want else { return false };
-        let covered = || self.check_history(&read.groups, after).is_ok();
-        covered() && self.history.is_quiet(&read.groups, after) && after >= self.history.floor()
+    /// Whether memory alone shows that the answer is empty, as it does for most reads of changes.
+    pub fn is_known_to_be_empty(&self) -> bool {
+        let (history, groups) = (&self.replica.history, &self.read.groups);
+        matches!(self.read.want, Want::Changes { .. })
+            && self.replica.check_history(&Footprint::of(groups), self.after).is_ok()
+            && !history.may_have_changed(groups, self.after).contains(&true)
+            && self.after >= history.floor()
     }
 
-    pub fn read(&self, read: &Read, may_be_slow: bool) -> Result<Answer, Failure> {
-        let after = history_start(read);
-        let catalog = &self.check_history(&read.groups, after)?.catalog;
-        let mut page =
-            PageBuilder { page: Page::default(), bytes: 0, limit: read.limit_bytes.min(MAX_PAGE_BYTES) };
+    pub fn run(mut self) -> Result<ReadOutcome, ReplicaError> {
+        let (replica, read) = (self.replica, self.read);
         match read.want {
-            Want::Changes { through, .. } => {
-                let query =
-                    Query { catalog, groups: &read.groups, after, through, cursor: read.after.as_ref() };
-                for change in self.history.changes(query) {
-                    let (item, primary_key) = change?;
-                    let group = &read.groups[item.group as usize];
-                    if page.push(item, group, primary_key).is_break() {
-                        break;
-                    }
+            Want::Changes { through, .. } => self.read_changes(through)?,
+            Want::Rows { at } => match self.read_rows(at)? {
+                ControlFlow::Break(Interruption::Slow) => return Ok(ReadOutcome::Slow),
+                ControlFlow::Break(Interruption::NotResident(index)) => {
+                    // All the later groups are filled too, so that the source gets one query and not one a page.
+                    let rest = &read.groups[index..];
+                    replica.check_history(&Footprint::of(rest), self.after)?;
+                    let missing = rest.iter().filter(|group| !replica.resident.contains(group));
+                    return Ok(ReadOutcome::Missing(missing.cloned().collect()));
                 }
+                // Old rows are made from new ones, so a column that has been migrated since is wrong in them.
+                _ if at.max(read.heard) < *replica.migrated_at.lock() => {
+                    return Err(StoreError::from(Outage::Stale).into());
+                }
+                _ => {}
+            },
+        }
+        Ok(ReadOutcome::Page(self.page))
+    }
+
+    fn read_changes(&mut self, through: Position) -> Result<(), ReplicaError> {
+        let (replica, after, cursor) = (self.replica, self.after, self.read.after.as_ref());
+        let (first, groups) = self.read.remaining_groups();
+        let footprint = Footprint::of(groups);
+        let catalog = &replica.check_history(&footprint, after)?.catalog;
+        for change in replica.history.changes(HistoryQuery { catalog, groups, after, through, cursor }) {
+            let (item, primary_key) = change?;
+            if self.push(Item { group: item.group + first as u32, ..item }, primary_key).is_break() {
+                break;
             }
-            Want::Rows { at } | Want::Untouched { at } => {
-                let first = read.after.as_ref().map_or(0, |cursor| {
-                    read.groups.partition_point(|group| (at, group) < (cursor.position, &cursor.group))
-                });
-                let groups = &read.groups[first..];
-                let spaces = match self.spaces_of(groups) {
-                    Ok(spaces) => spaces,
-                    Err(missing) => return Ok(Answer::Missing(missing)),
-                };
-                for (index, space) in (first..).zip(&spaces) {
-                    let rollback =
-                        Rollback { catalog, group: &read.groups[index], at, after, may_spill: may_be_slow };
-                    match self.read_group(read, index, *space, &rollback, &mut page)? {
-                        None => return Ok(Answer::Slow),
-                        Some(ControlFlow::Break(())) => break,
-                        Some(ControlFlow::Continue(())) => {}
-                    }
-                }
-                // A group that was released meanwhile may have lost rows to the sweep.
-                if self.spaces_of(groups) != Ok(spaces) {
-                    return Ok(Answer::Missing(Vec::new()));
-                }
-                if at.max(read.heard) < *self.migrated_at.lock() {
-                    return Err(StoreError::Unavailable(Outage::Stale).into());
+        }
+        Ok(replica.check_history(&footprint, after).map(drop)?)
+    }
+
+    fn read_rows(&mut self, at: Position) -> Result<ControlFlow<Interruption>, ReplicaError> {
+        let (first, groups) = self.read.remaining_groups();
+        for (first, groups) in (first..).step_by(GROUPS_AT_ONCE).zip(groups.chunks(GROUPS_AT_ONCE)) {
+            let footprint = Footprint::of(groups);
+            let coverage = self.replica.check_history(&footprint, self.after)?;
+            let flow = self.read_groups(&coverage.catalog, at, first, groups)?;
+            self.replica.check_history(&footprint, self.after)?;
+            if flow.is_break() {
+                return Ok(flow);
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    /// `first` is the index of the first of the groups in the read.
+    fn read_groups(
+        &mut self,
+        catalog: &Catalog,
+        at: Position,
+        first: usize,
+        groups: &[Group],
+    ) -> Result<ControlFlow<Interruption>, ReplicaError> {
+        let locations: Option<Vec<_>> =
+            groups.iter().map(|group| self.replica.resident.read(group)).collect();
+        let Some(locations) = locations else {
+            return Ok(ControlFlow::Break(Interruption::NotResident(first)));
+        };
+        // A group that has no rows now, and then turns out to have had no changes, had no rows at `at` either.
+        let may_have_changed = self.replica.history.may_have_changed(groups, self.after);
+        for (index, (location, may_have_changed)) in
+            (first..).zip(locations.into_iter().zip(may_have_changed))
+        {
+            if location.bytes > 0 || may_have_changed {
+                let flow = self.read_group(catalog, at, index, location)?;
+                if flow.is_break() {
+                    return Ok(flow);
                 }
             }
         }
-        self.check_history(&read.groups, after)?;
-        Ok(Answer::Page(page.page))
+        Ok(ControlFlow::Continue(()))
     }
 
-    /// The space of each group, or else the groups that are not resident.
-    fn spaces_of(&self, groups: &[Group]) -> Result<Vec<Space>, Vec<Group>> {
-        let resident = self.resident.read();
-        let spaces: Vec<_> = groups.iter().filter_map(|group| resident.read(group)).collect();
-        if spaces.len() == groups.len() {
-            return Ok(spaces);
-        }
-        Err(groups.iter().filter(|group| resident.get(group).is_none()).cloned().collect())
-    }
-
-    /// Adds to the page, and says whether that is full. `None` is [`Answer::Slow`].
     fn read_group(
-        &self,
-        read: &Read,
+        &mut self,
+        catalog: &Catalog,
+        at: Position,
         index: usize,
-        space: Space,
-        rollback: &Rollback<'_>,
-        page: &mut PageBuilder,
-    ) -> Result<Option<ControlFlow<()>>, Failure> {
-        let Rollback { group, at, .. } = *rollback;
-        let cursor = read.after.as_ref().filter(|cursor| (cursor.position, &cursor.group) == (at, group));
+        location: Location,
+    ) -> Result<ControlFlow<Interruption>, ReplicaError> {
+        let (replica, group) = (self.replica, &self.read.groups[index]);
+        let cursor =
+            self.read.after.as_ref().filter(|cursor| (cursor.position, &cursor.group) == (at, group));
         let from = cursor.map(|cursor| cursor.primary_key.clone()).unwrap_or_default();
-        let limit = page.limit - page.bytes;
-        let mut newest = Stretch::default();
-        space::scan(&*self.volume, space, &from, &mut |key, row| newest.push(key, Some(row), &from, limit))?;
-        let paged = cursor.is_some() || newest.end.is_some();
-        let Some(undone) = self.undo(rollback, &from, limit, paged)? else { return Ok(None) };
-        let end = newest.end.into_iter().chain(undone.end).min();
-        newest.rows.extend(undone.rows);
+        let limit = self.limit_bytes - self.bytes;
+        let mut newest = RowRange::read(&*replica.volume, location.space, &from, limit, 0)?;
+        // If the group was released meanwhile, the sweep may have deleted some of its rows.
+        if replica.resident.get(group).is_none_or(|now| now.space != location.space) {
+            return Ok(ControlFlow::Break(Interruption::NotResident(index)));
+        }
+        let rollback = Rollback { replica, catalog, group, at, may_be_slow: self.may_be_slow };
+        let is_paged = cursor.is_some() || newest.end.is_some();
+        let Some(earlier) = rollback.earlier_rows(&from, limit, is_paged)? else {
+            return Ok(ControlFlow::Break(Interruption::Slow));
+        };
+        let end = newest.end.into_iter().chain(earlier.end).min();
+        newest.rows.extend(earlier.rows);
         for (key, row) in
             newest.rows.into_iter().take_while(|(key, _)| end.as_ref().is_none_or(|end| key <= end))
         {
             let item = Item { position: at, group: index as u32, xid: 0, old: None, new: row };
-            if item.new.is_some() && page.push(item, group, key).is_break() {
-                return Ok(Some(ControlFlow::Break(())));
+            if item.new.is_some() && self.push(item, key).is_break() {
+                return Ok(ControlFlow::Break(Interruption::PageIsFull));
             }
         }
-        Ok(Some(end.map_or(ControlFlow::Continue(()), |end| page.end(at, group, end))))
+        Ok(end.map_or(ControlFlow::Continue(()), |end| self.end_page(at, index, end)))
+    }
+
+    fn push(&mut self, item: Item, primary_key: Key) -> ControlFlow<Interruption> {
+        self.bytes += (stored_bytes(item.old.as_ref()) + stored_bytes(item.new.as_ref())) as usize;
+        let (position, index) = (item.position, item.group as usize);
+        self.page.items.push(item);
+        if self.bytes <= self.limit_bytes {
+            ControlFlow::Continue(())
+        } else {
+            self.end_page(position, index, primary_key)
+        }
+    }
+
+    fn end_page(&mut self, position: Position, index: usize, primary_key: Key) -> ControlFlow<Interruption> {
+        self.page.more = Some(Cursor { position, group: self.read.groups[index].clone(), primary_key });
+        ControlFlow::Break(Interruption::PageIsFull)
     }
 }

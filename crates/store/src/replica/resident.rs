@@ -1,188 +1,311 @@
-//! The groups whose rows are on disk and kept current.
+//! The resident groups: those whose rows are on this disk, and are kept current from the log.
+//!
+//! Most of them may have no rows, since a subquery's values each name a group whether or not any row has that
+//! value. Such a group has one small record on disk, and reading it touches only memory.
 
+use std::cmp::Ordering;
 use std::collections::HashMap;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use foldhash::fast::FixedState;
-use sv_model::{Group, Row};
+use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+use sv_model::{Group, Row, format};
+use sv_ports::Shard;
 
-use super::Replica;
-use super::apply::Writer;
-use super::space::Space;
+use super::space::{Space, Spaces};
+use crate::Config;
 use crate::disk::{DiskError, Volume, Writes};
 
-const RESIDENT: u8 = b'h';
+const KEY_PREFIX: u8 = b'h';
+/// Eviction frees one part in this many. Fills and the log wait behind its writes, so it must not free much at once.
+const FREED_FRACTION: u64 = 50;
 
-#[derive(Default)]
-pub struct Resident {
-    groups: HashMap<Group, ResidentGroup, FixedState>,
-    bytes: AtomicU64,
-    /// Counts the times that the bounds were enforced.
+pub struct ResidentGroups {
+    pub spaces: Arc<Spaces>,
+    volume: Arc<dyn Volume>,
+    /// A table for each shard, so that neither growing one nor evicting from it stops the log for long.
+    shards: Vec<Mutex<ShardTable>>,
+    next_number: AtomicU64,
+    /// The clock by which groups age. It ticks with each save.
     tick: AtomicU32,
+    max_bytes: u64,
+    max_groups: u64,
 }
 
-pub struct ResidentGroup {
-    /// The key of its record. Groups are numbered as they come to be resident, so a peer can ask for the new ones.
+#[derive(Default)]
+struct ShardTable {
+    groups: HashMap<Group, Entry, FixedState>,
+    totals: Totals,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Totals {
+    pub groups: u64,
+    groups_with_rows: u64,
+    pub bytes: u64,
+}
+
+struct Entry {
+    /// The key of its record. Groups are numbered as they become resident, so that a peer can ask for the new ones.
     number: u64,
+    location: Location,
+    filled_at: u32,
+    read_at: u32,
+}
+
+/// Where a resident group's rows are.
+#[derive(Clone, Copy)]
+pub struct Location {
     pub space: Space,
-    /// An estimate: a change that is laid over a fill, or replayed after a crash, can count twice.
-    bytes: AtomicU64,
-    read_at: AtomicU32,
+    /// An estimate of their size, since a change that is replayed can count twice. It is zero exactly if no row
+    /// was ever written to the space.
+    pub bytes: u64,
+}
+
+/// A resident group's record on disk.
+#[derive(Serialize, Deserialize)]
+pub struct GroupRecord {
+    #[serde(with = "format::packed")]
+    pub group: Group,
+    space: Space,
+    bytes: u64,
 }
 
 fn record_key(number: u64) -> Vec<u8> {
-    [&[RESIDENT][..], &number.to_be_bytes()].concat()
+    [&[KEY_PREFIX][..], &number.to_be_bytes()].concat()
 }
 
-fn record(number: u64, group: &Group, space: Space, bytes: u64, writes: &mut Writes) {
-    let value = postcard::to_stdvec(&(group, space, bytes)).expect("plain data encodes");
-    writes.insert(record_key(number), Some(value.into()));
+fn add_record(writes: &mut Writes, number: u64, group: &Group, Location { space, bytes }: Location) {
+    let record = format::append(Vec::with_capacity(64), &GroupRecord { group: group.clone(), space, bytes });
+    writes.insert(record_key(number), Some(record.into()));
 }
 
 pub fn stored_bytes(row: Option<&Row>) -> u64 {
     row.map_or(0, |row| row.encoded().len() as u64)
 }
 
-impl Resident {
-    /// Visits the groups on disk in the order of their numbers, starting at `from`.
-    pub fn scan(
-        volume: &dyn Volume,
-        from: u64,
-        mut visit: impl FnMut(u64, Group, Space, u64) -> ControlFlow<()>,
-    ) -> Result<(), DiskError> {
-        let mut result = Ok(());
-        volume.scan(&record_key(from)[..]..&[RESIDENT + 1], &mut |key, value| match postcard::from_bytes(
-            value,
-        ) {
-            Ok((group, space, bytes)) => {
-                visit(key.last_chunk().map_or(0, |number| u64::from_be_bytes(*number)), group, space, bytes)
-            }
-            Err(error) => {
-                result = Err(error.into());
-                ControlFlow::Break(())
-            }
-        })?;
-        result
+impl Totals {
+    fn add(&mut self, bytes: u64) {
+        self.groups += 1;
+        self.groups_with_rows += u64::from(bytes > 0);
+        self.bytes += bytes;
     }
 
-    pub fn count(&self) -> usize {
-        self.groups.len()
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.bytes.load(Relaxed)
-    }
-
-    pub fn get(&self, group: &Group) -> Option<&ResidentGroup> {
-        self.groups.get(group)
-    }
-
-    /// The same for a reader, which keeps the group warm.
-    pub fn read(&self, group: &Group) -> Option<Space> {
-        let entry = self.get(group)?;
-        entry.read_at.store(self.tick.load(Relaxed), Relaxed);
-        Some(entry.space)
-    }
-
-    pub fn insert(&mut self, number: u64, group: Group, space: Space, bytes: u64) {
-        *self.bytes.get_mut() += bytes;
-        let read_at = AtomicU32::new(self.tick.load(Relaxed));
-        self.groups.insert(group, ResidentGroup { number, space, bytes: AtomicU64::new(bytes), read_at });
-    }
-
-    /// Accounts for one row replacing another.
-    pub fn resize(&self, group: &Group, entry: &ResidentGroup, rows: [Option<&Row>; 2], writes: &mut Writes) {
-        let before = entry.bytes.load(Relaxed);
-        let after = (before + stored_bytes(rows[1])).saturating_sub(stored_bytes(rows[0]));
-        entry.bytes.store(after, Relaxed);
-        self.bytes.fetch_add(after.wrapping_sub(before), Relaxed);
-        // The size on disk is only rewritten when one of its four leading bits changes.
-        if (before ^ after) > before.max(after) >> 4 {
-            record(entry.number, group, entry.space, after, writes);
-        }
+    fn remove(&mut self, bytes: u64) {
+        self.groups -= 1;
+        self.groups_with_rows -= u64::from(bytes > 0);
+        self.bytes -= bytes;
     }
 }
 
-impl Replica {
-    pub fn holds(&self, group: &Group) -> bool {
-        self.resident.read().get(group).is_some()
+impl Entry {
+    /// A flood of empty groups that are each read once must not push out the groups that are in use.
+    fn has_been_useful(&self) -> bool {
+        self.location.bytes > 0 || self.read_at > self.filled_at + 1
+    }
+}
+
+impl ResidentGroups {
+    /// Numbers from `first_number` on must never have been used on this volume.
+    pub fn open(
+        volume: Arc<dyn Volume>,
+        config: &Config,
+        first_number: u64,
+    ) -> Result<ResidentGroups, DiskError> {
+        let resident = ResidentGroups {
+            spaces: Spaces::new(first_number),
+            volume,
+            shards: Shard::all().map(|_| Mutex::default()).collect(),
+            next_number: first_number.into(),
+            tick: AtomicU32::new(0),
+            max_bytes: config.max_resident_bytes,
+            max_groups: config.max_resident_groups as u64,
+        };
+        let mut used = Vec::new();
+        resident.scan(0, |number, GroupRecord { group, space, bytes }| {
+            resident.insert(number, group, Location { space, bytes });
+            used.push(space);
+            ControlFlow::Continue(())
+        })?;
+        resident.spaces.discard_all_but(used);
+        Ok(resident)
     }
 
-    /// The size of those of the groups that are resident.
-    pub fn resident_bytes_of(&self, groups: &[Group]) -> u64 {
-        let resident = self.resident.read();
-        groups.iter().filter_map(|group| resident.get(group)).map(|entry| entry.bytes.load(Relaxed)).sum()
-    }
-
-    /// The rows in the spaces must be current at the mark.
-    pub(super) fn hold_groups(
+    /// Visits the records on disk in the order of their numbers, starting at `from`.
+    pub fn scan(
         &self,
-        writer: &mut Writer,
-        groups: Vec<(Group, Space, u64)>,
+        from: u64,
+        mut visit: impl FnMut(u64, GroupRecord) -> ControlFlow<()>,
     ) -> Result<(), DiskError> {
-        let mut writes = Writes::new();
-        let first = writer.next_resident;
-        writer.next_resident += groups.len() as u64;
-        for (number, (group, space, bytes)) in (first..).zip(&groups) {
-            record(number, group, *space, *bytes, &mut writes);
+        let mut failure = None;
+        self.volume.scan(&record_key(from)[..]..&[KEY_PREFIX + 1], &mut |key, value| {
+            let number = key.last_chunk().map_or(0, |number| u64::from_be_bytes(*number));
+            let record = format::decode(value).map_err(|error| failure = Some(error));
+            record.map_or(ControlFlow::Break(()), |record| visit(number, record))
+        })?;
+        failure.map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    fn table(&self, group: &Group) -> MutexGuard<'_, ShardTable> {
+        self.shards[Shard::of(group).index()].lock()
+    }
+
+    pub fn totals(&self) -> Totals {
+        self.shards.iter().map(|table| table.lock().totals).fold(Totals::default(), |sum, shard| Totals {
+            groups: sum.groups + shard.groups,
+            groups_with_rows: sum.groups_with_rows + shard.groups_with_rows,
+            bytes: sum.bytes + shard.bytes,
+        })
+    }
+
+    /// Whether to copy more groups that nobody here has asked for. Eviction stops well above this, so a node does not
+    /// take back what it has evicted.
+    pub fn has_room(&self) -> bool {
+        let totals = self.totals();
+        totals.bytes < self.max_bytes / 5 * 4 && totals.groups_with_rows < self.max_groups / 5 * 4
+    }
+
+    pub fn get(&self, group: &Group) -> Option<Location> {
+        self.table(group).groups.get(group).map(|entry| entry.location)
+    }
+
+    pub fn contains(&self, group: &Group) -> bool {
+        self.get(group).is_some()
+    }
+
+    /// Like `get`, but also counts as a use of the group.
+    pub fn read(&self, group: &Group) -> Option<Location> {
+        let mut table = self.table(group);
+        let entry = table.groups.get_mut(group)?;
+        entry.read_at = self.tick.load(Relaxed);
+        Some(entry.location)
+    }
+
+    /// Makes groups resident, once `write` has put their records on the disk.
+    pub(super) fn add(
+        &self,
+        groups: Vec<(Group, Location)>,
+        write: impl FnOnce(Writes) -> Result<(), DiskError>,
+    ) -> Result<(), DiskError> {
+        let (first, mut writes) = (self.next_number.fetch_add(groups.len() as u64, Relaxed), Writes::new());
+        for (number, (group, location)) in (first..).zip(&groups) {
+            add_record(&mut writes, number, group, *location);
         }
-        self.write_rows(writer, writes, self.coverage().mark)?;
-        let mut resident = self.resident.write();
-        for (number, (group, space, bytes)) in (first..).zip(groups) {
-            resident.insert(number, group, space, bytes);
-        }
+        write(writes)?;
+        (first..).zip(groups).for_each(|(number, (group, location))| self.insert(number, group, location));
         Ok(())
     }
 
-    pub(super) fn release_groups(
+    fn insert(&self, number: u64, group: Group, location: Location) {
+        let (mut table, now) = (self.table(&group), self.tick.load(Relaxed));
+        table.totals.add(location.bytes);
+        let earlier = table.groups.insert(group, Entry { number, location, filled_at: now, read_at: now });
+        assert!(earlier.is_none(), "a group is resident only once");
+    }
+
+    /// Accounts for one row taking the place of another, if the group is resident, and returns the space to write
+    /// it to. The caller must write the row and `writes` together.
+    pub(super) fn replace_row(
         &self,
-        _: &mut Writer,
-        unwanted: impl Fn(&Group, &ResidentGroup) -> bool,
-    ) -> Result<(), DiskError> {
-        let (mut numbers, mut spaces) = (Vec::new(), Vec::new());
-        let mut resident = self.resident.write();
-        let Resident { groups, bytes, .. } = &mut *resident;
-        for (_, entry) in groups.extract_if(|group, entry| unwanted(group, entry)) {
-            *bytes.get_mut() -= entry.bytes.into_inner();
-            numbers.push(entry.number);
-            spaces.push(entry.space);
+        group: &Group,
+        [old, new]: [Option<&Row>; 2],
+        writes: &mut Writes,
+    ) -> Option<Space> {
+        let ShardTable { groups, totals } = &mut *self.table(group);
+        let Entry { number, location, .. } = groups.get_mut(group)?;
+        let before = location.bytes;
+        location.bytes = (before + stored_bytes(new)).saturating_sub(stored_bytes(old)).max(1);
+        totals.remove(before);
+        totals.add(location.bytes);
+        // The record is rewritten only when one of the size's four leading bits changes.
+        if (before ^ location.bytes) > before.max(location.bytes) >> 4 {
+            add_record(writes, *number, group, *location);
         }
-        drop(resident);
-        numbers.sort_unstable();
-        spaces.sort_unstable();
+        Some(location.space)
+    }
+
+    /// The groups stop being resident, and their rows are left for the sweep.
+    pub(super) fn release(&self, unwanted: impl Fn(&Group) -> bool) -> Result<(), DiskError> {
+        self.release_by_shard(|| (), |group, _| unwanted(group)).map(drop)
+    }
+
+    /// Returns how many it released. It holds the result of `lock` for one shard at a time.
+    fn release_by_shard<Guard>(
+        &self,
+        lock: impl Fn() -> Guard,
+        mut unwanted: impl FnMut(&Group, &Entry) -> bool,
+    ) -> Result<usize, DiskError> {
+        let mut released = Vec::new();
+        for table in &self.shards {
+            let (_guard, mut table, mut writes) = (lock(), table.lock(), Writes::new());
+            let ShardTable { groups, totals } = &mut *table;
+            for (_, entry) in groups.extract_if(|group, entry| unwanted(group, entry)) {
+                totals.remove(entry.location.bytes);
+                writes.insert(record_key(entry.number), None);
+                released.push(entry.location);
+            }
+            drop(table);
+            if !writes.is_empty() {
+                self.volume.write(writes)?;
+            }
+        }
         // The records go before the rows, or a crash could leave a group resident with half of its rows.
-        for numbers in numbers.chunks(4096) {
-            self.volume.write(numbers.iter().map(|number| (record_key(*number), None)).collect())?;
+        released.sort_unstable_by_key(|location| location.space);
+        for run in released.chunk_by(|one, next| one.space + 1 == next.space) {
+            if run.iter().any(|location| location.bytes > 0) {
+                self.spaces.discard(run[0].space..run[0].space + run.len() as u64);
+            }
         }
-        for run in spaces.chunk_by(|one, next| one + 1 == *next) {
-            self.spaces.discard(run[0]..run[0] + run.len() as u64);
-        }
-        Ok(())
+        Ok(released.len())
     }
 
-    /// Once a bound is passed, releases the coldest groups until a tenth of it is free.
-    pub(super) fn evict(&self) -> Result<(), DiskError> {
-        let (max_bytes, max_count) = (self.config.max_resident_bytes, self.config.max_resident_groups);
-        let resident = self.resident.read();
-        resident.tick.fetch_add(1, Relaxed);
-        let (mut bytes, mut count) = (resident.bytes(), resident.count());
-        if bytes <= max_bytes && count <= max_count {
+    /// Once a bound is passed, releases the groups that were read longest ago, until a little room is free.
+    /// `lock_writer` keeps the log from being applied for as long as its result is held.
+    pub(super) fn evict<Guard>(&self, lock_writer: impl Fn() -> Guard) -> Result<(), DiskError> {
+        let (now, totals) = (self.tick.fetch_add(1, Relaxed) + 1, self.totals());
+        let has_too_many = totals.groups > self.max_groups;
+        if totals.bytes <= self.max_bytes && !has_too_many {
             return Ok(());
         }
-        let age = |entry: &ResidentGroup| (entry.read_at.load(Relaxed), entry.space);
-        let mut by_age: Vec<_> =
-            resident.groups.values().map(|entry| (age(entry), entry.bytes.load(Relaxed))).collect();
-        drop(resident);
-        by_age.sort_unstable();
-        let mut newest = (0, 0);
-        for (age, size) in by_age {
-            if bytes <= max_bytes - max_bytes / 10 && count <= max_count - max_count / 10 {
+        // Releasing empty groups helps only with the bound on their number.
+        let rank = |entry: &Entry| (!has_too_many || entry.has_been_useful(), entry.read_at);
+        let mut by_rank = HashMap::<_, Totals, FixedState>::default();
+        for table in &self.shards {
+            table
+                .lock()
+                .groups
+                .values()
+                .for_each(|entry| by_rank.entry(rank(entry)).or_default().add(entry.location.bytes));
+        }
+        let mut by_rank = Vec::from_iter(by_rank);
+        by_rank.sort_unstable_by_key(|(rank, _)| *rank);
+
+        // Every group below the last rank goes, and as many of that rank as it takes.
+        let over = |total: u64, bound: u64| total.saturating_sub(bound - bound / FREED_FRACTION);
+        let (mut groups, mut bytes) =
+            (over(totals.groups, self.max_groups), over(totals.bytes, self.max_bytes));
+        let mut last = None;
+        for (rank, tied) in by_rank {
+            last = Some(rank);
+            if tied.groups >= groups && tied.bytes >= bytes {
                 break;
             }
-            (newest, bytes, count) = (age, bytes.saturating_sub(size), count - 1);
-            metrics::counter!("sharedview_store_evictions_total").increment(1);
+            (groups, bytes) = (groups.saturating_sub(tied.groups), bytes.saturating_sub(tied.bytes));
         }
-        self.release_groups(&mut self.writer.lock(), |_, entry| age(entry) <= newest)
+        let is_unwanted = |_: &Group, entry: &Entry| match Some(rank(entry)).cmp(&last) {
+            // It has been filled or read since the ranking began, so a reader is waiting for it.
+            _ if entry.read_at == now => false,
+            Ordering::Equal if groups > 0 || bytes > 0 && entry.location.bytes > 0 => {
+                (groups, bytes) = (groups.saturating_sub(1), bytes.saturating_sub(entry.location.bytes));
+                true
+            }
+            order => order.is_lt(),
+        };
+        let evicted = self.release_by_shard(lock_writer, is_unwanted)?;
+        metrics::counter!("sharedview_store_evictions_total").increment(evicted as u64);
+        Ok(())
     }
 }

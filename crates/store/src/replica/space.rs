@@ -1,16 +1,17 @@
-//! Rows on disk live in numbered spaces, one for each fill of a group. A number is never used again, so
-//! a space is dropped at once by forgetting it, and emptied later.
+//! On disk, rows are in numbered *spaces*: ranges of keys, one for each fill of a group. A number is never used
+//! again, so a space is dropped at once by forgetting it. A background sweep deletes its rows later.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use sv_model::Key;
+use sv_model::{Key, Row};
 use sv_ports::StoreError;
 
-use crate::disk::{DiskError, MAX_KEY_BYTES, Visit, Volume, Writes};
+use crate::disk::{DiskError, MAX_KEY_BYTES, Volume, Writes};
 
 pub type Space = u64;
 
@@ -31,11 +32,49 @@ pub fn row_key(space: Space, primary_key: &Key) -> Result<Vec<u8>, StoreError> {
     Ok(key)
 }
 
-/// Visits the space from the primary key `from`, giving keys without the space's prefix.
-pub fn scan(volume: &dyn Volume, space: Space, from: &Key, visit: Visit<'_>) -> Result<(), DiskError> {
-    let mut start = [&first_key(space), from.encoded()].concat();
-    start.truncate(MAX_KEY_BYTES);
-    volume.scan(&start[..]..&first_key(space + 1), &mut |key, value| visit(&key[PREFIX_BYTES..], value))
+/// A copy, so that the disk's queue does not keep alive the batch that the row is a slice of.
+pub fn row_value(row: &Row) -> Bytes {
+    Bytes::copy_from_slice(row.encoded())
+}
+
+/// Consecutive rows of a group by primary key, with `None` for a row that is known to be absent.
+#[derive(Default)]
+pub struct RowRange {
+    pub rows: BTreeMap<Key, Option<Row>>,
+    /// The last key that it covers, if it stops short of the group's end.
+    pub end: Option<Key>,
+}
+
+impl RowRange {
+    /// Reads the rows after the primary key `after`, until they pass `limit` bytes. If the keys in the space
+    /// have `suffix_bytes` after the primary key, only the first entry for each primary key counts.
+    pub fn read(
+        volume: &dyn Volume,
+        space: Space,
+        after: &Key,
+        limit: usize,
+        suffix_bytes: usize,
+    ) -> Result<RowRange, DiskError> {
+        let mut start = [&first_key(space), after.encoded()].concat();
+        start.truncate(MAX_KEY_BYTES);
+        let (mut range, mut bytes) = (RowRange::default(), 0);
+        volume.scan(&start[..]..&first_key(space + 1), &mut |key, value| {
+            let key = &key[PREFIX_BYTES..key.len() - suffix_bytes];
+            let last = range.rows.last_key_value().map_or(after, |(last, _)| last);
+            if key <= last.encoded() {
+                return ControlFlow::Continue(());
+            }
+            if bytes > limit {
+                range.end = Some(last.clone());
+                return ControlFlow::Break(());
+            }
+            let row = (!value.is_empty()).then(|| Row::from_encoded(Bytes::copy_from_slice(value)));
+            bytes += if value.is_empty() { key.len() } else { value.len() };
+            range.rows.insert(Key::from_encoded(key), row);
+            ControlFlow::Continue(())
+        })?;
+        Ok(range)
+    }
 }
 
 pub struct Spaces {
@@ -44,32 +83,35 @@ pub struct Spaces {
 }
 
 /// Spaces that become garbage when this is dropped, as when a fill fails.
-pub struct Lease {
+pub struct SpaceLease {
     pub spaces: Range<Space>,
     owner: Arc<Spaces>,
 }
 
-impl Drop for Lease {
+impl Drop for SpaceLease {
     fn drop(&mut self) {
         self.owner.discard(self.spaces.clone());
     }
 }
 
 impl Spaces {
-    /// Every space below `first` that is not among `used` (ascending) is left over from a crash.
-    pub fn new(first: Space, used: impl Iterator<Item = Space>) -> Arc<Spaces> {
-        let spaces = Spaces { next: AtomicU64::new(first), garbage: Mutex::default() };
-        let mut gap = 0;
-        for space in used.chain([first]) {
-            spaces.discard(gap..space);
-            gap = space + 1;
-        }
-        Arc::new(spaces)
+    pub fn new(first: Space) -> Arc<Spaces> {
+        Arc::new(Spaces { next: AtomicU64::new(first), garbage: Mutex::default() })
     }
 
-    pub fn lease(self: &Arc<Spaces>, count: usize) -> Lease {
+    /// After a restart, any earlier space that no resident group uses may have rows left in it.
+    pub fn discard_all_but(&self, mut used: Vec<Space>) {
+        used.sort_unstable();
+        let mut gap = 0;
+        for space in used.into_iter().chain([self.next.load(Relaxed)]) {
+            self.discard(gap..space);
+            gap = space + 1;
+        }
+    }
+
+    pub fn lease(self: &Arc<Spaces>, count: usize) -> SpaceLease {
         let first = self.next.fetch_add(count as u64, Relaxed);
-        Lease { spaces: first..first + count as u64, owner: self.clone() }
+        SpaceLease { spaces: first..first + count as u64, owner: self.clone() }
     }
 
     pub fn discard(&self, spaces: Range<Space>) {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use sv_model::{Batch, Epoch, Group, Position};
+use sv_model::{Batch, Epoch, Group, Position, SourceHistory};
 use sv_ports::*;
 use sv_store::{Config, Disk, StoreNode};
 use tokio::sync::Notify;
@@ -68,13 +68,13 @@ impl Peers for Link {
         Some((0..members.len()).filter(holds).map(|index| NodeId(index as u64)).collect())
     }
 
-    async fn ask(&self, node: NodeId, _: bool, request: Bytes) -> Result<Bytes, String> {
+    async fn ask(&self, node: NodeId, _: Priority, request: Bytes) -> Result<Bytes, Outage> {
         sleep(Duration::from_millis(1)).await;
-        let cluster = self.0.upgrade().ok_or("gone")?;
+        let cluster = self.0.upgrade().ok_or(Outage::Peer("gone".into()))?;
         let reply = cluster
             .call(node.0 as usize, async |node| node.answer(request.clone()).await)
             .await
-            .ok_or("down")?;
+            .ok_or(Outage::Peer("down".into()))?;
         let mut tap = cluster.tap.lock();
         Ok(tap.iter_mut().fold(reply, |reply, tap| tap(request.clone(), reply)))
     }
@@ -187,8 +187,7 @@ impl Cluster {
     pub fn request(&self, groups: &[Group], want: Want, limit_bytes: usize) -> Read {
         let epoch = self.database.state.lock().epoch;
         Read {
-            incarnation: Default::default(),
-            epoch,
+            history: SourceHistory { incarnation: Default::default(), epoch },
             groups: groups.to_vec(),
             want,
             heard: sv_model::Position(u64::MAX),

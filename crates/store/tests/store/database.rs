@@ -163,15 +163,9 @@ impl State {
                         t.changes.iter().for_each(|change| add(t.position, t.xid, change));
                     }
                 }
-                Want::Rows { at } | Want::Untouched { at } => {
-                    let commit = self.at(at);
-                    let exclude = want == Want::Untouched { at: commit.transaction.position };
-                    for ((table, _), row) in commit.rows.iter() {
-                        let wrote =
-                            |change: &Change| change.table == *table && change.new.as_ref() == Some(row);
-                        if !(exclude && commit.transaction.changes.iter().any(wrote)) {
-                            add(at, 0, &Change { table: *table, old: None, new: Some(row.clone()) });
-                        }
+                Want::Rows { at } => {
+                    for ((table, _), row) in self.at(at).rows.iter() {
+                        add(at, 0, &Change { table: *table, old: None, new: Some(row.clone()) });
                     }
                 }
             }

@@ -4,6 +4,7 @@ mod cluster;
 mod database;
 mod disks;
 mod fuzz;
+mod many_groups;
 mod model;
 mod peers;
 mod salvage;

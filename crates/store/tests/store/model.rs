@@ -161,7 +161,7 @@ impl Run {
         let back = *[1, 5, 50, 1000].choose(random).unwrap();
         let at = Position(head.saturating_sub(random.random_range(0..back)).max(START.0));
         let changes = Want::Changes { after: at, through: Position(random.random_range(at.0..=head)) };
-        let want = *[Want::Rows { at }, Want::Untouched { at }, changes].choose(random).unwrap();
+        let want = *[Want::Rows { at }, Want::Rows { at }, changes].choose(random).unwrap();
         let mut read = self.cluster.request(&groups, want, *[0, 100, 2000, 1 << 20].choose(random).unwrap());
         read.priority = if random.random() { Priority::Move } else { Priority::FirstSync };
         match self.cluster.read(nodes, read).await {
@@ -176,7 +176,7 @@ impl Run {
         self.items.fetch_add(items.len() as u64, Relaxed);
         let state = self.cluster.database.state.lock();
         let mut expected = state.answer(groups, want);
-        if let Want::Rows { at } | Want::Untouched { at } = want
+        if let Want::Rows { at } = want
             && state
                 .catalog()
                 .tables
@@ -193,10 +193,7 @@ impl Run {
 
     fn check_too_old(&self, groups: &[Group], want: Want) {
         self.too_old.fetch_add(1, Relaxed);
-        let after = match want {
-            Want::Rows { at: after } | Want::Changes { after, .. } => after,
-            Want::Untouched { at } => at.before(),
-        };
+        let (after, _) = want.span();
         let state = self.cluster.database.state.lock();
         let younger =
             |group: &Group| state.catalog().arrangements.get(&group.arrangement).is_none_or(|a| a.1 > after);

@@ -40,7 +40,7 @@ async fn a_copy_comes_to_hold_what_was_filled_while_it_was_down_or_out_of_reach(
     sleep(SECOND).await;
     cluster.start(1).await;
     sleep(2 * SECOND).await;
-    // The offer arrives, but the rows cannot be fetched.
+    // No reply from the other node can be read.
     *cluster.tap.lock() = Some(Box::new(|_, _| Default::default()));
     assert_eq!(cluster.check_rows(0, &by_a(4..8)).await, Ok(40));
     sleep(3 * SECOND).await;

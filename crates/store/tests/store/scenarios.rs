@@ -17,7 +17,7 @@ use crate::database::*;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-async fn alone(config: Config) -> (Arc<Cluster>, MemoryDisk) {
+pub async fn alone(config: Config) -> (Arc<Cluster>, MemoryDisk) {
     let disk = MemoryDisk::default();
     (Cluster::on(&[Arc::new(disk.clone())], config).await, disk)
 }
@@ -55,8 +55,7 @@ async fn a_move_does_not_queue_behind_first_syncs() {
     let urgent = async {
         sleep(SECOND).await;
         cluster.database.state.lock().fill_delay = Duration::ZERO;
-        let mut read =
-            cluster.request(&by_a(29..30), Want::Untouched { at: cluster.database.write([]) }, 100);
+        let mut read = cluster.request(&by_a(29..30), Want::Rows { at: cluster.database.write([]) }, 100);
         read.priority = Priority::Move;
         timeout(SECOND, cluster.read(&[0], read)).await
     };
@@ -237,8 +236,8 @@ impl Peers for Unheard {
         None
     }
 
-    async fn ask(&self, _: NodeId, _: bool, _: Bytes) -> Result<Bytes, String> {
-        Err("nobody is known".into())
+    async fn ask(&self, _: NodeId, _: Priority, _: Bytes) -> Result<Bytes, sv_ports::Outage> {
+        Err(sv_ports::Outage::Peer("nobody is known".into()))
     }
 }
 

@@ -11,9 +11,9 @@ use sv_model::Mark;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-pub struct Progress(Mutex<State>);
+pub struct AppliedMark(Mutex<Waiters>);
 
-struct State {
+struct Waiters {
     applied: Mark,
     heard: Instant,
     /// By mark, and then in the order that they came.
@@ -22,7 +22,7 @@ struct State {
 }
 
 /// Takes a reader that gives up out of the queue.
-struct Ticket<'a>(&'a Progress, (Mark, u64));
+struct Ticket<'a>(&'a AppliedMark, (Mark, u64));
 
 impl Drop for Ticket<'_> {
     fn drop(&mut self) {
@@ -30,9 +30,14 @@ impl Drop for Ticket<'_> {
     }
 }
 
-impl Progress {
-    pub fn new(applied: Mark) -> Progress {
-        Progress(Mutex::new(State { applied, heard: Instant::now(), waiting: BTreeMap::new(), tickets: 0 }))
+impl AppliedMark {
+    pub fn new(applied: Mark) -> AppliedMark {
+        AppliedMark(Mutex::new(Waiters {
+            applied,
+            heard: Instant::now(),
+            waiting: BTreeMap::new(),
+            tickets: 0,
+        }))
     }
 
     pub fn advance(&self, applied: Mark) {
@@ -48,7 +53,7 @@ impl Progress {
         self.0.lock().heard.elapsed()
     }
 
-    pub async fn reach(&self, mark: Mark) {
+    pub async fn wait_for(&self, mark: Mark) {
         let (_ticket, reached) = {
             let state = &mut *self.0.lock();
             if state.applied >= mark {
@@ -86,10 +91,10 @@ mod tests {
     #[test]
     fn a_reader_is_woken_only_by_its_mark_and_leaves_nothing_behind() {
         let at = |position| Mark::whole(Position(position));
-        let (progress, wakes) = (Progress::new(at(0)), Arc::new(Wakes::default()));
+        let (progress, wakes) = (AppliedMark::new(at(0)), Arc::new(Wakes::default()));
         let waker = Waker::from(wakes.clone());
-        let (mut reader, mut context) = (pin!(progress.reach(at(100))), Context::from_waker(&waker));
-        assert!(pin!(progress.reach(at(200))).poll(&mut context).is_pending());
+        let (mut reader, mut context) = (pin!(progress.wait_for(at(100))), Context::from_waker(&waker));
+        assert!(pin!(progress.wait_for(at(200))).poll(&mut context).is_pending());
         for position in 1..=100 {
             assert!(reader.as_mut().poll(&mut context).is_pending());
             progress.advance(at(position));

@@ -1,0 +1,190 @@
+//! The groups that are waiting to be filled, or are being filled. A group is filled once however many readers ask
+//! for it, and groups that are waiting for the same turn are filled together.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::fast::FixedState;
+use parking_lot::Mutex;
+use sv_model::{ArrangementId, Group};
+use sv_ports::{Outage, Priority, StoreError, watch};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+const MAX_GROUPS_PER_FILL: usize = 65_536;
+/// With more groups than this in the queue, readers are told to come back later.
+const MAX_GROUPS: usize = 1_000_000;
+/// It costs the source a long read to find that a group is too large, so that is remembered for a while.
+const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct FillQueue {
+    state: Mutex<QueueState>,
+    /// Like `QueueState::waiting`, it is indexed by priority.
+    added: [Notify; Priority::ALL.len()],
+}
+
+#[derive(Default)]
+struct QueueState {
+    /// The fill that each group is part of, whether or not that has started.
+    fills: HashMap<Group, Arc<SharedFill>, FixedState>,
+    waiting: [VecDeque<Arc<SharedFill>>; Priority::ALL.len()],
+    refused: BTreeMap<Group, (Instant, StoreError)>,
+}
+
+/// One fill of some groups of an arrangement, for any number of readers.
+pub struct SharedFill {
+    pub priority: Priority,
+    pub arrangement: ArrangementId,
+    /// Whether other readers may add their groups to it.
+    is_open: bool,
+    state: Mutex<FillState>,
+    outcome: watch::Sender<Option<Result<(), StoreError>>>,
+}
+
+#[derive(Default)]
+struct FillState {
+    groups: Vec<Group>,
+    has_started: bool,
+    /// The groups that it means to read from the source, in ascending order.
+    claimed: Vec<Group>,
+}
+
+impl SharedFill {
+    /// Peers that want these groups will wait for this fill. A background fill never goes to the source.
+    pub fn claim(&self, groups: Vec<Group>) {
+        if self.priority != Priority::Background {
+            self.state.lock().claimed = groups;
+        }
+    }
+
+    /// A reader joins a less urgent fill only if that is already under way, and will not give up on the source.
+    fn can_serve(&self, priority: Priority) -> bool {
+        self.priority <= priority || self.priority != Priority::Background && self.state.lock().has_started
+    }
+
+    fn has_room_for(&self, group: &Group) -> bool {
+        self.arrangement == group.arrangement && self.state.lock().groups.len() < MAX_GROUPS_PER_FILL
+    }
+
+    /// `own` is how many of its groups the caller wants.
+    async fn wait(&self, own: usize) -> Result<(), StoreError> {
+        match self.outcome.until(Option::clone).await {
+            // The source may have objected to another reader's key, so this reader is to ask again alone.
+            Err(StoreError::Invalid(_)) if own < self.state.lock().groups.len() => Ok(()),
+            outcome => outcome,
+        }
+    }
+}
+
+impl FillQueue {
+    /// Waits until the groups are worth looking for again. Their fills go on even if the caller gives up. With
+    /// `alone`, the fills that it adds take no other reader's groups.
+    pub async fn fill(&self, groups: &[Group], priority: Priority, alone: bool) -> Result<(), StoreError> {
+        for (fill, own) in self.add(groups, priority, alone)? {
+            fill.wait(own).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns each fill that has some of the groups, with their number.
+    fn add(
+        &self,
+        groups: &[Group],
+        priority: Priority,
+        alone: bool,
+    ) -> Result<Vec<(Arc<SharedFill>, usize)>, StoreError> {
+        let QueueState { fills, waiting, refused } = &mut *self.state.lock();
+        refused.retain(|_, (at, _)| at.elapsed() < REFUSAL_MEMORY);
+        if let Some((_, refusal)) = groups.iter().find_map(|group| refused.get(group)) {
+            return Err(refusal.clone());
+        }
+        if fills.len() > MAX_GROUPS {
+            return Err(Outage::Overloaded.into());
+        }
+        let (mut joined, mut latest) = (Vec::<(Arc<SharedFill>, usize)>::new(), None::<Arc<SharedFill>>);
+        for group in groups {
+            let priority = priority.for_rows_of(group);
+            let fill =
+                fills.get(group).filter(|fill| fill.can_serve(priority)).cloned().unwrap_or_else(|| {
+                    let fill = latest.take().filter(|fill| fill.has_room_for(group));
+                    let fill = fill.unwrap_or_else(|| {
+                        self.find_room(&mut waiting[priority as usize], group, priority, alone)
+                    });
+                    fill.state.lock().groups.push(group.clone());
+                    fills.insert(group.clone(), fill.clone());
+                    latest.insert(fill).clone()
+                });
+            match joined.iter_mut().rfind(|(other, _)| Arc::ptr_eq(other, &fill)) {
+                Some((_, count)) => *count += 1,
+                None => joined.push((fill, 1)),
+            }
+        }
+        Ok(joined)
+    }
+
+    /// A fill that has not started and can take the group. It is a new one if need be.
+    fn find_room(
+        &self,
+        waiting: &mut VecDeque<Arc<SharedFill>>,
+        group: &Group,
+        priority: Priority,
+        alone: bool,
+    ) -> Arc<SharedFill> {
+        if let Some(fill) = waiting.iter().rfind(|fill| !alone && fill.is_open && fill.has_room_for(group)) {
+            return fill.clone();
+        }
+        let (arrangement, state, outcome) = (group.arrangement, Mutex::default(), watch::Sender::new(None));
+        let fill = Arc::new(SharedFill { priority, arrangement, is_open: !alone, state, outcome });
+        waiting.push_back(fill.clone());
+        self.added[priority as usize].notify_one();
+        fill
+    }
+
+    /// Waits for the next fill of this priority, and returns it with its groups in order.
+    pub async fn start_next(&self, priority: Priority) -> (Arc<SharedFill>, Vec<Group>) {
+        loop {
+            if let Some(started) = self.try_start(priority) {
+                return started;
+            }
+            self.added[priority as usize].notified().await;
+        }
+    }
+
+    fn try_start(&self, priority: Priority) -> Option<(Arc<SharedFill>, Vec<Group>)> {
+        let mut queue = self.state.lock();
+        let fill = queue.waiting[priority as usize].pop_front()?;
+        let mut state = fill.state.lock();
+        state.has_started = true;
+        // A more urgent reader may have moved some of the groups to another fill.
+        state.groups.retain(|group| queue.fills.get(group).is_some_and(|its| Arc::ptr_eq(its, &fill)));
+        drop(queue);
+        state.groups.sort();
+        state.groups.dedup();
+        Some((fill.clone(), state.groups.clone()))
+    }
+
+    pub fn finish(&self, fill: &Arc<SharedFill>, outcome: Result<(), StoreError>) {
+        let fills = &mut self.state.lock().fills;
+        for group in &fill.state.lock().groups {
+            if fills.get(group).is_some_and(|its| Arc::ptr_eq(its, fill)) {
+                fills.remove(group);
+            }
+        }
+        fill.outcome.send_replace(Some(outcome));
+    }
+
+    pub fn refuse(&self, refusals: impl Iterator<Item = (Group, StoreError)>) {
+        self.state.lock().refused.extend(refusals.map(|(group, why)| (group, (Instant::now(), why))));
+    }
+
+    pub fn is_refused(&self, group: &Group) -> bool {
+        self.state.lock().refused.contains_key(group)
+    }
+
+    pub fn is_claimed(&self, group: &Group) -> bool {
+        let queue = self.state.lock();
+        queue.fills.get(group).is_some_and(|fill| fill.state.lock().claimed.binary_search(group).is_ok())
+    }
+}

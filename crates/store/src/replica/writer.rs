@@ -1,0 +1,199 @@
+//! Applies the log to the history and to the resident rows.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::MutexGuard;
+use smallvec::SmallVec;
+use sv_model::{ArrangementId, Batch, Catalog, Change, Group, Mark, Position, Slot, Transaction};
+use sv_ports::{Anchor, Shard, group_hash};
+
+use super::Replica;
+use super::coverage::Coverage;
+use super::resident::Location;
+use super::saved::RowsMark;
+use super::space::{row_key, row_value};
+use crate::disk::{DiskError, Writes};
+use crate::history::{ChangeRecord, IndexedRecord, Origin, each_group};
+
+/// Each sorted run of a transaction becomes a segment of history. To keep those few, the parts of a large
+/// transaction are gathered up to this many chunks before they are applied.
+const GATHERED_CHUNKS: usize = 16;
+
+/// How far the log has been received. That is ahead of the replica's mark by the transaction that is being gathered.
+pub struct Received {
+    mark: Mark,
+    unfinished: Option<Transaction>,
+}
+
+impl Received {
+    pub fn new(mark: Mark) -> Received {
+        Received { mark, unfinished: None }
+    }
+}
+
+/// The resident rows of an arrangement stay valid for as long as this stays the same.
+#[derive(PartialEq)]
+pub struct RowsVersion {
+    start: Position,
+    pub rewritten_at: Position,
+    primary_key: Vec<Slot>,
+}
+
+impl RowsVersion {
+    pub fn of(catalog: &Catalog, id: ArrangementId) -> Option<RowsVersion> {
+        let (arrangement, start) = catalog.arrangements.get(&id)?;
+        let table = catalog.tables.get(&arrangement.table)?;
+        let primary_key = table.primary_key.clone();
+        Some(RowsVersion { start: *start, rewritten_at: table.rewritten_at(), primary_key })
+    }
+}
+
+/// What some transactions add to the disk.
+#[derive(Default)]
+struct PendingWrites {
+    records: Vec<IndexedRecord>,
+    rows: Writes,
+    /// Groups that have gained a row whose primary key is too long to store.
+    unstorable: BTreeSet<Group>,
+}
+
+/// The exclusive right to change the replica's coverage and its resident groups. The log waits while one exists.
+pub struct Writer<'a> {
+    replica: &'a Replica,
+    received: MutexGuard<'a, Received>,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(replica: &'a Replica, received: MutexGuard<'a, Received>) -> Writer<'a> {
+        Writer { replica, received }
+    }
+
+    pub fn update_coverage(&mut self, update: impl FnOnce(&mut Coverage)) {
+        update(Arc::make_mut(&mut self.replica.coverage.lock()));
+    }
+
+    /// The rows at the locations must be current at the replica's mark.
+    pub fn make_resident(&mut self, groups: Vec<(Group, Location)>) -> Result<(), DiskError> {
+        let (replica, mark) = (self.replica, self.replica.coverage().mark);
+        replica.resident.add(groups, |records| self.write_rows(records, mark))
+    }
+
+    pub fn release(&mut self, unwanted: impl Fn(&Group) -> bool) -> Result<(), DiskError> {
+        self.replica.resident.release(unwanted)
+    }
+
+    pub fn apply(&mut self, batch: &Batch) -> Result<bool, DiskError> {
+        if batch.epoch != self.replica.epoch || batch.from > self.received.mark {
+            return Ok(false);
+        }
+        if batch.to <= self.received.mark {
+            return Ok(true);
+        }
+        let (transactions, mark) = self.gather(batch.after(self.received.mark).transactions, batch.to);
+        let (mut pending, mut coverage) = (PendingWrites::default(), self.replica.coverage());
+        let last = transactions.last().map(Anchor::of).or(coverage.last);
+        for transaction in transactions {
+            if let Some(catalog) = transaction.catalog.clone() {
+                self.write(std::mem::take(&mut pending), mark)?;
+                self.change_catalog(catalog, transaction.position)?;
+                coverage = self.replica.coverage();
+            }
+            self.route(&coverage, transaction, &mut pending);
+        }
+        self.write(pending, mark)?;
+        self.update_coverage(|coverage| (coverage.mark, coverage.last) = (mark, last));
+        Ok(true)
+    }
+
+    /// Returns the transactions to apply now, and the mark after them.
+    fn gather(&mut self, mut fresh: Vec<Transaction>, to: Mark) -> (Vec<Transaction>, Mark) {
+        let received = &mut *self.received;
+        received.mark = to;
+        if let Some(mut unfinished) = received.unfinished.take() {
+            if fresh.first().is_some_and(|first| first.position == unfinished.position) {
+                unfinished.changes.append(&mut fresh.remove(0).changes);
+            }
+            fresh.insert(0, unfinished);
+        }
+        let limit = self.replica.config.chunk_bytes * GATHERED_CHUNKS;
+        // A part with a catalog is never held back. The mark moves to just before its transaction, and that
+        // position may already be in the incarnation that the catalog begins.
+        received.unfinished = fresh.pop_if(|last| {
+            last.position > to.frontier()
+                && last.catalog.is_none()
+                && last.changes.iter().map(Change::bytes).sum::<usize>() < limit
+        });
+        let mark = if received.unfinished.is_some() { Mark::whole(to.frontier()) } else { to };
+        (fresh, mark.max(self.replica.coverage().mark))
+    }
+
+    fn change_catalog(&mut self, catalog: Arc<Catalog>, at: Position) -> Result<(), DiskError> {
+        let (replica, before) = (self.replica, self.replica.coverage().catalog.clone());
+        let mut tables = before.tables.iter();
+        if tables.any(|(id, old)| catalog.tables.get(id).is_some_and(|new| new.columns != old.columns)) {
+            let mut migrated_at = replica.migrated_at.lock();
+            *migrated_at = at.max(*migrated_at);
+        }
+        // After a crash the rows were ahead of the history, and a restore has since undone what they had seen.
+        if !catalog.lineage.includes(before.lineage.current(), replica.rows_ready_at().position) {
+            self.release(|_| true)?;
+            (*replica.rows_ready_at.lock(), *replica.migrated_at.lock()) = (replica.coverage().mark, at);
+        }
+        let has_changed =
+            |id: &&ArrangementId| RowsVersion::of(&before, **id) != RowsVersion::of(&catalog, **id);
+        let outdated: BTreeSet<_> = before.arrangements.keys().filter(has_changed).collect();
+        if !outdated.is_empty() {
+            self.release(|group| outdated.contains(&group.arrangement))?;
+        }
+        self.update_coverage(|coverage| coverage.catalog = catalog);
+        Ok(())
+    }
+
+    /// Finds the groups of each change that are in this node's shards.
+    fn route(&mut self, coverage: &Coverage, transaction: Transaction, pending: &mut PendingWrites) {
+        for change in transaction.changes {
+            let record = ChangeRecord { position: transaction.position, xid: transaction.xid, change };
+            let order = record.order(&coverage.catalog);
+            let mut groups = SmallVec::new();
+            each_group(&coverage.catalog, &record.change, |group, rows| {
+                let hash = group_hash(&group);
+                if coverage.range(Shard::of_hash(hash)).is_none() {
+                    return;
+                }
+                groups.push(hash);
+                let Some(space) = self.replica.resident.replace_row(&group, rows, &mut pending.rows) else {
+                    return;
+                };
+                match row_key(space, &order.2) {
+                    Ok(key) => _ = pending.rows.insert(key, rows[1].map(row_value)),
+                    Err(_) => _ = pending.unstorable.insert(group),
+                }
+            });
+            if !groups.is_empty() {
+                pending.records.push(IndexedRecord { record, order, groups });
+            }
+        }
+    }
+
+    fn write(&mut self, pending: PendingWrites, mark: Mark) -> Result<(), DiskError> {
+        metrics::counter!("sharedview_store_changes_total").increment(pending.records.len() as u64);
+        self.replica.history.append(Origin::Log, pending.records)?;
+        self.write_rows(pending.rows, mark)?;
+        if pending.unstorable.is_empty() {
+            Ok(())
+        } else {
+            self.release(|group| pending.unstorable.contains(group))
+        }
+    }
+
+    fn write_rows(&mut self, mut writes: Writes, mark: Mark) -> Result<(), DiskError> {
+        if writes.is_empty() {
+            return Ok(());
+        }
+        let (mark, incarnation) =
+            (mark.max(self.replica.rows_ready_at()), self.replica.source_history().incarnation);
+        RowsMark { mark, incarnation }.add_to(&mut writes);
+        self.replica.volume.write(writes)
+    }
+}
