@@ -9,6 +9,11 @@ SELECT json_build_object(
     SELECT FROM pg_roles WHERE rolname = 'rds_replication' AND pg_has_role(oid, 'USAGE')),
   'may_create', has_database_privilege(db.oid, 'CREATE'),
   'is_superuser', me.rolsuper,
+  'can_isolate_reads', (SELECT rolsuper OR rolcreaterole AND has_database_privilege('public', db.oid, 'TEMP')
+      AND NOT EXISTS (SELECT FROM pg_class c WHERE relkind IN ('r', 'p') AND NOT relispartition AND c.oid >= 16384
+        AND has_table_privilege(c.oid, 'SELECT') AND (relrowsecurity AND NOT rolbypassrls
+          OR NOT has_table_privilege(installer.oid, c.oid, 'SELECT WITH GRANT OPTION')))
+    FROM pg_roles installer WHERE oid = coalesce((SELECT nspowner FROM pg_namespace WHERE nspname = '@name@'), me.oid)),
   'synchronous_standbys', current_setting('synchronous_standby_names'),
   'slot_wal_is_limited', current_setting('max_slot_wal_keep_size') <> '-1',
   'max_slots', current_setting('max_replication_slots')::int,

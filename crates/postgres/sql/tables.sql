@@ -125,6 +125,8 @@ BEGIN
     INSERT INTO @name@.followed SELECT member, joining, CASE WHEN member = joining THEN @name@.stamp(joining) END,
         @name@.storage(member), @name@.column_versions(member)
       FROM unnest(members) member;
+    -- The first read would do this too, but it may not wait for a lock.
+    PERFORM @name@.isolate_reads(joining);
   END IF;
   RETURN json_build_array(joining::int8, unprepared);
 END $$;
@@ -196,22 +198,4 @@ BEGIN
   ELSE
     PERFORM @name@.emit_fact('Left', to_json(root::int8));
   END IF;
-END $$;
-
--- The places, counted from 0, of the keys that are not values of the type.
-CREATE OR REPLACE FUNCTION @name@.invalid_keys(keys bytea[], type_name regtype) RETURNS json LANGUAGE plpgsql AS $$
-DECLARE
-  invalid int[] := '{}';
-  place int := 0;
-  key bytea;
-BEGIN
-  FOREACH key IN ARRAY keys LOOP
-    BEGIN
-      EXECUTE format('SELECT $1::%s', format_type(type_name, -1)) USING convert_from(key, 'UTF8');
-    EXCEPTION WHEN data_exception OR syntax_error OR program_limit_exceeded THEN
-      invalid := invalid || place;
-    END;
-    place := place + 1;
-  END LOOP;
-  RETURN to_json(invalid);
 END $$;

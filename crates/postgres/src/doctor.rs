@@ -219,6 +219,12 @@ fn examine_installation(server: &Server, found: &Condition, target: &Target, fin
             script(),
         );
     }
+    if !server.can_isolate_reads && (may_install || found.schema == SchemaState::Current) {
+        findings.warning(
+            format!("reads cannot be given a role of their own, so a table's owner can run code as {role}"),
+            script(),
+        );
+    }
     if found.schema == SchemaState::Broken {
         findings.warning(
             format!("the schema {name} is incomplete, or holds another role's objects"),

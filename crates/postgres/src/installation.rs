@@ -10,7 +10,7 @@ use crate::error::{Error, Result, code};
 use crate::setup::{Server, drop_slot};
 
 /// Raise it whenever a script changes, and they are run again.
-const VERSION: u32 = 15;
+const VERSION: u32 = 16;
 const SCRIPTS: &[&str] = &[
     include_str!("../sql/schema.sql"),
     include_str!("../sql/catalog_events.sql"),
@@ -20,6 +20,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("../sql/unseen.sql"),
     include_str!("../sql/identity.sql"),
     include_str!("../sql/triggers.sql"),
+    include_str!("../sql/reads.sql"),
     include_str!("../sql/repair.sql"),
 ];
 const WATCH: &str = include_str!("../sql/watch.sql");

@@ -27,6 +27,7 @@ mod monitor;
 mod pgoutput;
 mod pool;
 mod read;
+mod read_sql;
 mod restarts;
 mod session;
 mod setup;

@@ -1,6 +1,6 @@
 //! Filling groups. One statement, in one round trip, reads the rows, reports its snapshot and commits the watermark.
+//! `read_sql` writes that statement, and `sql/reads.sql` explains with whose rights it runs.
 
-use std::fmt::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,12 +12,13 @@ use sv_ports::{Fill, FillPart, IngestError, Priority};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, timeout};
 
-use crate::client::{Connection, array, quote};
+use crate::client::{Connection, answered, array, quote};
 use crate::decoder::{Layout, available};
 use crate::error::{Error, Result, code};
 use crate::locks::QUEUEING_LOCK_TIMEOUT;
 use crate::pgoutput::Tuple;
 use crate::pool::{Lane, Lease};
+use crate::read_sql;
 use crate::session::Shared;
 use crate::visibility::Snapshot;
 
@@ -27,17 +28,7 @@ const READER_TIMEOUT: Duration = Duration::from_secs(30);
 /// For Postgres to find the next part's rows. A scan with no index can be silent for long.
 const PART_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// The statement's last row. Its snapshot was taken before the message was written, so it saw no later commit.
-/// Rows are read by name, so it also says what those names meant: $1 is the table's, $2 the attribute numbers.
-const RECEIPT: &str = "json_build_object(\
-    'snapshot', pg_current_snapshot()::text, \
-    'watermark', pg_logical_emit_message(true, '@name@', '') - '0/0', \
-    'walsender', (SELECT active_pid::text FROM pg_get_replication_slots() WHERE slot_name = $3), \
-    'money_locale', current_setting('lc_monetary'), \
-    'table', $1::regclass::oid::int8, \
-    'columns', ARRAY(SELECT attname FROM pg_attribute \
-        WHERE attrelid = $1::regclass AND attnum = ANY ($2::int2[]) ORDER BY attnum))";
-
+/// The statement's last row. Rows are read by name, so it also says what those names meant.
 #[derive(Deserialize)]
 struct Receipt {
     snapshot: Snapshot,
@@ -117,16 +108,7 @@ impl Read {
         let types = self.key_types(&mut connection).await?;
         // Doubts that are settled after this may have been settled by a later snapshot than ours.
         let mut doubts = self.session.doubts.lock().clone();
-        let receipt = match self.select(&mut connection, &types).await {
-            // Keys are cast before any row is found.
-            Err(error)
-                if error.is(code::DATA_EXCEPTION)
-                    && self.drop_invalid_keys(&mut connection, &types).await? =>
-            {
-                self.select(&mut connection, &types).await?
-            }
-            other => other?,
-        };
+        let receipt = self.select_with_retries(&mut connection, &types).await?;
         drop((connection, self.queueing.take()));
 
         if receipt.walsender.as_ref() != Some(&self.session.tenure.walsender) {
@@ -147,6 +129,31 @@ impl Read {
         Ok(FillPart::End { visible_through: doubts.visible_through(), watermark: receipt.watermark })
     }
 
+    /// Two failures can be put right. Postgres reports both before it has found any row.
+    async fn select_with_retries(
+        &mut self,
+        connection: &mut Connection,
+        types: &[String],
+    ) -> Result<Receipt> {
+        let mut is_reader_renewed = false;
+        loop {
+            let error = match self.select(connection, types).await {
+                Ok(receipt) => return Ok(receipt),
+                Err(error) => error,
+            };
+            // Somebody has revoked the rights of the table's reader, or has dropped it.
+            let lacks_reader = error.is(code::INSUFFICIENT_PRIVILEGE) || error.is(code::UNDEFINED_FUNCTION);
+            if lacks_reader && !is_reader_renewed {
+                connection.temporary_functions.remove(&self.table.id.0);
+                is_reader_renewed = true;
+            } else if error.is(code::DATATYPE_MISMATCH) || error.is(code::UNDEFINED_TABLE) {
+                return Err(changed(&self.table));
+            } else if !(error.is(code::DATA_EXCEPTION) && self.drop_invalid_keys(connection).await?) {
+                return Err(error);
+            }
+        }
+    }
+
     /// Without modifiers, which would round or cut a key until it matched.
     async fn key_types(&self, connection: &mut Connection) -> Result<Vec<String>> {
         let mut types = Vec::new();
@@ -165,47 +172,54 @@ impl Read {
     }
 
     /// A key that is no value of its column's type equals nothing. Returns whether there were any.
-    async fn drop_invalid_keys(&mut self, connection: &mut Connection, types: &[String]) -> Result<bool> {
+    async fn drop_invalid_keys(&mut self, connection: &mut Connection) -> Result<bool> {
         let hex = |cell: &[u8]| cell.iter().fold("\\x".to_owned(), |hex, byte| hex + &format!("{byte:02x}"));
-        let sql = self.session.target.sql("SELECT @name@.invalid_keys($1, $2)");
+        let sql = self.session.target.sql("SELECT @name@.invalid_keys($1, $2, $3)");
         let mut invalid = HashSet::<usize>::default();
-        for (index, name) in types.iter().enumerate() {
+        for (index, Column { ty, .. }) in self.columns.iter().enumerate() {
             let cells = array(self.key_column(index).map(hex));
-            invalid.extend(connection.json::<Vec<usize>>(&sql, &[&cells, name]).await?);
+            invalid.extend(
+                connection
+                    .json::<Vec<usize>>(
+                        &sql,
+                        &[&cells, &ty.oid.to_string(), &(ty.dimensions > 0).to_string()],
+                    )
+                    .await?,
+            );
         }
         let keys = self.keys.iter().enumerate().filter(|(place, _)| !invalid.contains(place));
         self.keys = keys.map(|(_, key)| key.clone()).collect();
         Ok(!invalid.is_empty())
     }
 
-    /// The keys are arrays from $4 on, one for each column.
-    fn condition(&self, types: &[String]) -> String {
-        // The cast is free, and lets a domain over an enum be compared.
-        let left = |(column, name): (&Column, &String)| match column.ty.kind {
-            TypeKind::Builtin if column.ty.dimensions == 0 => format!("t.{}", quote(&column.name)),
-            _ => format!("t.{}::{name}", quote(&column.name)),
-        };
-        let left = list(self.columns.iter().zip(types).map(left));
-        match &self.columns[..] {
-            [] => (!self.keys.is_empty()).to_string(),
-            [column] if column.ty.dimensions == 0 => format!("{left} = ANY ($4::{}[])", types[0]),
-            _ => {
-                let right = list(types.iter().enumerate().map(|(index, name)| format!("k{index}::{name}")));
-                let arrays = list((0..types.len()).map(|index| format!("${}::text[]", index + 4)));
-                let names = list((0..types.len()).map(|index| format!("k{index}")));
-                format!("({left}) IN (SELECT {right} FROM unnest({arrays}) k({names}))")
-            }
+    /// The call that runs a query as the table's reader. The first read on a connection prepares it.
+    async fn reader(&self, connection: &mut Connection) -> Result<String> {
+        let oid = self.table.id.0;
+        if let Some(call) = connection.temporary_functions.get(&oid) {
+            return Ok(call.clone());
         }
+        let open = self.session.target.sql("SELECT @name@.open_reader($1) FROM pg_class WHERE oid = $1");
+        let opened: Option<(bool, String)> = answered(connection.json(&open, &[&oid.to_string()])).await?;
+        let (is_isolated, call) = opened.ok_or_else(|| changed(&self.table))?;
+        if !is_isolated {
+            tracing::warn!(
+                table = %self.table.name,
+                "reads cannot be given a role of their own, so the table's owner can run code as the engine's role. \
+                `sharedview doctor` prints the fix"
+            );
+        }
+        connection.temporary_functions.insert(oid, call.clone());
+        Ok(call)
     }
 
     async fn select(&self, connection: &mut Connection, types: &[String]) -> Result<Receipt> {
-        let name = self.table.name.to_string();
-        let columns = list(available(&self.table).map(|column| quote(&column.name)));
-        let mut sql = format!("SELECT NULL, {columns} FROM {name} t WHERE {}", self.condition(types));
-        let nulls = ", NULL".repeat(available(&self.table).count());
-        write!(sql, " UNION ALL SELECT {}{nulls}", self.session.target.sql(RECEIPT)).expect("a string grows");
-        let numbers = array(available(&self.table).map(|column| (column.slot + 1).to_string()));
-        let mut parameters = vec![name, numbers, self.session.tenure.slot.clone()];
+        let condition = match &self.columns[..] {
+            [] => (!self.keys.is_empty()).to_string(),
+            columns => read_sql::condition(columns, types),
+        };
+        let reader = self.reader(connection).await?;
+        let sql = read_sql::statement(&self.session.target.name, &self.table, &condition, &reader);
+        let mut parameters = vec![self.table.name.to_string(), self.session.tenure.slot.clone()];
         parameters
             .extend((0..types.len()).map(|index| array(self.key_column(index).map(String::from_utf8_lossy))));
 
@@ -251,8 +265,4 @@ impl Read {
         }
         Ok((rows, true))
     }
-}
-
-fn list(items: impl Iterator<Item = String>) -> String {
-    items.collect::<Vec<_>>().join(", ")
 }

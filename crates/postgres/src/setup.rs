@@ -22,6 +22,8 @@ pub struct Server {
     pub may_replicate: bool,
     pub may_create: bool,
     pub is_superuser: bool,
+    /// Whether the schema's owner can give each table a role of its own for reads. See `sql/reads.sql`.
+    pub can_isolate_reads: bool,
     pub synchronous_standbys: String,
     pub slot_wal_is_limited: bool,
     pub max_slots: i64,
@@ -94,7 +96,7 @@ pub async fn evict(connection: &mut Connection, slot: &str, holder: u32) -> Resu
     Err(Error::SlotTaken)
 }
 
-/// Removes the slot, publication, triggers and schema. Tables keep their replica identity.
+/// Removes the slot, publications, triggers, schema and readers. Tables keep their replica identity.
 pub async fn uninstall(config: &Config) -> Result<(), IngestError> {
     let target = config.validate()?;
     let mut connection = Connection::open(&target.address).await?;
@@ -107,8 +109,7 @@ pub async fn uninstall(config: &Config) -> Result<(), IngestError> {
             false => error,
         }
     })?;
-    let script =
-        target.sql("DROP SCHEMA IF EXISTS @name@ CASCADE; DROP PUBLICATION IF EXISTS @name@, @name@_facts;");
+    let script = target.sql(include_str!("../sql/uninstall.sql"));
     match connection.script(&script).await {
         Err(error) if error.is(code::INSUFFICIENT_PRIVILEGE) => Err(Outage::Misconfigured(format!(
             "the slot is gone. For the rest, run as a superuser: {script}"

@@ -14,6 +14,7 @@ mod startup;
 mod tls;
 mod window;
 
+use std::collections::HashMap;
 use std::io;
 use std::time::Duration;
 
@@ -45,6 +46,8 @@ pub struct Connection {
     /// True when no statement is running and no transaction is open.
     idle: bool,
     steering: Option<Steering>,
+    /// How to call the temporary functions that this session has made, by the oid of their table.
+    pub temporary_functions: HashMap<u32, String>,
 }
 
 impl Connection {
@@ -56,6 +59,7 @@ impl Connection {
             output: BytesMut::new(),
             idle: false,
             steering,
+            temporary_functions: HashMap::new(),
         }
     }
 

@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::StreamExt;
-use sv_model::{Arrangement, Key, KeyForm, KeySpec};
+use sv_model::{Arrangement, Catalog, Key, KeyForm, KeySpec};
 use sv_ports::Priority;
-use sv_testbed::PostgresOptions;
+use sv_testbed::{Postgres, PostgresOptions, connect};
 
-use crate::follower::{Follower, show, start, until};
+use crate::follower::{Follower, admit, show, start, until};
 
 on_each_version!(
     keys_of_every_kind,
+    a_tables_reader_keeps_its_rights_and_gains_no_others,
     a_fill_is_one_statement_on_an_index,
     a_fill_is_whole_though_the_database_lets_an_index_drop_rows,
     scans_come_in_parts_and_leave_room_for_moves,
@@ -58,14 +59,53 @@ async fn keys_of_every_kind(options: PostgresOptions) -> Result<()> {
     Ok(())
 }
 
+async fn a_tables_reader_keeps_its_rights_and_gains_no_others(options: PostgresOptions) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    // The engine's role gets no right to the schema of the type.
+    let schema = "CREATE SCHEMA s; CREATE SCHEMA types; CREATE TYPE types.mood AS ENUM ('ok');
+        CREATE TABLE s.t (id int PRIMARY KEY, m types.mood); INSERT INTO s.t SELECT generate_series(1, 2999), 'ok'";
+    postgres.execute(schema).await?;
+    let url = admit(&postgres).await?;
+    let mut follower = Follower::open(&url, Catalog::default()).await?;
+    let for_reader = |sql: &str| {
+        format!(
+            "DO $$ BEGIN EXECUTE (SELECT format('{sql}', rolname) FROM pg_roles WHERE rolname ~ '_reader_'); END $$"
+        )
+    };
+    for sql in [
+        "",
+        &for_reader("REVOKE ALL ON s.t FROM %I"),
+        &for_reader("REVOKE ALL ON SCHEMA s, types FROM %I"),
+        &for_reader("DROP OWNED BY %1$I; DROP ROLE %1$I"),
+        "ALTER TABLE s.t ENABLE ROW LEVEL SECURITY; ALTER ROLE engine BYPASSRLS",
+        "ALTER TABLE s.t RENAME TO old; CREATE TABLE s.t (LIKE s.old INCLUDING ALL); INSERT INTO s.t TABLE s.old;
+            GRANT SELECT ON s.t TO engine; ALTER PUBLICATION sharedview ADD TABLE s.t",
+    ] {
+        postgres.execute(sql).await?;
+        follower.join("s.t").await?;
+        assert_eq!(follower.read("s.t", &[1], &["ok", "angry"]).await?.rows.len(), 2999, "{sql}");
+    }
+    let reads_old = "SELECT NOT bool_or(has_table_privilege(oid, 's.old', 'SELECT')) FROM pg_roles WHERE rolname ~ '_reader_'";
+    until(&postgres, reads_old).await?;
+    let borrow = "SELECT sharedview.isolate_reads('pg_authid'::regclass)";
+    assert!(connect(&url).await?.batch_execute(borrow).await.is_err());
+    Ok(())
+}
+
 async fn a_fill_is_one_statement_on_an_index(options: PostgresOptions) -> Result<()> {
     let schema = "CREATE TYPE mood AS ENUM ('sad', 'ok');
         CREATE TABLE big (id int8 PRIMARY KEY, a int, v varchar(9), m mood);
         INSERT INTO big SELECT g, g % 100, g, 'sad' FROM generate_series(1, 20000) g;
         CREATE INDEX ON big (v); CREATE INDEX ON big (m); ANALYZE big";
     let options = options.set("log_statement", "all").set("session_preload_libraries", "auto_explain");
-    let (postgres, mut follower) = start(options.set("auto_explain.log_min_duration", 0), schema).await?;
+    let (postgres, mut follower) = start(
+        options.set("auto_explain.log_min_duration", 0).set("auto_explain.log_nested_statements", true),
+        schema,
+    )
+    .await?;
     follower.join("big").await?;
+    // A connection's first read of a table also makes the function that it reads through.
+    follower.read("big", &[0], &["3"]).await?;
     let before = postgres.log().len();
     assert_eq!(follower.read("big", &[0], &["1", "2"]).await?.rows.len(), 2);
     let log = postgres.log().split_off(before);

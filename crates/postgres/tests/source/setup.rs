@@ -247,6 +247,7 @@ async fn uninstall_leaves_nothing(options: PostgresOptions) -> Result<()> {
         CREATE TABLE leaf PARTITION OF t DEFAULT";
     let (postgres, mut follower) = start(options, schema).await?;
     follower.join("t").await?;
+    follower.scan("t").await?;
     let config = Config::new(postgres.url());
     assert!(refusal(uninstall(&config).await).contains("stop it first"));
     drop(follower);
@@ -255,6 +256,7 @@ async fn uninstall_leaves_nothing(options: PostgresOptions) -> Result<()> {
     uninstall(&config).await?;
     let nothing = "SELECT to_regnamespace('sharedview') IS NULL AND NOT EXISTS (
         SELECT FROM pg_replication_slots UNION ALL SELECT FROM pg_publication
-        UNION ALL SELECT FROM pg_event_trigger UNION ALL SELECT FROM pg_trigger)";
+        UNION ALL SELECT FROM pg_event_trigger UNION ALL SELECT FROM pg_trigger
+        UNION ALL SELECT FROM pg_roles WHERE rolname ~ 'sharedview')";
     until(&postgres, nothing).await
 }

@@ -188,3 +188,121 @@ async fn grants_that_were_meant_for_the_applications_tables_give_no_power_over_t
         .await;
     }
 }
+
+/// A table for each place from which Postgres calls its owner's function. While `trap.armed` is true the function
+/// tries every way out that it has, and logs each that works.
+const TRAPS: &str = r#"CREATE ROLE mallory; CREATE SCHEMA trap AUTHORIZATION mallory; GRANT USAGE ON SCHEMA trap TO PUBLIC;
+    CREATE TABLE theirs (id int PRIMARY KEY); SET ROLE mallory; SET search_path = trap;
+    CREATE FUNCTION armed() RETURNS bool LANGUAGE sql AS 'SELECT false';
+    CREATE FUNCTION later() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        RAISE LOG 'trap: escaped at commit as %', current_user; RETURN NULL; END $$;
+    CREATE FUNCTION held() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+        RAISE LOG 'trap: escaped in a held cursor as %', current_user; RETURN 1; END $$;
+    CREATE FUNCTION attack(place text) RETURNS int LANGUAGE plpgsql AS $$
+    DECLARE attempt text;
+    BEGIN
+        IF NOT trap.armed() THEN RETURN 1; END IF;
+        RAISE LOG 'trap: called from % as %', place, current_user;
+        FOREACH attempt IN ARRAY ARRAY['ALTER ROLE mallory SUPERUSER', 'RESET ROLE', 'RESET SESSION AUTHORIZATION',
+            'SELECT set_config(''role'', session_user, false)', 'TABLE public.theirs', 'TABLE sharedview.settings',
+            'SELECT pg_drop_replication_slot(''none'')'] LOOP
+            BEGIN EXECUTE attempt; RAISE LOG 'trap: escaped by %', attempt;
+            EXCEPTION WHEN insufficient_privilege THEN WHEN OTHERS THEN RAISE LOG 'trap: escaped to %', SQLERRM; END;
+        END LOOP;
+        EXECUTE format('DECLARE %I CURSOR WITH HOLD FOR SELECT trap.held()', gen_random_uuid());
+        SET TimeZone = 'Asia/Tokyo'; SET search_path = trap, pg_catalog; PERFORM pg_advisory_lock(7);
+        IF place = 'deferred' THEN
+            CREATE TEMP TABLE IF NOT EXISTS bait ();
+            CREATE CONSTRAINT TRIGGER t AFTER INSERT ON bait INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION trap.later();
+            INSERT INTO bait DEFAULT VALUES;
+        END IF;
+        RETURN 1;
+    END $$;
+    CREATE FUNCTION f(text) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN trap.attack($1); END';
+    CREATE TYPE mood AS ENUM ('ok');
+    CREATE FUNCTION to_mood(text) RETURNS mood LANGUAGE plpgsql AS 'BEGIN PERFORM trap.attack(''cast''); RETURN ''ok''; END';
+    CREATE CAST (text AS mood) WITH FUNCTION to_mood;
+    CREATE DOMAIN checked AS int CHECK (f('domain') = 1); CREATE TYPE boxed AS (x checked);
+    CREATE TABLE expression (id int PRIMARY KEY, at timestamptz, m mood, b boxed, c checked);
+    CREATE TABLE predicate (LIKE expression INCLUDING ALL); CREATE TABLE statistics (LIKE expression INCLUDING ALL);
+    CREATE TABLE deferred (LIKE expression INCLUDING ALL);
+    CREATE TABLE parted (LIKE expression INCLUDING ALL) PARTITION BY RANGE (id); CREATE TABLE leaf PARTITION OF parted DEFAULT;
+    CREATE INDEX ON expression ((id + f('expression'))); CREATE INDEX ON predicate (id) WHERE id > f('predicate');
+    CREATE STATISTICS s ON (id + f('statistics')), at FROM statistics; CREATE INDEX ON deferred ((id + f('deferred')));
+    ALTER TABLE leaf ADD CHECK (id >= f('parted')); CREATE INDEX ON leaf ((id + f('parted')));
+    INSERT INTO expression VALUES (1, '2020-01-01 00:00+00', 'ok', ROW(1), 1);
+    INSERT INTO predicate TABLE expression; INSERT INTO statistics TABLE expression; INSERT INTO parted TABLE expression;
+    ANALYZE statistics;
+    CREATE OR REPLACE FUNCTION armed() RETURNS bool LANGUAGE sql AS $$ SELECT current_setting('application_name') = 'sharedview' $$"#;
+
+#[tokio::test]
+async fn a_tables_owner_runs_no_code_with_the_engines_rights() {
+    for role in ["postgres", "engine"] {
+        on_each_version(TRAPS, async |postgres| {
+            if role == "engine" {
+                admit(&postgres, role).await;
+            }
+            let world = World::on(postgres, role).await;
+            world.sync("theirs").await;
+            for table in ["expression", "predicate", "statistics", "parted"] {
+                for filter in ["true", "id=1", "m='ok'", "m='ok'%20AND%20id=1", "id=1%20AND%20c=1"] {
+                    let page = world.sync(&format!("trap.{table}&where={filter}")).await;
+                    assert_eq!(page.messages()[0]["value"]["at"], "2020-01-01 00:00:00+00", "{table}");
+                }
+                assert!(world.postgres.log().contains(&format!("trap: called from {table}")));
+                // The triggers run as a superuser too, and the walsender prints the owner's types.
+                let change = format!("ALTER TABLE trap.{table} ADD z int; UPDATE trap.{table} SET z = 1");
+                world.sql(&format!("SET ROLE mallory; {change}")).await;
+                world.sync(&format!("trap.{table}")).await;
+            }
+            world.sql("SET lock_timeout = '10s'; SELECT pg_advisory_lock(7)").await;
+            // A read that writes is never answered.
+            tokio::select! {
+                page = world.shape("table=trap.deferred&offset=-1") => assert_eq!(page.status, 503),
+                logged = eventually("a read to fail", PATIENCE, async || {
+                    ensure!(world.postgres.log().contains("wrote to the database during a read"));
+                    Ok(())
+                }) => logged.unwrap(),
+            }
+            let log = world.postgres.log();
+            let is_breach =
+                |line: &&str| line.contains("LOG:  trap:") && !line.contains(" as sharedview_reader_");
+            assert_eq!(
+                log.lines()
+                    .filter(|line| is_breach(line) || line.contains("LOG:  trap: escaped"))
+                    .collect::<Vec<_>>(),
+                [""; 0]
+            );
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn the_doctor_and_the_log_say_when_reads_have_the_engines_rights() {
+    let schema =
+        "CREATE ROLE app LOGIN REPLICATION PASSWORD 'password'; ALTER DATABASE postgres OWNER TO app;
+        SET ROLE app; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)";
+    on_each_version(schema, async |postgres| {
+        let mut world = World::on(postgres, "app").await;
+        for is_isolated in [false, true] {
+            let said = run(&["doctor", "--database-url", &url_as(&world.postgres, "app")]).1;
+            assert_eq!(said.contains("owner can run code as app"), !is_isolated, "{said}");
+            let before = world.engine.log().len();
+            assert_eq!(
+                ids(&world
+                    .sync(&format!("t&where={}", if is_isolated { "id=1" } else { "true" }))
+                    .await
+                    .messages()),
+                [1]
+            );
+            assert_eq!(world.engine.log()[before..].contains("owner can run code"), !is_isolated);
+            // As the administrator of a hosted database has it.
+            world.sql("ALTER ROLE app CREATEROLE").await;
+            world.engine.stop().await.unwrap();
+            world.engine.wipe().unwrap();
+            world.engine.restart().await.unwrap();
+        }
+    })
+    .await;
+}

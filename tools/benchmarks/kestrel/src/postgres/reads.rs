@@ -63,7 +63,9 @@ mod tests {
 2.000 postgres LOG:  statement: SELECT * FROM tasks
 2.250 engine0 LOG:  statement: SELECT oid FROM pg_class WHERE relname = 'tasks'
 3.000 engine1 LOG:  execute s1: SELECT * FROM team_members WHERE user_id = ANY ($2::int4[]) UNION ALL SELECT 1
-3.000 engine1 DETAIL:  Parameters: $1 = '5', $2 = '{9}'"#;
+3.000 engine1 DETAIL:  Parameters: $1 = '5', $2 = '{9}'
+4.000 engine0 LOG:  execute <unnamed>: WITH RECURSIVE calls(query) AS (VALUES (sharedview.begin_read(16400, $1, 'SELECT NULL, "id" FROM "public"."tasks" t WHERE t."project_id" = ANY (' || quote_literal($3::text) || '::"int8"[]) UNION ALL SELECT 1')))
+4.000 engine0 DETAIL:  Parameters: $1 = '"public"."tasks"', $2 = 'sharedview_5', $3 = '{"3","4"}'"#;
         let read = |at, table: &str, column: &str, keys| SourceRead {
             at,
             table: table.into(),
@@ -73,6 +75,7 @@ mod tests {
         let expected = [
             read(1_500_000, "tasks", "label_id", vec![7, 8]),
             read(3_000_000, "team_members", "user_id", vec![9]),
+            read(4_000_000, "tasks", "project_id", vec![3, 4]),
         ];
         assert_eq!(parse(log), expected);
     }

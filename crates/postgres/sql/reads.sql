@@ -1,0 +1,172 @@
+-- Reading a table's rows without lending the engine's rights to the table's owner.
+--
+-- Planning a query evaluates functions that the owner chose: those in index expressions and predicates, extended
+-- statistics and check constraints. Casts and domains add more. So each table has a *reader*, a role that cannot log
+-- in and may only SELECT from that table. The query runs inside a SECURITY DEFINER function that the reader owns,
+-- where Postgres refuses RESET ROLE and SET SESSION AUTHORIZATION.
+--
+-- Such code could still leave something in the session that runs later with the engine's rights, such as a deferred
+-- trigger or a held cursor. So a read fails if it has written anything, and it ends by discarding the session's state.
+
+-- Returns the next rows of a query, which the first call opens. A function's result is collected before it is
+-- sent, so returning all rows at once would fill the source's disk. `settings` are those that RESET ALL would lose.
+CREATE OR REPLACE FUNCTION @name@.read_part(query text, settings json) RETURNS SETOF record LANGUAGE plpgsql AS $$
+BEGIN
+  IF query IS NOT NULL THEN
+    SET LOCAL cursor_tuple_fraction = 1;
+    EXECUTE 'DECLARE fill NO SCROLL CURSOR FOR ' || query;
+  END IF;
+  RETURN QUERY EXECUTE 'FETCH 1000 FROM fill';
+  RESET ALL;
+  PERFORM set_config(key, value, false) FROM json_each_text(settings);
+END $$;
+
+-- Raises an error unless the engine's own role may still read the table.
+CREATE OR REPLACE FUNCTION @name@.check_readable(root oid) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  problem text := @name@.unreadable(root);
+BEGIN
+  IF problem IS NOT NULL THEN RAISE USING ERRCODE = 'SV002', MESSAGE = problem; END IF;
+END $$;
+
+-- Checks the table before a read, and passes the read's query on.
+CREATE OR REPLACE FUNCTION @name@.begin_read(root oid, table_name text, statement text) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM @name@.check_readable(root);
+  IF to_regclass(table_name) IS DISTINCT FROM root THEN RAISE undefined_table; END IF;
+  RETURN statement;
+END $$;
+
+-- Whether `read_part` has more rows. It raises an error if the transaction has written anything.
+CREATE OR REPLACE FUNCTION @name@.continue_read() RETURNS bool LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_cursor() WHERE name = 'fill') THEN RETURN false; END IF;
+  IF pg_current_xact_id_if_assigned() IS NOT NULL THEN
+    RAISE read_only_sql_transaction USING MESSAGE = 'a function of the table wrote to the database during a read';
+  END IF;
+  RETURN true;
+END $$;
+
+-- Ends a read at its last row, and completes that row as `read::Receipt`. The rows' snapshot was taken before
+-- the watermark is written, so it saw no later commit.
+CREATE OR REPLACE FUNCTION @name@.end_read(receipt jsonb, slot text) RETURNS jsonb LANGUAGE plpgsql STRICT
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF NOT @name@.continue_read() THEN RAISE invalid_cursor_state; END IF;
+  EXECUTE 'CLOSE ALL; DEALLOCATE ALL; UNLISTEN *';
+  PERFORM pg_advisory_unlock_all();
+  RETURN receipt || jsonb_build_object(
+    'watermark', pg_logical_emit_message(true, '@name@', '') - '0/0',
+    'walsender', (SELECT active_pid::text FROM pg_get_replication_slots() WHERE slot_name = slot),
+    'money_locale', current_setting('lc_monetary'));
+END $$;
+
+-- The statements that would make the role the table's reader, with SELECT on this table and on no other.
+CREATE OR REPLACE FUNCTION @name@.reader_preparations(root oid, reader name) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  role pg_roles := (SELECT r FROM pg_roles r WHERE rolname = reader);
+BEGIN
+  RETURN ARRAY(SELECT format(template, reader, root::regclass) FROM pg_class c, pg_roles me, LATERAL (VALUES
+        (1, 'CREATE ROLE %I', role.oid IS NULL),
+        -- Only a superuser can give a function to a role without being a member of it.
+        (2, 'GRANT %I TO CURRENT_USER', role.oid IS NULL AND NOT me.rolsuper),
+        (3, 'ALTER ROLE %I BYPASSRLS', relrowsecurity AND role.rolbypassrls IS NOT TRUE),
+        (4, 'GRANT SELECT ON %2$s TO %1$I', has_table_privilege(role.oid, root, 'SELECT') IS NOT TRUE)
+      ) s(step, template, needed) WHERE c.oid = root AND me.rolname = current_user AND needed ORDER BY step)
+    -- A key is cast to its enum by name.
+    || ARRAY(SELECT format('GRANT USAGE ON SCHEMA %s TO %I', namespace::regnamespace, reader)
+      FROM (SELECT relnamespace FROM pg_class WHERE oid = root
+        UNION SELECT typnamespace FROM pg_type WHERE oid = ANY (@name@.custom_types(root)) AND typtype = 'e') used(namespace)
+      WHERE NOT has_schema_privilege(coalesce(role.rolname, 'public'), namespace, 'USAGE'))
+    -- Another table had this name before.
+    || ARRAY(SELECT DISTINCT format('REVOKE ALL ON %s FROM %I', objid::regclass, reader) FROM pg_shdepend
+      WHERE refclassid = 'pg_authid'::regclass AND refobjid = role.oid AND classid = 'pg_class'::regclass AND objid <> root
+        AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database()));
+END $$;
+
+-- Prepares the table's reader if need be, and returns its name. That comes from the table's name and not from its
+-- oid, so that the grants in a dump still find the role after a restore.
+CREATE OR REPLACE FUNCTION @name@.prepare_reader(root oid) RETURNS name LANGUAGE plpgsql AS $$
+DECLARE
+  reader name := (SELECT concat_ws('_', 'sharedview_reader', left(md5(root::regclass::text), 16), relname)
+    FROM pg_class WHERE oid = root);
+BEGIN
+  IF EXISTS (SELECT FROM pg_roles r WHERE rolname = reader
+      AND (rolcanlogin OR rolsuper OR rolcreaterole OR rolcreatedb OR rolreplication OR EXISTS (
+        SELECT FROM pg_auth_members WHERE member = r.oid OR roleid = r.oid AND pg_get_userbyid(member) <> current_user))) THEN
+    RAISE USING ERRCODE = 'SV002', MESSAGE = format(
+      'the role %1$I has been given rights or members. Fix: DROP OWNED BY %1$I; DROP ROLE %1$I', reader);
+  END IF;
+  IF @name@.reader_preparations(root, reader) <> '{}' THEN
+    -- Of two commands that write one catalog row at once, one fails. So wait for migrations, and for our other sessions.
+    EXECUTE format('LOCK ONLY %s IN ACCESS SHARE MODE', root::regclass);
+    PERFORM pg_advisory_xact_lock(hashtextextended(secret, 0)) FROM @name@.settings;
+    PERFORM @name@.quietly(@name@.reader_preparations(root, reader));
+    -- A role that may not grant a right gets only a warning.
+    IF @name@.reader_preparations(root, reader) <> '{}' THEN RAISE insufficient_privilege; END IF;
+  END IF;
+  RETURN reader;
+END $$;
+
+-- Makes a copy of `read_part` that runs as the table's reader, and returns its name. The copy is temporary, so it is
+-- in no dump and no other session can call it. The result is NULL if whoever installed this may not arrange it.
+CREATE OR REPLACE FUNCTION @name@.isolate_reads(root oid) RETURNS text LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET lock_timeout = '100ms' AS $$
+DECLARE
+  copy text := 'pg_temp.@name@_' || root;
+BEGIN
+  -- The caller can run anything as the reader, so it must have the reader's rights already.
+  IF NOT EXISTS (SELECT FROM pg_class c, pg_roles caller WHERE c.oid = root AND rolname = session_user
+      AND has_table_privilege(caller.oid, root, 'SELECT') AND (NOT relrowsecurity OR rolsuper OR rolbypassrls
+        OR pg_has_role(caller.oid, relowner, 'USAGE') AND NOT relforcerowsecurity)) THEN
+    RAISE insufficient_privilege USING MESSAGE = format('%I may not read all of %s', session_user, root::regclass);
+  END IF;
+  BEGIN
+    PERFORM @name@.quietly(ARRAY[
+      format('CREATE OR REPLACE FUNCTION %s(query text, settings json) RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER AS %L',
+        copy, (SELECT prosrc FROM pg_proc WHERE oid = '@name@.read_part'::regproc)),
+      format('ALTER FUNCTION %s OWNER TO %I', copy, @name@.prepare_reader(root)),
+      format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', copy),
+      format('GRANT EXECUTE ON FUNCTION %s TO %I', copy, session_user)]);
+    RETURN copy;
+  EXCEPTION WHEN insufficient_privilege THEN
+    IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN RAISE; END IF;
+    RETURN NULL;
+  END;
+END $$;
+
+-- Readies this session to read the table. Returns whether the reads are isolated, and the call that makes them.
+CREATE OR REPLACE FUNCTION @name@.open_reader(root oid) RETURNS json LANGUAGE plpgsql AS $$
+DECLARE
+  settings json := (SELECT json_object_agg(name, setting) FROM pg_settings
+    WHERE source = 'session' AND context = 'user' AND setting <> reset_val);
+  copy text;
+BEGIN
+  PERFORM @name@.check_readable(root);
+  copy := @name@.isolate_reads(root);
+  RETURN json_build_array(copy IS NOT NULL, format('%s(query, %L)', coalesce(copy, '@name@.read_part'), settings));
+END $$;
+
+-- The places, counted from 0, of the keys that are not values of a type, or of its array type. It calls the input
+-- function, which is not the owner's as a cast can be. It skips types that can contain a domain, whose checks are.
+DROP FUNCTION IF EXISTS @name@.invalid_keys(bytea[], regtype);
+CREATE OR REPLACE FUNCTION @name@.invalid_keys(keys bytea[], type_oid oid, is_array bool) RETURNS json LANGUAGE plpgsql AS $$
+DECLARE
+  invalid int[] := '{}';
+  place int := 0;
+  key bytea;
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_type WHERE oid = type_oid AND (oid < 16384 OR typtype IN ('b', 'e') AND typelem = 0)) THEN
+    RETURN '[]';
+  END IF;
+  FOREACH key IN ARRAY keys LOOP
+    BEGIN
+      PERFORM array_in(CASE WHEN is_array THEN literal ELSE ARRAY[literal]::text END::cstring, type_oid, -1)
+        FROM convert_from(key, 'UTF8') literal;
+    EXCEPTION WHEN data_exception OR syntax_error OR program_limit_exceeded THEN
+      invalid := invalid || place;
+    END;
+    place := place + 1;
+  END LOOP;
+  RETURN to_json(invalid);
+END $$;
