@@ -100,7 +100,7 @@ impl Place {
 /// What others can see of a client, and do to it, while it runs.
 #[derive(Default)]
 pub(crate) struct Progress {
-    /// Of its last up-to-date, or 0 while it has none.
+    /// The position of its last up-to-date, or 0 while it has none.
     pub position: AtomicU64,
     pub stalled_until: AtomicU64,
     /// The SSE streams that ended or broke, other than by its own choice.
@@ -325,7 +325,7 @@ impl Client {
         Ok(())
     }
 
-    /// Asking again would hide a body that cannot be decoded, so it goes in the record.
+    /// Records a body that cannot be decoded, since a retry would otherwise hide it.
     fn decoded<T>(&mut self, outcome: std::io::Result<T>) -> Result<T> {
         Ok(outcome.inspect_err(|error| self.record(Event::Garbled(error.to_string())))?)
     }

@@ -1,4 +1,4 @@
-//! Many clients at once.
+//! A group of clients that run at once, and can be stalled or disconnected together.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -42,7 +42,8 @@ impl Crowd {
         self.tasks.spawn(obey(client, delay, self.orders.subscribe()));
     }
 
-    /// Of the clients with such a query and no delay, the share that is up to date at `position` or later.
+    /// The share of clients that are up to date at `position` or later. Only those count whose query passes the
+    /// test, and that were added with no delay.
     pub fn share_at(&self, position: Position, such: impl Fn(&Query) -> bool) -> f64 {
         let chosen = self.progress.iter().filter(|(query, _)| such(query));
         let there = chosen.clone().filter(|(_, progress)| progress.position.load(Relaxed) >= position);

@@ -23,7 +23,7 @@ pub struct History {
     pub schema: String,
     pub before: Vec<Table>,
     pub transactions: Vec<Transaction>,
-    /// The replay must arrive at these, which checks the checker.
+    /// The tables at the end. The replay must arrive at the same rows, or the checker itself is wrong.
     pub after: Vec<Table>,
     #[serde(default)]
     pub notes: Notes,

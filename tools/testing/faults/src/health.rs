@@ -33,7 +33,7 @@ pub struct Conditions {
     pub lacks_stores: AtomicBool,
 }
 
-/// It judges until it is dropped.
+/// Polls and judges every node's health until it is dropped.
 pub struct HealthWatch {
     pub conditions: Arc<Conditions>,
     pub probes: Crowd,

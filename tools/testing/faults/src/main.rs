@@ -44,7 +44,7 @@ enum Command {
     },
     /// Runs the clients, and records what they see. Let it run for longer than the writes.
     Read {
-        /// Such as http://127.0.0.1:3000. Each request goes to one of them at random.
+        /// The URLs of the serve nodes, such as http://127.0.0.1:3000. Each request goes to one of them at random.
         #[arg(required = true)]
         nodes: Vec<String>,
         #[command(flatten)]
@@ -83,12 +83,12 @@ impl Latency {
 
 #[derive(Args)]
 struct Campaign {
-    /// Of the first round. Each further round has the next.
+    /// The seed of the first round. Each further round has the next one.
     #[arg(long, default_value_t = 1)]
     seed: u64,
     #[arg(long, default_value_t = 1)]
     rounds: u64,
-    /// In each round.
+    /// How many faults each round has.
     #[arg(long, default_value_t = 20)]
     faults: usize,
     /// The most faults at one time.

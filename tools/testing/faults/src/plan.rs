@@ -27,7 +27,7 @@ pub enum Wire {
     ToNats(Node),
     /// The calls that its peers make to a node.
     FromPeers(Node),
-    /// Both of those.
+    /// Its connections to NATS, and the calls that its peers make to it.
     Around(Node),
     ToPostgres {
         ingest: usize,
@@ -47,7 +47,7 @@ pub enum Trouble {
     Reset,
 }
 
-/// What goes with Postgres's disk being put back to the moment at which the fault began.
+/// What else happens when Postgres's disk is restored to the moment at which the fault began.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Restored {
     /// Nothing: the engine runs on, and remembers what was undone.
@@ -65,7 +65,7 @@ pub enum Down {
     Nats,
     Stores,
     StoresAndNats,
-    /// With their disks, so that none has heard the last leader.
+    /// Both ingesters, which also lose their disks, so that neither remembers the last leader's broadcasts.
     Ingesters,
     /// Postgres, NATS and every node.
     Site,
@@ -166,7 +166,7 @@ impl Fault {
         }
     }
 
-    /// What it takes hold of. Two faults cannot hold the same thing at once.
+    /// The process or link that the fault acts on. Two faults cannot act on the same one at once.
     fn target(self) -> String {
         use Fault::*;
         match self {

@@ -18,7 +18,8 @@ use crate::role::{ROLE, Role};
 use crate::workload::Workload;
 use crate::world::World;
 
-/// From the healing of the faults until every node is healthy, every shard has its copies, and clients are current.
+/// The time allowed from the healing of the faults until every node is healthy, every shard has its copies, and the
+/// clients are current.
 const RECOVERY: Duration = Duration::from_secs(60);
 /// Longer than the 2 s in which a change must arrive, so that a client left behind is noticed.
 const CALM: Duration = Duration::from_secs(3);
@@ -189,7 +190,8 @@ impl Round {
         Ok(())
     }
 
-    /// Does as a supervisor would. Only a node whose disk has failed may have ended by itself.
+    /// Restarts the nodes that have exited, as a supervisor would. An exit is a violation unless the node's disk
+    /// had failed.
     fn restart_the_dead(&mut self, faults: &[Fault]) -> Result<()> {
         for node in NODES {
             let Some(status) = self.world.node(node).exit_status() else { continue };

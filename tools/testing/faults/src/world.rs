@@ -22,13 +22,13 @@ pub struct World {
     pub cluster: Cluster,
     pub postgres: Postgres,
     pub recorder: Recorder,
-    /// Takes over in a failover. It follows the primary only when told to, so it is always behind.
+    /// The replica that takes over in a failover. It is stopped until then, so it is always behind.
     replica: Option<Postgres>,
     pub snapshot: Option<Snapshot>,
     pub capture: Option<Capture>,
     /// One for each ingest node.
     pub postgres_proxies: Vec<Proxy>,
-    /// In the order of [`NODES`].
+    /// Each node's clock and disk, in the order of [`NODES`].
     machines: Vec<Machine>,
     /// The processes that have been sent SIGTERM.
     stopping: Vec<u32>,
@@ -111,7 +111,7 @@ impl World {
         self.kill_nats();
     }
 
-    /// Kills them, and takes away what they had noted, as a reboot would.
+    /// Kills the ingesters and empties their data directories, so that they forget the last broadcast.
     pub fn wipe_ingesters(&mut self) -> Result<()> {
         self.cluster.ingest.iter_mut().try_for_each(|node| node.wipe())
     }

@@ -22,15 +22,15 @@ use crate::world::{Place, World};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 
-/// What the run and its clients tell each other.
+/// The state that the run shares with its clients.
 #[derive(Default)]
 pub struct Audience {
     pub balancer: Vec<Place>,
-    /// Clients have stopped going away, and going back.
+    /// Once this is set, clients no longer pause or return to old offsets.
     pub attentive: bool,
     /// How many times something has happened that may end an epoch.
     pub breaks: usize,
-    /// History up to here may be gone from every copy.
+    /// History up to this position may be gone from every copy, which excuses a refetch.
     pub forgotten: Position,
     ended_epochs: BTreeSet<(u32, u64)>,
     transcripts: Transcripts,
@@ -68,7 +68,7 @@ impl Client {
             match self.random.random_range(0..40) {
                 0..2 => sleep(Duration::from_millis(1 << self.random.random_range(6..13))).await,
                 2..4 => saved = Some((self.offset.clone(), self.rows.clone())),
-                // As a program does that starts again from what it had written down.
+                // The client goes back to an offset that it saved, as an application does after a restart.
                 4 => (self.offset, self.rows) = saved.take().unwrap_or((self.offset, self.rows)),
                 _ => {}
             }
@@ -248,7 +248,7 @@ impl Client {
             }
             Refusal::Refetch(reason) => reason,
         };
-        // A client that has nothing loses nothing.
+        // A refetch needs no cause if the client has no rows yet.
         if self.offset.as_ref().is_some_and(|offset| !self.has_cause(offset, reason)) {
             return Err(format!("NeedlessRefetch: {reason}"));
         }
@@ -274,7 +274,7 @@ impl Client {
         {
             return true;
         }
-        // Each break pays for the end of one epoch, and no more.
+        // Each fault that can end an epoch excuses the end of only one.
         audience.ended_epochs.insert((handle.identity.epoch.number, handle.identity.epoch.nonce));
         reason != "retention" && audience.ended_epochs.len() <= audience.breaks + database.breaks
     }

@@ -1,4 +1,4 @@
-//! What a run learns of the engine from the side: its counters, and its panics.
+//! Collects the engine's metrics and panics during a run.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
@@ -14,7 +14,7 @@ thread_local! {
     static PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
 }
 
-/// The first on this thread since the last call. A runtime swallows those of its tasks.
+/// The first panic on this thread since the last call. Tokio would otherwise swallow the panics of tasks.
 pub fn take_panic() -> Option<String> {
     PANIC.take()
 }
@@ -23,7 +23,7 @@ pub fn take_panic() -> Option<String> {
 pub struct Counters(RefCell<HashMap<Key, Arc<AtomicU64>>>);
 
 impl Counters {
-    /// Also begins to note panics.
+    /// This also installs the hook that records panics.
     pub fn start() -> Counters {
         static HOOK: Once = Once::new();
         HOOK.call_once(|| {

@@ -15,7 +15,7 @@ use crate::world::Place;
 /// What a transaction did that may oblige some of a table's clients to refetch.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Upheaval {
-    /// Truncated, rewritten whole, or its shapes deleted.
+    /// The table was truncated or rewritten, or its shapes were deleted.
     Table(usize),
     Column(usize, usize),
     NewColumn(usize),
@@ -59,7 +59,7 @@ impl Timeline {
 pub struct Database {
     pub now: Duration,
     pub random: StdRng,
-    /// The last is the current one.
+    /// The last timeline is the current one.
     pub timelines: Vec<Timeline>,
     /// The positions that each restore or failover took back. If it took back an incarnation they are all the earlier
     /// ones too, since a client that is catching up is given the newest incarnation with an old position.
@@ -67,24 +67,25 @@ pub struct Database {
     /// Commits that are in the log, and may have been streamed, but that no snapshot sees until a time.
     pub invisible: Vec<(Arc<Commit>, Duration)>,
     pub broadcast_limit: BroadcastLimit,
-    /// Whether it refuses to say where it crashed.
+    /// Whether the database refuses to let a leader read its WAL to find where it crashed.
     pub hides_restarts: bool,
-    /// It has been put back with its memory, and up to here no leader has been to see.
+    /// Set after a restore from a snapshot that includes RAM. A crash at or before this position hides that restore
+    /// from the engine, because no leader has recorded a broadcast limit since.
     pub exposed_through: Option<Position>,
-    /// How many of its crashes may end an epoch, for one of those two reasons.
+    /// How many crashes have hidden such a restore. Each of them may end an epoch.
     pub breaks: usize,
     pub identity: u32,
     pub slot: Position,
     /// The number of the stream that has the slot.
     pub holder: Option<Xid>,
-    /// Where that stream went, if its end has not been heard of here.
+    /// A stream whose connection has closed without the database noticing, and the node that had it.
     pub orphan: Option<(Xid, Place)>,
-    /// The log is durable beyond this.
+    /// The highest position that a leader has acknowledged. The saved log is durable at least this far.
     pub acknowledged: Position,
     pub stream_delay: Duration,
     pub read_delay: Duration,
     serial: Xid,
-    /// Ids are below this.
+    /// Every row's id is less than this.
     size: i64,
 }
 
@@ -161,7 +162,7 @@ impl Database {
     ) -> Arc<Commit> {
         let (xid, committed_at) = (self.fresh(), self.now.as_micros() as i64);
         let timeline = self.timelines.last_mut().expect("there is always one");
-        // Neighbouring positions occur, as well as gaps.
+        // Commits get adjacent positions as well as distant ones.
         let position = Position(timeline.head.0 + self.random.random_range(1..3));
         timeline.head = Position(position.0 + self.random.random_range(0..3));
         let commit =

@@ -1,4 +1,4 @@
-//! What goes wrong. Faults overlap freely, except that a process suffers one at a time.
+//! The simulated faults. They overlap freely, except that each process has at most one at a time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -76,7 +76,7 @@ const WEIGHTS: [(Fault, u32); 27] = [
     (Fault::UnheardMigration, 5),
 ];
 
-/// Every disk at one moment.
+/// A snapshot of the database, the saved log and every node's disk, all taken at one moment.
 pub struct Snapshot {
     database: Backup,
     records: BTreeMap<u64, Bytes>,
@@ -94,7 +94,7 @@ fn remove_one<T: PartialEq>(list: &mut Vec<T>, item: T) {
 }
 
 impl Run {
-    /// Does a random fault, and returns what ends it.
+    /// Injects a random fault, and returns the function that heals it.
     pub fn harm(&mut self) -> Option<Heal> {
         let fault = WEIGHTS.choose_weighted(&mut self.random, |(_, weight)| *weight).expect("weights").0;
         let needs_disk = matches!(
@@ -119,7 +119,7 @@ impl Run {
                 self.kill_everything()
             }
             Fault::RestoreWithLog => self.restore_with_log(false),
-            // An ingester that sleeps through it is as good as put back with its own memory, which nothing can notice.
+            // An ingester that is paused across this restore cannot detect it, which is a documented limit.
             Fault::RestoreMemory if self.suffering.iter().any(|node| self.machines[*node].ingests) => None,
             Fault::RestoreMemory => self.restore_with_log(true),
             Fault::Pause => {
@@ -170,7 +170,7 @@ impl Run {
         }
     }
 
-    /// Half of them lose power, and with it some of what they had not synced.
+    /// Kills the nodes. Half of them lose power, and with it some of what they had not synced.
     fn kill(&mut self, nodes: impl IntoIterator<Item = usize> + Clone + 'static) -> Option<Heal> {
         for node in nodes.clone() {
             self.running.remove(&node);
@@ -232,7 +232,8 @@ impl Run {
         let disk = self.machines[node].disk.clone()?;
         match fault {
             Fault::FullDisk => {
-                // It may be unable to save a copy, so that the loss of the other leaves only the log.
+                // The node may fail to save its copy of a shard. If the other copy is lost too, only the log has
+                // it.
                 *self.world.salvage.lock() = Salvage::Allowed;
                 disk.set_full(true);
                 return heal(move |_| disk.set_full(false));
@@ -245,7 +246,7 @@ impl Run {
             Fault::EmptyDisk => {
                 self.lose_a_copy();
                 self.machines[node].disk = Some(MemoryDisk::default());
-                // Its id goes too, unless only the store's folder was emptied.
+                // The node loses its id too, unless only the store's folder was emptied.
                 if self.random.random() {
                     self.machines[node].id = NodeId(self.random.random());
                 }
@@ -260,7 +261,7 @@ impl Run {
         self.kill([node])
     }
 
-    /// It is stopped when its time is up, whether or not it has handed its shards over.
+    /// The node is stopped when the fault ends, whether or not it has handed its shards over.
     fn leave(&mut self, node: usize) -> Option<Heal> {
         let process = &self.running[&node].process;
         let leaving = process.roles()?.node.clone();
@@ -293,7 +294,7 @@ impl Run {
                 if let Fault::Cut = fault {
                     others = others.choose_multiple(random, 2).copied().collect();
                 }
-                // Outwards, inwards or both.
+                // The cut blocks outgoing traffic, incoming traffic or both.
                 let ways = [0..1, 1..2, 0..2].choose(random)?.clone();
                 let cuts: Vec<_> = others
                     .iter()

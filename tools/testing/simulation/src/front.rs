@@ -19,7 +19,7 @@ const HEARTBEAT: Duration = Duration::from_millis(1500);
 pub struct Offset {
     pub handle: Handle,
     pub position: Position,
-    /// Set within a first sync.
+    /// Where the next page begins, while a first sync is unfinished.
     pub after: Option<Cursor>,
 }
 
@@ -32,7 +32,7 @@ pub struct Refetched {
 
 pub enum Response {
     Rows(Position, SyncPage),
-    /// Whole transactions, through a position.
+    /// The events of whole transactions, and the position that they reach.
     Changes(Vec<Event>, Position),
 }
 
@@ -89,7 +89,7 @@ async fn respond(
 async fn news(feed: &mut Feed) -> Result<Response, Refusal> {
     let (deadline, mut events) = (Instant::now() + HEARTBEAT, Vec::new());
     loop {
-        // Giving up on `next` at any moment is part of what is tested.
+        // This cancels `next` at arbitrary moments on purpose, since that must lose nothing.
         let chunk = match timeout_at(deadline, feed.next()).await {
             Ok(chunk) => chunk?,
             Err(_) => feed.now().await?,

@@ -1,4 +1,4 @@
-//! The ways in which the database stops or goes back in time, and what leaders have left in it for one another.
+//! Restarts, crashes and restores of the simulated database, and the records by which ingest leaders detect them.
 
 use rand::prelude::*;
 use sv_model::{Epoch, Incarnation, Position};
@@ -10,11 +10,11 @@ use crate::database::{Database, Timeline};
 pub struct Noted {
     epoch: Epoch,
     start: IncarnationStart,
-    /// The head when it was committed.
+    /// The end of the database's log when this record was committed.
     at: Position,
 }
 
-/// What is kept in memory, and is not in the log.
+/// What the database keeps only in memory, like Postgres's unlogged sequences.
 #[derive(Clone, Copy, Default)]
 pub struct BroadcastLimit {
     pub through: Option<Position>,
@@ -56,10 +56,10 @@ impl Database {
         }
     }
 
-    /// One time in four it stops cleanly.
+    /// Restarts the database. One time in four the stop is clean, and otherwise it is a crash.
     pub fn crash(&mut self) {
         let is_clean = self.random.random_ratio(1, 4);
-        // Once a leader has been to see, only a further restore can take away what it noted.
+        // Once a leader has recorded a broadcast limit, a crash no longer hides an earlier restore.
         let seen = self.exposed_through.take_if(|through| through.0 != u64::MAX);
         self.restart(is_clean);
         self.exposed_through = self.exposed_through.or(seen);
@@ -76,7 +76,7 @@ impl Database {
             BroadcastLimit { through: self.broadcast_limit.through.filter(|_| is_clean), is_same_run: false };
         (self.holder, self.slot) =
             (None, Position(self.slot.0.saturating_sub(self.random.random_range(0..40))));
-        // The first is what no engine could notice, so the slot is dropped as `docs/log.md` says.
+        // No engine could detect a restore that this crash hides, so the slot is dropped, as `docs/log.md` advises.
         if !is_clean && Some(last) <= self.exposed_through {
             self.lose_slot();
             self.breaks += 1;
@@ -120,7 +120,7 @@ impl Database {
         self.restart(is_clean);
     }
 
-    /// It goes on as if nothing had happened, but its connections are dead.
+    /// Restores a snapshot that includes RAM. The database does not restart, but its connections are dead.
     pub fn restore_memory(&mut self, backup: Backup) {
         // An incarnation with no broadcast limit yet had served nobody, so whoever is in it was served after the backup.
         let Timeline { starts, restarts, head, .. } = &backup.timeline;
@@ -137,7 +137,7 @@ impl Database {
         (self.identity, self.slot, self.broadcast_limit) = (identity, slot, broadcast_limit);
         self.acknowledged = self.acknowledged.min(timeline.head);
         let is_kept = |it: &Noted| timeline.starts.contains(it) && timeline.last().anchor.position > it.at;
-        // Whoever is past this was served after the backup was taken.
+        // A client that is past this position was served after the backup was taken.
         let kept = broadcast_limit.through.unwrap_or(timeline.head);
         let first = if self.timeline().starts.iter().all(is_kept) { kept.0 + 1 } else { 0 };
         self.undone.push(Position(first)..=self.timeline().head);

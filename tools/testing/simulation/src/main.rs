@@ -6,7 +6,7 @@ use tracing_subscriber::EnvFilter;
 /// Simulates a cluster under faults. RUST_LOG=sv_=debug tells the story of a seed.
 #[derive(Parser)]
 struct Arguments {
-    /// The first seed.
+    /// The first seed to run.
     #[arg(long, default_value_t = 0)]
     seed: u64,
     #[arg(long, default_value_t = 1)]

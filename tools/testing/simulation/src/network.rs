@@ -31,7 +31,7 @@ pub struct Bus {
     broadcasts: Listeners<Bytes>,
     announcements: Listeners<Announcement>,
     answerers: Vec<(Place, Weak<Answerer>)>,
-    /// By when they arrive.
+    /// Messages in flight, ordered by their time of arrival.
     in_flight: BTreeMap<Duration, Vec<Box<dyn FnOnce() + Send>>>,
 }
 

@@ -21,7 +21,7 @@ use crate::world::{Place, World};
 pub const PEER_PATIENCE: Duration = Duration::from_secs(30);
 const FOR_EVER: Duration = Duration::from_secs(24 * 3600);
 
-/// What outlives a process.
+/// A node's machine: the roles, the id and the disk that outlive its process.
 #[derive(Clone)]
 pub struct Machine {
     pub number: usize,
@@ -84,7 +84,7 @@ impl Machine {
     }
 }
 
-/// A power of two.
+/// A random power of two.
 fn sized(random: &mut StdRng, least: u32, most: u32) -> usize {
     1 << random.random_range(least..=most)
 }
@@ -94,7 +94,7 @@ fn ingest_config(random: &mut StdRng, retention: Duration) -> sv_ingest::Config 
         retention,
         batch_interval: Duration::from_millis(sized(random, 3, 6) as u64),
         batch_bytes: sized(random, 8, 13),
-        // A spill is to a real file, which is slow but changes no order.
+        // A large transaction spills to a real file. That is slow, but keeps the run deterministic.
         transaction_memory_bytes: sized(random, 11, 20),
         backlog_bytes: sized(random, 12, 24),
         anchor_interval: Duration::from_secs(random.random_range(1..10)),

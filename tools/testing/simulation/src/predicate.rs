@@ -14,10 +14,10 @@ pub type Database = [Vec<Values>; 3];
 pub enum Predicate {
     Equals(usize, usize),
     Above(usize, usize),
-    /// Equal to one of the first few parameters. With none it is written `1 = 0`.
+    /// The column equals one of the first few parameters. An empty list is written `1 = 0`.
     Among(usize, usize),
     In(Inner),
-    /// With no columns it is not correlated.
+    /// An `EXISTS`. It is uncorrelated if the subquery has no output columns.
     Exists(Inner),
     Not(Box<Predicate>),
     Unknown(Box<Predicate>),

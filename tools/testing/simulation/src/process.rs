@@ -24,7 +24,7 @@ use crate::world::{Place, TICK, World};
 pub struct Process {
     pub place: Place,
     pub handle: Handle,
-    /// Its tasks own them, so that they end with it.
+    /// The process's tasks own its roles, so that a kill drops them.
     pub roles: OnceLock<Weak<Roles>>,
     paused: AtomicBool,
     dead: AtomicBool,
@@ -36,11 +36,11 @@ impl Process {
     }
 }
 
-/// Dropping it is `kill -9`.
+/// A running process. Dropping this value is like `kill -9`.
 pub struct Running {
     pub process: Arc<Process>,
     runtime: Runtime,
-    /// The time that it has slept through.
+    /// How long the process has been paused.
     missed: Duration,
 }
 

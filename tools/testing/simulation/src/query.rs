@@ -1,4 +1,4 @@
-//! What clients ask for, and what they must be given.
+//! The clients' queries, and their correct results.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use sv_query::Shape;
 use crate::database::{State, Upheaval};
 use crate::predicate::{COLUMNS, DOMAIN, Inner, Predicate, TABLES};
 
-/// With NULL for the columns that were not asked for.
+/// A row as a client sees it, with NULL for the columns that were not asked for.
 pub type Seen = [Option<i64>; 4];
 pub type Rows = BTreeMap<i64, Seen>;
 
@@ -19,12 +19,12 @@ pub struct Query {
     table: usize,
     predicate: Arc<Predicate>,
     params: [i64; 3],
-    /// The first few columns, or without a list all of them.
+    /// How many of the first columns the query lists. Without a list it returns them all.
     listed: Option<usize>,
     answers: Mutex<BTreeMap<Xid, Arc<Rows>>>,
 }
 
-/// A query for each client. Some share a plan, and those of the crowd share an inner query too.
+/// A query for each client. Some share a plan, and in a run with many clients they share a subquery too.
 pub fn queries(random: &mut StdRng) -> Vec<Arc<Query>> {
     let mut families: Vec<_> = (0..4).map(|_| (Predicate::random(random, 4), 2)).collect();
     let nested =

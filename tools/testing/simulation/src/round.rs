@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 
 use crate::run;
 
-/// Each with the counter that shows it.
+/// The rare paths that a round of seeds must take, each with the metric that counts it.
 const RARE_PATHS: [(&str, &str); 21] = [
     ("a transaction of several messages delivered twice", "simulation_transactions_compared"),
     ("a lease cut", "sharedview_evictions_total lease"),
@@ -46,7 +46,7 @@ impl Round {
     }
 }
 
-/// It begins no more seeds once `enough` of them have failed.
+/// Runs the seeds, and begins no more once `enough` of them have failed.
 pub fn round(seeds: Range<u64>, threads: usize, enough: usize) -> Round {
     let (seeds, round) = (Mutex::new(seeds), Mutex::new(Round::default()));
     let next = || seeds.lock().next().filter(|_| round.lock().violations.len() < enough);

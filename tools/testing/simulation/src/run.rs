@@ -21,16 +21,16 @@ use crate::short_log::Salvage;
 use crate::world::{Place, World};
 
 const SECOND: Duration = Duration::from_secs(1);
-/// Until then some shards have only one copy.
+/// Faults begin after this time, because until then some shards have only one copy.
 const FIRST_FAULT: Duration = Duration::from_secs(2);
-/// Both are promised in `docs/guarantees.md`.
+/// These two limits are promised in `docs/guarantees.md`.
 const RECOVERY: Duration = Duration::from_secs(60);
 const DELIVERY: Duration = Duration::from_secs(2);
 
 #[derive(Debug, PartialEq)]
 pub struct Outcome {
     pub violation: Option<String>,
-    /// Of every broadcast, call, fault and response, with its time.
+    /// A hash of every broadcast, call, fault and response, with its time.
     pub digest: u64,
     pub counts: Counts,
 }
@@ -96,7 +96,7 @@ impl Run {
         self.running.insert(node, self.machines[node].boot(&self.world));
     }
 
-    /// It ends early, with `None`, at a violation.
+    /// Plays the whole seed. It returns `None` at the first violation.
     fn play(mut self) -> Option<()> {
         let layouts: [&[&str]; 3] =
             [&["ist", "ist", "ist"], &["i", "i", "s", "s", "s", "t", "t"], &["is", "s", "it"]];
@@ -219,7 +219,7 @@ impl Run {
         Some(())
     }
 
-    /// A restore uses positions again. Only one that no earlier history reached shows that its hearer has recovered.
+    /// A restore reuses positions, so a node or client has recovered only once it is past all earlier timelines.
     fn mark_healing(&self) -> Position {
         let mut database = self.world.database.lock();
         let reached = database.timelines.iter().rev().skip(1).map(|it| it.head).max().unwrap_or_default();
@@ -266,7 +266,7 @@ impl Run {
         })
     }
 
-    /// Runs until there is no complaint.
+    /// Runs until the given check finds nothing wrong, or records a violation at the time limit.
     fn within(
         &mut self,
         limit: Duration,

@@ -27,7 +27,7 @@ fn lost<T>(_: T) -> IngestError {
 }
 
 impl Port {
-    /// It may fail before or after it has had its effect.
+    /// A call to the database, which may fail before or after it has had its effect.
     async fn query<T>(&self, query: impl FnOnce(&mut Database) -> T) -> Result<T, IngestError> {
         let exchange = async {
             sleep(Duration::from_millis(1)).await;
@@ -44,7 +44,7 @@ impl Port {
 impl Source for Port {
     async fn open(&self, evict: bool) -> Result<Opened, IngestError> {
         let open = |database: &mut Database| {
-            // Its next keepalive is answered with a reset.
+            // The database learns that the connection is closed when its next keepalive is reset.
             if let Some((number, _)) = database.orphan.take_if(|it| self.world.connected(it.1, Place::Source))
             {
                 database.holder.take_if(|holder| *holder == number);
@@ -70,7 +70,7 @@ impl Source for Port {
 
 struct Walsender {
     session: Arc<Session>,
-    /// What follows this is not yet in `unsent`.
+    /// Commits after this position are not yet in `unsent`.
     sent: Position,
     unsent: VecDeque<SourceEvent>,
 }
@@ -133,7 +133,7 @@ impl Drop for Walsender {
 struct Session {
     port: Port,
     number: Xid,
-    /// How far its stream has come, until that ends.
+    /// How far the session's stream has come, for as long as it is open.
     decoded: Arc<Mutex<Option<Position>>>,
     records_limit: AtomicBool,
 }

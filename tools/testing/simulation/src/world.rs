@@ -28,10 +28,10 @@ pub enum Place {
     Clients,
 }
 
-/// Each entry is one fault's doing.
+/// The network's current faults. Each entry belongs to one fault, so that faults can overlap.
 #[derive(Default)]
 pub struct Links {
-    /// From and to.
+    /// The links that are cut, each as its sender and its receiver.
     pub cuts: Vec<(Place, Place)>,
     /// Places that lose half of their messages through NATS.
     pub lossy: Vec<Place>,
@@ -111,7 +111,7 @@ impl World {
         most.map_or(Duration::ZERO, |most| most.mul_f64(self.random().random::<f64>().powi(2)))
     }
 
-    /// As over TCP: it may take any time, but it arrives.
+    /// The delay of a message over TCP, which may be long but is never lost.
     pub async fn travel(&self, from: Place, to: Place) {
         let delay = self.delay(from, to);
         if !delay.is_zero() {
@@ -131,12 +131,12 @@ impl World {
         *digest = xxh3_64_with_seed(line.as_bytes(), *digest ^ self.elapsed_ms.load(Ordering::Relaxed));
     }
 
-    /// The next throw of the dice depends on every delay and loss so far.
+    /// This includes the next random number, which depends on every delay and loss so far.
     pub fn digest(&self) -> u64 {
         self.digest.lock().0 ^ self.random().random::<u64>()
     }
 
-    /// The first one ends the run.
+    /// Records a violation. The first one ends the run.
     pub fn violate(&self, violation: String) {
         tracing::error!(violation);
         self.violation.lock().get_or_insert_with(|| format!("{violation} (after {:?})", self.now()));

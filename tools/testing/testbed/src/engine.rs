@@ -47,7 +47,7 @@ impl EngineOptions {
 /// printed, which a test shows only if it fails; with `$SV_KEEP_LOGS` the whole log is copied to that folder.
 pub struct Engine {
     process: Option<Process>,
-    /// Read at each restart.
+    /// A change to these takes effect at the next restart.
     pub options: EngineOptions,
     port: u16,
     scratch: Scratch,
@@ -107,17 +107,17 @@ impl Engine {
         }
     }
 
-    /// SIGKILL.
+    /// Ends the process with SIGKILL.
     pub fn kill(&mut self) {
         self.process = None;
     }
 
-    /// SIGTERM.
+    /// Sends SIGTERM, without waiting for the process to end.
     pub fn terminate(&self) {
         self.process.iter().for_each(Process::terminate);
     }
 
-    /// SIGTERM, and waits for it to end.
+    /// Sends SIGTERM, and waits for the process to end.
     pub async fn stop(&mut self) -> Result<ExitStatus> {
         self.terminate();
         let ended = || std::future::ready(self.exit_status().context("it still runs"));
@@ -171,7 +171,7 @@ impl Engine {
         tail(&self.log_path(), usize::MAX)
     }
 
-    /// Status and body.
+    /// Makes a GET request, and returns its status and body.
     pub async fn get(&self, path: &str) -> Result<(u16, String)> {
         http_get(self.port, path).await
     }

@@ -33,7 +33,7 @@ struct Server {
 pub struct Nats {
     servers: Vec<Server>,
     program: PathBuf,
-    /// Read at each restart.
+    /// A change to these takes effect at the next restart.
     pub options: NatsOptions,
     scratch: Scratch,
 }
@@ -93,7 +93,7 @@ impl Nats {
         self.scratch.join(format!("log-{index}"))
     }
 
-    /// SIGKILL.
+    /// Ends the process with SIGKILL.
     pub fn kill(&mut self, index: usize) {
         self.servers[index].process = None;
     }

@@ -62,23 +62,23 @@ impl Process {
         Some(status)
     }
 
-    /// SIGSTOP.
+    /// Freezes the process with SIGSTOP.
     pub fn pause(&self) {
         self.signal(Signal::STOP);
     }
 
-    /// SIGCONT.
+    /// Wakes the process with SIGCONT.
     pub fn resume(&self) {
         self.signal(Signal::CONT);
     }
 
-    /// SIGTERM, without waiting for it to end.
+    /// Sends SIGTERM, without waiting for the process to end.
     pub fn terminate(&self) {
         self.signal(Signal::TERM);
     }
 
     pub(crate) fn signal(&self, which: Signal) {
-        // Without a reaper it has been waited for, and its id may be someone else's.
+        // A process without a reaper has already been waited for, so its id may belong to another by now.
         if self.reaper.is_some() {
             signal(self.pid(), which);
         }

@@ -22,7 +22,7 @@ pub struct Link {
     /// Nothing reaches the server, not even a close. It all arrives once the link heals.
     pub block_to_server: bool,
     pub block_to_client: bool,
-    /// Added in each direction.
+    /// The delay that is added in each direction.
     pub delay: Duration,
     /// The share of writes that wait for a retransmission, which is how programs meet loss through TCP.
     pub loss_percent: u8,

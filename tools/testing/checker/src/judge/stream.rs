@@ -54,7 +54,7 @@ pub(super) struct Stream<'a> {
     query: &'a Query,
     /// The steps after `position`.
     ahead: &'a [Step],
-    /// Unknown during the first sync.
+    /// The position of the client's rows, which is unknown during the first sync.
     position: Option<Position>,
     pub rows: BTreeMap<String, Values>,
     pub states: usize,

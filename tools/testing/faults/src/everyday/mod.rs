@@ -5,11 +5,9 @@ mod catalogue;
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use rand::Rng;
 use sv_checker::{Kind, NOTE, Nodes, Query, Transport};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::error::SqlState;
 
@@ -26,7 +24,7 @@ enum Step<'a> {
     Sql(&'a str),
     /// Ends the engine's sessions, so that it meets new settings and credentials.
     Reconnect,
-    /// Ends only those that have been idle for a while, as a firewall might.
+    /// Ends only the sessions that have been idle for a while, as a firewall might.
     EndIdleSessions,
     /// Adds clients whose rows nobody has read, so that the engine must ask Postgres.
     NewClients,
@@ -34,7 +32,7 @@ enum Step<'a> {
     Backfill,
     /// A script for `pg_dump`, `pg_restore` and `psql`, which must print no error.
     Shell(&'a str),
-    /// The same, but its errors are ignored.
+    /// A script of the same kind, whose errors are ignored.
     Attempt(&'a str),
     /// Creates two unrelated tables in transactions that overlap.
     CreateTablesSerializably,
@@ -42,7 +40,7 @@ enum Step<'a> {
     Hba(&'a str),
     /// Waits for as long as health may take to tell, and requires that no ingester calls itself healthy.
     ExpectAlarm,
-    /// With this password in their URL.
+    /// Restarts the ingesters with this password in their URL.
     RestartIngesters(&'a str),
     RestartServeNode,
     /// Purges all but the last few messages of the JetStream stream.
@@ -102,7 +100,7 @@ async fn run(world: &mut World, step: Step<'_>) -> Result<()> {
         Step::ExpectAlarm => return expect_alarm(world).await,
         Step::RestartIngesters(password) => return restart_ingesters(world, password),
         Step::RestartServeNode => return world.cluster.serve[0].respawn(),
-        Step::PurgeLog => return purge_log(world).await,
+        Step::PurgeLog => return world.cluster.nats.purge("sharedview_log", 3).await,
         Step::Reconnect => {
             format!("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = '{ROLE}'")
         }
@@ -218,23 +216,4 @@ fn restart_ingesters(world: &mut World, password: &str) -> Result<()> {
         ingester.respawn()?;
     }
     Ok(())
-}
-
-async fn purge_log(world: &World) -> Result<()> {
-    let request = r#"{"keep":3}"#;
-    let commands = format!(
-        "CONNECT {{\"verbose\":false}}\r\nSUB reply 1\r\n\
-         PUB $JS.API.STREAM.PURGE.sharedview_log reply {}\r\n{request}\r\n",
-        request.len()
-    );
-    let mut connection = TcpStream::connect(("127.0.0.1", world.cluster.nats.port(0))).await?;
-    connection.write_all(commands.as_bytes()).await?;
-    let mut lines = BufReader::new(connection).lines();
-    while let Some(line) = timeout(Duration::from_secs(10), lines.next_line()).await?? {
-        if line.contains("stream_purge_response") {
-            ensure!(line.contains(r#""success":true"#), "{line}");
-            return Ok(());
-        }
-    }
-    bail!("NATS closed the connection")
 }
