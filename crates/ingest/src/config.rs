@@ -8,8 +8,6 @@ pub struct Config {
     pub policy: Policy,
     /// How long the store keeps history. An arrangement unused for longer is abandoned.
     pub retention: Duration,
-    /// The least time between batches. Every node wakes, and writes to its sockets, once for each.
-    pub batch_interval: Duration,
     /// A batch is cut at this size, and a transaction that is larger is split.
     pub batch_bytes: usize,
     /// A transaction that is larger than this waits for its commit on disk.
@@ -34,7 +32,6 @@ impl Default for Config {
         Config {
             policy: Policy::ALLOW_ALL,
             retention: Duration::from_secs(24 * 3600),
-            batch_interval: Duration::from_millis(10),
             batch_bytes: 1 << 20,
             transaction_memory_bytes: 32 << 20,
             spill_directory: std::env::temp_dir(),

@@ -51,7 +51,6 @@ pub struct Leader {
     /// already has.
     open: Option<Anchor>,
     last_batch: Instant,
-    last_transactions: Instant,
     /// Whether the source has shown since the last batch that it is alive.
     alive: bool,
     background_tasks: JoinSet<()>,
@@ -88,7 +87,6 @@ impl Leader {
             batcher: Batcher::new(epoch, position, config.batch_bytes),
             open: None,
             last_batch: Instant::now(),
-            last_transactions: Instant::now(),
             alive: false,
             background_tasks: JoinSet::new(),
             config,
@@ -132,16 +130,15 @@ impl Leader {
         }
     }
 
-    /// When the next batch is due, if one is. On a quiet source that is as soon as there is a transaction.
+    /// When the next batch is due, if one is. Transactions never wait, since the source has already gathered them.
     /// `flush_through` is a position that a fill is waiting for.
     fn due(&self, flush_through: Position) -> Option<Instant> {
+        let is_awaited =
+            self.published.borrow().frontier < flush_through && flush_through <= self.batcher.frontier();
         if self.unproven.is_some() {
             None
-        } else if self.published.borrow().frontier < flush_through && flush_through <= self.batcher.frontier()
-        {
-            Some(self.last_batch + self.config.batch_interval / 8)
-        } else if self.batcher.has_transactions() {
-            Some(self.last_transactions + self.config.batch_interval)
+        } else if is_awaited || self.batcher.has_transactions() {
+            Some(self.last_batch)
         } else if self.batcher.has_progress() {
             Some(self.last_batch + PROGRESS_INTERVAL)
         } else {
@@ -256,9 +253,6 @@ impl Leader {
                 self.acknowledge(released);
             }
             (self.last_batch, self.alive) = (Instant::now(), false);
-            if !batch.transactions.is_empty() {
-                self.last_transactions = self.last_batch;
-            }
             measure(&batch);
             // This must come before the broadcast. Otherwise a node could hear that a table has left, ask for it to
             // join, and be told from the old catalog that it already has.

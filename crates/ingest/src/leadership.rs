@@ -153,7 +153,7 @@ impl Leadership {
             .then(|| SourceHistory { epoch: self.epoch, incarnation: published.catalog.lineage.current() })
     }
 
-    /// Asks the leader to broadcast this position as soon as it has it, without waiting for the batch interval.
+    /// Asks the leader to broadcast this position as soon as it has it, even if no transaction has come with it.
     pub fn request_flush(&self, position: Position) {
         let frontier = self.published.borrow().frontier;
         self.flush_through.send_modify(|flush_through| {

@@ -11,6 +11,7 @@ mod health;
 mod ingest;
 mod log;
 mod outage;
+mod pace;
 mod reading;
 mod shard;
 mod source;
@@ -23,6 +24,7 @@ pub use log::{
     Anchor, Conflict, Log, LogError, LogEvent, LogWriter, Place, Publisher, Register, Saved, Tail,
 };
 pub use outage::Outage;
+pub use pace::Pace;
 pub use reading::SharedReading;
 pub use shard::{CopyStatus, NoPeers, NodeId, Peers, SHARDS, Shard, ShardSet, StoreCopy, group_hash};
 pub use source::{

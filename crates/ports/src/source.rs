@@ -78,7 +78,8 @@ pub struct Opened {
     /// The stream holds every transaction after this position, which is at or behind what was last
     /// acknowledged. It is for ingest to drop what it has already published, and to notice a gap.
     pub start: Position,
-    /// Several events at a time. An error, or its end, ends the session.
+    /// Several events at a time. Ingest broadcasts the commits of each item at once, so it is for the source to
+    /// gather them at a [`Pace`](crate::Pace). An error, or the stream's end, ends the session.
     pub events: BoxStream<'static, Result<Vec<SourceEvent>, IngestError>>,
     pub session: Arc<dyn SourceSession>,
 }

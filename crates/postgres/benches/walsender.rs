@@ -123,23 +123,13 @@ async fn consume(url: &str, opened: &mut Opened, commits: u32) -> Result<(String
     let packets_before = packets_received()?;
     let (started, engine_before) = (Instant::now(), cpu_micros("thread-self")?);
     let (mut lags, mut committed_at) = (Vec::new(), 0);
-    let (mut batch, mut due) = (Vec::new(), tokio::time::Instant::now());
     while lags.len() < commits as usize {
-        if !batch.is_empty() && due <= tokio::time::Instant::now() {
-            let now = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as i64;
-            lags.extend(batch.drain(..).map(|committed_at| now - committed_at));
-            due = tokio::time::Instant::now() + Config::new("").batch_interval;
-            continue;
-        }
-        let events = tokio::select! {
-            biased;
-            events = opened.events.next() => events.context("the stream ended")??,
-            () = tokio::time::sleep_until(due), if !batch.is_empty() => continue,
-        };
+        let events = opened.events.next().await.context("the stream ended")??;
+        let now = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as i64;
         for event in events {
             match event {
                 SourceEvent::Begin(anchor) => committed_at = anchor.committed_at,
-                SourceEvent::Change(..) => batch.push(committed_at),
+                SourceEvent::Change(..) => lags.push(now - committed_at),
                 _ => {}
             }
         }

@@ -17,7 +17,7 @@ pub struct Config {
     pub move_connections: usize,
     /// How many of those may scan a table at once.
     pub scan_connections: usize,
-    /// Ingest's least time between batches, which is also that between looks at the catalog.
+    /// The time between batches at full load. It is shorter in proportion at a lighter load.
     pub batch_interval: Duration,
 }
 

@@ -1,18 +1,18 @@
 //! A migration that no event trigger announced can change values and leave nothing in the stream. So events
 //! wait here until a look at the catalog, made after they were read, has found no such migration.
 //!
-//! They wait for a look just as long as ingest would have made them wait for a batch. Ingest then finds each
-//! batch due as it arrives, so there is one look for each, and only the look itself is added to the latency.
+//! This is also where commits are gathered into batches, at a [`Pace`]. Ingest broadcasts what it is given at once, so
+//! there is one look for each batch.
 
 use std::convert::Infallible;
-use std::mem::{replace, take};
+use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use serde::Deserialize;
 use sv_model::Xid;
-use sv_ports::SourceEvent;
+use sv_ports::{Pace, SourceEvent};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -23,9 +23,12 @@ use crate::visibility::Snapshot;
 
 /// Whatever is read during a look shares the next one, up to this much. Then the walsender waits.
 const HELD_BYTES: usize = 2 << 20;
-/// The rest after a look is at least this many times what it cost the source, however many tables it covered.
-const RESTS_PER_COST: u32 = 3;
+/// The time from one look to the next is at least this many times what a look costs the source, however many tables
+/// it covers.
+const INTERVAL_PER_COST: u32 = 4;
 const LONGEST_REST: Duration = Duration::from_millis(100);
+/// The least time between looks while nothing is committed.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
 /// While a commit that may be a migration is not visible yet.
 const RETRY: Duration = Duration::from_millis(2);
 const LOOK: &str = "SELECT @name@.pass($1, $2, $3)";
@@ -84,31 +87,30 @@ async fn run(
 ) -> Result<Infallible> {
     let connection = Connection::open(&session.target.address).await?;
     let mut looker = Looker { session, connection, cost: Duration::ZERO };
-    let mut queue = Queue { unchecked, held: Decoded::default(), haste: Haste::Progress, is_written: false };
-    let interval = session.target.batch_interval;
-    let [mut rested, mut last_pass, mut last_batch] = [Instant::now(); 3];
+    let mut queue =
+        Queue { unchecked, held: Decoded::default(), urgency: Urgency::Progress, is_written: false };
+    let [mut rested, mut last_pass] = [Instant::now(); 2];
+    let mut pace = Pace::new(session.target.batch_interval, last_pass);
     loop {
-        let due = |haste| match haste {
-            Haste::Progress => rested.max(last_pass + interval),
-            Haste::Changes => rested.max(last_batch + interval),
-            Haste::Awaited => rested,
+        let due = |urgency| match urgency {
+            Urgency::Progress => rested.max(last_pass + PROGRESS_INTERVAL),
+            Urgency::Changes => rested.max(pace.due()),
+            Urgency::Awaited => rested,
         };
-        let (events, haste) = queue.take(due).await?;
-        let pass = async {
-            let rested = looker.check(&events).await?;
-            let _ = checked.send(events).await;
-            Ok::<_, Error>(rested)
-        };
-        rested = queue.gathering(pass).await?;
+        let Decoded { events, bytes } = queue.take(due).await?;
         last_pass = Instant::now();
-        if haste > Haste::Progress {
-            last_batch = last_pass;
-        }
+        pace.note_batch(last_pass, bytes);
+        let pass = async {
+            let interval = looker.check(&events).await?;
+            let _ = checked.send(events).await;
+            Ok::<_, Error>(interval)
+        };
+        rested = Pace::end_of_pause(rested, last_pass, queue.gathering(pass).await?);
     }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Haste {
+enum Urgency {
     Progress,
     Changes,
     /// There is a watermark or a catalog event, for which a request waits, or no room for more.
@@ -118,22 +120,23 @@ enum Haste {
 struct Queue {
     unchecked: mpsc::Receiver<Decoded>,
     held: Decoded,
-    haste: Haste,
+    urgency: Urgency,
     /// Whether the latest transaction has changed a row.
     is_written: bool,
 }
 
 impl Queue {
-    async fn take(&mut self, due: impl Fn(Haste) -> Instant) -> Result<(Vec<SourceEvent>, Haste)> {
-        while self.held.events.is_empty() || Instant::now() < due(self.haste) {
-            let (due, has_events) = (due(self.haste), !self.held.events.is_empty());
+    async fn take(&mut self, due: impl Fn(Urgency) -> Instant) -> Result<Decoded> {
+        while self.held.events.is_empty() || Instant::now() < due(self.urgency) {
+            let (due, has_events) = (due(self.urgency), !self.held.events.is_empty());
             tokio::select! {
                 biased;
                 () = sleep_until(due), if has_events => {}
                 received = self.receive() => received?,
             }
         }
-        Ok((take(&mut self.held).events, replace(&mut self.haste, Haste::Progress)))
+        self.urgency = Urgency::Progress;
+        Ok(take(&mut self.held))
     }
 
     /// Keeps the stream moving during the work.
@@ -157,15 +160,15 @@ impl Queue {
             match event {
                 SourceEvent::Begin(_) => self.is_written = false,
                 SourceEvent::Change(..) => self.is_written = true,
-                SourceEvent::Commit if !self.is_written => self.haste = Haste::Awaited,
-                SourceEvent::Commit => self.haste = self.haste.max(Haste::Changes),
+                SourceEvent::Commit if !self.is_written => self.urgency = Urgency::Awaited,
+                SourceEvent::Commit => self.urgency = self.urgency.max(Urgency::Changes),
                 _ => {}
             }
         }
         self.held.events.extend(events);
         self.held.bytes += bytes;
         if self.held.bytes >= HELD_BYTES {
-            self.haste = Haste::Awaited;
+            self.urgency = Urgency::Awaited;
         }
         Ok(())
     }
@@ -179,22 +182,23 @@ struct Looker<'a> {
 }
 
 impl Looker<'_> {
-    /// Returns when the source has rested from it.
-    async fn check(&mut self, events: &[SourceEvent]) -> Result<Instant> {
+    /// Returns the least time from the start of this check to the start of the next.
+    async fn check(&mut self, events: &[SourceEvent]) -> Result<Duration> {
         loop {
             let earlier_cost = self.cost;
             match answered(self.look()).await {
                 Ok(look) => {
                     // One slow look only shows that it had to wait for a core.
-                    let rest = (self.cost.min(earlier_cost) * RESTS_PER_COST).min(LONGEST_REST);
+                    let cost = self.cost.min(earlier_cost);
+                    let interval = (cost * INTERVAL_PER_COST).min(cost + LONGEST_REST);
                     let is_doubtful =
                         |event: &_| matches!(event, SourceEvent::Begin(it) if look.may_have_missed(it.xid));
                     if !events.iter().any(is_doubtful) {
                         self.session.symptoms.lock().gate = None;
-                        return Ok(Instant::now() + rest);
+                        return Ok(interval);
                     }
                     self.session.symptoms.lock().gate = Some(COMMIT_INVISIBLE);
-                    sleep(rest.max(RETRY)).await;
+                    sleep((interval - cost).max(RETRY)).await;
                 }
                 // Such as a `VACUUM FULL` of the catalog.
                 Err(error) if error.is_contention() => {

@@ -232,7 +232,7 @@ pub struct LimitArguments {
     /// Memory for recent changes. Beyond it, clients that are behind read them from the store.
     #[arg(long, env = "SHAREDVIEW_BUFFER_BYTES", value_name = "SIZE", default_value = "128MiB", value_parser = size)]
     pub buffer_bytes: usize,
-    /// The least time between batches of the log. A longer one trades latency for fewer writes to sockets.
+    /// The time between batches of the log at full load, and in proportion at less. A longer one trades latency for CPU.
     #[arg(long, env = "SHAREDVIEW_BATCH_INTERVAL", value_name = "TIME", default_value = "10ms", value_parser = period)]
     pub batch_interval: Duration,
     /// The rows in one page of a first sync or a catch-up.

@@ -62,7 +62,6 @@ pub fn start_ingest(arguments: &ServeArguments, log: Arc<dyn LogWriter>) -> Resu
             allows_shape_deletion: arguments.access.allow_shape_deletion,
         },
         retention: arguments.limits.retention,
-        batch_interval: arguments.limits.batch_interval,
         spill_directory,
         move_reads: source.move_connections,
         first_sync_reads: (source.read_connections - source.move_connections - source.scan_connections)

@@ -4,7 +4,7 @@ use crate::database::*;
 use crate::world::*;
 
 #[tokio::test(start_paused = true)]
-async fn a_quiet_source_is_broadcast_at_once_and_a_busy_one_once_an_interval() {
+async fn what_the_source_hands_over_is_broadcast_at_once() {
     let (world, _leader, reader) = World::running(config()).await;
     sleep(millis(1234)).await;
     let (started, before) = (Instant::now(), reader.seen().batches.len());
@@ -18,10 +18,9 @@ async fn a_quiet_source_is_broadcast_at_once_and_a_busy_one_once_an_interval() {
     }
     reader.reach(commits[999].0).await;
     let batches = &reader.seen().batches[before..];
-    assert!((100..=102).contains(&batches.len()), "{} batches", batches.len());
     for (position, committed) in commits {
         let (arrived, _) = batches.iter().find(|(_, batch)| batch.to.frontier() >= position).unwrap();
-        assert!(*arrived - committed <= millis(10));
+        assert_eq!(*arrived, committed);
     }
 }
 

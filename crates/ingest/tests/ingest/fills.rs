@@ -1,6 +1,5 @@
 use futures::StreamExt;
 use futures::future::join_all;
-use sv_ingest::Config;
 use sv_model::{Key, Position, Row, SourceHistory};
 use sv_ports::*;
 use tokio::time::{Instant, sleep};
@@ -48,7 +47,7 @@ async fn fills_that_wait_are_read_together_and_each_gets_its_own_rows() {
 
 #[tokio::test(start_paused = true)]
 async fn a_move_waits_neither_for_other_reads_nor_for_the_next_batch() {
-    let (world, leader, reader) = World::running(Config { batch_interval: millis(80), ..config() }).await;
+    let (world, leader, reader) = World::running(config()).await;
     world.database.set(|state| state.read_delay = seconds(60));
     let mut others = Vec::new();
     for key in 0..20 {

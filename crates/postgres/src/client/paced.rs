@@ -4,7 +4,7 @@
 //! woken for nearly every one, at a cost to both sides. Merely sleeping does not help, since the runtime
 //! is still woken, so the socket is taken out of the runtime while it rests.
 //!
-//! The rests also give a narrow `window` time to close.
+//! The rests are in proportion to the load, so a quiet stream has none. They also give a narrow `window` time to close.
 
 use std::io;
 use std::pin::Pin;
@@ -14,6 +14,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use socket2::{SockRef, Socket};
+use sv_ports::Pace;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::{Instant, Sleep, sleep};
@@ -43,14 +44,17 @@ pub struct Paced {
     /// At most one of these two is there, and neither only after an error.
     awake: Option<TcpStream>,
     resting: Option<std::net::TcpStream>,
-    rest: Duration,
+    /// `None` for an ordinary socket.
+    pace: Option<Pace>,
     timer: Pin<Box<Sleep>>,
     /// The width to give the window after each rest, or 0 to leave it alone.
     wanted: Arc<AtomicUsize>,
+    /// The width that it was last given.
+    width: usize,
 }
 
 impl Paced {
-    /// With a `rest` of zero, the result behaves as an ordinary socket.
+    /// `rest` is the longest rest. If that is zero, the result behaves as an ordinary socket.
     pub async fn connect(host: &str, port: u16, rest: Duration) -> io::Result<(Paced, Option<Steering>)> {
         let prepare = |socket: &SockRef<'_>| !rest.is_zero() && buffer::prepare(socket).is_ok();
         let (socket, is_steered) = dial::any(lookup_host((host, port)).await?, prepare).await?;
@@ -59,7 +63,8 @@ impl Paced {
         let steering =
             copy.map(|socket| Steering { socket, window: Window::new(), origin, wanted: wanted.clone() });
         let (awake, timer) = (Some(socket), Box::pin(sleep(Duration::ZERO)));
-        Ok((Paced { awake, resting: None, rest, timer, wanted }, steering))
+        let pace = (!rest.is_zero()).then(|| Pace::new(rest, origin));
+        Ok((Paced { awake, resting: None, pace, timer, wanted, width: 0 }, steering))
     }
 
     fn wake(&mut self) -> io::Result<Pin<&mut TcpStream>> {
@@ -76,19 +81,26 @@ impl AsyncRead for Paced {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.resting.is_some() {
+        let was_resting = self.resting.is_some();
+        if was_resting {
             ready!(self.timer.as_mut().poll(context));
-            match self.wanted.load(Ordering::Relaxed) {
-                0 => {}
-                bytes => buffer::resize(&SockRef::from(&*self.wake()?), bytes)?,
-            }
         }
+        let wanted = self.wanted.load(Ordering::Relaxed);
+        if wanted > self.width || (was_resting && wanted > 0) {
+            buffer::resize(&SockRef::from(&*self.wake()?), wanted)?;
+            self.width = wanted;
+        }
+        let room = buffer.remaining();
         ready!(self.wake()?.poll_read(context, buffer))?;
-        // A read that fills the buffer has more behind it.
-        if buffer.remaining() > 0 && !self.rest.is_zero() {
-            self.resting = self.awake.take().map(TcpStream::into_std).transpose()?;
-            let until = Instant::now() + self.rest;
-            self.timer.as_mut().reset(until);
+        if let Some(pace) = &mut self.pace {
+            let now = Instant::now();
+            pace.note_batch(now, room - buffer.remaining());
+            let due = pace.due();
+            // A read that fills the buffer has more behind it.
+            if buffer.remaining() > 0 && due > now {
+                self.resting = self.awake.take().map(TcpStream::into_std).transpose()?;
+                self.timer.as_mut().reset(due);
+            }
         }
         Poll::Ready(Ok(()))
     }

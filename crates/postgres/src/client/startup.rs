@@ -10,8 +10,8 @@ use super::paced::Paced;
 use super::{Address, Connection, Reader, Socket, answered, settings};
 use crate::error::{Error, Result, code};
 
-/// How long the replication stream pauses between reads of its socket. `paced.rs` says why.
-const STREAM_REST: Duration = Duration::from_millis(1);
+/// The longest that the replication stream pauses between reads of its socket. `paced.rs` says why.
+const STREAM_REST: Duration = Duration::from_millis(3);
 /// The engine gives a statement up by closing its connection. Postgres would run it to its end, holding its locks.
 const STOP_WHEN_ABANDONED: &str = "SET client_connection_check_interval = '1s'";
 

@@ -10,14 +10,18 @@ use futures::{StreamExt, stream};
 use kestrel::model::task::parse_number;
 use sv_model::{Arrangement, Catalog, Epoch, Incarnation, Key, Position, Table, TableName};
 use sv_ports::{
-    CatalogEvent, Fill, FillPart, IngestError, Opened, Priority, RestartRecord, Saved, Source, SourceEvent,
-    SourceSession,
+    CatalogEvent, Fill, FillPart, IngestError, Opened, Pace, Priority, RestartRecord, Saved, Source,
+    SourceEvent, SourceSession,
 };
+use tokio::time::{Instant, sleep_until};
 
 use crate::database::Database;
 use crate::tables::describe;
 
 const IDLE: Duration = Duration::from_millis(200);
+/// The engine's default, and about what Postgres would send for each event.
+const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+const EVENT_BYTES: usize = 160;
 const ROWS_PER_PART: usize = 8_000;
 
 #[derive(Clone, Copy)]
@@ -29,7 +33,11 @@ impl Source for Generated {
     async fn open(&self, _evict: bool) -> Result<Opened, IngestError> {
         let database = self.0;
         let start = Position(database.acknowledged.load(Ordering::Relaxed));
-        let events = stream::unfold(start, move |mut after| async move {
+        let pace = Pace::new(BATCH_INTERVAL, Instant::now());
+        let events = stream::unfold((start, pace), move |(mut after, mut pace)| async move {
+            if pace.due() > Instant::now() {
+                sleep_until(pace.due()).await;
+            }
             if database.head() <= after {
                 let _ = tokio::time::timeout(IDLE, database.grown.notified()).await;
             }
@@ -37,7 +45,8 @@ impl Source for Generated {
             if events.is_empty() {
                 events.push(SourceEvent::Progress(after));
             }
-            Some((Ok(events), after))
+            pace.note_batch(Instant::now(), events.len() * EVENT_BYTES);
+            Some((Ok(events), (after, pace)))
         });
         let identity = format!("kestrel {} in process {}", database.load.world.seed, std::process::id());
         Ok(Opened { identity, start, events: events.boxed(), session: Arc::new(*self) })

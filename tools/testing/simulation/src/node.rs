@@ -92,7 +92,6 @@ fn sized(random: &mut StdRng, least: u32, most: u32) -> usize {
 fn ingest_config(random: &mut StdRng, retention: Duration) -> sv_ingest::Config {
     sv_ingest::Config {
         retention,
-        batch_interval: Duration::from_millis(sized(random, 3, 6) as u64),
         batch_bytes: sized(random, 8, 13),
         // A large transaction spills to a real file. That is slow, but keeps the run deterministic.
         transaction_memory_bytes: sized(random, 11, 20),

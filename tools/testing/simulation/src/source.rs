@@ -60,7 +60,9 @@ impl Source for Port {
                 decoded: Arc::new(Mutex::new(Some(start))),
                 records_limit: false.into(),
             });
-            let sender = Walsender { session: session.clone(), sent: start, unsent: VecDeque::new() };
+            let batch_interval = Duration::from_millis(1 << self.world.random().random_range(0..=6));
+            let sender =
+                Walsender { session: session.clone(), sent: start, unsent: VecDeque::new(), batch_interval };
             let events = stream::unfold(sender, |mut sender| async { Some((sender.next().await, sender)) });
             Ok(Opened { identity: database.identity.to_string(), start, events: events.boxed(), session })
         };
@@ -73,11 +75,16 @@ struct Walsender {
     /// Commits after this position are not yet in `unsent`.
     sent: Position,
     unsent: VecDeque<SourceEvent>,
+    /// How long it lets commits gather.
+    batch_interval: Duration,
 }
 
 impl Walsender {
     async fn next(&mut self) -> Result<Vec<SourceEvent>, IngestError> {
         let (Port { world, place }, since) = (self.session.port.clone(), Instant::now());
+        if self.unsent.is_empty() {
+            sleep(self.batch_interval).await;
+        }
         while self.unsent.is_empty() {
             let delay = self.decode(since.elapsed() >= KEEPALIVE)?;
             if self.unsent.is_empty() || !delay.is_zero() {
@@ -86,7 +93,8 @@ impl Walsender {
         }
         // What is already on its way arrives even if the stream has been ended since.
         timeout(PATIENCE, world.travel(Place::Source, place)).await.map_err(lost)?;
-        let count = world.random().random_range(1..40).min(self.unsent.len());
+        let most = if world.random().random_bool(0.5) { 40 } else { 400 };
+        let count = world.random().random_range(1..most).min(self.unsent.len());
         if count == self.unsent.len() {
             *self.session.decoded.lock() = Some(self.sent);
         }
