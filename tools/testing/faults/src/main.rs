@@ -1,5 +1,6 @@
 //! Runs a real cluster under load and seeded faults, and has the checker judge what its clients saw.
 
+mod documents;
 mod everyday;
 mod health;
 mod machine;

@@ -13,6 +13,7 @@ use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::documents::{self, ADMINISTRATORS};
 use crate::everyday::application;
 
 const TEAMS_OF_USER: &str = "SELECT team_id FROM team_members WHERE user_id = $1";
@@ -22,6 +23,7 @@ const STORM_EVERY: Duration = Duration::from_secs(4);
 const LARGE_CHANGE_EVERY: Duration = Duration::from_millis(1500);
 /// Every 16th user is in this team, which is given thousands of projects at a time. Those have ids from here on.
 const LARGE: u32 = 1_000_000;
+const DOCUMENT_EVERY: Duration = Duration::from_millis(10);
 const APPLICATION_WRITERS: u32 = 4;
 const APPLICATION_WRITE_EVERY: Duration = Duration::from_millis(200);
 
@@ -73,6 +75,7 @@ impl Workload {
         );
         let source = connect(url).await?;
         source.batch_execute(&sql).await?;
+        source.batch_execute(&documents::schema()).await?;
         application::populate(&source).await?;
         Ok(source.batch_execute("ANALYZE").await?)
     }
@@ -114,7 +117,7 @@ impl Workload {
             ),
             5 => format!("(project_id IN {visible}) AND project_id NOT IN {active}"),
             _ => format!(
-                "assignee_id IN (SELECT user_id FROM team_members WHERE team_id > 0 AND team_id < {LARGE} \
+                "assignee_id IN (SELECT user_id FROM team_members WHERE team_id > 0 AND team_id < {ADMINISTRATORS} \
                  AND team_id IN ({TEAMS_OF_USER})) AND (priority IS NULL OR project_id IN {active})"
             ),
         };
@@ -145,7 +148,8 @@ impl Workload {
         // Each of these queries has a client of every habit, so its changes are both sent live and caught up with.
         let count = self.subscriptions / 25;
         let ordinary = (0..count).map(|number| Self::query(number * 12 + 1));
-        let queries = ordinary.chain((0..count).map(Self::intricate_query)).chain(application::queries());
+        let intricate = (0..count).map(Self::intricate_query).chain((0..count.max(13)).map(documents::query));
+        let queries = ordinary.chain(intricate).chain(application::queries());
         for (number, query) in (0..).zip(queries) {
             crowd.add(Self::client(nodes, &query, number));
             for (habit, shift) in [(Habit::Slow, 1), (Habit::Resuming, 2)] {
@@ -165,6 +169,7 @@ impl Workload {
             (sleeper, Duration::from_secs(5 << (index % 6)))
         };
         let mut queries: Vec<_> = (0..24).map(|_| Self::query(rand::random_range(0..self.users()))).collect();
+        queries.extend((0..6).map(|_| documents::query(rand::random_range(0..1000))));
         queries.extend(application::queries());
         queries.shuffle(&mut rand::rng());
         let mut syncing: FuturesUnordered<_> = (0..).zip(queries).map(sync).collect();
@@ -256,6 +261,9 @@ impl Workload {
         let [mut small, mut large] = [WRITERS, WRITERS + 1].map(random);
         writers.add(url, DEPENDENCY_EVERY, move || self.dependency_write(&mut small));
         writers.add(url, LARGE_CHANGE_EVERY, move || self.large_write(&mut large));
+        let [mut rows, mut administrators] = [WRITERS + 20, WRITERS + 21].map(random);
+        writers.add(url, DOCUMENT_EVERY, move || documents::write(&mut rows));
+        writers.add(url, STORM_EVERY, move || documents::change_administrators(&mut administrators));
         for mut random in (0..APPLICATION_WRITERS).map(|number| random(WRITERS + 2 + number)) {
             writers.add(url, APPLICATION_WRITE_EVERY, move || application::transaction(&mut random));
         }

@@ -194,6 +194,16 @@ REINDEX TABLE CONCURRENTLY app.members
 CLUSTER app.members USING members_pkey
 VACUUM (FREEZE, ANALYZE) app.tickets, app.events
 
+-- Other indexes and statistics may give queries other access paths, and no client may notice.
+== indexes_go_and_come_back
+DROP INDEX CONCURRENTLY documents_author
+DROP INDEX documents_due, documents_tags; ALTER TABLE documents ALTER tenant SET (n_distinct = -1); ANALYZE documents
+\new_clients
+\wait
+CREATE INDEX CONCURRENTLY documents_author ON documents (tenant, author)
+CREATE INDEX documents_due ON documents (due); CREATE INDEX documents_tags ON documents USING gin (tags);
+  ALTER TABLE documents ALTER tenant RESET (n_distinct); ANALYZE documents
+
 -- docs/guarantees.md allows 17 s behind a million rows, and these are two transactions of a tenth of that.
 == backfill delay=3.4
 \backfill
