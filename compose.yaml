@@ -1,4 +1,12 @@
 # One sharedview beside a Postgres, for trying it out. Both listen on this machine only.
+# The engine's role owns nothing. After making tables, run `docker compose up` again to admit them.
+x-engine: &engine
+  build: .
+  environment:
+    SHAREDVIEW_DATABASE_URL: postgres://sync:${SYNC_PASSWORD:-password}@postgres/app
+    SHAREDVIEW_SECRET: ${SHAREDVIEW_SECRET:?choose a secret of 16 bytes or more}
+  volumes: ["sharedview:/var/lib/sharedview"]
+
 services:
   postgres:
     image: postgres:18
@@ -8,26 +16,48 @@ services:
       POSTGRES_PASSWORD: ${POSTGRES_PASSWORD:-password}
     ports: ["127.0.0.1:54321:5432"]
     volumes: ["postgres:/var/lib/postgresql"]
+    configs:
+      - source: role
+        target: /docker-entrypoint-initdb.d/role.sql
     healthcheck:
       test: ["CMD", "pg_isready", "--host", "127.0.0.1", "--username", "postgres"]
       interval: 2s
       retries: 30
 
-  sharedview:
-    build: .
+  # Writes the SQL for whatever the engine's role lacks. The doctor fails until that has been run.
+  doctor:
+    <<: *engine
+    entrypoint: ["sh", "-c", "sharedview doctor > /var/lib/sharedview/fixes.sql || true"]
+    depends_on:
+      postgres:
+        condition: service_healthy
+
+  # Runs that SQL, which is the only thing that a superuser does.
+  admit:
+    image: postgres:18
+    command: ["psql", "--host=postgres", "--username=postgres", "--set=ON_ERROR_STOP=1", "--file=/engine/fixes.sql", "app"]
     environment:
-      SHAREDVIEW_DATABASE_URL: postgres://postgres:${POSTGRES_PASSWORD:-password}@postgres/app
-      SHAREDVIEW_SECRET: ${SHAREDVIEW_SECRET:?choose a secret of 16 bytes or more}
+      PGPASSWORD: ${POSTGRES_PASSWORD:-password}
+    volumes: ["sharedview:/engine:ro"]
+    depends_on:
+      doctor:
+        condition: service_completed_successfully
+
+  sharedview:
+    <<: *engine
     ports: ["127.0.0.1:3000:3000"]
-    volumes: ["sharedview:/var/lib/sharedview"]
     ulimits:
       nofile: 65536
     # It drains for up to 11 s, and then saves.
     stop_grace_period: 30s
     restart: unless-stopped
     depends_on:
-      postgres:
-        condition: service_healthy
+      admit:
+        condition: service_completed_successfully
+
+configs:
+  role:
+    content: CREATE ROLE sync LOGIN PASSWORD '${SYNC_PASSWORD:-password}';
 
 volumes:
   postgres:

@@ -123,8 +123,8 @@ BEGIN
     || ARRAY(SELECT NULL::int8 WHERE @name@.publication_preparations(joining) <> '{}');
   IF unprepared = '{}' THEN
     INSERT INTO @name@.followed SELECT member, joining, CASE WHEN member = joining THEN @name@.stamp(joining) END,
-        @name@.storage(member), @name@.column_versions(member)
-      FROM unnest(members) member;
+        storage, columns
+      FROM unnest(members) member JOIN @name@.rewrite_signs() ON relation = member;
     -- The first read would do this too, but it may not wait for a lock.
     PERFORM @name@.isolate_reads(joining);
   END IF;

@@ -44,12 +44,11 @@ DECLARE
   added oid[] := ARRAY(SELECT unnest(members) EXCEPT SELECT member FROM @name@.followed WHERE root = parent);
 BEGIN
   IF added <> '{}' THEN
-    PERFORM @name@.quietly(@name@.preparations(parent));
-    INSERT INTO @name@.followed SELECT unnest(added), parent
-      ON CONFLICT (member) DO UPDATE SET root = parent, stamp = NULL;
-    PERFORM @name@.remember_storage(parent);
+    PERFORM @name@.quietly(ARRAY(SELECT statement FROM @name@.relation_preparations(added)));
+    INSERT INTO @name@.followed SELECT relation, parent, NULL, storage, columns FROM @name@.rewrite_signs() WHERE relation = ANY (added)
+      ON CONFLICT (member) DO UPDATE SET root = parent, stamp = NULL, storage = excluded.storage, columns = excluded.columns;
   END IF;
-  DELETE FROM @name@.followed WHERE root = parent AND member <> ALL (members);
+  DELETE FROM @name@.followed WHERE root = parent AND member NOT IN (SELECT unnest(members));
   RETURN FOUND OR EXISTS (SELECT FROM unnest(added) member WHERE pg_relation_size(member) > 0);
 END $$;
 

@@ -21,33 +21,30 @@ CREATE OR REPLACE FUNCTION @name@.is_serializable() RETURNS bool LANGUAGE sql ST
   SELECT current_setting('transaction_isolation') = 'serializable'
 $$;
 
--- Changes with every rewrite. With event triggers it is the TOAST table if there is one, which a vacuum keeps.
-CREATE OR REPLACE FUNCTION @name@.storage(relation oid) RETURNS oid LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN (SELECT CASE WHEN reltoastrelid <> 0 AND @name@.watchers() IS NOT NULL THEN reltoastrelid ELSE relfilenode END
-    FROM pg_class WHERE oid = relation);
-END $$;
-
--- A column's version changes when it is retyped. That also makes its default anew, which is the better sign,
--- since a vacuum writes the catalog row of a column that was added with one.
-CREATE OR REPLACE FUNCTION @name@.column_versions(relation oid) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN ARRAY(SELECT coalesce('default ' || d.oid, a.xmin::text) FROM pg_attribute a
-    LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum
-    WHERE attrelid = relation AND attnum > 0 ORDER BY attnum);
-END $$;
+-- What a rewrite of each relation would change. `storage` changes with every rewrite. With event triggers it is the
+-- TOAST table if there is one, which a vacuum keeps. A column's version changes when the column is retyped. That also
+-- makes its default anew, which is the better sign, since a vacuum writes the row of a column that was added with one.
+-- This is inlined, so a caller that asks only for the storage of thousands of partitions pays only for that.
+CREATE OR REPLACE FUNCTION @name@.rewrite_signs(OUT relation oid, OUT storage oid, OUT columns text[]) RETURNS SETOF record
+LANGUAGE sql STABLE AS $$
+  SELECT c.oid, CASE WHEN reltoastrelid <> 0 AND (SELECT @name@.watchers()) IS NOT NULL THEN reltoastrelid ELSE relfilenode END,
+    ARRAY(SELECT CASE WHEN atthasdef THEN (SELECT 'default ' || oid FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum)
+        ELSE a.xmin::text END
+      FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum)
+  FROM pg_class c
+$$;
 
 CREATE OR REPLACE FUNCTION @name@.remember_storage(joined oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  UPDATE @name@.followed SET storage = @name@.storage(member), columns = @name@.column_versions(member)
-    WHERE root = joined AND (storage, columns) IS DISTINCT FROM (@name@.storage(member), @name@.column_versions(member));
+  UPDATE @name@.followed f SET storage = now.storage, columns = now.columns FROM @name@.rewrite_signs() now
+    WHERE root = joined AND relation = member AND (f.storage, f.columns) IS DISTINCT FROM (now.storage, now.columns);
 END $$;
 
 -- A vacuum changes only the storage, and a harmless migration only the columns.
 CREATE OR REPLACE FUNCTION @name@.was_rewritten(joined oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN EXISTS (SELECT FROM @name@.followed WHERE root = joined
-    AND CASE WHEN storage <> @name@.storage(member) THEN columns <> @name@.column_versions(member) END);
+  RETURN EXISTS (SELECT FROM @name@.followed f JOIN @name@.rewrite_signs() now ON relation = member
+    WHERE root = joined AND CASE WHEN f.storage <> now.storage THEN f.columns <> now.columns END);
 END $$;
 
 -- What the catalog says of a table's values, and who wrote that, if one row says it. A harmless migration gives no
@@ -179,7 +176,7 @@ $$;
 CREATE OR REPLACE FUNCTION @name@.keep_evidence_of_rewrite(joined oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   INSERT INTO @name@.lapses (misled) SELECT secret FROM @name@.settings WHERE CASE
-    WHEN EXISTS (SELECT FROM @name@.moved() WHERE root = joined AND columns <> @name@.column_versions(member)
+    WHEN EXISTS (SELECT FROM @name@.moved() WHERE root = joined AND columns <> (SELECT now.columns FROM @name@.rewrite_signs() now WHERE relation = member)
       AND member::text <> ALL (string_to_array(current_setting('@name@.excused', true), ' ')))
     THEN NOT @name@.has_departed(joined) END;
 END $$;

@@ -12,7 +12,7 @@ use rustix::process::Signal;
 use tokio_postgres::{Client, NoTls};
 
 use crate::process::{Process, Scratch, run, signal, tail};
-use crate::{eventually, free_port, install};
+use crate::{engine_binary, eventually, free_port, install};
 
 /// Postgres refuses to run as root, so root runs it as this user.
 const NOBODY: u32 = 65534;
@@ -164,6 +164,19 @@ impl Postgres {
     /// Runs statements on a connection of their own.
     pub async fn execute(&self, sql: &str) -> Result<()> {
         self.connect().await?.batch_execute(sql).await.with_context(|| sql.to_owned())
+    }
+
+    /// Makes a role for the engine that owns nothing, runs the SQL that `sharedview doctor` prints for it, and
+    /// returns its URL. That admits the tables that exist now.
+    pub async fn admit(&self, role: &str) -> Result<String> {
+        self.execute(&format!("CREATE ROLE {role} LOGIN PASSWORD '{PASSWORD}'")).await?;
+        let url = self.url().replace("//postgres:", &format!("//{role}:"));
+        let advice = Command::new(engine_binary()?).args(["doctor", "--database-url", &url]).output()?.stdout;
+        // ALTER SYSTEM cannot share a string with other statements, and these servers do without it.
+        let advice = String::from_utf8(advice)?;
+        let sql: Vec<_> = advice.lines().filter(|line| !line.starts_with("ALTER SYSTEM")).collect();
+        self.execute(&sql.join("\n")).await?;
+        Ok(url)
     }
 
     /// Runs a shell script in which `pg_dump`, `pg_restore` and `psql` connect to this server, and returns the

@@ -122,14 +122,6 @@ async fn a_role_that_can_only_connect_keeps_no_table_from_joining() {
     .await;
 }
 
-/// Runs the doctor's SQL for a new role that owns nothing.
-async fn admit(postgres: &Postgres, role: &str) {
-    postgres.execute(&format!("CREATE ROLE {role} LOGIN PASSWORD 'password'")).await.unwrap();
-    let (_, said) = run(&["doctor", "--database-url", &url_as(postgres, role)]);
-    let sql = said.lines().filter(|line| !line.starts_with("error:") && !line.starts_with("ALTER SYSTEM"));
-    postgres.execute(&sql.collect::<Vec<_>>().join("\n")).await.unwrap();
-}
-
 #[tokio::test]
 async fn grants_that_were_meant_for_the_applications_tables_give_no_power_over_the_engines() {
     let defaults = ["SCHEMAS", "TABLES", "SEQUENCES", "FUNCTIONS"]
@@ -146,7 +138,7 @@ async fn grants_that_were_meant_for_the_applications_tables_give_no_power_over_t
     for role in ["postgres", "engine"] {
         on_each_version(&format!("{SCHEMA}; {}", defaults.concat()), async |postgres| {
             if role == "engine" {
-                admit(&postgres, role).await;
+                postgres.admit(role).await.unwrap();
             }
             let mut world = World::on(postgres, role).await;
             let stranger = connect(&url_as(&world.postgres, "stranger")).await.unwrap();
@@ -240,7 +232,7 @@ async fn a_tables_owner_runs_no_code_with_the_engines_rights() {
     for role in ["postgres", "engine"] {
         on_each_version(TRAPS, async |postgres| {
             if role == "engine" {
-                admit(&postgres, role).await;
+                postgres.admit(role).await.unwrap();
             }
             let world = World::on(postgres, role).await;
             world.sync("theirs").await;

@@ -44,7 +44,7 @@ async fn run(options: Options) -> Result<()> {
         serve: options.serve.into(),
         ..Default::default()
     };
-    let cluster = Cluster::start(&postgres.url(), counts).await?;
+    let cluster = Cluster::start(&postgres.admit("sync").await?, counts).await?;
     let usual = std::net::TcpListener::bind("127.0.0.1:3000").is_ok().then_some(3000);
     let port = options.port.or(usual).map_or_else(free_port, Ok)?;
     let balancer = Balancer::start(port, cluster.serve.iter().map(|node| node.port())).await?;

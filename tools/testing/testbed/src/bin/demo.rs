@@ -36,7 +36,7 @@ async fn run(Options { app, port, check }: Options) -> Result<()> {
     postgres.execute(&std::fs::read_to_string(app.join("schema.sql"))?).await?;
     let (secret, jwt_secret) = (random_secret()?, random_secret()?);
     let options = EngineOptions::default()
-        .flag("--database-url", postgres.url())
+        .flag("--database-url", postgres.admit("sync").await?)
         .flag("--secret", &secret)
         .flag("--jwt-secret", &jwt_secret)
         .flag("--shapes", app.join("shapes.toml").display());
