@@ -1,7 +1,7 @@
 //! What makes several processes one engine. It has no master and no consensus.
 //!
-//! Store and ingest nodes [announce](Node::run) themselves, and every node keeps a [`Roster`] of what it
-//! hears. [`Cluster`] turns that roster and a [`Transport`] into the interfaces that the roles already use:
+//! Store and ingest nodes [announce](ClusterNode::run) themselves, and every node keeps a [`Roster`] of what it
+//! hears. [`Cluster`] turns that roster and a [`PeerTransport`] into the interfaces that the roles already use:
 //! the sharded `Store`, the leading `Ingest`, and a store node's `Peers`. Only [`net`] does I/O, so a
 //! simulation can supply its own transport and carry the announcements.
 
@@ -25,9 +25,9 @@ use futures::{StreamExt, TryStreamExt};
 use sv_ports::{Health, NodeId, Outage, Peers, Priority, Shard};
 
 pub use hot::HotGroups;
-pub use node::{Ingester, Node};
-pub use roster::{Placement, Places, Roster};
-use wire::{Announcement, Reply, Request};
+pub use node::{ClusterNode, LocalIngester};
+pub use roster::{Placement, Roster, ShardHolders};
+use wire::{Announcement, NodeReply, NodeRequest};
 
 /// The call may or may not have been carried out.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -35,28 +35,28 @@ use wire::{Announcement, Reply, Request};
 pub struct Unreachable(pub String);
 
 /// Dropping it cancels the call.
-pub type Replies = BoxStream<'static, Result<Reply, Unreachable>>;
+pub type Replies = BoxStream<'static, Result<NodeReply, Unreachable>>;
 
-pub trait Transport: Send + Sync + 'static {
-    /// Carries the request to [`Node::answer`]. It must fail soon if that node is dead or paused.
-    fn call(&self, to: &Announcement, request: Request) -> Replies;
+pub trait PeerTransport: Send + Sync + 'static {
+    /// Carries the request to [`ClusterNode::answer`]. It must fail soon if that node is dead or paused.
+    fn call(&self, to: &Announcement, request: NodeRequest) -> Replies;
 }
 
 /// The other nodes, as one node calls them.
 pub struct Cluster {
     id: NodeId,
     roster: Arc<Roster>,
-    transport: Arc<dyn Transport>,
+    transport: Arc<dyn PeerTransport>,
     /// What is left to spend on hedges.
     credits: AtomicU32,
 }
 
 impl Cluster {
-    pub fn new(id: NodeId, roster: Arc<Roster>, transport: Arc<dyn Transport>) -> Cluster {
+    pub fn new(id: NodeId, roster: Arc<Roster>, transport: Arc<dyn PeerTransport>) -> Cluster {
         Cluster { id, roster, transport, credits: sharded::MOST_CREDITS.into() }
     }
 
-    fn call(&self, to: &Announcement, request: Request) -> Replies {
+    fn call(&self, to: &Announcement, request: NodeRequest) -> Replies {
         let (roster, id) = (self.roster.clone(), to.id);
         metrics::counter!("sharedview_peer_calls_total").increment(1);
         let failed = move |error: &Unreachable| {
@@ -67,9 +67,9 @@ impl Cluster {
         self.transport.call(to, request).inspect_err(failed).boxed()
     }
 
-    async fn ask_health(&self, member: &Announcement, request: Request) -> Health {
+    async fn ask_health(&self, member: &Announcement, request: NodeRequest) -> Health {
         match self.call(member, request).next().await {
-            Some(Ok(Reply::Health(health))) => health,
+            Some(Ok(NodeReply::Health(health))) => health,
             Some(Err(Unreachable(reason))) => Outage::Peer(reason).into(),
             _ => Outage::Peer(format!("{} did not report its health", member.address)).into(),
         }
@@ -80,7 +80,7 @@ impl Cluster {
 impl Peers for Cluster {
     fn holders(&self, shard: Shard) -> Option<Vec<NodeId>> {
         let placement = self.roster.is_settled().then(|| self.roster.placement())?;
-        let Places { holders, awake, complete, .. } = placement.of(shard);
+        let ShardHolders { holders, awake, complete, .. } = placement.of(shard);
         // A silent node is worth waiting for only while no complete copy can be had without it.
         let count = if complete.iter().any(|member| member.id != self.id) { *awake } else { holders.len() };
         Some(holders[..count].iter().map(|member| member.id).filter(|id| *id != self.id).collect())
@@ -94,10 +94,10 @@ impl Peers for Cluster {
             () = self.roster.silenced(node), if priority != Priority::Background => {
                 return Err(Outage::Peer(format!("{} has gone silent", member.address)));
             }
-            reply = async { self.call(&member, Request::Copy { priority, request }).next().await } => reply,
+            reply = async { self.call(&member, NodeRequest::Copy { priority, request }).next().await } => reply,
         };
         match reply {
-            Some(Ok(Reply::Copy(reply))) => Ok(reply),
+            Some(Ok(NodeReply::Copy(reply))) => Ok(reply),
             Some(Err(Unreachable(reason))) => Err(Outage::Peer(reason)),
             _ => Err(Outage::Peer(format!("{} did not answer as a store node", member.address))),
         }

@@ -11,7 +11,7 @@ use sv_ports::{LogError, Register, ShardSet};
 use tokio::time::sleep;
 
 use crate::Roster;
-use crate::wire::{Announcement, Holdings, Secret, WireError};
+use crate::wire::{Announcement, Secret, ShardStatus, WireError};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
@@ -24,7 +24,7 @@ pub(crate) struct MemberList<'a> {
 
 /// How a store node is listed. Until it is heard, it may have any shard.
 pub(crate) fn entry(node: &Announcement) -> Announcement {
-    let shards = Some(Holdings { kept: ShardSet::ALL, ..Holdings::default() });
+    let shards = Some(ShardStatus { kept: ShardSet::ALL, ..ShardStatus::default() });
     Announcement { leading: None, shards, leaving: false, ..node.clone() }
 }
 

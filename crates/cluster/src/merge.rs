@@ -3,7 +3,7 @@
 use sv_ports::{Outage, Page, Read, StoreError};
 
 /// The answer for some of a read's groups.
-pub(crate) struct Part {
+pub(crate) struct PartialPage {
     /// Ascending indexes into the groups of the whole read. The page's items index this.
     pub groups: Vec<u32>,
     pub page: Page,
@@ -25,12 +25,12 @@ pub(crate) fn narrow(read: &Read, groups: &[u32]) -> Read {
 }
 
 /// The page ends where the first unfinished part does: beyond that, the others would leave gaps.
-pub(crate) fn merge(read: &Read, parts: Vec<Part>) -> Result<Page, StoreError> {
+pub(crate) fn merge(read: &Read, parts: Vec<PartialPage>) -> Result<Page, StoreError> {
     let misfit = || StoreError::Unavailable(Outage::Peer("a store node's page does not fit the read".into()));
     let more = parts.iter().filter_map(|part| part.page.more.as_ref()).min().cloned();
     let filled_bytes = parts.iter().fold(0, |sum, part| part.page.filled_bytes.saturating_add(sum));
     let mut items = Vec::with_capacity(parts.iter().map(|part| part.page.items.len()).sum());
-    for Part { groups, page } in parts {
+    for PartialPage { groups, page } in parts {
         let end = more.as_ref().filter(|_| page.more != more).map(|end| (end.position, &end.group));
         for mut item in page.items {
             item.group = *groups.get(item.group as usize).ok_or_else(misfit)?;

@@ -11,8 +11,8 @@ use sv_ports::{Ingest, IngestError, NodeId, Outage, Page, Register, StoreCopy, S
 use tokio::time::{Instant, sleep};
 
 use crate::member_list::{MemberList, entry};
-use crate::wire::{ANNOUNCE_EVERY, Announcement, Holdings, Reply, Request, Secret};
-use crate::{Places, Roster};
+use crate::wire::{ANNOUNCE_EVERY, Announcement, NodeReply, NodeRequest, Secret, ShardStatus};
+use crate::{Roster, ShardHolders};
 
 /// How soon a change of leader or of shards is announced.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -20,29 +20,29 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const NOTICE: Duration = Duration::from_millis(300);
 
 /// An ingester, and whether it leads at the moment.
-pub struct Ingester {
+pub struct LocalIngester {
     pub ingest: Arc<dyn Ingest>,
     pub leads: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
-pub struct Node {
+pub struct ClusterNode {
     id: NodeId,
     address: String,
-    ingester: Option<Ingester>,
+    ingester: Option<LocalIngester>,
     store: Option<Arc<dyn StoreCopy>>,
     roster: Arc<Roster>,
     leaving: AtomicBool,
 }
 
-impl Node {
+impl ClusterNode {
     pub fn new(
         id: NodeId,
         address: String,
-        ingester: Option<Ingester>,
+        ingester: Option<LocalIngester>,
         store: Option<Arc<dyn StoreCopy>>,
         roster: Arc<Roster>,
-    ) -> Node {
-        Node { id, address, ingester, store, roster, leaving: AtomicBool::new(false) }
+    ) -> ClusterNode {
+        ClusterNode { id, address, ingester, store, roster, leaving: AtomicBool::new(false) }
     }
 
     pub fn announcement(&self) -> Announcement {
@@ -51,7 +51,7 @@ impl Node {
             id: self.id,
             address: self.address.clone(),
             leading: self.ingester.as_ref().map(|ingester| (ingester.leads)()),
-            shards: status.map(|status| Holdings { kept: status.kept, complete: status.complete }),
+            shards: status.map(|status| ShardStatus { kept: status.kept, complete: status.complete }),
             leaving: self.leaving.load(Ordering::Relaxed),
             unknown: Default::default(),
         }
@@ -82,7 +82,7 @@ impl Node {
     }
 
     /// Learns from the member list whom to expect. A store node also keeps it right, until this is dropped.
-    pub async fn take_member_list(self: Arc<Node>, register: Arc<dyn Register>, secret: Secret) {
+    pub async fn take_member_list(self: Arc<ClusterNode>, register: Arc<dyn Register>, secret: Secret) {
         let member_list = MemberList { register: &*register, secret: &secret, roster: &self.roster };
         if self.store.is_none() {
             return member_list.learn().await;
@@ -99,7 +99,7 @@ impl Node {
         loop {
             let placement = self.roster.placement();
             let mut places = store.status().kept.iter().map(|shard| placement.of(shard));
-            let safe = |places: &Places| places.complete.iter().any(|member| !member.leaving);
+            let safe = |places: &ShardHolders| places.complete.iter().any(|member| !member.leaving);
             if places.all(|places| safe(places) || places.owners.iter().all(|owner| owner.id == self.id)) {
                 return;
             }
@@ -107,40 +107,46 @@ impl Node {
         }
     }
 
-    pub fn answer(self: Arc<Node>, request: Request) -> BoxStream<'static, Reply> {
-        let Request::Fill(request) = request else {
+    pub fn answer(self: Arc<ClusterNode>, request: NodeRequest) -> BoxStream<'static, NodeReply> {
+        let NodeRequest::Fill(request) = request else {
             return async move { self.answer_once(request).await }.into_stream().boxed();
         };
         let fill = async move { self.ingest()?.fill(request).await };
-        let parts = fill.try_flatten_stream().map(|part| part.map_or_else(Reply::IngestFailed, Reply::Fill));
+        let parts =
+            fill.try_flatten_stream().map(|part| part.map_or_else(NodeReply::IngestFailed, NodeReply::Fill));
         parts.boxed()
     }
 
-    async fn answer_once(&self, request: Request) -> Reply {
-        let page = |page: Result<Page, _>| page.map_or_else(Reply::StoreFailed, Reply::Page);
-        let position =
-            |position: Result<Position, _>| position.map_or_else(Reply::IngestFailed, Reply::Position);
+    async fn answer_once(&self, request: NodeRequest) -> NodeReply {
+        let page = |page: Result<Page, _>| page.map_or_else(NodeReply::StoreFailed, NodeReply::Page);
+        let position = |position: Result<Position, _>| {
+            position.map_or_else(NodeReply::IngestFailed, NodeReply::Position)
+        };
         match (request, &self.store, self.ingest()) {
-            (Request::Read(read), Some(store), _) => page(store.read(read).await),
-            (Request::ReadResident(read), Some(store), _) => page(store.read_resident(read).await),
-            (Request::Copy { request, .. }, Some(store), _) => Reply::Copy(store.answer(request).await),
-            (Request::Read(_) | Request::ReadResident(_) | Request::Copy { .. }, None, _) => {
-                Reply::StoreFailed(StoreError::Unavailable(Outage::NotResident))
+            (NodeRequest::Read(read), Some(store), _) => page(store.read(read).await),
+            (NodeRequest::ReadResident(read), Some(store), _) => page(store.read_resident(read).await),
+            (NodeRequest::Copy { request, .. }, Some(store), _) => {
+                NodeReply::Copy(store.answer(request).await)
             }
-            (Request::Silence, Some(store), _) => {
+            (NodeRequest::Read(_) | NodeRequest::ReadResident(_) | NodeRequest::Copy { .. }, None, _) => {
+                NodeReply::StoreFailed(StoreError::Unavailable(Outage::NotResident))
+            }
+            (NodeRequest::Silence, Some(store), _) => {
                 let status = store.status();
-                Reply::Silent(status.frontier.map(|_| status.silent))
+                NodeReply::Silent(status.frontier.map(|_| status.silent))
             }
-            (Request::Silence, None, _) => Reply::Silent(Some(self.roster.is_quiet())),
-            (Request::StoreHealth, Some(store), _) => Reply::Health(store.health().await),
-            (Request::IngestHealth, _, Ok(ingest)) => Reply::Health(ingest.health().await),
-            (Request::Join(table), _, Ok(ingest)) => position(ingest.join(table).await),
-            (Request::Arrange(arrangements), _, Ok(ingest)) => position(ingest.arrange(arrangements).await),
-            (Request::DeleteShape(table, query), _, Ok(ingest)) => {
+            (NodeRequest::Silence, None, _) => NodeReply::Silent(Some(self.roster.is_quiet())),
+            (NodeRequest::StoreHealth, Some(store), _) => NodeReply::Health(store.health().await),
+            (NodeRequest::IngestHealth, _, Ok(ingest)) => NodeReply::Health(ingest.health().await),
+            (NodeRequest::Join(table), _, Ok(ingest)) => position(ingest.join(table).await),
+            (NodeRequest::Arrange(arrangements), _, Ok(ingest)) => {
+                position(ingest.arrange(arrangements).await)
+            }
+            (NodeRequest::DeleteShape(table, query), _, Ok(ingest)) => {
                 position(ingest.delete_shape(table, query).await)
             }
-            (Request::Head, _, Ok(ingest)) => position(ingest.head().await),
-            _ => Reply::IngestFailed(IngestError::NotLeader),
+            (NodeRequest::Head, _, Ok(ingest)) => position(ingest.head().await),
+            _ => NodeReply::IngestFailed(IngestError::NotLeader),
         }
     }
 

@@ -9,7 +9,7 @@ use sv_model::{Arrangement, Position, TableId, TableName};
 use sv_ports::{Fill, FillRequest, Health, Ingest, IngestError, Outage};
 use tokio::time::{Instant, sleep};
 
-use crate::wire::{Reply, Request};
+use crate::wire::{NodeReply, NodeRequest};
 use crate::{Cluster, Replies, Unreachable};
 
 /// A call waits this long for a leader, which covers taking over from a paused one.
@@ -18,7 +18,7 @@ const RETRY: Duration = Duration::from_millis(100);
 
 impl Cluster {
     /// The leader's first reply, and the rest. Every call is idempotent, so it is safe to repeat.
-    async fn ask_leader(&self, request: Request) -> Result<(Reply, Replies), IngestError> {
+    async fn ask_leader(&self, request: NodeRequest) -> Result<(NodeReply, Replies), IngestError> {
         let deadline = Instant::now() + FAILOVER;
         let mut reason = Outage::Peer("no ingest node is known".into());
         while Instant::now() < deadline {
@@ -30,8 +30,8 @@ impl Cluster {
                     () = self.roster.deposed(member.id) => break,
                 };
                 reason = match first {
-                    Some(Ok(Reply::IngestFailed(IngestError::NotLeader))) => Outage::NoLeader,
-                    Some(Ok(Reply::IngestFailed(error))) => return Err(error),
+                    Some(Ok(NodeReply::IngestFailed(IngestError::NotLeader))) => Outage::NoLeader,
+                    Some(Ok(NodeReply::IngestFailed(error))) => return Err(error),
                     Some(Ok(reply)) => return Ok((reply, replies)),
                     Some(Err(Unreachable(reason))) => Outage::Peer(reason),
                     None => return Err(misfit()),
@@ -42,9 +42,9 @@ impl Cluster {
         Err(IngestError::Unavailable(reason))
     }
 
-    async fn ask_position(&self, request: Request) -> Result<Position, IngestError> {
+    async fn ask_position(&self, request: NodeRequest) -> Result<Position, IngestError> {
         match self.ask_leader(request).await? {
-            (Reply::Position(position), _) => Ok(position),
+            (NodeReply::Position(position), _) => Ok(position),
             _ => Err(misfit()),
         }
     }
@@ -57,26 +57,26 @@ fn misfit() -> IngestError {
 #[async_trait]
 impl Ingest for Cluster {
     async fn join(&self, table: TableName) -> Result<Position, IngestError> {
-        self.ask_position(Request::Join(table)).await
+        self.ask_position(NodeRequest::Join(table)).await
     }
 
     async fn arrange(&self, arrangements: Vec<Arrangement>) -> Result<Position, IngestError> {
-        self.ask_position(Request::Arrange(arrangements)).await
+        self.ask_position(NodeRequest::Arrange(arrangements)).await
     }
 
     async fn delete_shape(&self, table: TableId, query: Option<u64>) -> Result<Position, IngestError> {
-        self.ask_position(Request::DeleteShape(table, query)).await
+        self.ask_position(NodeRequest::DeleteShape(table, query)).await
     }
 
     async fn head(&self) -> Result<Position, IngestError> {
-        self.ask_position(Request::Head).await
+        self.ask_position(NodeRequest::Head).await
     }
 
     async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError> {
-        let (first, rest) = self.ask_leader(Request::Fill(request)).await?;
+        let (first, rest) = self.ask_leader(NodeRequest::Fill(request)).await?;
         let parts = stream::iter([Ok(first)]).chain(rest).map(|reply| match reply {
-            Ok(Reply::Fill(part)) => Ok(part),
-            Ok(Reply::IngestFailed(error)) => Err(error),
+            Ok(NodeReply::Fill(part)) => Ok(part),
+            Ok(NodeReply::IngestFailed(error)) => Err(error),
             Ok(_) => Err(misfit()),
             Err(Unreachable(reason)) => Err(Outage::Peer(reason).into()),
         });
@@ -92,7 +92,7 @@ impl Ingest for Cluster {
             members.truncate(1);
         }
         let answers =
-            join_all(members.iter().map(|member| self.ask_health(member, Request::IngestHealth))).await;
+            join_all(members.iter().map(|member| self.ask_health(member, NodeRequest::IngestHealth))).await;
         // With no leader, an ingester that has tried to lead knows why it could not.
         let vagueness = |health: &Health| match health.outage {
             None => 0,

@@ -12,7 +12,7 @@ use sv_ports::{NodeId, Shard, ShardSet};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::wire::{ANNOUNCE_EVERY, Announcement, Holdings};
+use crate::wire::{ANNOUNCE_EVERY, Announcement, ShardStatus};
 
 pub const COPIES: usize = 2;
 /// A node that has been silent this long is asked last.
@@ -24,22 +24,22 @@ const PENALTY: Duration = Duration::from_secs(1);
 /// Every node that is up has been heard within this long.
 const SETTLED: Duration = Duration::from_millis(700);
 
-pub type Member = Arc<Announcement>;
+pub type MemberInfo = Arc<Announcement>;
 
 pub struct Roster {
     /// How long a silent node is expected back, with its history.
     patience: Duration,
-    state: Mutex<State>,
+    state: Mutex<RosterState>,
     changed: Notify,
 }
 
 #[derive(Default)]
-struct State {
+struct RosterState {
     /// Time spent listening. It stands still while nothing is heard, so an outage of NATS, or a pause of
     /// this process, ages nobody.
     clock: Duration,
     last_heard: Option<Instant>,
-    nodes: BTreeMap<NodeId, Node>,
+    nodes: BTreeMap<NodeId, RosterEntry>,
     /// The member list as it was last read.
     listed: Option<BTreeSet<NodeId>>,
     /// Every shard that some node has ever said that it keeps.
@@ -48,58 +48,58 @@ struct State {
     placement: Option<Arc<Placement>>,
 }
 
-impl State {
+impl RosterState {
     fn has_member_list(&self) -> bool {
         self.listed.as_ref().is_some_and(|listed| !listed.is_empty())
     }
 }
 
-struct Node {
-    member: Member,
+struct RosterEntry {
+    member: MemberInfo,
     /// Or when it was found in the member list, if it has not been `met`.
     heard: Duration,
     met: bool,
     suspected: Option<Instant>,
-    standing: Standing,
+    liveness: Liveness,
 }
 
-impl Node {
-    fn unmet(member: Member, heard: Duration) -> Node {
-        Node { member, heard, met: false, suspected: None, standing: Standing::Quiet }
+impl RosterEntry {
+    fn unmet(member: MemberInfo, heard: Duration) -> RosterEntry {
+        RosterEntry { member, heard, met: false, suspected: None, liveness: Liveness::Quiet }
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Standing {
-    Well,
+enum Liveness {
+    Healthy,
     Suspected,
     Quiet,
     Absent,
 }
 
 /// For each shard.
-pub struct Placement(Vec<Places>);
+pub struct Placement(Vec<ShardHolders>);
 
-pub struct Places {
+pub struct ShardHolders {
     /// Where it belongs.
-    pub owners: Vec<Member>,
+    pub owners: Vec<MemberInfo>,
     /// The owners and every other node that may have some of it, in the order to ask them.
-    pub holders: Vec<Member>,
+    pub holders: Vec<MemberInfo>,
     /// How many of the holders, from the first, have been heard lately.
     pub awake: usize,
     /// Those of them whose copy is complete.
-    pub complete: Vec<Member>,
+    pub complete: Vec<MemberInfo>,
 }
 
 impl Placement {
-    pub fn of(&self, shard: Shard) -> &Places {
+    pub fn of(&self, shard: Shard) -> &ShardHolders {
         &self.0[shard.index()]
     }
 
     /// What a store node owns, and what it has that the owners have not finished copying.
     pub(crate) fn to_keep(&self, id: NodeId, kept: ShardSet) -> ShardSet {
         let keeps = |shard: &Shard| {
-            let Places { owners, complete, .. } = self.of(*shard);
+            let ShardHolders { owners, complete, .. } = self.of(*shard);
             let handed_over = owners.len() == COPIES && owners.iter().all(|owner| complete.contains(owner));
             owners.iter().any(|owner| owner.id == id) || kept.contains(*shard) && !handed_over
         };
@@ -110,7 +110,7 @@ impl Placement {
 impl Announcement {
     /// Whether it keeps the shard, and whether its copy is complete.
     fn holds(&self, shard: Shard) -> (bool, bool) {
-        let Holdings { kept, complete } = self.shards.unwrap_or_default();
+        let ShardStatus { kept, complete } = self.shards.unwrap_or_default();
         (kept.contains(shard), complete.contains(shard))
     }
 }
@@ -131,14 +131,14 @@ impl Roster {
 
     pub fn hear(&self, announcement: Announcement) {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        let State { clock, last_heard, nodes, covered, placement, .. } = &mut *state;
+        let RosterState { clock, last_heard, nodes, covered, placement, .. } = &mut *state;
         *clock += last_heard.replace(now).map_or(Duration::ZERO, |last| (now - last).min(ANNOUNCE_EVERY));
 
         if let Some(holdings) = announcement.shards.filter(|_| *covered != ShardSet::ALL) {
             holdings.kept.iter().for_each(|shard| covered.insert(shard));
         }
         let member = Arc::new(announcement);
-        let node = nodes.entry(member.id).or_insert_with(|| Node::unmet(member.clone(), *clock));
+        let node = nodes.entry(member.id).or_insert_with(|| RosterEntry::unmet(member.clone(), *clock));
         if !node.met {
             tracing::info!(node = %format_args!("{:016x}", member.id.0), member.address, "a node has joined");
         }
@@ -148,16 +148,16 @@ impl Roster {
 
         nodes.retain(|id, node| {
             let silence = *clock - node.heard;
-            let standing = match silence {
-                _ if silence >= ABSENT => Standing::Absent,
-                _ if silence >= QUIET || !node.met => Standing::Quiet,
-                _ if node.suspected.is_some() => Standing::Suspected,
-                _ => Standing::Well,
+            let liveness = match silence {
+                _ if silence >= ABSENT => Liveness::Absent,
+                _ if silence >= QUIET || !node.met => Liveness::Quiet,
+                _ if node.suspected.is_some() => Liveness::Suspected,
+                _ => Liveness::Healthy,
             };
             // A node that comes back with an empty disk has a new id, and its old self is not worth waiting for.
-            let replaced = standing >= Standing::Quiet && node.member.address == member.address;
+            let replaced = liveness >= Liveness::Quiet && node.member.address == member.address;
             let gone = silence > self.patience || replaced;
-            changed |= std::mem::replace(&mut node.standing, standing) != standing || gone;
+            changed |= std::mem::replace(&mut node.liveness, liveness) != liveness || gone;
             if gone {
                 tracing::info!(node = %format_args!("{:016x}", id.0), node.member.address, "a node has gone");
             }
@@ -172,14 +172,14 @@ impl Roster {
     /// Takes the member list. A node that is new to it counts as silent until it is heard, or patience runs out.
     /// One that is missing from it is still waited for, since the list may have been lost and begun again.
     pub(crate) fn expect(&self, member_list: &[Announcement]) {
-        let State { clock, nodes, listed, placement, .. } = &mut *self.state.lock();
+        let RosterState { clock, nodes, listed, placement, .. } = &mut *self.state.lock();
         let ids: BTreeSet<_> = member_list.iter().map(|node| node.id).collect();
         if *listed.get_or_insert_default() == ids || ids.is_empty() {
             return;
         }
         let before = listed.replace(ids).unwrap_or_default();
         for node in member_list.iter().filter(|node| !before.contains(&node.id)) {
-            nodes.entry(node.id).or_insert_with(|| Node::unmet(Arc::new(node.clone()), *clock));
+            nodes.entry(node.id).or_insert_with(|| RosterEntry::unmet(Arc::new(node.clone()), *clock));
         }
         *placement = None;
     }
@@ -200,8 +200,8 @@ impl Roster {
         let state = &mut *self.state.lock();
         if let Some(node) = state.nodes.get_mut(&id) {
             node.suspected = Some(Instant::now());
-            if node.standing == Standing::Well {
-                (node.standing, state.placement) = (Standing::Suspected, None);
+            if node.liveness == Liveness::Healthy {
+                (node.liveness, state.placement) = (Liveness::Suspected, None);
             }
         }
     }
@@ -228,29 +228,29 @@ impl Roster {
     }
 
     /// The node, and whether it has gone silent.
-    pub fn member(&self, id: NodeId) -> Option<(Member, bool)> {
-        self.state.lock().nodes.get(&id).map(|node| (node.member.clone(), node.standing >= Standing::Quiet))
+    pub fn member(&self, id: NodeId) -> Option<(MemberInfo, bool)> {
+        self.state.lock().nodes.get(&id).map(|node| (node.member.clone(), node.liveness >= Liveness::Quiet))
     }
 
     /// Silent ones too, since it may be this node that has lost sight of them.
-    pub(crate) fn stores(&self) -> Vec<Member> {
+    pub(crate) fn stores(&self) -> Vec<MemberInfo> {
         let state = self.state.lock();
         state.nodes.values().map(|node| &node.member).filter(|it| it.shards.is_some()).cloned().collect()
     }
 
     /// In the order to ask them. A leader that NATS has lost sight of may still lead, so none is left out.
-    pub fn ingesters(&self) -> Vec<Member> {
+    pub fn ingesters(&self) -> Vec<MemberInfo> {
         let state = self.state.lock();
         let mut nodes: Vec<_> = state.nodes.values().filter(|node| node.member.leading.is_some()).collect();
         nodes.sort_by_key(|node| {
-            (node.standing >= Standing::Quiet, node.member.leading != Some(true), node.standing)
+            (node.liveness >= Liveness::Quiet, node.member.leading != Some(true), node.liveness)
         });
         nodes.iter().map(|node| node.member.clone()).collect()
     }
 
     /// Resolves once this ingester has gone silent and another leads.
     pub(crate) async fn deposed(&self, id: NodeId) {
-        let replaced = |first: &Member| first.id != id && first.leading == Some(true);
+        let replaced = |first: &MemberInfo| first.id != id && first.leading == Some(true);
         self.until(|| self.is_silent(id) && self.ingesters().first().is_some_and(replaced)).await;
     }
 
@@ -273,21 +273,21 @@ impl Roster {
     }
 
     pub fn placement(&self) -> Arc<Placement> {
-        let State { nodes, placement, .. } = &mut *self.state.lock();
+        let RosterState { nodes, placement, .. } = &mut *self.state.lock();
         let place = |shard| places(nodes, shard);
         placement.get_or_insert_with(|| Arc::new(Placement(Shard::all().map(place).collect()))).clone()
     }
 }
 
-fn places(nodes: &BTreeMap<NodeId, Node>, shard: Shard) -> Places {
+fn places(nodes: &BTreeMap<NodeId, RosterEntry>, shard: Shard) -> ShardHolders {
     let mut ranked: Vec<_> = nodes.values().filter(|node| node.member.shards.is_some()).collect();
     ranked.sort_by_cached_key(|node| std::cmp::Reverse(score(node.member.id, shard)));
-    let staying = ranked.iter().filter(|node| node.standing != Standing::Absent && !node.member.leaving);
+    let staying = ranked.iter().filter(|node| node.liveness != Liveness::Absent && !node.member.leaving);
     let owners: Vec<_> = staying.take(COPIES).map(|node| node.member.clone()).collect();
     ranked.retain(|node| node.member.holds(shard).0 || owners.iter().any(|owner| owner.id == node.member.id));
-    ranked.sort_by_key(|node| (node.standing, !node.member.holds(shard).1, node.member.leaving));
-    let awake = ranked.partition_point(|node| node.standing < Standing::Quiet);
+    ranked.sort_by_key(|node| (node.liveness, !node.member.holds(shard).1, node.member.leaving));
+    let awake = ranked.partition_point(|node| node.liveness < Liveness::Quiet);
     let holders: Vec<_> = ranked.iter().map(|node| node.member.clone()).collect();
     let complete = holders[..awake].iter().filter(|member| member.holds(shard).1).cloned().collect();
-    Places { owners, holders, awake, complete }
+    ShardHolders { owners, holders, awake, complete }
 }

@@ -11,9 +11,9 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use sv_ports::{Health, NodeId, Outage, Page, Read, Shard, Store, StoreError};
 use tokio::time::sleep;
 
-use crate::merge::{Part, merge, narrow};
-use crate::roster::{Member, Placement};
-use crate::wire::{Reply, Request};
+use crate::merge::{PartialPage, merge, narrow};
+use crate::roster::{MemberInfo, Placement};
+use crate::wire::{NodeReply, NodeRequest};
 use crate::{Cluster, Unreachable};
 
 /// After this long the other copy is asked too, for groups that it already holds.
@@ -38,7 +38,7 @@ impl Store for Cluster {
 
     /// One working node is enough, since it is given the shards of the others. While all is well, one is asked.
     async fn health(&self) -> Health {
-        let ask = async |member: Member| self.ask_health(&member, Request::StoreHealth).await;
+        let ask = async |member: MemberInfo| self.ask_health(&member, NodeRequest::StoreHealth).await;
         let mut members = self.roster.stores();
         members.sort_by_key(|member| (self.roster.is_silent(member.id), member.id.0 ^ self.id.0));
         let Some(first) = members.first().cloned() else {
@@ -58,11 +58,11 @@ impl Store for Cluster {
     }
 
     async fn is_log_silent(&self) -> bool {
-        let ask = async |member: Member| match self.call(&member, Request::Silence).next().await {
-            Some(Ok(Reply::Silent(silent))) => silent,
+        let ask = async |member: MemberInfo| match self.call(&member, NodeRequest::Silence).next().await {
+            Some(Ok(NodeReply::Silent(silent))) => silent,
             _ => None,
         };
-        let ask_all = |members: Vec<Member>| join_all(members.into_iter().map(ask));
+        let ask_all = |members: Vec<MemberInfo>| join_all(members.into_iter().map(ask));
         let (stores, ingesters) = join(ask_all(self.roster.stores()), ask_all(self.roster.ingesters())).await;
         // A few may be cut off together with this node. But if every ingester is, nobody is left to broadcast.
         let most_stores = 2 * stores.iter().flatten().count() > stores.len();
@@ -73,8 +73,9 @@ impl Store for Cluster {
     async fn is_out_of_reach(&self) -> bool {
         let mut awake = self.roster.stores();
         awake.retain(|store| self.roster.member(store.id).is_some_and(|(_, silent)| !silent));
-        let fails =
-            async |member: Member| !matches!(self.call(&member, Request::Silence).next().await, Some(Ok(_)));
+        let fails = async |member: MemberInfo| {
+            !matches!(self.call(&member, NodeRequest::Silence).next().await, Some(Ok(_)))
+        };
         let failures = join_all(awake.into_iter().map(fails)).await;
         failures.contains(&true) && !failures.contains(&false)
     }
@@ -124,9 +125,9 @@ struct Search<'a> {
 
 impl<'a> Search<'a> {
     /// Asks each shard's best remaining holder.
-    fn gather(&self, shards: Shards) -> BoxFuture<'_, Result<Vec<Part>, StoreError>> {
+    fn gather(&self, shards: Shards) -> BoxFuture<'_, Result<Vec<PartialPage>, StoreError>> {
         async move {
-            let mut by_node = BTreeMap::<NodeId, (&Member, Shards)>::new();
+            let mut by_node = BTreeMap::<NodeId, (&MemberInfo, Shards)>::new();
             for (shard, groups) in shards {
                 let mut holders = self.placement.of(shard).holders.iter();
                 let next = holders.find(|member| !self.asked.contains(&member.id));
@@ -152,11 +153,11 @@ impl<'a> Search<'a> {
         }
     }
 
-    async fn ask(&self, member: &Member, shards: Shards) -> Result<Vec<Part>, StoreError> {
+    async fn ask(&self, member: &MemberInfo, shards: Shards) -> Result<Vec<PartialPage>, StoreError> {
         let mut groups: Vec<u32> = shards.values().flatten().copied().collect();
         groups.sort_unstable();
         let read = narrow(self.read, &groups);
-        let request = if self.may_fill { Request::Read(read) } else { Request::ReadResident(read) };
+        let request = if self.may_fill { NodeRequest::Read(read) } else { NodeRequest::ReadResident(read) };
         let mut replies = self.cluster.call(member, request);
         let mut others = self.clone();
         others.asked.push(member.id);
@@ -170,13 +171,13 @@ impl<'a> Search<'a> {
             }
         };
         match reply {
-            Some(Ok(Reply::Page(page))) => return Ok(vec![Part { groups, page }]),
-            Some(Ok(Reply::StoreFailed(StoreError::TooOld))) => others.is_lacking = true,
-            Some(Ok(Reply::StoreFailed(StoreError::Awaited))) => {
+            Some(Ok(NodeReply::Page(page))) => return Ok(vec![PartialPage { groups, page }]),
+            Some(Ok(NodeReply::StoreFailed(StoreError::TooOld))) => others.is_lacking = true,
+            Some(Ok(NodeReply::StoreFailed(StoreError::Awaited))) => {
                 (others.is_lacking, others.failure) = (true, Some(Outage::NotResident));
             }
-            Some(Ok(Reply::StoreFailed(refused @ StoreError::Invalid(_)))) => return Err(refused),
-            Some(Ok(Reply::StoreFailed(StoreError::Unavailable(outage)))) => {
+            Some(Ok(NodeReply::StoreFailed(refused @ StoreError::Invalid(_)))) => return Err(refused),
+            Some(Ok(NodeReply::StoreFailed(StoreError::Unavailable(outage)))) => {
                 _ = others.failure.get_or_insert(outage)
             }
             Some(Err(Unreachable(reason))) => _ = others.failure.get_or_insert(Outage::Peer(reason)),
@@ -186,7 +187,7 @@ impl<'a> Search<'a> {
     }
 
     /// The parts from the other copies, if they can be had. Their errors decide nothing.
-    async fn hedge(&self, shards: &Shards) -> Option<Vec<Part>> {
+    async fn hedge(&self, shards: &Shards) -> Option<Vec<PartialPage>> {
         sleep(HEDGE_AFTER).await;
         let held = async {
             self.cluster

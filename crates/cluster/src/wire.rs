@@ -19,7 +19,7 @@ pub const OLDEST_VERSION: u8 = 3;
 pub const MAX_FRAME_BYTES: usize = 512 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Request {
+pub enum NodeRequest {
     Read(Read),
     /// A hedge. It never goes to the source, so that it cannot double a fill.
     ReadResident(Read),
@@ -40,23 +40,23 @@ pub enum Request {
     StoreHealth,
 }
 
-impl Request {
+impl NodeRequest {
     /// Who is waiting for it.
     pub fn priority(&self) -> Priority {
         match self {
-            Request::Read(read) | Request::ReadResident(read) => read.priority,
-            Request::Fill(fill) => fill.priority,
-            Request::Copy { priority: Priority::Background, .. } => Priority::Background,
+            NodeRequest::Read(read) | NodeRequest::ReadResident(read) => read.priority,
+            NodeRequest::Fill(fill) => fill.priority,
+            NodeRequest::Copy { priority: Priority::Background, .. } => Priority::Background,
             // Clients are waiting, and a peer that is slow to say what it has is passed over.
-            Request::Copy { .. } | Request::Silence | Request::Head => Priority::Move,
-            Request::IngestHealth | Request::StoreHealth => Priority::Move,
-            Request::Join(_) | Request::Arrange(_) | Request::DeleteShape(..) => Priority::Move,
+            NodeRequest::Copy { .. } | NodeRequest::Silence | NodeRequest::Head => Priority::Move,
+            NodeRequest::IngestHealth | NodeRequest::StoreHealth => Priority::Move,
+            NodeRequest::Join(_) | NodeRequest::Arrange(_) | NodeRequest::DeleteShape(..) => Priority::Move,
         }
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Reply {
+pub enum NodeReply {
     Page(Page),
     StoreFailed(StoreError),
     Copy(Bytes),
@@ -78,7 +78,7 @@ pub struct Announcement {
     pub address: String,
     /// Whether it leads, if it is an ingester.
     pub leading: Option<bool>,
-    pub shards: Option<Holdings>,
+    pub shards: Option<ShardStatus>,
     /// It is about to stop, and should be given nothing new.
     pub leaving: bool,
     /// Nodes copy each other's announcements into the member list.
@@ -87,7 +87,7 @@ pub struct Announcement {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Holdings {
+pub struct ShardStatus {
     pub kept: ShardSet,
     pub complete: ShardSet,
 }

@@ -12,7 +12,7 @@ use futures::StreamExt;
 use peak_alloc::PeakAlloc;
 use rand::prelude::*;
 use sv_ingest::{Config, Ingester};
-use sv_log::Chain;
+use sv_log::BatchLog;
 use sv_model::Table;
 use sv_ports::{CatalogEvent, Log, LogEvent, SourceEvent};
 
@@ -25,7 +25,7 @@ const ROWS: u64 = 1_000_000;
 async fn main() {
     for rows_at_once in [1, 30, ROWS] {
         let (directory, database) = (tempfile::tempdir().unwrap(), database::Database::default());
-        let log = Chain::on_disk(directory.path(), sv_log::Config::default()).unwrap();
+        let log = BatchLog::on_disk(directory.path(), sv_log::Config::default()).unwrap();
         let _ingester = Ingester::start(Config::default(), database.connection(0), log.clone());
         let mut events = log.follow(None);
         events.next().await;

@@ -5,7 +5,7 @@
 //! with the same id and commit time, has everything before it too.
 
 use sv_model::Position;
-use sv_ports::{Anchor, Saved};
+use sv_ports::{Anchor, SavedLog};
 
 /// Why the source does not continue the log.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -34,7 +34,7 @@ pub struct Proof {
 impl Proof {
     /// Checks what can be known without reading the stream, which holds everything after `start`.
     pub fn begin(
-        saved: &Saved,
+        saved: &SavedLog,
         identity: &str,
         start: Position,
         head: Position,

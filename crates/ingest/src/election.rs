@@ -14,7 +14,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use sv_model::Position;
 use sv_ports::{
-    IncarnationStart, IngestError, LogError, LogWriter, Opened, Outage, Saved, Source, SourceEvent, watch,
+    IncarnationStart, IngestError, LogError, LogWriter, OpenedSource, Outage, SavedLog, Source, SourceEvent,
+    watch,
 };
 use tokio::time::{Instant, sleep};
 
@@ -60,7 +61,7 @@ impl From<io::Error> for StepDown {
     }
 }
 
-pub async fn next_events(opened: &mut Opened) -> Result<Vec<SourceEvent>, StepDown> {
+pub async fn next_events(opened: &mut OpenedSource) -> Result<Vec<SourceEvent>, StepDown> {
     Ok(opened
         .events
         .next()
@@ -136,7 +137,7 @@ impl Election {
     }
 
     /// Returns once this ingester has the slot.
-    async fn stand_by(&mut self) -> Result<Opened, StepDown> {
+    async fn stand_by(&mut self) -> Result<OpenedSource, StepDown> {
         let mut keepalives = self.log.keepalives_heard();
         let mut until_eviction = self.eviction_delay();
         loop {
@@ -172,7 +173,7 @@ impl Election {
     /// Fails if the log belongs to another database and that database's engine is still writing it. Otherwise the
     /// two engines would take the log from each other for ever, and each would serve the other's rows half of the
     /// time.
-    async fn check_log_is_free(&self, opened: &mut Opened) -> Result<(), StepDown> {
+    async fn check_log_is_free(&self, opened: &mut OpenedSource) -> Result<(), StepDown> {
         if self.log.tail().await?.saved.is_none_or(|saved| opened.is_same_database(&saved.source)) {
             return Ok(());
         }
@@ -188,7 +189,7 @@ impl Election {
         self.config.evict_after.mul_f64(self.random.random_range(1.0..1.2)) * (1 << self.evictions.min(5))
     }
 
-    async fn lead(&self, mut opened: Opened) -> Result<Infallible, StepDown> {
+    async fn lead(&self, mut opened: OpenedSource) -> Result<Infallible, StepDown> {
         self.phase.send_replace(Phase::Starting);
         let tail = self.log.tail().await?;
         let reason = match &tail.saved {
@@ -205,7 +206,7 @@ impl Election {
     }
 
     /// Continues the saved log, provided that the source passes the proof of continuity.
-    async fn resume(&self, opened: &mut Opened, saved: &Saved) -> Result<Infallible, StepDown> {
+    async fn resume(&self, opened: &mut OpenedSource, saved: &SavedLog) -> Result<Infallible, StepDown> {
         let head = opened.session.head().await?;
         let proof =
             Proof::begin(saved, &opened.identity, opened.start, head).map_err(StepDown::Discontinuous)?;
@@ -219,9 +220,9 @@ impl Election {
     /// `revision`. Returns the events that were read past the anchor.
     async fn begin_epoch(
         &self,
-        opened: &mut Opened,
+        opened: &mut OpenedSource,
         revision: u64,
-    ) -> Result<(Saved, Vec<SourceEvent>), StepDown> {
+    ) -> Result<(SavedLog, Vec<SourceEvent>), StepDown> {
         let session = opened.session.clone();
         session.follow(Arc::default());
         let head = session.head().await?;
@@ -241,8 +242,8 @@ impl Election {
 
     fn leader(
         &self,
-        opened: &Opened,
-        saved: &Saved,
+        opened: &OpenedSource,
+        saved: &SavedLog,
         head: Position,
         proof: Option<Proof>,
         starts: Vec<IncarnationStart>,

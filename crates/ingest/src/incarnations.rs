@@ -7,10 +7,13 @@
 
 use metrics::counter;
 use sv_model::Checkpoint;
-use sv_ports::{IncarnationStart, IngestError, RestartRecord, Saved, SourceSession};
+use sv_ports::{IncarnationStart, IngestError, RestartRecord, SavedLog, SourceSession};
 
 /// Returns the incarnations that begin after the end of the saved log, in order. It begins a new one if it must.
-pub async fn ahead(session: &dyn SourceSession, saved: &Saved) -> Result<Vec<IncarnationStart>, IngestError> {
+pub async fn ahead(
+    session: &dyn SourceSession,
+    saved: &SavedLog,
+) -> Result<Vec<IncarnationStart>, IngestError> {
     let Checkpoint { epoch, position, catalog } = &saved.checkpoint;
     let RestartRecord { mut starts, broadcast_limit, is_same_run } = session.restart_record(saved).await?;
     if !(saved.was_heard && is_same_run) {

@@ -7,7 +7,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use metrics::{counter, gauge, histogram};
 use sv_model::{Batch, Checkpoint, Position};
-use sv_ports::{Anchor, IncarnationStart, Opened, Publisher, Saved, SourceEvent, SourceSession, watch};
+use sv_ports::{
+    Anchor, IncarnationStart, OpenedSource, Publisher, SavedLog, SourceEvent, SourceSession, watch,
+};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep_until};
 
@@ -62,7 +64,7 @@ impl Leader {
         session: Arc<dyn SourceSession>,
         publisher: Box<dyn Publisher>,
         phase: watch::Sender<Phase>,
-        saved: &Saved,
+        saved: &SavedLog,
         proof: Option<Proof>,
         starts: Vec<IncarnationStart>,
     ) -> Leader {
@@ -101,7 +103,7 @@ impl Leader {
     /// Leads until something fails. `events` are those that the caller has already taken from the stream.
     pub async fn run(
         mut self,
-        opened: &mut Opened,
+        opened: &mut OpenedSource,
         events: Vec<SourceEvent>,
     ) -> Result<Infallible, StepDown> {
         self.background_tasks.spawn(self.leadership.clone().commit_anchors(self.unproven.is_some()));

@@ -13,14 +13,15 @@ use parking_lot::Mutex;
 use sv_model::{
     Arrangement, ArrangementId, Batch, Catalog, Epoch, Position, SourceHistory, TableId, TableName,
 };
-use sv_ports::{CatalogEvent, IngestError, Outage, Saved, SharedReading, SourceSession, watch};
+use sv_ports::{
+    CatalogEvent, IngestError, Outage, SavedLog, SharedReading, SingleFlight, SourceSession, watch,
+};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Config;
 use crate::catalog_events::{MAX_ARRANGEMENTS_PER_TABLE, arrangement_count, earliest_start};
 use crate::fills::Fills;
-use crate::flights::Flights;
 
 /// How long a request waits for its commit to come back through the stream.
 const BROADCAST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -47,7 +48,7 @@ pub struct Published {
 }
 
 impl Published {
-    pub fn new(saved: &Saved) -> Published {
+    pub fn new(saved: &SavedLog) -> Published {
         let frontier = saved.checkpoint.position;
         Published {
             frontier,
@@ -96,10 +97,10 @@ pub struct Leadership {
     config: Arc<Config>,
     published: watch::Receiver<Published>,
     flush_through: watch::Sender<Position>,
-    joins: Flights<TableName>,
+    joins: SingleFlight<TableName, Result<Position, IngestError>>,
     joining: Semaphore,
-    arrangings: Flights<Vec<Arrangement>>,
-    deletions: Flights<(TableId, Option<u64>)>,
+    arrangings: SingleFlight<Vec<Arrangement>, Result<Position, IngestError>>,
+    deletions: SingleFlight<(TableId, Option<u64>), Result<Position, IngestError>>,
     usage: Mutex<Usage>,
     head: SharedReading<Result<Position, IngestError>>,
 }
@@ -115,10 +116,10 @@ impl Leadership {
         Arc::new(Leadership {
             fills: Fills::new(&config),
             flush_through: watch::Sender::default(),
-            joins: Flights::new(),
+            joins: SingleFlight::default(),
             joining: Semaphore::new(JOINS_PER_TURN),
-            arrangings: Flights::new(),
-            deletions: Flights::new(),
+            arrangings: SingleFlight::default(),
+            deletions: SingleFlight::default(),
             usage: Mutex::default(),
             head: SharedReading::new(HEAD_INTERVAL),
             epoch,
@@ -207,7 +208,7 @@ impl Leadership {
             join(turn, leadership.while_leading(leadership.session.join(name.clone()))).await.1?;
             leadership.until(|published| published.catalog.table_named(&name).is_some()).await
         };
-        self.joins.share(key, work).await
+        self.joins.share(key, work).await?
     }
 
     pub async fn arrange(self: Arc<Self>, wanted: Vec<Arrangement>) -> Result<Position, IngestError> {
@@ -234,7 +235,7 @@ impl Leadership {
             let position = leadership.until(settled).await?;
             missing(&leadership.catalog(), &new).map(|_| position)
         };
-        self.arrangings.share(key, arrange).await
+        self.arrangings.share(key, arrange).await?
     }
 
     pub async fn delete_shape(
@@ -258,11 +259,12 @@ impl Leadership {
             }
             leadership.until(deleted).await
         };
-        self.deletions.share((id, query), delete).await
+        self.deletions.share((id, query), delete).await?
     }
 
-    pub async fn head(&self) -> Result<Position, IngestError> {
-        self.head.get(self.while_leading(self.session.head())).await
+    pub async fn head(self: Arc<Self>) -> Result<Position, IngestError> {
+        let leadership = self.clone();
+        self.head.get(async move { leadership.while_leading(leadership.session.head()).await }).await
     }
 
     /// Commits an empty transaction whenever the source has been idle for a while. The slot is kept behind the

@@ -18,7 +18,6 @@ mod config;
 mod continuity;
 mod election;
 mod fills;
-mod flights;
 mod incarnations;
 mod ingester;
 mod leader;

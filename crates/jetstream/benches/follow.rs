@@ -11,7 +11,7 @@ use anyhow::Result;
 use futures::StreamExt;
 use rand::prelude::*;
 use sv_jetstream::{Nats, Options};
-use sv_log::Chain;
+use sv_log::BatchLog;
 use sv_model::{Batch, Mark, Position, Transaction};
 use sv_ports::{Anchor, Log, LogEvent, LogWriter};
 
@@ -32,7 +32,7 @@ fn cpu_time(process: u32) -> f64 {
     statistics.map(|line| line.split(' ').next().unwrap().parse::<f64>().unwrap() / 1e9).sum()
 }
 
-async fn connect(urls: String) -> Result<Arc<Chain>> {
+async fn connect(urls: String) -> Result<Arc<BatchLog>> {
     let mut config = sv_log::Config::default();
     if let Ok(millis) = std::env::var("SAVE_MILLIS") {
         config.save_interval = Duration::from_millis(millis.parse()?);

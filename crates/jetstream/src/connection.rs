@@ -12,7 +12,7 @@ use async_nats::{
 };
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
-use sv_log::Chain;
+use sv_log::BatchLog;
 use sv_ports::Register;
 
 use crate::network::NatsNetwork;
@@ -194,9 +194,13 @@ impl Nats {
     }
 
     /// Opens the log. Call this once and share the result, since each call makes its own subscription.
-    pub fn log(&self, config: sv_log::Config) -> Arc<Chain> {
+    pub fn log(&self, config: sv_log::Config) -> Arc<BatchLog> {
         let records = StreamRecords::new(self.client(), &self.prefix, "log", config.max_bytes);
-        Chain::new(Arc::new(records), Some(Arc::new(NatsNetwork::new(self.client(), &self.prefix))), config)
+        BatchLog::new(
+            Arc::new(records),
+            Some(Arc::new(NatsNetwork::new(self.client(), &self.prefix))),
+            config,
+        )
     }
 }
 

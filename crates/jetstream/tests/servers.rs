@@ -10,18 +10,18 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use script::{Reader, Writer};
 use sv_jetstream::{Nats, Options};
-use sv_log::{Chain, Config};
+use sv_log::{BatchLog, Config};
 use sv_ports::{Log, LogError, LogEvent, LogWriter};
 use sv_testbed::{NatsOptions, eventually};
 use tokio::time::{sleep, timeout};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
-async fn process(urls: String) -> Result<Arc<Chain>> {
+async fn process(urls: String) -> Result<Arc<BatchLog>> {
     Ok(Nats::connect(Options::new(urls)).await?.log(Config { max_bytes: 64 << 20, ..Config::default() }))
 }
 
-async fn take_over(log: &Chain) -> Result<Writer> {
+async fn take_over(log: &BatchLog) -> Result<Writer> {
     eventually("the log", PATIENCE, || async { Ok(Writer::take_over(log).await?) }).await
 }
 

@@ -16,8 +16,8 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::backlog::Backlog;
-use crate::chain::Shared;
-use crate::format::{Link, Payload, Pointer, Record, Summary, piece_bytes, seal, split};
+use crate::batch_log::LogContext;
+use crate::format::{Envelope, Payload, Pointer, Record, Summary, piece_bytes, seal, split};
 use crate::{Freshness, Records, replay};
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -66,7 +66,7 @@ struct SavedCatalog {
 }
 
 pub struct Appender {
-    shared: Arc<Shared>,
+    shared: Arc<LogContext>,
     epoch: Epoch,
     /// The furthest that the saved log has been seen to reach.
     saved: Mark,
@@ -77,7 +77,7 @@ pub struct Appender {
     milestones: VecDeque<(Instant, u64)>,
 }
 
-enum Step {
+enum AppendOutcome {
     Appended,
     Early,
     Idle,
@@ -85,7 +85,7 @@ enum Step {
 }
 
 impl Appender {
-    pub fn new(shared: Arc<Shared>, epoch: Epoch, saved: Mark) -> Appender {
+    pub fn new(shared: Arc<LogContext>, epoch: Epoch, saved: Mark) -> Appender {
         Appender {
             shared,
             epoch,
@@ -106,19 +106,19 @@ impl Appender {
         let (mut sightings, mut failures) = (0, 0u32);
         loop {
             match self.step(backlog, &released).await {
-                Ok(Step::Appended) => (sightings, failures) = (0, 0),
-                Ok(Step::Early) => sleep_until(self.next_append).await,
-                Ok(Step::Idle) => {
+                Ok(AppendOutcome::Appended) => (sightings, failures) = (0, 0),
+                Ok(AppendOutcome::Early) => sleep_until(self.next_append).await,
+                Ok(AppendOutcome::Idle) => {
                     (sightings, failures) = (0, 0);
                     if timeout(IDLE_CHECK, published.notified()).await.is_err() {
                         self.end = None;
                     }
                 }
-                Ok(Step::Lost(why)) if sightings + 1 == LOSS_SIGHTINGS => {
+                Ok(AppendOutcome::Lost(why)) if sightings + 1 == LOSS_SIGHTINGS => {
                     released.send_modify(|released| *released = Err(LogError::Superseded(why)));
                     return;
                 }
-                Ok(Step::Lost(_)) => {
+                Ok(AppendOutcome::Lost(_)) => {
                     sightings += 1;
                     sleep(RETRY).await;
                 }
@@ -140,17 +140,17 @@ impl Appender {
         &mut self,
         backlog: &Mutex<Backlog>,
         released: &watch::Sender<Result<Position, LogError>>,
-    ) -> Result<Step, LogError> {
+    ) -> Result<AppendOutcome, LogError> {
         if self.shared.heard.borrow().forked == Some(self.epoch) {
-            return Ok(Step::Lost(Conflict::Forked));
+            return Ok(AppendOutcome::Lost(Conflict::Forked));
         }
         let records = self.shared.records.clone();
         let mut end = match self.end.take() {
             Some(end) => end,
             None => match replay::end(&*records, Freshness::Latest).await? {
                 (sequence, Some(summary)) if summary.tip.epoch == self.epoch => End { sequence, summary },
-                (_, Some(_)) => return Ok(Step::Lost(Conflict::NewEpoch)),
-                (_, None) => return Ok(Step::Lost(Conflict::Emptied)),
+                (_, Some(_)) => return Ok(AppendOutcome::Lost(Conflict::NewEpoch)),
+                (_, None) => return Ok(AppendOutcome::Lost(Conflict::Emptied)),
             },
         };
         let (tip, limit_bytes) = (end.summary.tip, piece_bytes(records.max_record_bytes()));
@@ -161,32 +161,32 @@ impl Appender {
             gauge!("sharedview_log_unsaved_bytes").set(backlog.unsaved_bytes() as f64);
             backlog.after(tip.to, limit_bytes)
         };
-        if group.as_ref().map_or(self.saved, |(links, _)| links[0].from) > tip.to {
-            return Ok(Step::Lost(Conflict::Truncated));
+        if group.as_ref().map_or(self.saved, |(envelopes, _)| envelopes[0].from) > tip.to {
+            return Ok(AppendOutcome::Lost(Conflict::Truncated));
         }
         released.send_modify(|released| *released = Ok(tip.releases()));
         self.restore_catalog(&mut end).await?;
-        let Some((links, catalog)) = group else {
+        let Some((envelopes, catalog)) = group else {
             self.end = Some(end);
-            return Ok(Step::Idle);
+            return Ok(AppendOutcome::Idle);
         };
 
         if Instant::now() < self.next_append && backlog.lock().unsaved_bytes() < limit_bytes {
             self.end = Some(end);
-            return Ok(Step::Early);
+            return Ok(AppendOutcome::Early);
         }
 
         let started = Instant::now();
         self.next_append = started + self.shared.config.save_interval;
-        let bytes = links.iter().map(|link| link.bytes() as u64).sum();
+        let bytes = envelopes.iter().map(|envelope| envelope.bytes() as u64).sum();
         let catalog = Some(self.save_catalog(&mut end, catalog, bytes).await?);
-        let tip = links.iter().fold(tip, |tip, link| tip.merge(link.tip));
+        let tip = envelopes.iter().fold(tip, |tip, envelope| tip.merge(envelope.tip));
         let summary = Summary { tip, source: end.summary.source.clone(), catalog };
-        end.append(&*records, Payload::Links, &links, summary).await?;
+        end.append(&*records, Payload::Envelopes, &envelopes, summary).await?;
         histogram!("sharedview_log_append_seconds").record(started.elapsed());
         self.end = Some(end);
         self.trim().await;
-        Ok(Step::Appended)
+        Ok(AppendOutcome::Appended)
     }
 
     /// Writes the catalog again if it has gone missing, with an empty payload that points to it.
@@ -200,7 +200,7 @@ impl Appender {
             tracing::warn!("the saved log has lost its catalog, perhaps to a purge: writing it again");
             let pointer = end.append(records, Payload::Catalog, &saved.catalog, end.summary.clone()).await?;
             let summary = Summary { catalog: Some(pointer), ..end.summary.clone() };
-            end.append(records, Payload::Links, &Vec::<Link>::new(), summary).await?;
+            end.append(records, Payload::Envelopes, &Vec::<Envelope>::new(), summary).await?;
             saved.pointer = pointer;
         }
         saved.checked = Instant::now();

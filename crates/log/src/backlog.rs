@@ -1,4 +1,4 @@
-//! The leader's own copy of the newest links: all that are not durable yet, and a few that are.
+//! The leader's own copy of the newest envelopes: all that are not durable yet, and a few that are.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -7,36 +7,36 @@ use std::time::Duration;
 use sv_model::{Catalog, Mark};
 use tokio::time::Instant;
 
-use crate::format::Link;
+use crate::format::Envelope;
 
-/// Durable links are kept this far back, since asking the leader is the quickest repair.
+/// Durable envelopes are kept this far back, since asking the leader is the quickest repair.
 const KEPT_BYTES: usize = 8 << 20;
 /// And this far while readers have gaps, since it is the only repair that a crowd can share.
 const WANTED_BYTES: usize = 128 << 20;
 const WANTED_FOR: Duration = Duration::from_secs(3);
 
-struct Entry {
-    link: Link,
-    /// As of the link's frontier.
+struct BacklogEntry {
+    envelope: Envelope,
+    /// As of the envelope's frontier.
     catalog: Arc<Catalog>,
-    /// The size of every link before this one.
+    /// The size of every envelope before this one.
     offset: u64,
 }
 
 #[derive(Default)]
 pub struct Backlog {
-    entries: VecDeque<Entry>,
-    /// Sizes, counted like `Entry::offset`.
+    entries: VecDeque<BacklogEntry>,
+    /// Sizes, counted like `BacklogEntry::offset`.
     published: u64,
     durable: u64,
     wanted_at: Option<Instant>,
 }
 
 impl Backlog {
-    pub fn push(&mut self, link: Link, catalog: Arc<Catalog>) {
+    pub fn push(&mut self, envelope: Envelope, catalog: Arc<Catalog>) {
         let offset = self.published;
-        self.published += link.bytes() as u64;
-        self.entries.push_back(Entry { link, catalog, offset });
+        self.published += envelope.bytes() as u64;
+        self.entries.push_back(BacklogEntry { envelope, catalog, offset });
     }
 
     pub fn unsaved_bytes(&self) -> usize {
@@ -61,18 +61,18 @@ impl Backlog {
         }
     }
 
-    /// The links from the first that reaches past `mark`: one, and as many more as fit. With them comes
+    /// The envelopes from the first that reaches past `mark`: one, and as many more as fit. With them comes
     /// the catalog at their end.
-    pub fn after(&self, mark: Mark, limit_bytes: usize) -> Option<(Vec<Link>, Arc<Catalog>)> {
+    pub fn after(&self, mark: Mark, limit_bytes: usize) -> Option<(Vec<Envelope>, Arc<Catalog>)> {
         let mut entries = self.entries.range(self.index_after(mark)..);
         let first = entries.next()?;
         let end = first.offset + limit_bytes as u64;
-        let more = entries.take_while(|entry| entry.offset + entry.link.bytes() as u64 <= end);
+        let more = entries.take_while(|entry| entry.offset + entry.envelope.bytes() as u64 <= end);
         let group: Vec<_> = [first].into_iter().chain(more).collect();
-        Some((group.iter().map(|entry| entry.link.clone()).collect(), group.last()?.catalog.clone()))
+        Some((group.iter().map(|entry| entry.envelope.clone()).collect(), group.last()?.catalog.clone()))
     }
 
     fn index_after(&self, mark: Mark) -> usize {
-        self.entries.partition_point(|entry| entry.link.tip.to <= mark)
+        self.entries.partition_point(|entry| entry.envelope.tip.to <= mark)
     }
 }

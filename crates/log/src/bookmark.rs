@@ -19,7 +19,7 @@ const LENGTH_BYTES: usize = 2;
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 #[derive(Serialize, Deserialize)]
-struct Contents {
+struct BookmarkContents {
     tip: Tip,
     stamp: Option<u64>,
 }
@@ -45,7 +45,8 @@ impl Bookmark {
         file.read_exact_at(&mut bytes, 0)?;
         let length = u16::from_le_bytes([bytes[0], bytes[1]]);
         let found = bytes[LENGTH_BYTES..].get(..length.into()).and_then(|sealed| unseal(sealed).ok());
-        let found = found.map(|it: Contents| (it.tip, is_untouched && stamp.is_some() && it.stamp == stamp));
+        let found =
+            found.map(|it: BookmarkContents| (it.tip, is_untouched && stamp.is_some() && it.stamp == stamp));
         let bookmark = Bookmark { file, stamp };
         // Opening it has made it look untouched.
         if let Some((tip, false)) = found {
@@ -59,7 +60,7 @@ impl Bookmark {
     }
 
     fn write_stamped(&self, tip: Tip, stamp: Option<u64>) {
-        let sealed = seal(&Contents { tip, stamp });
+        let sealed = seal(&BookmarkContents { tip, stamp });
         if self.file.write_all_at(&[&(sealed.len() as u16).to_le_bytes(), &sealed[..]].concat(), 0).is_err() {
             metrics::counter!("sharedview_log_append_failures_total").increment(1);
         }

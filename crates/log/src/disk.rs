@@ -22,7 +22,7 @@ const PREFIX_BYTES: u64 = 4;
 /// The log is dropped a segment at a time, so this many make up its bound.
 const SEGMENTS: u64 = 32;
 
-struct Segment {
+struct RecordFile {
     first: u64,
     path: PathBuf,
     file: Arc<File>,
@@ -30,8 +30,8 @@ struct Segment {
     offsets: Vec<u64>,
 }
 
-impl Segment {
-    fn open(path: PathBuf, first: u64) -> io::Result<Segment> {
+impl RecordFile {
+    fn open(path: PathBuf, first: u64) -> io::Result<RecordFile> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         let (size, mut offsets, mut offset) = (file.metadata()?.len(), vec![0], 0);
         while offset + PREFIX_BYTES < size {
@@ -44,7 +44,7 @@ impl Segment {
             }
             offsets.push(offset);
         }
-        Ok(Segment { first, path, file: Arc::new(file), offsets })
+        Ok(RecordFile { first, path, file: Arc::new(file), offsets })
     }
 
     fn next_sequence(&self) -> u64 {
@@ -55,10 +55,10 @@ impl Segment {
         self.offsets[self.offsets.len() - 1]
     }
 
-    fn locate(&self, sequence: u64) -> Location {
+    fn locate(&self, sequence: u64) -> RecordLocation {
         let index = (sequence - self.first) as usize;
         let start = self.offsets[index] + PREFIX_BYTES;
-        Location { sequence, file: self.file.clone(), start, length: self.offsets[index + 1] - start }
+        RecordLocation { sequence, file: self.file.clone(), start, length: self.offsets[index + 1] - start }
     }
 
     /// Only the last record can be torn, since each is synced before the next is written.
@@ -75,14 +75,14 @@ impl Segment {
     }
 }
 
-struct Location {
+struct RecordLocation {
     sequence: u64,
     file: Arc<File>,
     start: u64,
     length: u64,
 }
 
-impl Location {
+impl RecordLocation {
     fn read(self) -> io::Result<Stored> {
         let mut bytes = vec![0; self.length as usize];
         self.file.read_exact_at(&mut bytes, self.start)?;
@@ -90,17 +90,17 @@ impl Location {
     }
 }
 
-struct Directory {
+struct RecordDirectory {
     path: PathBuf,
     /// Locked for as long as it is open.
     handle: File,
     max_bytes: u64,
-    segments: Mutex<VecDeque<Segment>>,
+    segments: Mutex<VecDeque<RecordFile>>,
     /// Held through a write, so that readers of `segments` never wait for the disk.
     writing: Mutex<()>,
 }
 
-impl Directory {
+impl RecordDirectory {
     fn last_sequence(&self) -> u64 {
         let segments = self.segments.lock();
         let last = segments.iter().rfind(|segment| segment.bytes() > 0);
@@ -113,7 +113,7 @@ impl Directory {
             let segment = segments.iter().find(|it| it.bytes() > 0 && sequence < it.next_sequence());
             segment.map(|segment| segment.locate(sequence.max(segment.first)))
         };
-        location.map(Location::read).transpose()
+        location.map(RecordLocation::read).transpose()
     }
 
     /// `None` unless the last record is `after`.
@@ -123,10 +123,12 @@ impl Directory {
             return Ok(None);
         }
         if self.segments.lock().back().is_none_or(|last| last.bytes() > self.max_bytes / SEGMENTS) {
-            let segment = Segment::open(self.path.join(format!("{:020}.log", after + 1)), after + 1)?;
+            let segment = RecordFile::open(self.path.join(format!("{:020}.log", after + 1)), after + 1)?;
             self.handle.sync_all()?;
             self.segments.lock().push_back(segment);
-            self.drop_oldest(|segments| segments.iter().map(Segment::bytes).sum::<u64>() > self.max_bytes)?;
+            self.drop_oldest(|segments| {
+                segments.iter().map(RecordFile::bytes).sum::<u64>() > self.max_bytes
+            })?;
         }
         let (file, offset) = self.with_last(|last| (last.file.clone(), last.bytes()));
         let framed = [&(record.len() as u32).to_le_bytes(), record].concat();
@@ -140,12 +142,12 @@ impl Directory {
         })))
     }
 
-    fn with_last<T>(&self, action: impl FnOnce(&mut Segment) -> T) -> T {
+    fn with_last<T>(&self, action: impl FnOnce(&mut RecordFile) -> T) -> T {
         action(self.segments.lock().back_mut().expect("the last segment is never dropped"))
     }
 
     /// The newest two always stay, since the newest may be empty.
-    fn drop_oldest(&self, unwanted: impl Fn(&VecDeque<Segment>) -> bool) -> io::Result<()> {
+    fn drop_oldest(&self, unwanted: impl Fn(&VecDeque<RecordFile>) -> bool) -> io::Result<()> {
         loop {
             let mut segments = self.segments.lock();
             let oldest = if segments.len() > 2 && unwanted(&segments) { segments.pop_front() } else { None };
@@ -156,7 +158,7 @@ impl Directory {
     }
 }
 
-pub struct DiskRecords(Arc<Directory>);
+pub struct DiskRecords(Arc<RecordDirectory>);
 
 impl DiskRecords {
     pub fn open(path: &Path, max_bytes: u64) -> io::Result<DiskRecords> {
@@ -172,19 +174,25 @@ impl DiskRecords {
             let path = entry?.path();
             let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".log"));
             if let Some(first) = name.and_then(|name| name.parse().ok()) {
-                segments.push(Segment::open(path, first)?);
+                segments.push(RecordFile::open(path, first)?);
             }
         }
         segments.sort_by_key(|segment| segment.first);
-        segments.last_mut().map(Segment::recover).transpose()?;
+        segments.last_mut().map(RecordFile::recover).transpose()?;
         handle.sync_all()?;
         let segments = Mutex::new(segments.into());
-        Ok(DiskRecords(Arc::new(Directory { path, handle, max_bytes, segments, writing: Mutex::new(()) })))
+        Ok(DiskRecords(Arc::new(RecordDirectory {
+            path,
+            handle,
+            max_bytes,
+            segments,
+            writing: Mutex::new(()),
+        })))
     }
 
     async fn run<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Directory) -> io::Result<T> + Send + 'static,
+        work: impl FnOnce(&RecordDirectory) -> io::Result<T> + Send + 'static,
     ) -> Result<T, LogError> {
         let directory = self.0.clone();
         let outcome = tokio::task::spawn_blocking(move || work(&directory)).await;

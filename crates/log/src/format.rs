@@ -9,9 +9,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const FORMAT: u8 = 3;
 /// Room for everything in a message or record but its piece.
-const ENVELOPE_BYTES: usize = 1024;
-/// Room for everything in an encoded link but its batch.
-const LINK_BYTES: usize = 384;
+const MESSAGE_OVERHEAD_BYTES: usize = 1024;
+/// Room for everything in an encoded envelope but its batch.
+const ENVELOPE_OVERHEAD_BYTES: usize = 384;
 /// Postgres's largest row, old and new, fits.
 const MAX_PAYLOAD_BYTES: usize = 3 << 30;
 
@@ -39,7 +39,7 @@ impl Tip {
 
 /// An encoded batch, with enough beside it to place it in the chain without decoding it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Link {
+pub struct Envelope {
     pub from: Mark,
     /// The last transaction at or before `from`, unless the writer began without knowing it.
     pub previous: Option<Anchor>,
@@ -53,17 +53,17 @@ pub struct Link {
     pub encoded: Bytes,
 }
 
-impl Link {
+impl Envelope {
     pub fn new(
         batch: &Batch,
         previous: Option<Anchor>,
         anchor: Anchor,
         incarnation: Incarnation,
         source_head: Position,
-    ) -> Link {
+    ) -> Envelope {
         let tip = Tip { epoch: batch.epoch, to: batch.to, anchor };
         let decoded_bytes = batch.bytes().try_into().unwrap_or(u32::MAX);
-        Link {
+        Envelope {
             from: batch.from,
             previous,
             tip,
@@ -86,7 +86,7 @@ impl Link {
     }
 
     pub fn bytes(&self) -> usize {
-        LINK_BYTES + self.encoded.len()
+        ENVELOPE_OVERHEAD_BYTES + self.encoded.len()
     }
 }
 
@@ -97,29 +97,29 @@ pub enum Broadcast {
     },
     /// A reader has been given two histories under one epoch, so it must end.
     Forked(Epoch),
-    /// The payload is a list of links.
-    Links {
+    /// The payload is a list of envelopes.
+    Envelopes {
         sender: u64,
         tip: Tip,
-        part: Part,
+        part: Fragment,
     },
-    /// Earlier links that many have asked for, all in one part.
-    Repair(Part),
+    /// Earlier envelopes that many have asked for, all in one part.
+    Repair(Fragment),
 }
 
-/// Asks the leader for the links that follow a mark.
+/// Asks the leader for the envelopes that follow a mark.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Question {
+pub struct RepairRequest {
     pub epoch: Epoch,
     pub after: Mark,
     pub index: u32,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Answer {
+pub enum RepairReply {
     Lacking,
-    /// Of a list of links.
-    Part(Part),
+    /// Of a list of envelopes.
+    Part(Fragment),
     /// They have just been sent to everyone, or soon will be.
     Broadcast,
 }
@@ -142,7 +142,7 @@ pub struct Pointer {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Payload {
-    Links,
+    Envelopes,
     Catalog,
 }
 
@@ -153,12 +153,12 @@ pub struct Record {
     pub payload: Payload,
     /// The payload's first part is the first record from this sequence on.
     pub start: u64,
-    pub part: Part,
+    pub part: Fragment,
 }
 
 /// A piece of a payload, which may be larger than a message.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Part {
+pub struct Fragment {
     /// Of the whole payload.
     pub checksum: u64,
     pub index: u32,
@@ -168,16 +168,16 @@ pub struct Part {
 
 /// How much payload fits in a message.
 pub fn piece_bytes(message_bytes: usize) -> usize {
-    message_bytes.saturating_sub(ENVELOPE_BYTES).max(ENVELOPE_BYTES)
+    message_bytes.saturating_sub(MESSAGE_OVERHEAD_BYTES).max(MESSAGE_OVERHEAD_BYTES)
 }
 
 /// Never returns nothing, since no encoding is empty.
-pub fn split(payload: &impl Serialize, message_bytes: usize) -> Vec<Part> {
+pub fn split(payload: &impl Serialize, message_bytes: usize) -> Vec<Fragment> {
     let whole = Bytes::from(format::encode(payload));
     let checksum = xxh3_64(&whole);
     let pieces = whole.chunks(piece_bytes(message_bytes));
     let count = pieces.len();
-    let part = |(index, piece)| Part {
+    let part = |(index, piece)| Fragment {
         checksum,
         index: index as u32,
         last: index + 1 == count,
@@ -196,7 +196,7 @@ pub struct Assembler {
 impl Assembler {
     /// Returns the payload with its last part. It fails only if the payload is intact, and from a build that
     /// this one cannot read.
-    pub fn push<T: DeserializeOwned>(&mut self, part: &Part) -> Result<Option<T>, DecodeError> {
+    pub fn push<T: DeserializeOwned>(&mut self, part: &Fragment) -> Result<Option<T>, DecodeError> {
         if part.index == 0 {
             self.bytes = Vec::new();
         } else if (part.checksum, part.index) != self.expected || self.bytes.len() > MAX_PAYLOAD_BYTES {
@@ -272,12 +272,12 @@ mod tests {
     }
 
     /// Every number is as long as it can be.
-    fn link() -> Link {
+    fn envelope() -> Envelope {
         let anchor = Anchor { position: Position(u64::MAX - 1), xid: u32::MAX, committed_at: i64::MAX };
         let (epoch, to) = (Epoch { number: u32::MAX, ..sample::EPOCH }, Mark::whole(Position(u64::MAX)));
         let (from, incarnation) = (Mark::whole(anchor.position), Incarnation(u64::MAX));
         let (tip, encoded) = (Tip { epoch, to, anchor }, Bytes::from_static(b"a batch"));
-        Link {
+        Envelope {
             from,
             previous: Some(anchor),
             tip,
@@ -288,32 +288,35 @@ mod tests {
         }
     }
 
-    fn part() -> Part {
-        Part { checksum: u64::MAX, index: u32::MAX, last: true, piece: Bytes::from_static(b"a piece") }
+    fn part() -> Fragment {
+        Fragment { checksum: u64::MAX, index: u32::MAX, last: true, piece: Bytes::from_static(b"a piece") }
     }
 
     fn record(payload: Payload) -> Record {
         let catalog = Some(Pointer { start: u64::MAX - 1, checksum: u64::MAX });
-        let summary = Summary { tip: link().tip, source: "7312345678901234567/16384,1".into(), catalog };
+        let summary = Summary { tip: envelope().tip, source: "7312345678901234567/16384,1".into(), catalog };
         Record { summary, payload, start: u64::MAX, part: part() }
     }
 
     #[test]
     fn other_builds_can_read_and_extend_every_message() {
-        let Tip { epoch, to: after, .. } = link().tip;
-        let links = Broadcast::Links { sender: 1, tip: link().tip, part: part() };
+        let Tip { epoch, to: after, .. } = envelope().tip;
+        let envelopes = Broadcast::Envelopes { sender: 1, tip: envelope().tip, part: part() };
         let others = (Broadcast::Pulse { sender: 1 }, Broadcast::Forked(epoch), Broadcast::Repair(part()));
-        golden::check("log-broadcasts", &(links, others));
-        golden::check("log-links", &vec![link()]);
-        golden::check("log-question", &Question { epoch, after, index: 2 });
-        golden::check("log-answers", &[Answer::Lacking, Answer::Part(part()), Answer::Broadcast]);
-        golden::check("log-records", &[Payload::Links, Payload::Catalog].map(record));
+        golden::check("log-broadcasts", &(envelopes, others));
+        golden::check("log-envelopes", &vec![envelope()]);
+        golden::check("log-question", &RepairRequest { epoch, after, index: 2 });
+        golden::check(
+            "log-answers",
+            &[RepairReply::Lacking, RepairReply::Part(part()), RepairReply::Broadcast],
+        );
+        golden::check("log-records", &[Payload::Envelopes, Payload::Catalog].map(record));
         assert_eq!(unseal(&golden::bytes("log-seal", &seal(&7u8))), Ok(7u8));
     }
 
     #[test]
     fn the_envelopes_fit_in_the_room_that_is_left_for_them() {
-        assert!(format::encode(&link()).len() <= link().bytes());
-        assert!(seal(&record(Payload::Catalog)).len() <= ENVELOPE_BYTES / 2);
+        assert!(format::encode(&envelope()).len() <= envelope().bytes());
+        assert!(seal(&record(Payload::Catalog)).len() <= MESSAGE_OVERHEAD_BYTES / 2);
     }
 }

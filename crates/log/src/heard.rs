@@ -8,7 +8,7 @@ use std::time::Duration;
 use sv_model::{Batch, DecodeError, Epoch, Lineage, Mark};
 use tokio::time::Instant;
 
-use crate::format::{Link, Tip};
+use crate::format::{Envelope, Tip};
 use crate::repairs::Repairs;
 
 /// About two seconds at full load.
@@ -18,44 +18,44 @@ const MAX_ARRIVALS: usize = 4096;
 /// otherwise it would chase the log, and a hundred followers that do so together never catch up.
 const WHILE_UNREAD: usize = 16;
 /// An older heartbeat no longer shows that the source is there.
-const HEARTBEAT_LIFE: Duration = Duration::from_secs(1);
+const HEARTBEAT_MAX_AGE: Duration = Duration::from_secs(1);
 
 pub struct Arrival {
-    pub link: Link,
+    pub envelope: Envelope,
     at: Instant,
     batch: OnceLock<Result<Arc<Batch>, DecodeError>>,
 }
 
 impl Arrival {
     /// The publisher's own process has the batch already.
-    pub fn new(link: Link, batch: Option<Arc<Batch>>) -> Arc<Arrival> {
+    pub fn new(envelope: Envelope, batch: Option<Arc<Batch>>) -> Arc<Arrival> {
         let batch = batch.map_or_else(OnceLock::new, |batch| Ok(batch).into());
-        Arc::new(Arrival { link, at: Instant::now(), batch })
+        Arc::new(Arrival { envelope, at: Instant::now(), batch })
     }
 
     pub fn batch(&self) -> &Result<Arc<Batch>, DecodeError> {
-        self.batch.get_or_init(|| self.link.decode().map(Arc::new))
+        self.batch.get_or_init(|| self.envelope.decode().map(Arc::new))
     }
 
     fn bytes(&self) -> usize {
-        self.link.bytes() + self.link.decoded_bytes as usize
+        self.envelope.bytes() + self.envelope.decoded_bytes as usize
     }
 }
 
 /// What the broadcasts hold for one follower.
-pub enum News {
+pub enum BroadcastLookup {
     Next(Arc<Arrival>),
     /// The broadcasts have moved on past something that it lacks.
     Gap,
     /// Somebody is writing another epoch. It may be a new leader, or an old one that woke up.
-    Stranger,
+    OtherEpoch,
     /// The source itself is behind it, and in an incarnation that it never saw. It holds what a restore has undone.
     Fork,
     Nothing,
 }
 
 #[derive(Default)]
-pub struct Heard {
+pub struct RecentBroadcasts {
     arrivals: VecDeque<Arc<Arrival>>,
     /// How many arrivals have been dropped from the front.
     dropped: u64,
@@ -71,7 +71,7 @@ pub struct Heard {
     pub repairs: Repairs,
 }
 
-impl Heard {
+impl RecentBroadcasts {
     pub fn add_reader(&mut self, seen: &Arc<AtomicU64>) {
         self.readers.retain(|reader| reader.strong_count() > 0);
         self.readers.push(Arc::downgrade(seen));
@@ -85,7 +85,7 @@ impl Heard {
     }
 
     pub fn push(&mut self, arrival: Arc<Arrival>) {
-        self.note(arrival.link.tip);
+        self.note(arrival.envelope.tip);
         self.repairs.expire();
         while !self.has_room(arrival.bytes()) {
             let Some(oldest) = self.arrivals.pop_front() else { break };
@@ -111,7 +111,8 @@ impl Heard {
     }
 
     pub fn has_heard(&self, epoch: Epoch) -> bool {
-        self.remembered == Some(epoch) || self.arrivals.iter().any(|arrival| arrival.link.tip.epoch == epoch)
+        self.remembered == Some(epoch)
+            || self.arrivals.iter().any(|arrival| arrival.envelope.tip.epoch == epoch)
     }
 
     pub fn highest_epoch_number(&self) -> u32 {
@@ -119,33 +120,35 @@ impl Heard {
     }
 
     /// Looks through the arrivals after `seen`, and moves it past those that are of no more use.
-    pub fn news(&self, seen: &mut u64, place: Option<(Epoch, Mark)>, lineage: &Lineage) -> News {
+    pub fn lookup(&self, seen: &mut u64, place: Option<(Epoch, Mark)>, lineage: &Lineage) -> BroadcastLookup {
         *seen = self.dropped.max(*seen);
-        let mut news = News::Nothing;
+        let mut lookup = BroadcastLookup::Nothing;
         for arrival in self.arrivals.range((*seen - self.dropped) as usize..) {
-            let link = &arrival.link;
-            let mark = place.filter(|(epoch, _)| *epoch == link.tip.epoch).map(|(_, mark)| mark);
-            if mark.is_some_and(|mark| link.from > mark) {
-                return News::Gap;
+            let envelope = &arrival.envelope;
+            let mark = place.filter(|(epoch, _)| *epoch == envelope.tip.epoch).map(|(_, mark)| mark);
+            if mark.is_some_and(|mark| envelope.from > mark) {
+                return BroadcastLookup::Gap;
             }
             *seen += 1;
             // An earlier leader's broadcast from past the end of its incarnation. The next leader sends that stretch again.
-            let is_superseded =
-                lineage.knows(link.incarnation) && !lineage.includes(link.incarnation, link.tip.to.position);
+            let is_superseded = lineage.knows(envelope.incarnation)
+                && !lineage.includes(envelope.incarnation, envelope.tip.to.position);
             match mark {
-                None => news = News::Stranger,
+                None => lookup = BroadcastLookup::OtherEpoch,
                 Some(_) if is_superseded => {}
-                Some(mark) if link.continues(mark) => return News::Next(arrival.clone()),
-                Some(mark) if link.from == mark && arrival.at.elapsed() < HEARTBEAT_LIFE => {
-                    return News::Next(arrival.clone());
+                Some(mark) if envelope.continues(mark) => return BroadcastLookup::Next(arrival.clone()),
+                Some(mark) if envelope.from == mark && arrival.at.elapsed() < HEARTBEAT_MAX_AGE => {
+                    return BroadcastLookup::Next(arrival.clone());
                 }
-                Some(mark) if !lineage.knows(link.incarnation) && link.source_head < mark.position => {
-                    return News::Fork;
+                Some(mark)
+                    if !lineage.knows(envelope.incarnation) && envelope.source_head < mark.position =>
+                {
+                    return BroadcastLookup::Fork;
                 }
                 Some(_) => {}
             }
         }
-        news
+        lookup
     }
 }
 
@@ -162,12 +165,15 @@ mod tests {
         let [from, to] = [20, 30].map(|position| Mark::whole(Position(position)));
         let batch = Batch { epoch, from, to, transactions: Vec::new() };
         let anchor = Anchor { position: Position(15), xid: 1, committed_at: 0 };
-        let mut heard = Heard::default();
+        let mut heard = RecentBroadcasts::default();
         for incarnation in [old, new] {
-            heard.push(Arrival::new(Link::new(&batch, Some(anchor), anchor, incarnation, to.position), None));
+            heard.push(Arrival::new(
+                Envelope::new(&batch, Some(anchor), anchor, incarnation, to.position),
+                None,
+            ));
         }
         let lineage = Lineage::default().followed_by(Position(10), new);
-        let news = heard.news(&mut 0, Some((epoch, from)), &lineage);
-        assert!(matches!(news, News::Next(next) if next.link.incarnation == new));
+        let lookup = heard.lookup(&mut 0, Some((epoch, from)), &lineage);
+        assert!(matches!(lookup, BroadcastLookup::Next(next) if next.envelope.incarnation == new));
     }
 }

@@ -15,8 +15,8 @@
 
 mod appender;
 mod backlog;
+mod batch_log;
 mod bookmark;
-mod chain;
 mod disk;
 mod follower;
 mod format;
@@ -28,5 +28,5 @@ mod repairs;
 mod replay;
 mod transport;
 
-pub use chain::{Chain, Config};
+pub use batch_log::{BatchLog, Config};
 pub use transport::{Answerer, Freshness, Network, Records, Stored};

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use sv_model::{Batch, Catalog, Lineage, Mark};
 
-use crate::format::Link;
+use crate::format::Envelope;
 use crate::{Freshness, Records, replay};
 
 /// Holds the reader back until there is a transaction to carry the new lineage. If it went further in the old
@@ -38,8 +38,8 @@ impl Overrun {
     }
 }
 
-/// The lineage at the end of a link, or `None` if the saved log cannot tell yet.
-pub async fn lineage_of(link: &Link, batch: &Batch, records: &dyn Records) -> Option<Arc<Lineage>> {
+/// The lineage at the end of an envelope, or `None` if the saved log cannot tell yet.
+pub async fn lineage_of(envelope: &Envelope, batch: &Batch, records: &dyn Records) -> Option<Arc<Lineage>> {
     let catalog = match batch.transactions.iter().rev().find_map(|it| it.catalog.clone()) {
         Some(catalog) => catalog,
         None => {
@@ -47,5 +47,5 @@ pub async fn lineage_of(link: &Link, batch: &Batch, records: &dyn Records) -> Op
             replay::checkpoint(records, &summary?).await.ok()??.catalog
         }
     };
-    catalog.lineage.during(link.incarnation).map(Arc::new)
+    catalog.lineage.during(envelope.incarnation).map(Arc::new)
 }

@@ -6,19 +6,19 @@ use async_trait::async_trait;
 use metrics::counter;
 use parking_lot::Mutex;
 use sv_model::{Batch, Catalog, Mark, Position};
-use sv_ports::{Anchor, Conflict, LogError, Publisher, Saved, watch};
+use sv_ports::{Anchor, Conflict, LogError, Publisher, SavedLog, watch};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 use crate::appender::Appender;
 use crate::backlog::Backlog;
-use crate::chain::Shared;
-use crate::format::{Broadcast, Link, seal, split};
+use crate::batch_log::LogContext;
+use crate::format::{Broadcast, Envelope, seal, split};
 use crate::heard::Arrival;
 use crate::repairer::Repairer;
 
-pub struct ChainPublisher {
-    shared: Arc<Shared>,
+pub struct BatchPublisher {
+    shared: Arc<LogContext>,
     backlog: Arc<Mutex<Backlog>>,
     published: Arc<Notify>,
     released: watch::Receiver<Result<Position, LogError>>,
@@ -33,8 +33,8 @@ pub struct ChainPublisher {
     _tasks: JoinSet<()>,
 }
 
-impl ChainPublisher {
-    pub fn start(shared: Arc<Shared>, saved: &Saved, source_head: Position) -> ChainPublisher {
+impl BatchPublisher {
+    pub fn start(shared: Arc<LogContext>, saved: &SavedLog, source_head: Position) -> BatchPublisher {
         let (backlog, published) = (Arc::<Mutex<Backlog>>::default(), Arc::new(Notify::new()));
         let (release, released) = watch::channel(Ok(Position::default()));
         let epoch = saved.checkpoint.epoch;
@@ -48,7 +48,7 @@ impl ChainPublisher {
             let repairer = Mutex::new(Repairer::new(backlog.clone(), network.clone(), epoch));
             tasks.spawn(network.answer(Box::new(move |question| seal(&repairer.lock().answer(question)))));
         }
-        ChainPublisher {
+        BatchPublisher {
             shared,
             backlog,
             published,
@@ -84,28 +84,33 @@ impl ChainPublisher {
 }
 
 #[async_trait]
-impl Publisher for ChainPublisher {
+impl Publisher for BatchPublisher {
     fn publish(&mut self, batch: Arc<Batch>) {
         let previous = self.last;
         self.track(&batch);
-        let link = Link::new(&batch, previous, self.anchor, self.catalog.lineage.current(), self.source_head);
-        counter!("sharedview_log_published_bytes_total").increment(link.encoded.len() as u64);
+        let envelope =
+            Envelope::new(&batch, previous, self.anchor, self.catalog.lineage.current(), self.source_head);
+        counter!("sharedview_log_published_bytes_total").increment(envelope.encoded.len() as u64);
         if batch.from < batch.to {
             if let Some(bookmark) = self.shared.bookmark.get() {
                 let earlier = self.shared.heard.borrow().tip(batch.epoch);
-                bookmark.write(earlier.map_or(link.tip, |earlier| earlier.merge(link.tip)));
+                bookmark.write(earlier.map_or(envelope.tip, |earlier| earlier.merge(envelope.tip)));
             }
-            self.backlog.lock().push(link.clone(), self.catalog.clone());
+            self.backlog.lock().push(envelope.clone(), self.catalog.clone());
         }
         if let Some(network) = &self.shared.network {
-            for part in split(&std::slice::from_ref(&link), network.max_message_bytes()) {
-                network.broadcast(seal(&Broadcast::Links { sender: self.shared.id(), tip: link.tip, part }));
+            for part in split(&std::slice::from_ref(&envelope), network.max_message_bytes()) {
+                network.broadcast(seal(&Broadcast::Envelopes {
+                    sender: self.shared.id(),
+                    tip: envelope.tip,
+                    part,
+                }));
             }
         }
         if batch.from < batch.to {
             self.published.notify_one();
         }
-        self.shared.heard.send_modify(|heard| heard.push(Arrival::new(link, Some(batch))));
+        self.shared.heard.send_modify(|heard| heard.push(Arrival::new(envelope, Some(batch))));
     }
 
     fn backlog_bytes(&self) -> usize {

@@ -1,7 +1,7 @@
 //! The leader's answers to readers that have a gap.
 //!
-//! After an outage of the network every reader has the same gap. Sent to each in turn, it would take the
-//! leader's one link far longer than the outage did, so what a crowd asks for is broadcast again.
+//! After an outage of the network every reader has the same gap. RequestedRange to each in turn, it would take the
+//! leader's one envelope far longer than the outage did, so what a crowd asks for is broadcast again.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,10 +13,10 @@ use tokio::time::Instant;
 
 use crate::Network;
 use crate::backlog::Backlog;
-use crate::format::{Answer, Broadcast, Part, Question, piece_bytes, seal, split, unseal};
+use crate::format::{Broadcast, Fragment, RepairReply, RepairRequest, piece_bytes, seal, split, unseal};
 
 /// A stretch is broadcast once this many have asked for it within one `ROUND`.
-const CROWD: usize = 8;
+const ASKERS_TO_BROADCAST: usize = 8;
 pub const ROUND: Duration = Duration::from_millis(500);
 const STRETCHES_AT_ONCE: usize = 4;
 const MAX_STRETCHES: usize = 256;
@@ -26,12 +26,12 @@ pub struct Repairer {
     network: Arc<dyn Network>,
     epoch: Epoch,
     /// The last answer. A large one is asked for part by part.
-    last: Option<(Mark, Mark, Vec<Part>)>,
+    last: Option<(Mark, Mark, Vec<Fragment>)>,
     /// The stretches that were asked for in the last round.
-    sent: VecDeque<Sent>,
+    sent: VecDeque<RequestedRange>,
 }
 
-struct Sent {
+struct RequestedRange {
     at: Instant,
     after: Mark,
     to: Mark,
@@ -44,32 +44,34 @@ impl Repairer {
         Repairer { backlog, network, epoch, last: None, sent: VecDeque::new() }
     }
 
-    pub fn answer(&mut self, question: &[u8]) -> Answer {
-        let question = unseal::<Question>(question).ok().filter(|it| it.epoch == self.epoch);
-        question.and_then(|it| self.find(it.after, it.index as usize)).unwrap_or(Answer::Lacking)
+    pub fn answer(&mut self, question: &[u8]) -> RepairReply {
+        let question = unseal::<RepairRequest>(question).ok().filter(|it| it.epoch == self.epoch);
+        question.and_then(|it| self.find(it.after, it.index as usize)).unwrap_or(RepairReply::Lacking)
     }
 
-    fn find(&mut self, after: Mark, index: usize) -> Option<Answer> {
+    fn find(&mut self, after: Mark, index: usize) -> Option<RepairReply> {
         while self.sent.pop_front_if(|sent| sent.at.elapsed() >= ROUND).is_some() {}
         let Some(place) = self.covering(after).or_else(|| self.begin(after)) else {
-            return self.part(after, index).map(Answer::Part);
+            return self.part(after, index).map(RepairReply::Part);
         };
         // A crowd that has been sent one stretch will want the next, so those who ask first wait for more.
-        let is_crowded = self.sent.iter().any(|sent| sent.is_broadcast && sent.after <= after);
+        let is_widely_wanted = self.sent.iter().any(|sent| sent.is_broadcast && sent.after <= after);
         let sent = &mut self.sent[place];
         sent.askers += 1;
-        if !sent.is_broadcast && sent.askers >= if is_crowded { CROWD / 2 } else { CROWD } {
+        if !sent.is_broadcast
+            && sent.askers >= if is_widely_wanted { ASKERS_TO_BROADCAST / 2 } else { ASKERS_TO_BROADCAST }
+        {
             self.broadcast(place);
-        } else if !is_crowded {
-            return self.part(after, index).map(Answer::Part);
+        } else if !is_widely_wanted {
+            return self.part(after, index).map(RepairReply::Part);
         }
-        Some(Answer::Broadcast)
+        Some(RepairReply::Broadcast)
     }
 
-    /// The stretch, and a few after it, so that the links do not stand idle while the next question travels.
+    /// The stretch, and a few after it, so that the envelopes do not stand idle while the next question travels.
     fn broadcast(&mut self, mut place: usize) -> Option<()> {
         for left in (0..STRETCHES_AT_ONCE).rev() {
-            let Sent { after, to, .. } = self.sent[place];
+            let RequestedRange { after, to, .. } = self.sent[place];
             let part = self.part(after, 0)?;
             metrics::counter!("sharedview_log_repeated_bytes_total").increment(part.piece.len() as u64);
             self.network.broadcast(seal(&Broadcast::Repair(part)));
@@ -93,22 +95,22 @@ impl Repairer {
     fn begin(&mut self, after: Mark) -> Option<usize> {
         let (to, _) = self.stretch(after).filter(|(_, parts)| parts.len() == 1)?;
         let place = Some(self.sent.len()).filter(|place| *place < MAX_STRETCHES)?;
-        self.sent.push_back(Sent { at: Instant::now(), after, to, askers: 0, is_broadcast: false });
+        self.sent.push_back(RequestedRange { at: Instant::now(), after, to, askers: 0, is_broadcast: false });
         Some(place)
     }
 
-    fn part(&mut self, after: Mark, index: usize) -> Option<Part> {
+    fn part(&mut self, after: Mark, index: usize) -> Option<Fragment> {
         self.stretch(after)?.1.get(index).cloned()
     }
 
-    /// A message's worth of links, and where they end.
-    fn stretch(&mut self, after: Mark) -> Option<(Mark, &[Part])> {
+    /// A message's worth of envelopes, and where they end.
+    fn stretch(&mut self, after: Mark) -> Option<(Mark, &[Fragment])> {
         if self.last.as_ref().is_none_or(|(answered, ..)| *answered != after) {
             let message_bytes = self.network.max_message_bytes();
             let found = self.backlog.lock().after(after, piece_bytes(message_bytes));
-            let (links, _) = found.filter(|(links, _)| links[0].continues(after))?;
+            let (envelopes, _) = found.filter(|(envelopes, _)| envelopes[0].continues(after))?;
             self.backlog.lock().want();
-            self.last = Some((after, links.last()?.tip.to, split(&links, message_bytes)));
+            self.last = Some((after, envelopes.last()?.tip.to, split(&envelopes, message_bytes)));
         }
         self.last.as_ref().map(|(_, to, parts)| (*to, &parts[..]))
     }

@@ -1,4 +1,4 @@
-//! Links that the leader has broadcast again, kept until a slow follower has had time to reach them.
+//! Envelopes that the leader has broadcast again, kept until a slow follower has had time to reach them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use sv_model::{Epoch, Mark};
 use tokio::time::Instant;
 
-use crate::format::Link;
+use crate::format::Envelope;
 
 /// About twenty seconds at full load. Beyond it the earliest go, and a slower follower fetches its own.
 const MAX_BYTES: usize = 64 << 20;
@@ -15,31 +15,36 @@ const LINGER: Duration = Duration::from_secs(20);
 #[derive(Default)]
 pub struct Repairs {
     /// All of one epoch, by where they end.
-    links: BTreeMap<Mark, Link>,
+    envelopes: BTreeMap<Mark, Envelope>,
     bytes: usize,
     added: Option<Instant>,
 }
 
 impl Repairs {
-    pub fn add(&mut self, links: &[Link]) {
-        for link in links {
-            if self.links.first_key_value().is_some_and(|(_, other)| other.tip.epoch != link.tip.epoch) {
+    pub fn add(&mut self, envelopes: &[Envelope]) {
+        for envelope in envelopes {
+            if self
+                .envelopes
+                .first_key_value()
+                .is_some_and(|(_, other)| other.tip.epoch != envelope.tip.epoch)
+            {
                 *self = Repairs::default();
             }
-            self.bytes += link.bytes();
-            self.bytes -= self.links.insert(link.tip.to, link.clone()).map_or(0, |same| same.bytes());
+            self.bytes += envelope.bytes();
+            self.bytes -=
+                self.envelopes.insert(envelope.tip.to, envelope.clone()).map_or(0, |same| same.bytes());
         }
         while self.bytes > MAX_BYTES
-            && let Some((_, earliest)) = self.links.pop_first()
+            && let Some((_, earliest)) = self.envelopes.pop_first()
         {
             self.bytes -= earliest.bytes();
         }
         self.added = Some(Instant::now());
     }
 
-    pub fn after(&self, (epoch, mark): (Epoch, Mark)) -> Option<Link> {
-        let (_, link) = self.links.range(mark..).find(|(to, _)| **to > mark)?;
-        (link.tip.epoch == epoch && link.continues(mark)).then(|| link.clone())
+    pub fn after(&self, (epoch, mark): (Epoch, Mark)) -> Option<Envelope> {
+        let (_, envelope) = self.envelopes.range(mark..).find(|(to, _)| **to > mark)?;
+        (envelope.tip.epoch == epoch && envelope.continues(mark)).then(|| envelope.clone())
     }
 
     pub fn expire(&mut self) {

@@ -1,4 +1,4 @@
-//! Reading the saved log: its end, its catalog, and the links after a mark or before it.
+//! Reading the saved log: its end, its catalog, and the envelopes after a mark or before it.
 
 use std::future::ready;
 use std::ops::RangeInclusive;
@@ -7,9 +7,9 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use sv_model::{Batch, Catalog, Checkpoint, Epoch, Mark};
-use sv_ports::{LogError, Outage, Place};
+use sv_ports::{LogError, Outage, ResumePoint};
 
-use crate::format::{Assembler, Link, Payload, Pointer, Record, Summary, Tip, unless_damaged, unseal};
+use crate::format::{Assembler, Envelope, Payload, Pointer, Record, Summary, Tip, unless_damaged, unseal};
 use crate::{Freshness, Records, Stored};
 
 /// How many records are fetched at once, so that replay outruns the log on a slow network.
@@ -17,14 +17,14 @@ const WINDOW: u64 = 8;
 /// In records. Under load that is most of a second.
 const SHORTEST_STRETCH: u64 = 16;
 
-/// Links that chain from a mark, and the sequence to go on from.
-pub struct Stretch {
-    pub links: Vec<Link>,
+/// Envelopes that chain from a mark, and the sequence to go on from.
+pub struct ReplayedRun {
+    pub envelopes: Vec<Envelope>,
     pub resume: u64,
 }
 
 pub enum Replay {
-    Found(Stretch),
+    Found(ReplayedRun),
     /// The saved log does not reach past the mark yet.
     NotYet,
     /// It is in another epoch, or has a hole after the mark.
@@ -119,7 +119,7 @@ async fn first_payload(
 /// The batches that lead up to the place, from as far before it as the log's end is after it.
 pub async fn before(
     records: Arc<dyn Records>,
-    Place { epoch, mark, catalog, .. }: Place,
+    ResumePoint { epoch, mark, catalog, .. }: ResumePoint,
 ) -> Result<impl Stream<Item = Result<Batch, LogError>>, LogError> {
     let lineage = catalog.lineage.clone();
     let is_there = |tip: &Tip| tip.epoch == epoch && tip.to >= mark;
@@ -144,29 +144,31 @@ pub async fn before(
     };
     let mut assembler = Assembler::default();
     let mut assemble = move |record: Option<Record>| {
-        let record = record.filter(|record| record.payload == Payload::Links);
-        let links = record.map_or(Ok(None), |record| assembler.push::<Vec<Link>>(&record.part))?;
-        Ok(stream::iter(links.into_iter().flatten().map(Ok)))
+        let record = record.filter(|record| record.payload == Payload::Envelopes);
+        let envelopes = record.map_or(Ok(None), |record| assembler.push::<Vec<Envelope>>(&record.part))?;
+        Ok(stream::iter(envelopes.into_iter().flatten().map(Ok)))
     };
     let records = stream::iter(first..=*payload.end()).map(fetch).buffered(WINDOW as usize);
-    let links = records.and_then(move |record| ready(assemble(record))).try_flatten();
-    Ok(links.try_filter_map(move |link| {
-        let is_ours = link.tip.epoch == epoch && lineage.includes(link.incarnation, link.tip.to.position);
-        let batch = if is_ours && link.from < mark { unless_damaged(link.decode()) } else { Ok(None) };
+    let envelopes = records.and_then(move |record| ready(assemble(record))).try_flatten();
+    Ok(envelopes.try_filter_map(move |envelope| {
+        let is_ours =
+            envelope.tip.epoch == epoch && lineage.includes(envelope.incarnation, envelope.tip.to.position);
+        let batch =
+            if is_ours && envelope.from < mark { unless_damaged(envelope.decode()) } else { Ok(None) };
         ready(batch.map_err(LogError::from))
     }))
 }
 
-/// Reads from `sequence` until it has some links. `None` at the end of the log, or at a hole.
+/// Reads from `sequence` until it has some envelopes. `None` at the end of the log, or at a hole.
 pub async fn read_on(
     records: &dyn Records,
     mut sequence: u64,
     (epoch, mut mark): (Epoch, Mark),
     freshness: Freshness,
-) -> Result<Option<Stretch>, LogError> {
-    let mut stretch = Stretch { links: Vec::new(), resume: sequence };
+) -> Result<Option<ReplayedRun>, LogError> {
+    let mut stretch = ReplayedRun { envelopes: Vec::new(), resume: sequence };
     let mut assembler = Assembler::default();
-    'reading: while stretch.links.is_empty() {
+    'reading: while stretch.envelopes.is_empty() {
         let window = (0..WINDOW).map(|step| records.first_from(sequence.saturating_add(step), freshness));
         for stored in try_join_all(window).await? {
             let Some(stored) = stored else { break 'reading };
@@ -174,21 +176,21 @@ pub async fn read_on(
                 continue;
             }
             sequence = stored.sequence + 1;
-            let Some(record) = open(&stored)?.filter(|it| it.payload == Payload::Links) else { continue };
-            let Some(links) = assembler.push::<Vec<Link>>(&record.part)? else { continue };
-            for link in links {
-                if link.tip.epoch != epoch || link.from > mark {
+            let Some(record) = open(&stored)?.filter(|it| it.payload == Payload::Envelopes) else { continue };
+            let Some(envelopes) = assembler.push::<Vec<Envelope>>(&record.part)? else { continue };
+            for envelope in envelopes {
+                if envelope.tip.epoch != epoch || envelope.from > mark {
                     break 'reading;
                 }
-                if link.continues(mark) {
-                    mark = link.tip.to;
-                    stretch.links.push(link);
+                if envelope.continues(mark) {
+                    mark = envelope.tip.to;
+                    stretch.envelopes.push(envelope);
                 }
             }
             stretch.resume = sequence;
         }
     }
-    Ok((!stretch.links.is_empty()).then_some(stretch))
+    Ok((!stretch.envelopes.is_empty()).then_some(stretch))
 }
 
 /// The summary with which an epoch began, unless that has been trimmed. Its records end at `last`.

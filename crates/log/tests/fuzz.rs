@@ -81,7 +81,7 @@ async fn records(random: &mut SmallRng, inputs: usize) {
     let memory = MemoryLog::new(0);
     memory.medium().max_message_bytes = 2048;
     let mut writer =
-        Writer::take_over(&*memory.chain(Config { seed: 0, ..Config::default() })).await.unwrap();
+        Writer::take_over(&*memory.connect(Config { seed: 0, ..Config::default() })).await.unwrap();
     let start = writer.place();
     writer.save(11).await;
     drop(writer);
@@ -98,9 +98,10 @@ async fn records(random: &mut SmallRng, inputs: usize) {
         memory.medium().records = records;
         ALLOCATOR.reset_peak_usage();
         let (before, mut place) = (ALLOCATOR.current_usage(), start);
-        let log = memory.chain(Config { seed: 1, ..Config::default() });
+        let log = memory.connect(Config { seed: 1, ..Config::default() });
         _ = log.tail().await;
-        let mut events = log.follow(start.map(|(epoch, mark)| sv_ports::Place::new(epoch, mark))).take(50);
+        let mut events =
+            log.follow(start.map(|(epoch, mark)| sv_ports::ResumePoint::new(epoch, mark))).take(50);
         while let Ok(Some(event)) = tokio::time::timeout(Duration::from_millis(1500), events.next()).await {
             place = Some(match event {
                 LogEvent::Start(start) => (start.epoch, Mark::whole(start.position)),

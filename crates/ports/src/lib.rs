@@ -12,8 +12,8 @@ mod ingest;
 mod log;
 mod outage;
 mod pace;
-mod reading;
 mod shard;
+mod single_flight;
 mod source;
 mod store;
 pub mod watch;
@@ -21,14 +21,15 @@ pub mod watch;
 pub use health::{Health, SourceHealth};
 pub use ingest::{Fill, FillPart, FillRequest, Ingest, IngestError};
 pub use log::{
-    Anchor, Conflict, Log, LogError, LogEvent, LogWriter, Place, Publisher, Register, Saved, Tail,
+    Anchor, Conflict, Log, LogEnd, LogError, LogEvent, LogWriter, Publisher, Register, ResumePoint, SavedLog,
 };
 pub use outage::Outage;
 pub use pace::Pace;
-pub use reading::SharedReading;
 pub use shard::{CopyStatus, NoPeers, NodeId, Peers, SHARDS, Shard, ShardSet, StoreCopy, group_hash};
+pub use single_flight::{SharedReading, SingleFlight};
 pub use source::{
-    CatalogEvent, IncarnationStart, Opened, RestartRecord, Rewritten, Source, SourceEvent, SourceSession,
+    CatalogEvent, IncarnationStart, OpenedSource, RestartRecord, Rewritten, Source, SourceEvent,
+    SourceSession,
 };
 pub use store::{Read, Store, StoreError};
 pub use sv_model::{Cursor, Item, Page, Priority, Want};

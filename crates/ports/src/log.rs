@@ -54,7 +54,7 @@ pub enum Conflict {
 
 /// How far a reader has come, and by which history.
 #[derive(Clone, Debug)]
-pub struct Place {
+pub struct ResumePoint {
     pub epoch: Epoch,
     pub mark: Mark,
     /// The last one that the reader was given. Its lineage names the history.
@@ -63,10 +63,10 @@ pub struct Place {
     pub last: Option<Anchor>,
 }
 
-impl Place {
+impl ResumePoint {
     /// The place of a reader that has been given no catalog and no transaction.
-    pub fn new(epoch: Epoch, mark: Mark) -> Place {
-        Place { epoch, mark, catalog: Arc::default(), last: None }
+    pub fn new(epoch: Epoch, mark: Mark) -> ResumePoint {
+        ResumePoint { epoch, mark, catalog: Arc::default(), last: None }
     }
 }
 
@@ -74,11 +74,11 @@ impl Place {
 pub trait Log: Send + Sync + 'static {
     /// An endless stream without gaps or overlap. It resumes after `from` if it can, and otherwise opens
     /// with a [`LogEvent::Start`]: of a new epoch from its beginning, or else near the head. A slow reader delays nobody else.
-    fn follow(&self, from: Option<Place>) -> BoxStream<'static, LogEvent>;
+    fn follow(&self, from: Option<ResumePoint>) -> BoxStream<'static, LogEvent>;
 
     /// A stretch of the saved log that leads up to a place, oldest first. It may have holes, and is empty if
     /// nothing from before there is kept. Asking again from where it began gives one that is twice as long.
-    fn before(&self, _: Place) -> BoxStream<'static, Result<Batch, LogError>> {
+    fn before(&self, _: ResumePoint) -> BoxStream<'static, Result<Batch, LogError>> {
         Box::pin(stream::empty())
     }
 
@@ -113,7 +113,7 @@ impl Anchor {
 
 /// Where a new leader takes over.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Saved {
+pub struct SavedLog {
     /// The log is durable up to here.
     pub checkpoint: Checkpoint,
     /// What the source called itself when the epoch began.
@@ -127,7 +127,7 @@ pub struct Saved {
     pub was_heard: bool,
 }
 
-impl Saved {
+impl SavedLog {
     /// A restore to any earlier position would keep the anchor from streaming again. One to here or later
     /// would not, even if that is behind the checkpoint.
     pub fn proven_through(&self) -> Position {
@@ -137,24 +137,24 @@ impl Saved {
 
 /// The end of the durable log.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Tail {
+pub struct LogEnd {
     /// Changes with every write.
     pub revision: u64,
     /// `None` if the log is empty, or has lost so much that only a new epoch will do.
-    pub saved: Option<Saved>,
+    pub saved: Option<SavedLog>,
 }
 
 #[async_trait]
 pub trait LogWriter: Send + Sync + 'static {
-    async fn tail(&self) -> Result<Tail, LogError>;
+    async fn tail(&self) -> Result<LogEnd, LogError>;
 
     /// Numbers a new epoch by compare-and-swap: it fails unless the log is still at `revision`. The epoch
     /// starts just after `anchor`, with an empty catalog.
-    async fn begin_epoch(&self, revision: u64, source: String, anchor: Anchor) -> Result<Saved, LogError>;
+    async fn begin_epoch(&self, revision: u64, source: String, anchor: Anchor) -> Result<SavedLog, LogError>;
 
     /// Goes on from the checkpoint. What is not yet durable when the result is dropped may never be.
     /// `source_head` is where the source's log ends now, which no reader is past unless the source was restored.
-    fn resume(&self, saved: &Saved, source_head: Position) -> Box<dyn Publisher>;
+    fn resume(&self, saved: &SavedLog, source_head: Position) -> Box<dyn Publisher>;
 
     /// Tells the other ingesters that this one is at work, even if it has nothing to publish yet.
     fn send_keepalive(&self);

@@ -10,7 +10,7 @@ use sv_model::{
     TableName,
 };
 
-use crate::{Anchor, Fill, IngestError, Priority, Saved, SourceHealth};
+use crate::{Anchor, Fill, IngestError, Priority, SavedLog, SourceHealth};
 
 /// Something that all nodes must agree on. It travels through the source's own log, so that every
 /// ingester finds it at the same position.
@@ -71,7 +71,7 @@ pub struct RestartRecord {
     pub is_same_run: bool,
 }
 
-pub struct Opened {
+pub struct OpenedSource {
     /// Differs whenever the source knows that it is another history, as with another system id. The part
     /// before any comma names the database, and stays the same through a failover.
     pub identity: String,
@@ -84,7 +84,7 @@ pub struct Opened {
     pub session: Arc<dyn SourceSession>,
 }
 
-impl Opened {
+impl OpenedSource {
     pub fn is_same_database(&self, identity: &str) -> bool {
         self.identity.split(',').next() == identity.split(',').next()
     }
@@ -94,7 +94,7 @@ impl Opened {
 pub trait Source: Send + Sync + 'static {
     /// Takes the slot, which is the leader lock: [`IngestError::NotLeader`] if another ingester has it.
     /// With `evict`, that ingester's stream is ended first. Dropping the result gives the slot up.
-    async fn open(&self, evict: bool) -> Result<Opened, IngestError>;
+    async fn open(&self, evict: bool) -> Result<OpenedSource, IngestError>;
 
     /// What the source has lately observed of its open session, or of the attempt to open one.
     fn health(&self) -> SourceHealth {
@@ -119,7 +119,7 @@ pub trait SourceSession: Send + Sync + 'static {
 
     async fn head(&self) -> Result<Position, IngestError>;
 
-    async fn restart_record(&self, saved: &Saved) -> Result<RestartRecord, IngestError>;
+    async fn restart_record(&self, saved: &SavedLog) -> Result<RestartRecord, IngestError>;
 
     /// Commits an [`IncarnationStart`] with a name that no other history has. It fails if the slot has been lost.
     async fn begin_incarnation(&self, epoch: Epoch, after: Position) -> Result<Incarnation, IngestError>;

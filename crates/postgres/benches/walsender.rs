@@ -14,7 +14,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result};
 use futures::StreamExt;
 use sv_model::{Catalog, TableName};
-use sv_ports::{CatalogEvent, Opened, Source, SourceEvent};
+use sv_ports::{CatalogEvent, OpenedSource, Source, SourceEvent};
 use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions, connect, eventually};
 
@@ -79,7 +79,7 @@ async fn main() -> Result<()> {
     Ok(())
 }
 
-async fn open(url: &str, variant: &str, catalog: &Arc<Catalog>) -> Result<Opened> {
+async fn open(url: &str, variant: &str, catalog: &Arc<Catalog>) -> Result<OpenedSource> {
     let source = PostgresSource::new(Config::new(format!("{url}?{variant}")))?;
     let opened = source.open(true).await?;
     opened.session.follow(catalog.clone());
@@ -117,7 +117,7 @@ async fn write(url: &str, commits: u32, rate: u32) -> Result<()> {
 }
 
 /// Returns the rate and costs, and the microseconds from each commit to when ingest would cut its batch.
-async fn consume(url: &str, opened: &mut Opened, commits: u32) -> Result<(String, Vec<i64>)> {
+async fn consume(url: &str, opened: &mut OpenedSource, commits: u32) -> Result<(String, Vec<i64>)> {
     let client = connect(url).await?;
     let walsender: i32 = client.query_one("SELECT active_pid FROM pg_replication_slots", &[]).await?.get(0);
     let packets_before = packets_received()?;

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 
 use serde::Deserialize;
 use sv_model::{Epoch, Incarnation, Position};
-use sv_ports::{IncarnationStart, RestartRecord, Saved};
+use sv_ports::{IncarnationStart, RestartRecord, SavedLog};
 
 use crate::error::{Error, Result};
 use crate::pool::Lane;
@@ -23,7 +23,7 @@ struct Notes {
     is_same_run: bool,
 }
 
-pub async fn restart_record(session: &Shared, saved: &Saved) -> Result<RestartRecord> {
+pub async fn restart_record(session: &Shared, saved: &SavedLog) -> Result<RestartRecord> {
     let epoch = saved.checkpoint.epoch.to_string();
     let Notes { starts, noted, mut broadcast_limit, is_same_run } =
         session.call(Lane::Urgent, "SELECT @name@.past($1)", &[&epoch]).await?;

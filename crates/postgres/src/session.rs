@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use sv_model::{Arrangement, Catalog, Epoch, Incarnation, Key, Position, Table, TableName};
 use sv_ports::{
-    CatalogEvent, Fill, IngestError, Outage, Priority, RestartRecord, Saved, SourceHealth, SourceSession,
+    CatalogEvent, Fill, IngestError, Outage, Priority, RestartRecord, SavedLog, SourceHealth, SourceSession,
 };
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
@@ -216,7 +216,7 @@ impl SourceSession for Session {
         Ok(self.0.call(Lane::Urgent, "SELECT @name@.head()", &[]).await?)
     }
 
-    async fn restart_record(&self, saved: &Saved) -> Result<RestartRecord, IngestError> {
+    async fn restart_record(&self, saved: &SavedLog) -> Result<RestartRecord, IngestError> {
         Ok(incarnations::restart_record(&self.0, saved).await?)
     }
 

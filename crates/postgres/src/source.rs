@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use sv_ports::{IngestError, Opened, Outage, Source, SourceHealth};
+use sv_ports::{IngestError, OpenedSource, Outage, Source, SourceHealth};
 
 use crate::client::{Connection, answered};
 use crate::config::{Config, Target};
@@ -50,7 +50,7 @@ impl PostgresSource {
         })
     }
 
-    async fn take_slot(&self, evict: bool) -> Result<Opened> {
+    async fn take_slot(&self, evict: bool) -> Result<OpenedSource> {
         *self.stage.lock() = Stage::Connecting;
         let kept = self.waiting.lock().take().and_then(|mut kept| kept.is_reusable().then_some(kept));
         let mut control = match kept {
@@ -85,7 +85,7 @@ impl PostgresSource {
         let probed = session.clone();
         tokio::spawn(async move { probed.during(probed.pool.probe()).await });
         *self.stage.lock() = Stage::Open(Arc::downgrade(&session));
-        Ok(Opened { identity, start, events, session: Arc::new(Session(session)) })
+        Ok(OpenedSource { identity, start, events, session: Arc::new(Session(session)) })
     }
 
     async fn prepare(&self, control: &mut Connection, server: &Server) -> Result<Installation> {
@@ -150,7 +150,7 @@ impl PostgresSource {
 
 #[async_trait]
 impl Source for PostgresSource {
-    async fn open(&self, evict: bool) -> Result<Opened, IngestError> {
+    async fn open(&self, evict: bool) -> Result<OpenedSource, IngestError> {
         self.take_slot(evict).await.map_err(|error| {
             let lost_race = error.is(code::OBJECT_IN_USE) || error.is(code::DUPLICATE_OBJECT);
             if lost_race { IngestError::NotLeader } else { error.into() }

@@ -135,12 +135,13 @@ impl Gateway {
     }
 
     async fn classify(&self, error: &StoreError, began: Instant) -> ReadFailure {
-        let is_out_of_reach = || self.is_out_of_reach.get(self.store.is_out_of_reach());
+        let store = self.store.clone();
+        let is_out_of_reach = self.is_out_of_reach.get(async move { store.is_out_of_reach().await });
         match error {
             StoreError::TooOld => ReadFailure::TooOld,
             StoreError::Invalid(_) => ReadFailure::Invalid,
             StoreError::Awaited => ReadFailure::HistoryAway,
-            StoreError::Unavailable(_) if began.elapsed() > ASK_AFTER && is_out_of_reach().await => {
+            StoreError::Unavailable(_) if began.elapsed() > ASK_AFTER && is_out_of_reach.await => {
                 ReadFailure::Unreachable
             }
             StoreError::Unavailable(_) => ReadFailure::Unavailable,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use sv_ingest::Ingester;
-use sv_log::Chain;
+use sv_log::BatchLog;
 use sv_ports::NoPeers;
 use sv_postgres::PostgresSource;
 use sv_query::Shape;
@@ -45,7 +45,7 @@ async fn main() -> Result<()> {
         postgres.execute(&format!("{insert} SELECT {columns} FROM generate_series(1, {tasks}) n")).await?;
     }
     let data = tempfile::tempdir()?;
-    let log = Chain::on_disk(data.path().join("log"), Default::default())?;
+    let log = BatchLog::on_disk(data.path().join("log"), Default::default())?;
     let source = Arc::new(PostgresSource::new(sv_postgres::Config::new(postgres.url()))?);
     let ingest = Ingester::start(Default::default(), source, log.clone());
     let disk = Arc::new(DirectoryDisk::new(data.path().join("store")));

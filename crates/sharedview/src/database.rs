@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use sv_model::Catalog;
-use sv_ports::{LogWriter, Tail};
+use sv_ports::{LogEnd, LogWriter};
 use sv_postgres::{Config, Finding, Severity};
 use sv_query::{Query, Shape};
 
@@ -42,7 +42,7 @@ pub async fn doctor(DoctorArguments { source, nats }: &DoctorArguments) -> Resul
 async fn examine_log(nats: &NatsArguments, name: &str) -> Option<Finding> {
     let tail = async { anyhow::Ok(nats.connect(name, false).await?.log(Default::default()).tail().await?) };
     let (severity, problem, fix) = match tail.await {
-        Ok(Tail { revision: 1.., saved: None }) => (
+        Ok(LogEnd { revision: 1.., saved: None }) => (
             Severity::Warning,
             "the saved log has lost its catalog or its last record, so no node can start from it".to_owned(),
             "-- an ingester that is still leading mends it. One that starts now begins an epoch, and clients refetch",

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use sv_cluster::Roster;
 use sv_ingest::Status;
 use sv_jetstream::Nats;
-use sv_log::Chain;
+use sv_log::BatchLog;
 use sv_ports::{Health, Ingest, Outage, Store, StoreCopy};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -26,7 +26,7 @@ const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct HealthCheck {
     roles: Roles,
-    log: Arc<Chain>,
+    log: Arc<BatchLog>,
     cluster: Option<ClusterView>,
     ingest: Mutex<Report>,
     store: Mutex<Report>,
@@ -57,7 +57,7 @@ impl HealthCheck {
     /// `ingest` and `store` are the ways by which this node reaches those roles, here or on other nodes.
     pub fn start(
         roles: Roles,
-        log: Arc<Chain>,
+        log: Arc<BatchLog>,
         cluster: Option<ClusterView>,
         ingest: Arc<dyn Ingest>,
         store: Arc<dyn Store>,

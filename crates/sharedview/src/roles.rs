@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use sv_ingest::Ingester;
-use sv_log::Chain;
+use sv_log::BatchLog;
 use sv_ports::{Ingest, Log, LogWriter, NoPeers, Peers, ShardSet, Store};
 use sv_postgres::PostgresSource;
 use sv_serve::Serve;
@@ -26,7 +26,7 @@ pub struct Roles {
 impl Roles {
     /// Starts all three roles for a single process, with the log on its own disk.
     pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck>)> {
-        let log = Chain::on_disk(arguments.data_dir.join("log"), log_config(arguments));
+        let log = BatchLog::on_disk(arguments.data_dir.join("log"), log_config(arguments));
         let log = log.context("cannot open the log in --data-dir")?;
         let ingester = start_ingest(arguments, log.clone())?;
         let shards = Some(ShardSet::ALL);

@@ -72,7 +72,7 @@ struct Source {
 
 #[async_trait]
 impl Log for Source {
-    fn follow(&self, _: Option<sv_ports::Place>) -> BoxStream<'static, LogEvent> {
+    fn follow(&self, _: Option<sv_ports::ResumePoint>) -> BoxStream<'static, LogEvent> {
         let mut events = self.events.lock().unwrap().take().expect("the node follows once");
         stream::poll_fn(move |context| events.poll_recv(context)).boxed()
     }
@@ -167,7 +167,7 @@ impl Source {
         self.head.store(to.frontier().0, Relaxed);
     }
 
-    /// Writes at the full rate for as long as it is told to. Returns the thread's own CPU seconds.
+    /// WriteBatch at the full rate for as long as it is told to. Returns the thread's own CPU seconds.
     fn write(&self, go_on: impl Fn(Duration) -> bool) -> f64 {
         let (began, mut due, mut random) = (Instant::now(), Duration::ZERO, rand::rng());
         while go_on(due) {

@@ -23,5 +23,5 @@ mod node;
 mod replica;
 
 pub use config::Config;
-pub use disk::{DirectoryDisk, Disk, DiskError, Visit, Volume, Writes};
+pub use disk::{DirectoryDisk, Disk, DiskError, Visit, Volume, WriteBatch};
 pub use node::StoreNode;

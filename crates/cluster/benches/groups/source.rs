@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use sv_cluster::net::{Credentials, Dialer, listen};
 use sv_cluster::wire::Secret;
-use sv_cluster::{Cluster, Node, Roster};
+use sv_cluster::{Cluster, ClusterNode, Roster};
 use sv_fixtures::{MemoryLog, sample};
 use sv_model::*;
 use sv_ports::*;
@@ -56,7 +56,7 @@ pub struct Source {
 impl Source {
     pub async fn start() -> Arc<Source> {
         let memory = MemoryLog::new(0);
-        let log = memory.chain(Default::default());
+        let log = memory.connect(Default::default());
         let anchor = Anchor { position: Position(1), xid: 0, committed_at: 0 };
         let saved = log.begin_epoch(0, "source".into(), anchor).await.unwrap();
         let (epoch, publisher) = (saved.checkpoint.epoch, Mutex::new(log.resume(&saved, anchor.position)));
@@ -123,7 +123,7 @@ impl Source {
     }
 
     async fn store(self: &Arc<Self>, config: Config, peers: Arc<dyn Peers>) -> (Arc<StoreNode>, TempDir) {
-        let (folder, log) = (tempfile::tempdir().unwrap(), self.memory.chain(Default::default()));
+        let (folder, log) = (tempfile::tempdir().unwrap(), self.memory.connect(Default::default()));
         let disk = Arc::new(DirectoryDisk::new(folder.path()));
         (Arc::new(StoreNode::start(config, disk, log, self.clone(), peers).await.unwrap()), folder)
     }
@@ -143,7 +143,7 @@ impl Source {
             let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
             let address = listener.local_addr().unwrap().to_string();
             let (node, roster) =
-                (Arc::new(Node::new(id, address, None, Some(store), roster.clone())), roster.clone());
+                (Arc::new(ClusterNode::new(id, address, None, Some(store), roster.clone())), roster.clone());
             tokio::spawn(listen(listener, credentials(id), node.clone()));
             tokio::spawn(async move { node.run(|announcement| roster.hear(announcement.clone())).await });
             folders.push(folder);

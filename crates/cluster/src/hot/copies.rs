@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::Start;
 use super::group::{Found, GroupCopy, KEPT, Phase};
-use crate::merge::Part;
+use crate::merge::PartialPage;
 
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// One group may take this fraction of the bound.
@@ -156,7 +156,7 @@ impl Copies {
     }
 
     /// Answers for the groups whose copies cover the read, and lists the others.
-    pub fn read(&mut self, read: &Read) -> (Part, Vec<u32>) {
+    pub fn read(&mut self, read: &Read) -> (PartialPage, Vec<u32>) {
         let (from, to) = read.want.span();
         let log = self.log.clone().filter(|(epoch, mark, catalog)| {
             *epoch == read.history.epoch && to <= mark.frontier() && read.is_within(&catalog.lineage)
@@ -182,6 +182,6 @@ impl Copies {
             near.push(index);
         }
         let page = found.into_page(read, &near);
-        (Part { groups: near, page }, far)
+        (PartialPage { groups: near, page }, far)
     }
 }

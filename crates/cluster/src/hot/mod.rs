@@ -15,10 +15,10 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use sv_model::{Epoch, Group, Position, SourceHistory};
-use sv_ports::{Health, Log, LogError, LogEvent, Page, Place, Priority, Read, Store, StoreError, Want};
+use sv_ports::{Health, Log, LogError, LogEvent, Page, Priority, Read, ResumePoint, Store, StoreError, Want};
 use tokio::time::Instant;
 
-use crate::merge::{Part, merge, narrow};
+use crate::merge::{PartialPage, merge, narrow};
 use copies::Copies;
 
 /// A group is hot once its rows are read this often within one `PERIOD`.
@@ -92,7 +92,7 @@ impl Store for HotGroups {
         if !far.is_empty() {
             let rest = narrow(&read, &far);
             self.count(&rest);
-            parts.push(Part { groups: far, page: self.inner.read(rest).await? });
+            parts.push(PartialPage { groups: far, page: self.inner.read(rest).await? });
         }
         merge(&read, parts)
     }
@@ -112,7 +112,7 @@ impl Store for HotGroups {
 
 #[async_trait]
 impl Log for HotGroups {
-    fn follow(&self, from: Option<Place>) -> BoxStream<'static, LogEvent> {
+    fn follow(&self, from: Option<ResumePoint>) -> BoxStream<'static, LogEvent> {
         let (events, copies) = (self.log.follow(from), self.copies.clone());
         if self.is_followed.swap(true, Ordering::Relaxed) {
             return events;

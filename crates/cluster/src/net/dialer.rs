@@ -15,8 +15,8 @@ use sv_ports::{NodeId, Priority};
 use tokio::time::timeout;
 
 use super::{CALL_WINDOW_BYTES, CONNECTION_WINDOW_BYTES, Credentials, HTTP2_FRAME_BYTES, describe, messages};
-use crate::wire::{Reply, Request, frame};
-use crate::{Announcement, Replies, Transport, Unreachable};
+use crate::wire::{NodeReply, NodeRequest, frame};
+use crate::{Announcement, PeerTransport, Replies, Unreachable};
 
 /// A peer that has calls outstanding is pinged after this much silence.
 const PING_AFTER: Duration = Duration::from_millis(150);
@@ -24,7 +24,7 @@ const PING_AFTER: Duration = Duration::from_millis(150);
 const URGENT_PATIENCE: Duration = Duration::from_millis(600);
 const BULK_PATIENCE: Duration = Duration::from_secs(3);
 
-type Connection = Shared<BoxFuture<'static, Result<SendRequest<Full<Bytes>>, String>>>;
+type PeerConnection = Shared<BoxFuture<'static, Result<SendRequest<Full<Bytes>>, String>>>;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Route {
@@ -35,7 +35,7 @@ struct Route {
 
 pub struct Dialer {
     credentials: Credentials,
-    connections: Arc<Mutex<HashMap<Route, Connection>>>,
+    connections: Arc<Mutex<HashMap<Route, PeerConnection>>>,
 }
 
 impl Dialer {
@@ -44,7 +44,7 @@ impl Dialer {
     }
 
     /// A task owns each connection, and takes it out of the map when it ends.
-    fn connect(&self, route: Route) -> Connection {
+    fn connect(&self, route: Route) -> PeerConnection {
         let (credentials, connections) = (self.credentials.clone(), self.connections.clone());
         let (opened, connection) = tokio::sync::oneshot::channel();
         tokio::spawn(async move {
@@ -73,8 +73,8 @@ impl Dialer {
     }
 }
 
-impl Transport for Dialer {
-    fn call(&self, to: &Announcement, request: Request) -> Replies {
+impl PeerTransport for Dialer {
+    fn call(&self, to: &Announcement, request: NodeRequest) -> Replies {
         let route = Route { id: to.id, address: to.address.clone(), priority: request.priority() };
         let connection = self
             .connections
@@ -88,7 +88,7 @@ impl Transport for Dialer {
             let request = hyper::Request::post("http://peer/").body(body).expect("the request is constant");
             let response = connection.await?.send_request(request).await.map_err(describe)?;
             Ok(messages(response.into_body()).map(|reply| match reply? {
-                Reply::Unreadable(reason) => Err(format!("it cannot read the call: {reason}")),
+                NodeReply::Unreadable(reason) => Err(format!("it cannot read the call: {reason}")),
                 reply => Ok(reply),
             }))
         };

@@ -26,18 +26,18 @@ type Hello = [u8; 6 + 2 + 8 + 16];
 /// Ties the proofs to a TLS session. It is zero without one.
 type Binding = [u8; 32];
 
-pub(super) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+pub(super) trait PeerSocket: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> PeerSocket for T {}
 
 #[derive(Clone)]
-pub struct Tls {
+pub struct PeerTls {
     acceptor: TlsAcceptor,
     connector: TlsConnector,
 }
 
-impl Tls {
+impl PeerTls {
     /// From PEM files. A node's certificate must name the host that it advertises.
-    pub fn load(certificate: &Path, key: &Path, authority: &Path) -> io::Result<Tls> {
+    pub fn load(certificate: &Path, key: &Path, authority: &Path) -> io::Result<PeerTls> {
         let unreadable =
             |path: &Path, error| Error::other(format!("cannot read {}: {error}", path.display()));
         let certificates = |path: &Path| {
@@ -56,7 +56,7 @@ impl Tls {
         let server = server.with_single_cert(certificates(certificate)?, key).map_err(Error::other)?;
         let client = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
         let client = client.map_err(Error::other)?.with_root_certificates(roots).with_no_client_auth();
-        Ok(Tls { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
+        Ok(PeerTls { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
     }
 }
 
@@ -69,14 +69,14 @@ fn hung_up(guess: &str) -> Error {
 pub struct Credentials {
     pub id: NodeId,
     pub secret: Secret,
-    pub tls: Option<Tls>,
+    pub tls: Option<PeerTls>,
 }
 
 impl Credentials {
-    pub(super) async fn dial(&self, address: &str, expected: NodeId) -> io::Result<Box<dyn Socket>> {
+    pub(super) async fn dial(&self, address: &str, expected: NodeId) -> io::Result<Box<dyn PeerSocket>> {
         let tcp = TcpStream::connect(address).await?;
         tcp.set_nodelay(true)?;
-        let (mut socket, binding): (Box<dyn Socket>, _) = match &self.tls {
+        let (mut socket, binding): (Box<dyn PeerSocket>, _) = match &self.tls {
             None => (Box::new(tcp), Binding::default()),
             Some(tls) => {
                 let host =
@@ -97,9 +97,9 @@ impl Credentials {
         Ok(socket)
     }
 
-    pub(super) async fn admit(&self, tcp: TcpStream) -> io::Result<Box<dyn Socket>> {
+    pub(super) async fn admit(&self, tcp: TcpStream) -> io::Result<Box<dyn PeerSocket>> {
         tcp.set_nodelay(true)?;
-        let (mut socket, binding): (Box<dyn Socket>, _) = match &self.tls {
+        let (mut socket, binding): (Box<dyn PeerSocket>, _) = match &self.tls {
             None => (Box::new(tcp), Binding::default()),
             Some(tls) => {
                 let stream = tls.acceptor.accept(tcp).await?;
@@ -115,7 +115,7 @@ impl Credentials {
     }
 
     /// The other node's id, and our hello followed by its.
-    async fn greet(&self, socket: &mut dyn Socket) -> io::Result<(NodeId, [Hello; 2])> {
+    async fn greet(&self, socket: &mut dyn PeerSocket) -> io::Result<(NodeId, [Hello; 2])> {
         let nonce: [u8; 16] = rand::random();
         let ours = [&MAGIC[..], &[OLDEST_VERSION, VERSION], &self.id.0.to_le_bytes(), &nonce].concat();
         socket.write_all(&ours).await?;
@@ -136,12 +136,12 @@ impl Credentials {
         Ok((id, [ours.try_into().expect("the size of a hello"), theirs]))
     }
 
-    async fn prove(&self, socket: &mut dyn Socket, side: &[u8], transcript: &[u8]) -> io::Result<()> {
+    async fn prove(&self, socket: &mut dyn PeerSocket, side: &[u8], transcript: &[u8]) -> io::Result<()> {
         socket.write_all(self.secret.sign(side, transcript).as_bytes()).await?;
         socket.flush().await
     }
 
-    async fn check(&self, socket: &mut dyn Socket, side: &[u8], transcript: &[u8]) -> io::Result<()> {
+    async fn check(&self, socket: &mut dyn PeerSocket, side: &[u8], transcript: &[u8]) -> io::Result<()> {
         let mut proof = [0; 32];
         socket.read_exact(&mut proof).await.map_err(|_| hung_up("may not have the same peer secret"))?;
         // Hashes compare in constant time.

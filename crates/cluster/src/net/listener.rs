@@ -19,10 +19,10 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::handshake::Socket;
+use super::handshake::PeerSocket;
 use super::{CALL_WINDOW_BYTES, CONNECTION_WINDOW_BYTES, Credentials, HTTP2_FRAME_BYTES, describe, messages};
-use crate::Node;
-use crate::wire::{Reply, frame};
+use crate::ClusterNode;
+use crate::wire::{NodeReply, frame};
 
 /// A caller that is silent for twice this long loses its calls, and with them any source connection.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -35,7 +35,7 @@ const HANDSHAKE_GRACE: Duration = Duration::from_millis(100);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(1);
 
 /// Answers peers until it is dropped.
-pub async fn listen(listener: TcpListener, credentials: Credentials, node: Arc<Node>) {
+pub async fn listen(listener: TcpListener, credentials: Credentials, node: Arc<ClusterNode>) {
     let (mut connections, mut handshakes) = (JoinSet::new(), Handshakes::default());
     let complained = Arc::new(Mutex::new(None::<Instant>));
     loop {
@@ -94,7 +94,7 @@ async fn authenticate(
     tcp: TcpStream,
     credentials: &Credentials,
     mut place: oneshot::Receiver<Infallible>,
-) -> Result<Option<Box<dyn Socket>>, String> {
+) -> Result<Option<Box<dyn PeerSocket>>, String> {
     let outcome = tokio::select! {
         biased;
         outcome = timeout(PATIENCE, credentials.admit(tcp)) => outcome.map_err(|_| "it said nothing")?,
@@ -111,14 +111,14 @@ async fn authenticate(
     }
 }
 
-async fn answer(socket: Box<dyn Socket>, node: Arc<Node>) {
+async fn answer(socket: Box<dyn PeerSocket>, node: Arc<ClusterNode>) {
     let service = service_fn(move |call: hyper::Request<Incoming>| {
         let node = node.clone();
         async move {
             let request = pin!(messages(call.into_body())).next().await.ok_or("the call is empty")?;
             let replies = match request {
                 Ok(request) => node.answer(request),
-                Err(reason) => futures::stream::iter([Reply::Unreadable(reason)]).boxed(),
+                Err(reason) => futures::stream::iter([NodeReply::Unreadable(reason)]).boxed(),
             };
             let replies = replies.map(|reply| frame(&reply).map(Frame::data));
             Ok::<_, String>(hyper::Response::new(StreamBody::new(replies)))

@@ -14,9 +14,9 @@ use hyper::body::Incoming;
 use serde::de::DeserializeOwned;
 
 pub use dialer::Dialer;
-pub use handshake::{Credentials, Tls};
+pub use handshake::{Credentials, PeerTls};
 pub use listener::listen;
-pub use nats::{Channel, reachable, survey};
+pub use nats::{AnnouncementChannel, reachable, survey};
 
 use crate::wire::Frames;
 

@@ -17,22 +17,22 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use crate::wire::Secret;
-use crate::{Node, Roster};
+use crate::{ClusterNode, Roster};
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 const CONCURRENT_REPORTS: usize = 16;
 
 /// One cluster's subjects. Each of its tasks runs until it is dropped.
 #[derive(Clone)]
-pub struct Channel {
+pub struct AnnouncementChannel {
     client: Client,
     prefix: String,
     secret: Secret,
 }
 
-impl Channel {
-    pub fn new(client: Client, prefix: &str, secret: Secret) -> Channel {
-        Channel { client, prefix: prefix.to_owned(), secret }
+impl AnnouncementChannel {
+    pub fn new(client: Client, prefix: &str, secret: Secret) -> AnnouncementChannel {
+        AnnouncementChannel { client, prefix: prefix.to_owned(), secret }
     }
 
     /// The client subscribes again by itself after a reconnect, so this fails only once it has closed.
@@ -55,7 +55,7 @@ impl Channel {
     }
 
     /// Runs the node. While NATS is away nothing queues, since an old announcement is worse than none.
-    pub async fn announce(self, node: Arc<Node>) {
+    pub async fn announce(self, node: Arc<ClusterNode>) {
         let (newest, mut unsent) = watch::channel(Bytes::new());
         let send = async {
             while unsent.changed().await.is_ok() {

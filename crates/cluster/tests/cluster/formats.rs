@@ -11,7 +11,7 @@ fn cursor() -> Cursor {
 }
 
 fn announcement() -> Announcement {
-    let shards = Some(Holdings { kept: ShardSet::ALL, complete: [Shard(70)].into_iter().collect() });
+    let shards = Some(ShardStatus { kept: ShardSet::ALL, complete: [Shard(70)].into_iter().collect() });
     let (id, address, unknown) = (NodeId(7), "host:1".into(), Default::default());
     Announcement { id, address, leading: Some(true), shards, leaving: false, unknown }
 }
@@ -30,23 +30,23 @@ fn other_builds_can_read_and_extend_every_request() {
     };
     let (keys, priority) = (vec![cursor().primary_key], Priority::FirstSync);
     let requests = vec![
-        Request::Read(read(Want::Rows { at: Position(8) }, Priority::Move)),
-        Request::ReadResident(read(
+        NodeRequest::Read(read(Want::Rows { at: Position(8) }, Priority::Move)),
+        NodeRequest::ReadResident(read(
             Want::Changes { after: Position(7), through: Position(9) },
             Priority::Resume,
         )),
-        Request::Copy { priority: Priority::Background, request: Bytes::from_static(b"opaque") },
-        Request::Join(sample::table_name()),
-        Request::Arrange(vec![arrangement.clone()]),
-        Request::DeleteShape(TableId(1), Some(2)),
-        Request::Head,
-        Request::Fill(FillRequest {
+        NodeRequest::Copy { priority: Priority::Background, request: Bytes::from_static(b"opaque") },
+        NodeRequest::Join(sample::table_name()),
+        NodeRequest::Arrange(vec![arrangement.clone()]),
+        NodeRequest::DeleteShape(TableId(1), Some(2)),
+        NodeRequest::Head,
+        NodeRequest::Fill(FillRequest {
             history: SourceHistory { epoch, incarnation },
             arrangement,
             keys,
             priority,
         }),
-        Request::Silence,
+        NodeRequest::Silence,
     ];
     golden::check("peer-requests", &requests);
 }
@@ -56,19 +56,19 @@ fn other_builds_can_read_and_extend_every_reply() {
     let (old, new) = (Some(sample::row("1")), Some(sample::row("2")));
     let items = vec![Item { position: Position(8), group: 1, xid: 2, old, new }];
     let replies = vec![
-        Reply::Page(Page { items, more: Some(cursor()), filled_bytes: 3 }),
-        Reply::StoreFailed(StoreError::TooOld),
-        Reply::StoreFailed(StoreError::Awaited),
-        Reply::StoreFailed(StoreError::Invalid("too large".into())),
-        Reply::StoreFailed(Outage::Behind.into()),
-        Reply::Copy(Bytes::from_static(b"opaque")),
-        Reply::Position(Position(9)),
-        Reply::Fill(FillPart::Rows(vec![sample::row("1")])),
-        Reply::Fill(FillPart::End { visible_through: Position(4), watermark: Position(5) }),
-        Reply::IngestFailed(IngestError::NotLeader),
-        Reply::IngestFailed(Outage::TableLocked(sample::table_name()).into()),
-        Reply::Silent(Some(true)),
-        Reply::Unreadable("why".into()),
+        NodeReply::Page(Page { items, more: Some(cursor()), filled_bytes: 3 }),
+        NodeReply::StoreFailed(StoreError::TooOld),
+        NodeReply::StoreFailed(StoreError::Awaited),
+        NodeReply::StoreFailed(StoreError::Invalid("too large".into())),
+        NodeReply::StoreFailed(Outage::Behind.into()),
+        NodeReply::Copy(Bytes::from_static(b"opaque")),
+        NodeReply::Position(Position(9)),
+        NodeReply::Fill(FillPart::Rows(vec![sample::row("1")])),
+        NodeReply::Fill(FillPart::End { visible_through: Position(4), watermark: Position(5) }),
+        NodeReply::IngestFailed(IngestError::NotLeader),
+        NodeReply::IngestFailed(Outage::TableLocked(sample::table_name()).into()),
+        NodeReply::Silent(Some(true)),
+        NodeReply::Unreadable("why".into()),
     ];
     golden::check("peer-replies", &replies);
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use sv_cluster::wire::*;
-use sv_cluster::{Node, Roster};
+use sv_cluster::{ClusterNode, Roster};
 use sv_fixtures::fuzz::{mutate, mutate_value};
 use sv_model::Position;
 use sv_ports::*;
@@ -24,11 +24,15 @@ fn seeds(random: &mut StdRng, announcement: &Announcement, secret: &Secret) -> V
     let keys = read.groups.iter().map(|group| group.key.clone()).collect();
     let fill =
         FillRequest { history: read.history, arrangement: arrangement(), keys, priority: read.priority };
-    let copy = Request::Copy { priority: Priority::Move, request: Bytes::from_static(b"opaque") };
-    let requests = [Request::Read(read), Request::Fill(fill), Request::Arrange(vec![arrangement()]), copy];
+    let copy = NodeRequest::Copy { priority: Priority::Move, request: Bytes::from_static(b"opaque") };
+    let requests =
+        [NodeRequest::Read(read), NodeRequest::Fill(fill), NodeRequest::Arrange(vec![arrangement()]), copy];
     let rows = FillPart::Rows(page.items.iter().filter_map(|item| item.new.clone()).collect());
-    let replies =
-        [Reply::Page(page), Reply::Fill(rows), Reply::StoreFailed(StoreError::Invalid("no".into()))];
+    let replies = [
+        NodeReply::Page(page),
+        NodeReply::Fill(rows),
+        NodeReply::StoreFailed(StoreError::Invalid("no".into())),
+    ];
     let framed = requests.iter().map(frame).chain(replies.iter().map(frame)).chain([frame(announcement)]);
     framed.map(Result::unwrap).chain([secret.seal(announcement)]).collect()
 }
@@ -38,7 +42,7 @@ async fn no_input_makes_a_decoder_panic_or_passes_for_an_announcement() {
     let inputs = std::env::var("FUZZ_INPUTS").map_or(200_000, |count| count.parse().unwrap());
     let (random, secret) = (&mut StdRng::seed_from_u64(inputs), Secret::new("secret"));
     let roster = Arc::new(Roster::new(Duration::ZERO));
-    let announcement = Node::new(NodeId(1), "host:1".into(), None, None, roster).announcement();
+    let announcement = ClusterNode::new(NodeId(1), "host:1".into(), None, None, roster).announcement();
     let (seeds, mut decoded) = (seeds(random, &announcement, &secret), 0);
     for _ in 0..inputs {
         let seed = random.random_range(0..seeds.len());
@@ -63,8 +67,8 @@ async fn no_input_makes_a_decoder_panic_or_passes_for_an_announcement() {
             frames
         };
         let results = [
-            frames().take::<Request>().is_ok_and(|request| request.is_some()),
-            frames().take::<Reply>().is_ok_and(|reply| reply.is_some()),
+            frames().take::<NodeRequest>().is_ok_and(|request| request.is_some()),
+            frames().take::<NodeReply>().is_ok_and(|reply| reply.is_some()),
             frames().take::<Announcement>().is_ok_and(|announcement| announcement.is_some()),
         ];
         decoded += u64::from(results.contains(&true));

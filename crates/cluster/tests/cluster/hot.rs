@@ -21,7 +21,7 @@ struct Feed(Mutex<Option<UnboundedReceiver<LogEvent>>>);
 
 #[async_trait]
 impl Log for Feed {
-    fn follow(&self, _: Option<sv_ports::Place>) -> BoxStream<'static, LogEvent> {
+    fn follow(&self, _: Option<sv_ports::ResumePoint>) -> BoxStream<'static, LogEvent> {
         self.0.lock().take().unwrap().boxed()
     }
 

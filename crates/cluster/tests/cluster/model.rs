@@ -263,9 +263,9 @@ pub struct ModelIngest {
 }
 
 impl ModelIngest {
-    pub fn ingester(self: &Arc<Self>) -> sv_cluster::Ingester {
+    pub fn ingester(self: &Arc<Self>) -> sv_cluster::LocalIngester {
         let this = self.clone();
-        sv_cluster::Ingester { ingest: self.clone(), leads: Box::new(move || *this.leads.lock()) }
+        sv_cluster::LocalIngester { ingest: self.clone(), leads: Box::new(move || *this.leads.lock()) }
     }
 }
 

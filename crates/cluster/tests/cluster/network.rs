@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::StreamExt;
 use parking_lot::Mutex;
-use sv_cluster::net::{Credentials, Dialer, Tls, listen};
-use sv_cluster::wire::{Announcement, Reply, Request, Secret};
-use sv_cluster::{Node, Roster, Transport};
+use sv_cluster::net::{Credentials, Dialer, PeerTls, listen};
+use sv_cluster::wire::{Announcement, NodeReply, NodeRequest, Secret};
+use sv_cluster::{ClusterNode, PeerTransport, Roster};
 use sv_model::SourceHistory;
 use sv_ports::*;
 use sv_testbed::{Link, Proxy, eventually};
@@ -20,17 +20,17 @@ use crate::model::*;
 
 const LONG: Duration = Duration::from_secs(30);
 
-fn credentials(secret: &str, tls: Option<Tls>) -> Credentials {
+fn credentials(secret: &str, tls: Option<PeerTls>) -> Credentials {
     Credentials { id: NodeId(7), secret: Secret::new(secret), tls }
 }
 
-fn self_signed() -> Tls {
+fn self_signed() -> PeerTls {
     let folder = tempfile::tempdir().unwrap();
     let (certificate, key) = (folder.path().join("certificate"), folder.path().join("key"));
     let signed = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     std::fs::write(&certificate, signed.cert.pem()).unwrap();
     std::fs::write(&key, signed.signing_key.serialize_pem()).unwrap();
-    Tls::load(&certificate, &key, &certificate).unwrap()
+    PeerTls::load(&certificate, &key, &certificate).unwrap()
 }
 
 /// A leading ingester behind a proxy.
@@ -39,14 +39,14 @@ async fn start(credentials: Credentials) -> (Announcement, Arc<ModelIngest>, Pro
     let proxy = Proxy::start(listener.local_addr().unwrap().port()).unwrap();
     let ingest = Arc::new(ModelIngest { leads: Mutex::new(true), ..Default::default() });
     let (address, roster) = (format!("127.0.0.1:{}", proxy.port()), Arc::new(Roster::new(LONG)));
-    let node = Arc::new(Node::new(credentials.id, address, Some(ingest.ingester()), None, roster));
+    let node = Arc::new(ClusterNode::new(credentials.id, address, Some(ingest.ingester()), None, roster));
     tokio::spawn(listen(listener, credentials, node.clone()));
     (node.announcement(), ingest, proxy)
 }
 
 async fn head(dialer: &Dialer, to: &Announcement) -> Result<()> {
-    let replies: Vec<_> = dialer.call(to, Request::Head).collect().await;
-    ensure!(matches!(replies[..], [Ok(Reply::Position(_))]), "{replies:?}");
+    let replies: Vec<_> = dialer.call(to, NodeRequest::Head).collect().await;
+    ensure!(matches!(replies[..], [Ok(NodeReply::Position(_))]), "{replies:?}");
     Ok(())
 }
 
@@ -59,8 +59,8 @@ async fn refused(dialer: &Dialer, to: &Announcement, reason: &str) {
     eventually(reason, LONG, attempt).await.unwrap();
 }
 
-fn fill(priority: Priority) -> Request {
-    Request::Fill(FillRequest {
+fn fill(priority: Priority) -> NodeRequest {
+    NodeRequest::Fill(FillRequest {
         history: SourceHistory { incarnation: Default::default(), epoch: Default::default() },
         arrangement: arrangement(),
         keys: vec![],
@@ -116,7 +116,7 @@ async fn a_paused_peer_fails_its_calls_and_a_slow_call_does_not() {
     let (to, _, proxy) = start(credentials("", None)).await;
     let dialer = Dialer::new(credentials("", None));
     let outlasts_the_pings = || async {
-        let mut endless = dialer.call(&to, Request::Arrange(vec![]));
+        let mut endless = dialer.call(&to, NodeRequest::Arrange(vec![]));
         ensure!(timeout(Duration::from_secs(2), endless.next()).await.is_err(), "the call ended");
         Ok(endless)
     };
@@ -153,7 +153,7 @@ async fn what_a_call_costs() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let ingest = Arc::new(ModelIngest { leads: Mutex::new(true), ..Default::default() });
     let (address, roster) = (listener.local_addr().unwrap().to_string(), Arc::new(Roster::new(LONG)));
-    let node = Arc::new(Node::new(NodeId(7), address, Some(ingest.ingester()), None, roster));
+    let node = Arc::new(ClusterNode::new(NodeId(7), address, Some(ingest.ingester()), None, roster));
     tokio::spawn(listen(listener, credentials("", None), node.clone()));
     let (dialer, to) = (Dialer::new(credentials("", None)), node.announcement());
     for (beside, priority) in

@@ -11,8 +11,8 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use sv_cluster::wire::{Announcement, Request, Secret};
-use sv_cluster::{Cluster, Ingester, Node, Replies, Roster, Transport, Unreachable};
+use sv_cluster::wire::{Announcement, NodeRequest, Secret};
+use sv_cluster::{Cluster, ClusterNode, LocalIngester, PeerTransport, Replies, Roster, Unreachable};
 use sv_model::Position;
 use sv_ports::*;
 use sv_ports::{Conflict, Outage};
@@ -26,7 +26,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Network {
-    nodes: BTreeMap<u64, Arc<Node>>,
+    nodes: BTreeMap<u64, Arc<ClusterNode>>,
     rosters: Vec<Arc<Roster>>,
     /// They announce nothing, and a call to one fails after a second.
     paused: Vec<u64>,
@@ -43,8 +43,8 @@ struct World {
     history: Arc<Mutex<History>>,
 }
 
-impl Transport for World {
-    fn call(&self, to: &Announcement, request: Request) -> Replies {
+impl PeerTransport for World {
+    fn call(&self, to: &Announcement, request: NodeRequest) -> Replies {
         let network = self.network.lock();
         if network.calls_fail || network.paused.contains(&to.id.0) {
             return sleep(SECOND).map(|()| Err(Unreachable("paused".into()))).into_stream().boxed();
@@ -89,12 +89,18 @@ impl World {
 
     fn serve(&self) -> Cluster {
         let roster = self.roster();
-        self.take_member_list(Arc::new(Node::new(NodeId(999), "serve".into(), None, None, roster.clone())));
+        self.take_member_list(Arc::new(ClusterNode::new(
+            NodeId(999),
+            "serve".into(),
+            None,
+            None,
+            roster.clone(),
+        )));
         Cluster::new(NodeId(999), roster, Arc::new(self.clone()))
     }
 
     /// A paused node keeps away from the member list too.
-    fn take_member_list(&self, node: Arc<Node>) {
+    fn take_member_list(&self, node: Arc<ClusterNode>) {
         let (id, network) = (node.announcement().id.0, self.network.clone());
         let mut member_list = Box::pin(node.take_member_list(Arc::new(self.clone()), Secret::new("")));
         let unless_paused = std::future::poll_fn(move |context| {
@@ -118,8 +124,9 @@ impl World {
     }
 
     /// Nodes 1 and 101 have the same address.
-    fn start(&self, id: u64, ingester: Option<Ingester>, store: Option<Arc<dyn StoreCopy>>) {
-        let node = Arc::new(Node::new(NodeId(id), (id % 100).to_string(), ingester, store, self.roster()));
+    fn start(&self, id: u64, ingester: Option<LocalIngester>, store: Option<Arc<dyn StoreCopy>>) {
+        let node =
+            Arc::new(ClusterNode::new(NodeId(id), (id % 100).to_string(), ingester, store, self.roster()));
         self.take_member_list(node.clone());
         self.network.lock().nodes.insert(id, node.clone());
         let network = self.network.clone();
@@ -456,7 +463,7 @@ async fn stores_are_out_of_reach_only_if_they_are_heard_and_do_not_answer() {
     let (world, _copies, cluster) = World::with_stores(2).await;
     world.start(
         9,
-        Some(Ingester { ingest: Arc::new(ModelIngest::default()), leads: Box::new(|| true) }),
+        Some(LocalIngester { ingest: Arc::new(ModelIngest::default()), leads: Box::new(|| true) }),
         None,
     );
     assert!(!cluster.is_out_of_reach().await);

@@ -171,7 +171,7 @@ impl Connection {
 
 #[async_trait]
 impl Source for Connection {
-    async fn open(&self, evict: bool) -> Result<Opened, IngestError> {
+    async fn open(&self, evict: bool) -> Result<OpenedSource, IngestError> {
         self.call(if evict { "evict" } else { "open" }).await;
         if evict {
             sleep(EVICTION_TIME).await;
@@ -186,7 +186,12 @@ impl Source for Connection {
             Sender { connection: self.clone(), holder: state.holder, next, delay: state.start_delay };
         let events = stream::unfold(sender, |mut sender| async { Some((sender.events().await, sender)) });
         let session = Arc::new(Session { connection: self.clone(), holder: state.holder });
-        Ok(Opened { identity: state.identity.clone(), start: state.slot, events: events.boxed(), session })
+        Ok(OpenedSource {
+            identity: state.identity.clone(),
+            start: state.slot,
+            events: events.boxed(),
+            session,
+        })
     }
 }
 
@@ -273,7 +278,7 @@ impl SourceSession for Session {
         Ok(head)
     }
 
-    async fn restart_record(&self, saved: &Saved) -> Result<RestartRecord, IngestError> {
+    async fn restart_record(&self, saved: &SavedLog) -> Result<RestartRecord, IngestError> {
         let state = self.connection.database.state();
         let starts = state.starts.iter().filter(|(epoch, _)| *epoch == saved.checkpoint.epoch);
         let starts = starts.map(|(_, start)| *start).collect();

@@ -103,7 +103,7 @@ async fn a_leader_that_was_paused_while_beginning_an_epoch_cannot_begin_it_later
 #[tokio::test(start_paused = true)]
 async fn another_installation_on_the_same_slot_waits_its_turn() {
     let (world, leader, _reader) = World::running(config()).await;
-    let log = sv_fixtures::MemoryLog::new(0).chain(Default::default());
+    let log = sv_fixtures::MemoryLog::new(0).connect(Default::default());
     let stranger = Ingester::start(config(), world.database.connection(9), log);
     sleep(seconds(120)).await;
     assert!(leader.is_leader());
@@ -115,7 +115,7 @@ async fn another_database_does_not_take_a_log_that_is_in_use() {
     let (world, leader, reader) = World::running(config()).await;
     let other = crate::database::Database::default();
     other.set(|state| state.identity = "other".into());
-    let log = world.memory.chain(sv_log::Config { seed: 9, ..Default::default() });
+    let log = world.memory.connect(sv_log::Config { seed: 9, ..Default::default() });
     let stranger = Ingester::start(config(), other.connection(9), log);
     sleep(seconds(30)).await;
     assert!(leader.is_leader());

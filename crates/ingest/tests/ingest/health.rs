@@ -21,7 +21,7 @@ struct Stalling {
 
 #[async_trait]
 impl Source for Stalling {
-    async fn open(&self, evict: bool) -> Result<Opened, IngestError> {
+    async fn open(&self, evict: bool) -> Result<OpenedSource, IngestError> {
         let (opened, limit) = (self.source.open(evict).await?, self.limit.clone());
         let mut stalled_since = None::<(Instant, Position)>;
         let events = opened.events.map(move |events| {
@@ -42,7 +42,7 @@ impl Source for Stalling {
                 None => Ok(events),
             }
         });
-        Ok(Opened { events: events.boxed(), ..opened })
+        Ok(OpenedSource { events: events.boxed(), ..opened })
     }
 
     fn health(&self) -> SourceHealth {

@@ -106,9 +106,9 @@ impl World {
         (world, leader, reader)
     }
 
-    pub fn chain(&self) -> Arc<sv_log::Chain> {
+    pub fn chain(&self) -> Arc<sv_log::BatchLog> {
         self.processes.set(self.processes.get() + 1);
-        self.memory.chain(sv_log::Config { seed: self.processes.get(), ..Default::default() })
+        self.memory.connect(sv_log::Config { seed: self.processes.get(), ..Default::default() })
     }
 
     pub fn last_process(&self) -> u64 {

@@ -18,8 +18,10 @@ async fn before(
     lineage: Lineage,
 ) -> Result<Vec<u64>, LogError> {
     let catalog = Arc::new(sv_model::Catalog { lineage: Arc::new(lineage), ..Default::default() });
-    let place =
-        sv_ports::Place { catalog, ..sv_ports::Place::new(writer.epoch, Mark::whole(Position(position))) };
+    let place = sv_ports::ResumePoint {
+        catalog,
+        ..sv_ports::ResumePoint::new(writer.epoch, Mark::whole(Position(position)))
+    };
     let batches: Vec<_> = log.before(place).try_collect().await?;
     Ok(batches.iter().flat_map(|batch| &batch.transactions).map(|it| it.position.0).collect())
 }

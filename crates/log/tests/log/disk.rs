@@ -3,16 +3,16 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_log::{Chain, Config};
+use sv_log::{BatchLog, Config};
 use sv_model::Position;
 use sv_ports::LogWriter;
 
 use crate::script::*;
 
 /// The last handle on the directory may still be closing.
-async fn open(directory: &Path) -> Arc<Chain> {
+async fn open(directory: &Path) -> Arc<BatchLog> {
     for _ in 0..3000 {
-        match Chain::on_disk(directory, Config { max_bytes: 1 << 20, ..Config::default() }) {
+        match BatchLog::on_disk(directory, Config { max_bytes: 1 << 20, ..Config::default() }) {
             Ok(chain) => return chain,
             Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
         }
@@ -31,7 +31,10 @@ fn segments(directory: &Path) -> Vec<PathBuf> {
 async fn a_restart_keeps_the_epoch_and_replays_and_an_emptied_directory_does_neither() {
     let directory = tempfile::tempdir().unwrap();
     let mut writer = Writer::take_over(&*open(directory.path()).await).await.unwrap();
-    assert!(Chain::on_disk(directory.path(), Config::default()).is_err(), "two processes share a directory");
+    assert!(
+        BatchLog::on_disk(directory.path(), Config::default()).is_err(),
+        "two processes share a directory"
+    );
     let (place, epoch) = (writer.place(), writer.epoch);
     writer.save(12).await;
     writer.row_bytes = 100_000;

@@ -3,14 +3,14 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use sv_fixtures::MemoryLog;
-use sv_log::{Chain, Config};
+use sv_log::{BatchLog, Config};
 use sv_ports::{LogEvent, LogWriter};
 use tokio::time::{Instant, sleep};
 
 use crate::script::*;
 
-pub fn process(memory: &MemoryLog, seed: u64) -> Arc<Chain> {
-    memory.chain(Config { seed, ..Config::default() })
+pub fn process(memory: &MemoryLog, seed: u64) -> Arc<BatchLog> {
+    memory.connect(Config { seed, ..Config::default() })
 }
 
 /// A writer in process 1 and a reader in process 2, both at position 20.

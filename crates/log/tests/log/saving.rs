@@ -80,7 +80,7 @@ async fn a_lost_end_is_written_again_if_the_leader_still_has_it() {
 async fn old_records_are_trimmed_but_the_end_outlives_any_stop() {
     let memory = MemoryLog::new(0);
     let config = |seed| Config { seed, max_age: Duration::from_secs(16), ..Config::default() };
-    let mut writer = Writer::take_over(&*memory.chain(config(1))).await.unwrap();
+    let mut writer = Writer::take_over(&*memory.connect(config(1))).await.unwrap();
     let mut places = Vec::new();
     for _ in 0..600 {
         places.push(writer.place());

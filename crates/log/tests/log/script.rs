@@ -41,8 +41,8 @@ impl Writer {
     /// Continues the log, or begins an epoch at position 1 if it has none.
     pub async fn take_over(log: &dyn LogWriter) -> Result<Writer, LogError> {
         let saved = match log.tail().await? {
-            Tail { saved: Some(saved), .. } => saved,
-            Tail { revision, .. } => log.begin_epoch(revision, "source".into(), anchor(1)).await?,
+            LogEnd { saved: Some(saved), .. } => saved,
+            LogEnd { revision, .. } => log.begin_epoch(revision, "source".into(), anchor(1)).await?,
         };
         let Checkpoint { epoch, position, .. } = saved.checkpoint;
         Ok(Writer {
@@ -102,7 +102,10 @@ pub struct Reader {
 
 impl Reader {
     pub fn new(log: &dyn Log, place: Option<(Epoch, Mark)>) -> Reader {
-        Reader { events: log.follow(place.map(|(epoch, mark)| sv_ports::Place::new(epoch, mark))), place }
+        Reader {
+            events: log.follow(place.map(|(epoch, mark)| sv_ports::ResumePoint::new(epoch, mark))),
+            place,
+        }
     }
 
     pub async fn next(&mut self) -> LogEvent {

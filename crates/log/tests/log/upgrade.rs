@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt};
 use sv_fixtures::{MemoryLog, golden};
 use sv_log::Config;
 use sv_model::{Epoch, Mark};
-use sv_ports::{Log, LogWriter, Place};
+use sv_ports::{Log, LogWriter, ResumePoint};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -36,7 +36,7 @@ fn grow(memory: &MemoryLog, payload: &str, field: &str) {
 /// A log that ends at position 12, where it began, and where it ends.
 async fn saved_log() -> (MemoryLog, [(Epoch, Mark); 2]) {
     let memory = MemoryLog::new(0);
-    let mut writer = Writer::take_over(&*memory.chain(Config::default())).await.unwrap();
+    let mut writer = Writer::take_over(&*memory.connect(Config::default())).await.unwrap();
     let start = writer.place().unwrap();
     writer.save(11).await;
     (memory, [start, writer.place().unwrap()])
@@ -45,9 +45,9 @@ async fn saved_log() -> (MemoryLog, [(Epoch, Mark); 2]) {
 #[tokio::test(start_paused = true)]
 async fn optional_fields_are_skipped_and_a_successor_saves_those_of_the_catalog_again() {
     let (memory, [start, _]) = saved_log().await;
-    grow(&memory, "Links", "from_the_future");
+    grow(&memory, "Envelopes", "from_the_future");
     grow(&memory, "Catalog", "from_the_future");
-    let log = memory.chain(Config::default());
+    let log = memory.connect(Config::default());
     Reader::new(&*log, Some(start)).reach(12).await;
 
     let inherited = log.tail().await.unwrap();
@@ -61,17 +61,17 @@ async fn optional_fields_are_skipped_and_a_successor_saves_those_of_the_catalog_
 async fn a_critical_field_in_the_catalog_stops_an_ingester_from_beginning_an_epoch() {
     let (memory, _) = saved_log().await;
     grow(&memory, "Catalog", "!from_the_future");
-    let error = memory.chain(Config::default()).tail().await.unwrap_err().to_string();
+    let error = memory.connect(Config::default()).tail().await.unwrap_err().to_string();
     assert!(error.contains("!from_the_future") && error.contains("upgrade"), "{error}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_critical_field_in_the_links_is_not_taken_for_a_hole() {
+async fn a_critical_field_in_the_envelopes_is_not_taken_for_a_hole() {
     let (memory, [start, end]) = saved_log().await;
-    grow(&memory, "Links", "!from_the_future");
-    let log = memory.chain(Config::default());
-    let mut events = log.follow(Some(Place::new(start.0, start.1)));
+    grow(&memory, "Envelopes", "!from_the_future");
+    let log = memory.connect(Config::default());
+    let mut events = log.follow(Some(ResumePoint::new(start.0, start.1)));
     assert!(timeout(Duration::from_secs(60), events.next()).await.is_err(), "the reader must wait");
-    let earlier = log.before(Place::new(end.0, end.1)).try_collect::<Vec<_>>().await;
+    let earlier = log.before(ResumePoint::new(end.0, end.1)).try_collect::<Vec<_>>().await;
     assert!(earlier.unwrap_err().to_string().contains("!from_the_future"));
 }

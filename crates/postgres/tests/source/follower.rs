@@ -6,7 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
 use sv_model::{Arrangement, Catalog, Change, Key, KeyForm, KeySpec, Position, Row, Table, TableName};
-use sv_ports::{Anchor, CatalogEvent, FillPart, IngestError, Opened, Outage, Priority, Source, SourceEvent};
+use sv_ports::{
+    Anchor, CatalogEvent, FillPart, IngestError, OpenedSource, Outage, Priority, Source, SourceEvent,
+};
 use sv_postgres::{Config, PostgresSource, doctor};
 use sv_testbed::{Postgres, PostgresOptions, eventually};
 
@@ -91,7 +93,7 @@ impl Filled {
 }
 
 pub struct Follower {
-    pub opened: Opened,
+    pub opened: OpenedSource,
     pub catalog: Catalog,
     pub position: Position,
     /// Every change so far, and its transaction.
@@ -119,7 +121,7 @@ impl Follower {
         Ok(Follower::of(opened.await??, catalog))
     }
 
-    pub fn of(opened: Opened, catalog: Catalog) -> Follower {
+    pub fn of(opened: OpenedSource, catalog: Catalog) -> Follower {
         opened.session.follow(Arc::new(catalog.clone()));
         Follower {
             position: opened.start,

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use sv_model::{Catalog, Checkpoint, Position};
-use sv_ports::{Anchor, IncarnationStart, IngestError, RestartRecord, Saved};
+use sv_ports::{Anchor, IncarnationStart, IngestError, RestartRecord, SavedLog};
 use sv_testbed::{Postgres, PostgresOptions};
 
 use crate::follower::{Follower, start, until};
@@ -26,16 +26,16 @@ async fn number(postgres: &Postgres, expression: &str) -> Result<u64> {
 }
 
 /// A log that ends with a transaction that committed just now, by a clock that is far ahead.
-async fn saved(follower: &Follower) -> Result<Saved> {
+async fn saved(follower: &Follower) -> Result<SavedLog> {
     follower.opened.session.record_broadcast_limit().await?;
     follower.opened.session.emit(None).await?;
     let position = follower.opened.session.head().await?;
     let checkpoint = Checkpoint { epoch: Default::default(), position, catalog: Default::default() };
     let anchor = Anchor { position, xid: 0, committed_at: i64::MAX };
-    Ok(Saved { checkpoint, source: String::new(), anchor, broadcast: position, was_heard: false })
+    Ok(SavedLog { checkpoint, source: String::new(), anchor, broadcast: position, was_heard: false })
 }
 
-async fn restart_record(postgres: &Postgres, saved: &Saved) -> Result<RestartRecord> {
+async fn restart_record(postgres: &Postgres, saved: &SavedLog) -> Result<RestartRecord> {
     Ok(Follower::open(&postgres.url(), Catalog::default())
         .await?
         .opened

@@ -131,7 +131,7 @@ fn join(events: Vec<LogEvent>) -> Vec<LogEvent> {
 
 #[async_trait]
 impl Log for World {
-    fn follow(&self, _: Option<sv_ports::Place>) -> BoxStream<'static, LogEvent> {
+    fn follow(&self, _: Option<sv_ports::ResumePoint>) -> BoxStream<'static, LogEvent> {
         let (sender, events) = mpsc::unbounded();
         let mut inner = self.0.lock();
         sender.unbounded_send(LogEvent::Start(inner.database.checkpoint())).unwrap();

@@ -10,9 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use sv_cluster::net::{self, Channel, Credentials, Dialer, Tls};
+use sv_cluster::net::{self, AnnouncementChannel, Credentials, Dialer, PeerTls};
 use sv_cluster::wire::Secret;
-use sv_cluster::{Cluster, HotGroups, Ingester, Node, Roster};
+use sv_cluster::{Cluster, ClusterNode, HotGroups, LocalIngester, Roster};
 use sv_ports::{Ingest, Log, NodeId, Store};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -30,7 +30,7 @@ const INGEST_FIRST: Duration = Duration::from_secs(3);
 
 /// This node's membership of the cluster, with the tasks that keep it up.
 pub struct Membership {
-    node: Arc<Node>,
+    node: Arc<ClusterNode>,
     handover_timeout: Duration,
     _tasks: JoinSet<()>,
 }
@@ -81,10 +81,10 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
 
     let ingester = roles.ingester.clone();
     let ingester =
-        ingester.map(|it| Ingester { ingest: it.clone(), leads: Box::new(move || it.is_leader()) });
+        ingester.map(|it| LocalIngester { ingest: it.clone(), leads: Box::new(move || it.is_leader()) });
     let store = roles.store.clone().map(|store| store as _);
-    let node = Arc::new(Node::new(credentials.id, address, ingester, store, roster.clone()));
-    let channel = Channel::new(nats.client(), nats.prefix(), credentials.secret.clone());
+    let node = Arc::new(ClusterNode::new(credentials.id, address, ingester, store, roster.clone()));
+    let channel = AnnouncementChannel::new(nats.client(), nats.prefix(), credentials.secret.clone());
     let mut tasks = JoinSet::new();
     tasks.spawn(channel.clone().hear(roster.clone()));
     tasks.spawn(node.clone().take_member_list(nats.member_list(), credentials.secret.clone()));
@@ -127,7 +127,7 @@ fn peer_secret(ServeArguments { cluster, access, source, .. }: &ServeArguments) 
 fn credentials(arguments @ ServeArguments { cluster, data_dir, .. }: &ServeArguments) -> Result<Credentials> {
     let secret = peer_secret(arguments)?;
     let tls = match (&cluster.peer_tls_certificate, &cluster.peer_tls_key, &cluster.peer_tls_ca) {
-        (Some(certificate), Some(key), Some(authority)) => Some(Tls::load(certificate, key, authority)?),
+        (Some(certificate), Some(key), Some(authority)) => Some(PeerTls::load(certificate, key, authority)?),
         _ => None,
     };
     let id = node_id(data_dir).context("cannot write to --data-dir")?;

@@ -16,7 +16,7 @@ use parking_lot::{Mutex, RwLock};
 use sv_model::DecodeError;
 
 use super::write_behind::WriteBehind;
-use super::{Disk, DiskError, Visit, Volume, Writes};
+use super::{Disk, DiskError, Visit, Volume, WriteBatch};
 
 /// It changes only with the layout of the directory. The records in it grow by the rules in `docs/formats.md`.
 const FORMAT: u32 = 5;
@@ -86,7 +86,7 @@ impl Disk for DirectoryDisk {
                 .compaction_strategy(Arc::new(Leveled::default().with_table_target_size(memtable_bytes / 2)))
                 .filter_policy(FilterPolicy::disabled())
         };
-        let directory = Directory {
+        let directory = DirectoryVolume {
             map: database.keyspace("map", options)?,
             database,
             count: Mutex::new(0),
@@ -117,7 +117,7 @@ impl Disk for DirectoryDisk {
     }
 }
 
-struct Directory {
+struct DirectoryVolume {
     map: Keyspace,
     database: Database,
     count: Mutex<u64>,
@@ -127,7 +127,7 @@ struct Directory {
     suspect: Arc<AtomicBool>,
 }
 
-impl Directory {
+impl DirectoryVolume {
     /// The tree takes damage in a journal for a torn tail and goes on to the next journal, and it takes a
     /// lost manifest for an empty tree. So each write but the first replaces the key of the one before it
     /// with its own: unless just the first and the last are there, some were lost.
@@ -166,7 +166,7 @@ impl Directory {
     }
 }
 
-impl Volume for Directory {
+impl Volume for DirectoryVolume {
     fn scan(&self, keys: Range<&[u8]>, visit: Visit<'_>) -> Result<(), DiskError> {
         for entry in self.map.range(keys) {
             let (key, value) = entry.into_inner()?;
@@ -177,7 +177,7 @@ impl Volume for Directory {
         Ok(())
     }
 
-    fn write(&self, writes: Writes) -> Result<(), DiskError> {
+    fn write(&self, writes: WriteBatch) -> Result<(), DiskError> {
         let count_key = |count: u64| [&[COUNT][..], &count.to_be_bytes()].concat();
         let mut batch = self.database.batch();
         for (key, value) in writes {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use super::{DiskError, Visit, Volume, Writes};
+use super::{DiskError, Visit, Volume, WriteBatch};
 
 /// A volume that takes no more writes once one has failed.
 pub struct FailStop {
@@ -29,7 +29,7 @@ impl Volume for FailStop {
         self.volume.scan(keys, visit)
     }
 
-    fn write(&self, writes: Writes) -> Result<(), DiskError> {
+    fn write(&self, writes: WriteBatch) -> Result<(), DiskError> {
         self.attempt(|| self.volume.write(writes))
     }
 

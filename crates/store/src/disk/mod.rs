@@ -49,19 +49,19 @@ impl From<DecodeError> for DiskError {
 }
 
 /// New values by key, with `None` to remove one.
-pub type Writes = BTreeMap<Vec<u8>, Option<Bytes>>;
+pub type WriteBatch = BTreeMap<Vec<u8>, Option<Bytes>>;
 
 /// Gathers writes, and passes them to the volume whenever they reach a size.
 pub struct ChunkedWrites<'a> {
     volume: &'a dyn Volume,
-    writes: Writes,
+    writes: WriteBatch,
     bytes: usize,
     chunk_bytes: usize,
 }
 
 impl<'a> ChunkedWrites<'a> {
     pub fn new(volume: &'a dyn Volume, chunk_bytes: usize) -> ChunkedWrites<'a> {
-        ChunkedWrites { volume, writes: Writes::new(), bytes: 0, chunk_bytes }
+        ChunkedWrites { volume, writes: WriteBatch::new(), bytes: 0, chunk_bytes }
     }
 
     pub fn push(&mut self, key: Vec<u8>, value: Option<Bytes>) -> Result<(), DiskError> {
@@ -95,7 +95,7 @@ pub trait Volume: Send + Sync + 'static {
     fn scan(&self, keys: Range<&[u8]>, visit: Visit<'_>) -> Result<(), DiskError>;
 
     /// Atomic. A crash loses only calls since the last [`Volume::sync`], and only the latest of them.
-    fn write(&self, writes: Writes) -> Result<(), DiskError>;
+    fn write(&self, writes: WriteBatch) -> Result<(), DiskError>;
 
     fn sync(&self) -> Result<(), DiskError>;
 

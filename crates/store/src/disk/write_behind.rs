@@ -8,28 +8,28 @@ use std::thread::JoinHandle;
 
 use parking_lot::{Condvar, Mutex};
 
-use super::{DiskError, Visit, Volume, Writes};
+use super::{DiskError, Visit, Volume, WriteBatch};
 
 /// Some seconds of a busy node's writes. Beyond it writers wait, which is how a large fill is paced.
 const MAX_BYTES: usize = 16 << 20;
 const ENTRY_BYTES: usize = 96;
 
 pub struct WriteBehind {
-    shared: Arc<Shared>,
+    shared: Arc<WriteBehindState>,
     thread: Option<JoinHandle<()>>,
 }
 
-struct Shared {
+struct WriteBehindState {
     volume: Box<dyn Volume>,
-    queue: Mutex<Queue>,
+    queue: Mutex<WriteQueue>,
     added: Condvar,
     written: Condvar,
 }
 
 #[derive(Default)]
-struct Queue {
+struct WriteQueue {
     /// Each stays here until the volume has it.
-    waiting: VecDeque<Arc<Writes>>,
+    waiting: VecDeque<Arc<WriteBatch>>,
     bytes: usize,
     written: usize,
     /// Nothing later is handed on, or the volume would have a hole.
@@ -37,14 +37,14 @@ struct Queue {
     closed: bool,
 }
 
-fn bytes(writes: &Writes) -> usize {
+fn bytes(writes: &WriteBatch) -> usize {
     writes.iter().map(|(key, value)| ENTRY_BYTES + key.len() + value.as_ref().map_or(0, |it| it.len())).sum()
 }
 
 impl WriteBehind {
     pub fn wrap(volume: impl Volume) -> Result<WriteBehind, DiskError> {
         let (queue, added, written) = Default::default();
-        let shared = Arc::new(Shared { volume: Box::new(volume), queue, added, written });
+        let shared = Arc::new(WriteBehindState { volume: Box::new(volume), queue, added, written });
         let theirs = shared.clone();
         let thread =
             std::thread::Builder::new().name("write-behind".into()).spawn(move || theirs.hand_on())?;
@@ -60,7 +60,7 @@ impl Drop for WriteBehind {
     }
 }
 
-impl Shared {
+impl WriteBehindState {
     fn hand_on(&self) {
         let mut queue = self.queue.lock();
         while queue.failure.is_none() {
@@ -111,7 +111,7 @@ impl Volume for WriteBehind {
         Ok(())
     }
 
-    fn write(&self, writes: Writes) -> Result<(), DiskError> {
+    fn write(&self, writes: WriteBatch) -> Result<(), DiskError> {
         let bytes = bytes(&writes);
         let mut queue = self.shared.queue.lock();
         self.shared
@@ -176,7 +176,7 @@ mod tests {
     fn stalled(disk: &MemoryDisk) -> WriteBehind {
         let (queue, added, written) = Default::default();
         WriteBehind {
-            shared: Arc::new(Shared { volume: Box::new(disk.clone()), queue, added, written }),
+            shared: Arc::new(WriteBehindState { volume: Box::new(disk.clone()), queue, added, written }),
             thread: None,
         }
     }
@@ -189,7 +189,7 @@ mod tests {
         for round in 0..=u8::MAX {
             let mut write =
                 || (vec![random.random_range(0..24)], random.random_bool(0.6).then(|| vec![round].into()));
-            let writes = Writes::from([write(), write(), write()]);
+            let writes = WriteBatch::from([write(), write(), write()]);
             model.write(writes.clone()).unwrap();
             behind.write(writes).unwrap();
             if round % 8 == 0 {
@@ -205,7 +205,7 @@ mod tests {
     fn a_sync_saves_all_earlier_writes_or_reports_the_one_that_failed() {
         let disk = MemoryDisk::default();
         let behind = WriteBehind::wrap(disk.clone()).unwrap();
-        let put = |key| behind.write(Writes::from([(vec![key], Some(vec![key].into()))]));
+        let put = |key| behind.write(WriteBatch::from([(vec![key], Some(vec![key].into()))]));
         (0..100).try_for_each(put).and_then(|()| behind.sync()).unwrap();
         disk.lose_power(0);
         assert_eq!(first(&disk, 0..200, 200).len(), 100);

@@ -14,13 +14,13 @@ use crate::disk::{DiskError, Volume};
 pub const HEADER_BYTES: usize = 12;
 
 /// Every part of an index is an array of these.
-pub type Words = Arc<[u64]>;
+pub type IndexWords = Arc<[u64]>;
 
 #[derive(Clone)]
 struct ByBytes;
 
-impl quick_cache::Weighter<(u64, u64), Words> for ByBytes {
-    fn weight(&self, _: &(u64, u64), words: &Words) -> u64 {
+impl quick_cache::Weighter<(u64, u64), IndexWords> for ByBytes {
+    fn weight(&self, _: &(u64, u64), words: &IndexWords) -> u64 {
         size_of_val(&**words) as u64 + 64
     }
 }
@@ -28,7 +28,7 @@ impl quick_cache::Weighter<(u64, u64), Words> for ByBytes {
 pub struct SegmentFiles {
     pub volume: Arc<dyn Volume>,
     /// By file and offset. Blocks are left to the operating system, which keeps them compressed.
-    cache: Mutex<Cache<(u64, u64), Words, ByBytes, FixedState>>,
+    cache: Mutex<Cache<(u64, u64), IndexWords, ByBytes, FixedState>>,
 }
 
 /// A frame is only valid in its own place.
@@ -83,12 +83,12 @@ impl SegmentFiles {
         self.write(file, offset, &words.iter().flat_map(|word| word.to_le_bytes()).collect::<Vec<_>>())
     }
 
-    pub fn read_words(&self, file: u64, frame: Range<u64>) -> Result<Words, DiskError> {
+    pub fn read_words(&self, file: u64, frame: Range<u64>) -> Result<IndexWords, DiskError> {
         let key = (file, frame.start);
         if let Some(words) = self.cache.lock().get(&key) {
             return Ok(words.clone());
         }
-        let words: Words =
+        let words: IndexWords =
             self.read(file, frame)?.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
         self.cache.lock().insert(key, words.clone());
         Ok(words)

@@ -50,7 +50,7 @@ impl Postings {
         filter
     }
 
-    /// Writes sorted pages of `(hash, block)`, and then the first entry of each page.
+    /// WriteBatch sorted pages of `(hash, block)`, and then the first entry of each page.
     pub fn write(&self, files: &SegmentFiles, file: u64, start: u64) -> Result<IndexPages, DiskError> {
         let mut hashes: Vec<_> = self.newest.keys().copied().collect();
         hashes.sort_unstable();

@@ -41,7 +41,7 @@ pub struct History {
     files: SegmentFiles,
     config: Config,
     segments: RwLock<Segments>,
-    /// By [`Origin`].
+    /// By [`RecordOrigin`].
     appending: [Mutex<Option<Appending>>; 2],
     /// The node's uptime when it was last told. Whoever seals has this.
     sealing: Mutex<Duration>,
@@ -77,7 +77,7 @@ impl Segments {
 
 /// Each has a segment of its own to append to, since they are at different places in the log.
 #[derive(Clone, Copy)]
-pub enum Origin {
+pub enum RecordOrigin {
     Log,
     Peer,
 }
@@ -130,7 +130,7 @@ impl History {
         Ok(History { files, config: config.clone(), segments, appending: Default::default(), sealing })
     }
 
-    pub fn append(&self, origin: Origin, mut records: Vec<IndexedRecord>) -> Result<(), DiskError> {
+    pub fn append(&self, origin: RecordOrigin, mut records: Vec<IndexedRecord>) -> Result<(), DiskError> {
         records.sort_by(|one, other| one.order.cmp(&other.order));
         let mut slot = self.appending[origin as usize].lock();
         for IndexedRecord { record, order, groups } in records {
@@ -154,7 +154,7 @@ impl History {
     }
 
     /// No more records are expected from there for now.
-    pub fn finish(&self, origin: Origin) -> Result<(), DiskError> {
+    pub fn finish(&self, origin: RecordOrigin) -> Result<(), DiskError> {
         self.close(&mut self.appending[origin as usize].lock())
     }
 
@@ -278,7 +278,7 @@ impl History {
         Ok(())
     }
 
-    /// Writes out, and describes, all that has been appended.
+    /// WriteBatch out, and describes, all that has been appended.
     pub fn cut(&self) -> Result<Manifest, DiskError> {
         let slots = self.appending.each_ref().map(Mutex::lock);
         slots

@@ -14,10 +14,10 @@ use tokio::time::timeout;
 
 use super::mirror::{MirrorCursor, copy_resident};
 use super::peer::{ExportReply, PeerError, PeerRequest, ask};
-use super::salvage::{Orphans, salvage};
-use super::session::Session;
+use super::salvage::{ShardsWithoutCopy, salvage};
+use super::session::StoreSession;
 use crate::history::ExportCursor;
-use crate::replica::transfer::{ExportRequest, Inventory, finish_import, import};
+use crate::replica::transfer::{ExportRequest, HistoryInventory, finish_import, import};
 use crate::replica::{Coverage, ShardRange};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -29,14 +29,14 @@ type Sources = BTreeMap<(NodeId, Position), ShardSet>;
 struct BackfillPlan {
     history: Sources,
     /// Shards that are left to the saved log.
-    orphans: Orphans,
+    orphans: ShardsWithoutCopy,
     /// There is no older history of these.
     current: ShardSet,
     /// The peers that may hold groups of those.
     with_groups: BTreeMap<NodeId, ShardSet>,
 }
 
-pub async fn run(session: &Arc<Session>) -> Infallible {
+pub async fn run(session: &Arc<StoreSession>) -> Infallible {
     // The saved log has nothing that leads up to here.
     let mut log_start = Position::default();
     let mut has_failed = false;
@@ -59,7 +59,7 @@ pub async fn run(session: &Arc<Session>) -> Infallible {
 
 /// Says whether it got anywhere.
 async fn advance(
-    session: &Arc<Session>,
+    session: &Arc<StoreSession>,
     coverage: Arc<Coverage>,
     log_start: &mut Position,
 ) -> Result<bool, PeerError> {
@@ -88,12 +88,12 @@ async fn advance(
     Ok(true)
 }
 
-async fn plan(session: &Session, coverage: &Coverage, log_start: Position) -> BackfillPlan {
+async fn plan(session: &StoreSession, coverage: &Coverage, log_start: Position) -> BackfillPlan {
     let holders = |shard| Some((shard, session.context.peers.holders(shard)?));
     let shards: Vec<_> = coverage.shards(|range| !range.complete).iter().filter_map(holders).collect();
     let nodes: BTreeSet<_> = shards.iter().flat_map(|(_, nodes)| nodes.clone()).collect();
     let inquire = async |node| {
-        (node, ask::<Inventory>(session, node, Priority::Background, PeerRequest::Inventory).await)
+        (node, ask::<HistoryInventory>(session, node, Priority::Background, PeerRequest::Inventory).await)
     };
     let inventories: BTreeMap<_, _> = join_all(nodes.into_iter().map(inquire)).await.into_iter().collect();
     let (floor, mut plan) = (session.replica.floor(), BackfillPlan::default());
@@ -125,7 +125,7 @@ async fn plan(session: &Session, coverage: &Coverage, log_start: Position) -> Ba
 }
 
 async fn copy_history(
-    session: &Arc<Session>,
+    session: &Arc<StoreSession>,
     node: NodeId,
     mut shards: ShardSet,
     through: Position,
@@ -133,7 +133,8 @@ async fn copy_history(
     tracing::info!(node = node.0, shards = shards.len(), "copying history from a peer");
     let after = session.replica.floor();
     // The copy is good from the latest start that the peer had at any time during it.
-    let mut inventory: Inventory = ask(session, node, Priority::Background, PeerRequest::Inventory).await?;
+    let mut inventory: HistoryInventory =
+        ask(session, node, Priority::Background, PeerRequest::Inventory).await?;
     let (mut next, mut peer_session) = (Some(ExportCursor::default()), None);
     while let Some(from) = next {
         // A node that was only restarting takes its shards back, long before their copy would be over.

@@ -14,19 +14,19 @@ use tokio::time::timeout;
 
 use super::fill_queue::SharedFill;
 use super::peer_fill::fill_from_peers;
-use super::session::{Session, concurrency};
+use super::session::{StoreSession, concurrency};
 use crate::replica::Intake;
 
 /// How long a fill waits for its next part, and for the log to reach its watermark.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(120);
 
-pub async fn run(session: &Arc<Session>) -> Infallible {
+pub async fn run(session: &Arc<StoreSession>) -> Infallible {
     let workers =
         Priority::ALL.into_iter().flat_map(|priority| std::iter::repeat_n(priority, concurrency(priority)));
     select_all(workers.map(|priority| Box::pin(work(session, priority)))).await.0
 }
 
-async fn work(session: &Arc<Session>, priority: Priority) -> Infallible {
+async fn work(session: &Arc<StoreSession>, priority: Priority) -> Infallible {
     loop {
         let (fill, groups) = session.fills.start_next(priority).await;
         let outcome = carry_out(session, &fill, groups).await;
@@ -38,7 +38,7 @@ async fn work(session: &Arc<Session>, priority: Priority) -> Infallible {
 }
 
 async fn carry_out(
-    session: &Arc<Session>,
+    session: &Arc<StoreSession>,
     fill: &SharedFill,
     mut groups: Vec<Group>,
 ) -> Result<(), StoreError> {
@@ -52,7 +52,7 @@ async fn carry_out(
 }
 
 async fn fill_from_source(
-    session: &Arc<Session>,
+    session: &Arc<StoreSession>,
     priority: Priority,
     mut intake: Intake,
 ) -> Result<(), StoreError> {

@@ -14,8 +14,8 @@ use sv_ports::{NodeId, Priority, Shard, ShardSet};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::peer::{PeerRequest, ask};
-use super::session::Session;
-use crate::replica::transfer::Inventory;
+use super::session::StoreSession;
+use crate::replica::transfer::HistoryInventory;
 
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 /// A node that reaches its peers' marks within this long is as good as current.
@@ -24,7 +24,7 @@ const CLOSE_BEHIND: Duration = Duration::from_millis(500);
 const DOUBT_AFTER_SILENCE: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-pub async fn run(session: &Arc<Session>) -> Infallible {
+pub async fn run(session: &Arc<StoreSession>) -> Infallible {
     let shards = &session.context.shards;
     loop {
         let wanted = shards.get();
@@ -43,7 +43,7 @@ pub async fn run(session: &Arc<Session>) -> Infallible {
 }
 
 /// A node that was away or cut off has to replay the log. Until it has, reads and shards should stay with the others.
-pub async fn catch_up(session: &Session) -> Infallible {
+pub async fn catch_up(session: &StoreSession) -> Infallible {
     let mut in_doubt_until = Instant::now();
     loop {
         if session.is_silent() {
@@ -59,27 +59,27 @@ pub async fn catch_up(session: &Session) -> Infallible {
     }
 }
 
-async fn is_current(session: &Session) -> bool {
+async fn is_current(session: &StoreSession) -> bool {
     let holders = kept(session).iter().map(|shard| session.context.peers.holders(shard));
     let Some(holders) = holders.collect::<Option<Vec<_>>>() else { return false };
     let nodes: BTreeSet<_> = holders.into_iter().flatten().collect();
-    let inquire = |node| ask::<Inventory>(session, node, Priority::Move, PeerRequest::Inventory);
+    let inquire = |node| ask::<HistoryInventory>(session, node, Priority::Move, PeerRequest::Inventory);
     let marks =
         join_all(nodes.into_iter().map(inquire)).await.into_iter().flatten().map(|theirs| theirs.mark);
     let Some(newest) = marks.max() else { return true };
     session.wait_for(newest, CLOSE_BEHIND).await.is_ok()
 }
 
-pub async fn gain(session: &Arc<Session>) {
+pub async fn gain(session: &Arc<StoreSession>) {
     let wanted = session.context.shards.get().unwrap_or_default();
     keep(session, kept(session).iter().chain(wanted.iter()).collect()).await;
 }
 
-fn kept(session: &Session) -> ShardSet {
+fn kept(session: &StoreSession) -> ShardSet {
     session.replica.coverage().kept()
 }
 
-async fn keep(session: &Arc<Session>, shards: ShardSet) {
+async fn keep(session: &Arc<StoreSession>, shards: ShardSet) {
     if shards != kept(session) {
         let _ = session.work(move |replica| replica.keep(shards)).await;
         session.shards_changed.notify_one();
@@ -87,13 +87,13 @@ async fn keep(session: &Arc<Session>, shards: ShardSet) {
 }
 
 /// Returns the shards of which every other holder has all the history that this node has.
-async fn compare(session: &Session) -> ShardSet {
+async fn compare(session: &StoreSession) -> ShardSet {
     let holders = |shard| Some((shard, session.context.peers.holders(shard)?));
     let shards: Vec<(Shard, Vec<NodeId>)> = kept(session).iter().filter_map(holders).collect();
     let mut answers: BTreeMap<NodeId, ShardSet> =
         shards.iter().flat_map(|(_, nodes)| nodes).map(|node| (*node, ShardSet::default())).collect();
     let inquire = async |(node, covered): (&NodeId, &mut ShardSet)| {
-        let request = PeerRequest::Compare(Inventory::of(&session.replica));
+        let request = PeerRequest::Compare(HistoryInventory::of(&session.replica));
         *covered = ask(session, *node, Priority::Background, request).await.unwrap_or_default();
     };
     join_all(answers.iter_mut().map(inquire)).await;
@@ -103,7 +103,7 @@ async fn compare(session: &Session) -> ShardSet {
 }
 
 /// Goes back to copying wherever the peer has older history, and returns the shards where it has not.
-pub async fn answer(session: &Arc<Session>, theirs: &Inventory) -> ShardSet {
+pub async fn answer(session: &Arc<StoreSession>, theirs: &HistoryInventory) -> ShardSet {
     let (coverage, floor) = (session.replica.coverage(), session.replica.floor());
     let lacks = |shard: &Shard| {
         theirs

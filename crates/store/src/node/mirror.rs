@@ -12,7 +12,7 @@ use sv_ports::{NodeId, Priority, ShardSet};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::peer::{ListReply, PeerError, PeerRequest, ask};
-use super::session::{Session, SessionId};
+use super::session::{SessionId, StoreSession};
 
 /// A group that was filled less than this long before its node is lost is read from the source again.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -26,7 +26,7 @@ pub struct MirrorCursor {
     next: u64,
 }
 
-pub async fn run(session: &Arc<Session>) -> Infallible {
+pub async fn run(session: &Arc<StoreSession>) -> Infallible {
     // A peer's cursor is `None` while it is being copied from. A slow peer therefore delays no other.
     let mut cursors = BTreeMap::<NodeId, Option<MirrorCursor>>::new();
     let (mut copying, mut polls) = (FuturesUnordered::new(), interval(POLL_INTERVAL));
@@ -56,7 +56,7 @@ pub async fn run(session: &Arc<Session>) -> Infallible {
 }
 
 /// The complete shards that this node has in common with each peer. The others are left to `backfill`.
-fn shared_shards(session: &Session) -> BTreeMap<NodeId, ShardSet> {
+fn shared_shards(session: &StoreSession) -> BTreeMap<NodeId, ShardSet> {
     let mut shared = BTreeMap::<NodeId, ShardSet>::new();
     for shard in session.replica.coverage().shards(|range| range.complete).iter() {
         for node in session.context.peers.holders(shard).unwrap_or_default() {
@@ -69,7 +69,7 @@ fn shared_shards(session: &Session) -> BTreeMap<NodeId, ShardSet> {
 /// Copies the groups that the peer lists after the cursor, and returns whether it got them all. The cursor stops
 /// before the first that could not be copied.
 pub async fn copy_resident(
-    session: &Arc<Session>,
+    session: &Arc<StoreSession>,
     node: NodeId,
     shards: ShardSet,
     cursor: &mut MirrorCursor,

@@ -1,4 +1,4 @@
-//! The running node. It has at most one [`Session`], and answers trouble by closing it and opening another.
+//! The running node. It has at most one [`StoreSession`], and answers trouble by closing it and opening another.
 
 mod applied;
 mod backfill;
@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use session::Session;
+use session::StoreSession;
 use supervise::Supervisor;
 use sv_model::Epoch;
 use sv_ports::{
@@ -89,7 +89,7 @@ impl StoreNode {
         self.supervisor.stop().await;
     }
 
-    async fn session(&self, epoch: Epoch) -> Result<Arc<Session>, StoreError> {
+    async fn session(&self, epoch: Epoch) -> Result<Arc<StoreSession>, StoreError> {
         let current = self
             .supervisor
             .current

@@ -12,9 +12,9 @@ use sv_ports::{NodeId, Outage, Priority, Read, ShardSet, StoreError};
 use tokio::time::timeout;
 
 use super::handover;
-use super::session::{Session, SessionId};
+use super::session::{SessionId, StoreSession};
 use crate::history::{ChangeRecord, ExportCursor};
-use crate::replica::transfer::{self, ExportRequest, Inventory, ResidentList};
+use crate::replica::transfer::{self, ExportRequest, HistoryInventory, ResidentList};
 
 /// The first byte of every message. The types below grow by the rules in `docs/formats.md`, without a new one.
 const VERSION: u8 = 4;
@@ -35,14 +35,14 @@ pub enum PeerRequest {
     Residency(#[serde(with = "packed")] Vec<Group>),
     /// Asks for a page, from resident groups only.
     Read(Read),
-    /// Asks for an [`Inventory`].
+    /// Asks for an [`HistoryInventory`].
     Inventory,
     /// Asks for an [`ExportReply`].
     Export(ExportRequest),
     /// Asks for a [`ListReply`].
     ListResident { shards: ShardSet, from: u64 },
     /// Shows the caller's inventory, and asks for the shards in which the receiver is complete and has all of that history.
-    Compare(Inventory),
+    Compare(HistoryInventory),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,7 +67,7 @@ pub struct ExportReply {
     /// It is valid only in the same `session`.
     pub next: Option<ExportCursor>,
     /// As it was after the records were read.
-    pub inventory: Inventory,
+    pub inventory: HistoryInventory,
     pub session: SessionId,
 }
 
@@ -104,7 +104,7 @@ fn decode<T: DeserializeOwned>(message: &[u8]) -> Result<T, StoreError> {
 }
 
 pub async fn ask<T: DeserializeOwned>(
-    session: &Session,
+    session: &StoreSession,
     node: NodeId,
     priority: Priority,
     request: PeerRequest,
@@ -116,7 +116,7 @@ pub async fn ask<T: DeserializeOwned>(
 }
 
 /// There is no session while the disk is closed.
-pub async fn answer(session: Option<Arc<Session>>, call: &[u8]) -> Bytes {
+pub async fn answer(session: Option<Arc<StoreSession>>, call: &[u8]) -> Bytes {
     let reply = async {
         let PeerCall { history, priority, request } = decode(call)?;
         let session = session.ok_or(StoreError::from(Outage::NotResident))?;
@@ -130,7 +130,7 @@ pub async fn answer(session: Option<Arc<Session>>, call: &[u8]) -> Bytes {
 }
 
 async fn reply(
-    session: &Arc<Session>,
+    session: &Arc<StoreSession>,
     priority: Priority,
     request: PeerRequest,
 ) -> Result<Bytes, StoreError> {
@@ -151,12 +151,12 @@ async fn reply(
         }
         PeerRequest::Read(read) => ok(session.read(read, false).await?),
         PeerRequest::Compare(theirs) => ok(handover::answer(session, &theirs).await),
-        PeerRequest::Inventory => ok(Inventory::of(replica)),
+        PeerRequest::Inventory => ok(HistoryInventory::of(replica)),
         PeerRequest::Export(request) => {
             session.wait_for(Mark::whole(request.through), TIMEOUT / 2).await?;
             let (records, next) =
                 session.work_at(priority, move |replica| transfer::export(replica, request)).await?;
-            ok(ExportReply { records, next, inventory: Inventory::of(replica), session: session.id })
+            ok(ExportReply { records, next, inventory: HistoryInventory::of(replica), session: session.id })
         }
         PeerRequest::ListResident { shards, from } => {
             let list =
@@ -184,7 +184,7 @@ mod tests {
             Replica::create(MemoryDisk::default().open().unwrap(), &Config::default(), start, shards)
                 .unwrap();
         let (inventory, groups, from) =
-            (Inventory::of(&replica), vec![sample::group("1")], ExportCursor::default());
+            (HistoryInventory::of(&replica), vec![sample::group("1")], ExportCursor::default());
         let requests = [
             PeerRequest::Residency(groups.clone()),
             PeerRequest::Inventory,

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::fill_queue::SharedFill;
 use super::peer::{PeerError, PeerRequest, Residency, ResidencyReply, ask};
-use super::session::Session;
+use super::session::StoreSession;
 use crate::replica::Intake;
 
 /// A peer that takes longer than this to say what it has is passed over, because clients are waiting.
@@ -36,7 +36,7 @@ struct Inquiry {
 }
 
 impl Inquiry {
-    async fn make(session: &Session, priority: Priority, groups: &[Group]) -> Inquiry {
+    async fn make(session: &StoreSession, priority: Priority, groups: &[Group]) -> Inquiry {
         let (mut holders, mut indexes_by_node) = (vec![None; sv_ports::SHARDS], BTreeMap::<_, Vec<_>>::new());
         for (index, shard) in groups.iter().map(Shard::of).enumerate() {
             let look_up = || session.context.peers.holders(shard).unwrap_or_default();
@@ -75,7 +75,7 @@ impl Inquiry {
 /// Returns the groups that are left to read from the source. If a peer has claimed all that are left, it waits
 /// for them. If the peer has claimed only some, it leaves those out, and their readers ask again.
 pub async fn fill_from_peers(
-    session: &Arc<Session>,
+    session: &Arc<StoreSession>,
     fill: &SharedFill,
     mut groups: Vec<Group>,
 ) -> Vec<Group> {
@@ -120,7 +120,7 @@ pub async fn fill_from_peers(
 
 /// A peer's rows are exact at a position, so they are taken in like those of a snapshot that saw exactly that far.
 async fn copy_rows(
-    session: &Arc<Session>,
+    session: &Arc<StoreSession>,
     fill: &SharedFill,
     node: NodeId,
     groups: Vec<Group>,

@@ -8,20 +8,20 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use sv_model::{Batch, Mark, Position, Transaction};
-use sv_ports::{Outage, Place, Shard, StoreError};
+use sv_ports::{Outage, ResumePoint, Shard, StoreError};
 
-use super::session::Session;
+use super::session::StoreSession;
 use crate::history::ChangeRecord;
 use crate::replica::ShardRange;
 use crate::replica::transfer::{finish_import, import};
 
 /// Shards, each with where its history starts. One pass over the log serves them all.
-pub type Orphans = BTreeMap<Shard, Position>;
+pub type ShardsWithoutCopy = BTreeMap<Shard, Position>;
 
 /// Extends their history some way back from `through`, the latest start. Returns false if the log cannot.
 pub async fn salvage(
-    session: &Arc<Session>,
-    orphans: Orphans,
+    session: &Arc<StoreSession>,
+    orphans: ShardsWithoutCopy,
     through: Position,
 ) -> Result<bool, StoreError> {
     let mut reached = Mark::whole(through);
@@ -43,11 +43,12 @@ pub async fn salvage(
 
 /// Returns the mark from which what it imported is unbroken up to `to`.
 async fn import_stretch(
-    session: &Arc<Session>,
-    orphans: &Orphans,
+    session: &Arc<StoreSession>,
+    orphans: &ShardsWithoutCopy,
     to: Mark,
 ) -> Result<Option<Mark>, StoreError> {
-    let mut batches = session.context.log.before(Place { mark: to, last: None, ..session.replica.place() });
+    let mut batches =
+        session.context.log.before(ResumePoint { mark: to, last: None, ..session.replica.place() });
     let mut unbroken = None::<(Mark, Mark)>;
     while let Some(batch) = batches.try_next().await.map_err(|error| Outage::Log(error.to_string()))? {
         let earlier = unbroken.filter(|(from, end)| (from..=end).contains(&&batch.from));

@@ -15,7 +15,7 @@ use super::NodeContext;
 use super::applied::AppliedMark;
 use super::fill_queue::FillQueue;
 use crate::DiskError;
-use crate::replica::{Intake, PageReader, ReadOutcome, Replica, ReplicaError, ShardRange};
+use crate::replica::{Intake, PageBuilder, ReadOutcome, Replica, ReplicaError, ShardRange};
 
 /// For up to this many groups, a look in memory takes less time than handing the read to another thread.
 const INLINE_GROUPS: usize = 256;
@@ -37,7 +37,7 @@ pub fn concurrency(priority: Priority) -> usize {
 /// Random, and only ever compared for equality. It tells a peer that this node has opened its disk again.
 pub type SessionId = u64;
 
-pub struct Session {
+pub struct StoreSession {
     pub context: Arc<NodeContext>,
     pub replica: Arc<Replica>,
     pub id: SessionId,
@@ -58,7 +58,7 @@ pub struct Session {
 pub struct Closer(oneshot::Receiver<()>);
 
 impl Closer {
-    pub async fn close(self, session: Arc<Session>) {
+    pub async fn close(self, session: Arc<StoreSession>) {
         session.fail(DiskError::Io("closed".into()));
         let (context, replica, began) = (session.context.clone(), session.replica.clone(), Instant::now());
         let is_full = session.failed().await == DiskError::Full;
@@ -73,10 +73,10 @@ impl Closer {
     }
 }
 
-impl Session {
-    pub fn new(context: Arc<NodeContext>, replica: Replica) -> (Arc<Session>, Closer) {
+impl StoreSession {
+    pub fn new(context: Arc<NodeContext>, replica: Replica) -> (Arc<StoreSession>, Closer) {
         let (in_use, unused) = oneshot::channel();
-        let session = Session {
+        let session = StoreSession {
             context,
             applied: AppliedMark::new(replica.coverage().mark),
             replica: Arc::new(replica),
@@ -208,7 +208,7 @@ impl Session {
                 return Err(Outage::Stale.into());
             }
             if read.groups.len() <= INLINE_GROUPS
-                && PageReader::new(&self.replica, &read, false).is_known_to_be_empty()
+                && PageBuilder::new(&self.replica, &read, false).is_known_to_be_empty()
             {
                 return Ok(Page::default());
             }
@@ -228,7 +228,7 @@ impl Session {
         loop {
             let (shared, may_be_slow) = (read.clone(), priority >= Priority::Scan);
             match self
-                .work_at(priority, move |replica| PageReader::new(replica, &shared, may_be_slow).run())
+                .work_at(priority, move |replica| PageBuilder::new(replica, &shared, may_be_slow).run())
                 .await?
             {
                 ReadOutcome::Page(page) => return Ok(Page { filled_bytes, ..page }),

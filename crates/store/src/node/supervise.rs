@@ -11,7 +11,7 @@ use sv_model::{Checkpoint, Mark};
 use sv_ports::{LogEvent, watch};
 use tokio::time::{Instant, sleep};
 
-use super::session::Session;
+use super::session::StoreSession;
 use super::{NodeContext, backfill, fill, handover, mirror};
 use crate::DiskError;
 use crate::replica::Replica;
@@ -22,7 +22,7 @@ const SWEEP_PAUSE: Duration = Duration::from_millis(10);
 
 type Events = BoxStream<'static, LogEvent>;
 
-enum Ending {
+enum SessionEnd {
     Stopped,
     Failed(DiskError),
     /// The log cannot continue what the disk has. The events follow on from the checkpoint.
@@ -48,7 +48,7 @@ async fn create(context: &NodeContext, start: Checkpoint) -> Result<Replica, Dis
 
 pub struct Supervisor {
     pub context: Arc<NodeContext>,
-    pub current: watch::Sender<Option<Arc<Session>>>,
+    pub current: watch::Sender<Option<Arc<StoreSession>>>,
     /// Why the disk was last closed, until it is open again.
     pub disk_error: Mutex<Option<DiskError>>,
     stopping: watch::Sender<bool>,
@@ -70,13 +70,13 @@ impl Supervisor {
         let mut ending = self.resume(recovered).await;
         loop {
             ending = match ending {
-                Ending::Stopped => return self.ended.send_modify(|ended| *ended = true),
-                Ending::Outdated(start, events) => match create(&self.context, start.clone()).await {
+                SessionEnd::Stopped => return self.ended.send_modify(|ended| *ended = true),
+                SessionEnd::Outdated(start, events) => match create(&self.context, start.clone()).await {
                     Ok(replica) => self.serve(replica, events).await,
                     // It keeps its place in the log, since the other copy may lack what comes meanwhile.
-                    Err(error) => self.repair(error, async { Ending::Outdated(start, events) }).await,
+                    Err(error) => self.repair(error, async { SessionEnd::Outdated(start, events) }).await,
                 },
-                Ending::Failed(error) => {
+                SessionEnd::Failed(error) => {
                     self.repair(error, async { self.resume(recover(&self.context).await).await }).await
                 }
             };
@@ -88,11 +88,11 @@ impl Supervisor {
         self.ended.until(|ended| ended.then_some(())).await;
     }
 
-    async fn stopped(&self) -> Ending {
-        self.stopping.until(|stopping| stopping.then_some(Ending::Stopped)).await
+    async fn stopped(&self) -> SessionEnd {
+        self.stopping.until(|stopping| stopping.then_some(SessionEnd::Stopped)).await
     }
 
-    async fn resume(&self, recovered: Result<Option<Replica>, DiskError>) -> Ending {
+    async fn resume(&self, recovered: Result<Option<Replica>, DiskError>) -> SessionEnd {
         match recovered {
             Ok(Some(replica)) => {
                 let events = self.context.log.follow(Some(replica.place()));
@@ -103,15 +103,15 @@ impl Supervisor {
                 tokio::select! {
                     biased;
                     ending = self.stopped() => ending,
-                    Some(LogEvent::Start(start)) = events.next() => Ending::Outdated(start, events),
+                    Some(LogEvent::Start(start)) = events.next() => SessionEnd::Outdated(start, events),
                 }
             }
-            Err(error) => Ending::Failed(error),
+            Err(error) => SessionEnd::Failed(error),
         }
     }
 
     /// What is in memory is forgotten, as in a crash, and the log replays what the disk did not take.
-    async fn repair(&self, error: DiskError, then: impl Future<Output = Ending>) -> Ending {
+    async fn repair(&self, error: DiskError, then: impl Future<Output = SessionEnd>) -> SessionEnd {
         tracing::error!(%error, "the store is out of service until its disk works again");
         metrics::counter!("sharedview_store_disk_failures_total").increment(1);
         *self.disk_error.lock() = Some(error.clone());
@@ -128,14 +128,14 @@ impl Supervisor {
         }
     }
 
-    async fn serve(&self, replica: Replica, events: Events) -> Ending {
-        let (session, closer) = Session::new(self.context.clone(), replica);
+    async fn serve(&self, replica: Replica, events: Events) -> SessionEnd {
+        let (session, closer) = StoreSession::new(self.context.clone(), replica);
         handover::gain(&session).await;
         *self.disk_error.lock() = None;
         self.current.send_replace(Some(session.clone()));
         let ending = tokio::select! {
             biased;
-            error = session.failed() => Ending::Failed(error),
+            error = session.failed() => SessionEnd::Failed(error),
             ending = self.stopped() => ending,
             ending = follow(&session, events) => ending,
             never = handover::run(&session) => match never {},
@@ -150,7 +150,7 @@ impl Supervisor {
         let kept = session.status().kept;
         self.context.shards.send_modify(|shards| _ = shards.get_or_insert(kept));
         self.current.send_replace(None);
-        if let Ending::Stopped = ending {
+        if let SessionEnd::Stopped = ending {
             let _ = session.work(|replica| replica.save(Duration::ZERO)).await;
         }
         closer.close(session).await;
@@ -158,7 +158,7 @@ impl Supervisor {
     }
 }
 
-async fn follow(session: &Arc<Session>, mut events: Events) -> Ending {
+async fn follow(session: &Arc<StoreSession>, mut events: Events) -> SessionEnd {
     loop {
         let (epoch, mark) = (session.replica.epoch, session.replica.coverage().mark);
         let continues = match events.next().await {
@@ -166,7 +166,7 @@ async fn follow(session: &Arc<Session>, mut events: Events) -> Ending {
             Some(LogEvent::Start(start)) if start.epoch == epoch && Mark::whole(start.position) <= mark => {
                 true
             }
-            Some(LogEvent::Start(start)) => return Ending::Outdated(start, events),
+            Some(LogEvent::Start(start)) => return SessionEnd::Outdated(start, events),
             Some(LogEvent::Batch(batch)) => {
                 session.work(move |replica| replica.apply(&batch)).await == Ok(true)
             }
@@ -180,7 +180,7 @@ async fn follow(session: &Arc<Session>, mut events: Events) -> Ending {
     }
 }
 
-async fn save(session: &Arc<Session>) -> Infallible {
+async fn save(session: &Arc<StoreSession>) -> Infallible {
     let mut last = Instant::now();
     loop {
         sleep(session.context.config.save_interval).await;
@@ -198,7 +198,7 @@ async fn save(session: &Arc<Session>) -> Infallible {
     }
 }
 
-async fn sweep(session: &Arc<Session>) -> Infallible {
+async fn sweep(session: &Arc<StoreSession>) -> Infallible {
     loop {
         let more = session.work(Replica::sweep).await == Ok(true);
         sleep(if more { SWEEP_PAUSE } else { session.context.config.save_interval }).await;

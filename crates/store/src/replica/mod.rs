@@ -29,9 +29,9 @@ use std::time::Duration;
 pub use coverage::{Coverage, ShardRange};
 pub use intake::Intake;
 use parking_lot::Mutex;
-pub use read::{PageReader, ReadOutcome};
+pub use read::{PageBuilder, ReadOutcome};
 use sv_model::{Batch, Checkpoint, Epoch, Mark, Position, SourceHistory};
-use sv_ports::{Outage, Place, Shard, ShardSet, StoreError};
+use sv_ports::{Outage, ResumePoint, Shard, ShardSet, StoreError};
 
 use crate::Config;
 use crate::disk::{DiskError, FailStop, Volume};
@@ -40,7 +40,7 @@ use coverage::Footprint;
 use resident::ResidentGroups;
 use rollback::SortedUndos;
 use saved::{RowsMark, SavedState};
-use writer::{Received, Writer};
+use writer::{LogProgress, Writer};
 
 /// Each opening of the disk takes this many bits' worth of new numbers for its spaces and resident groups.
 const NUMBER_BITS: u32 = 36;
@@ -58,7 +58,7 @@ pub struct Replica {
     history: History,
     /// It changes only under the `writer` lock. Readers take a snapshot.
     coverage: Mutex<Arc<Coverage>>,
-    writer: Mutex<Received>,
+    writer: Mutex<LogProgress>,
     sorted_undos: Mutex<SortedUndos>,
     saved: Mutex<SavedState>,
 }
@@ -112,7 +112,7 @@ impl Replica {
             volume,
             history,
             coverage: Mutex::new(coverage.clone()),
-            writer: Mutex::new(Received::new(coverage.mark)),
+            writer: Mutex::new(LogProgress::new(coverage.mark)),
             sorted_undos: Mutex::default(),
             saved: Mutex::new(saved),
         };
@@ -137,9 +137,9 @@ impl Replica {
         *self.rows_ready_at.lock()
     }
 
-    pub fn place(&self) -> Place {
+    pub fn place(&self) -> ResumePoint {
         let Coverage { mark, last, catalog, .. } = &*self.coverage();
-        Place { epoch: self.epoch, mark: *mark, catalog: catalog.clone(), last: *last }
+        ResumePoint { epoch: self.epoch, mark: *mark, catalog: catalog.clone(), last: *last }
     }
 
     pub fn source_history(&self) -> SourceHistory {

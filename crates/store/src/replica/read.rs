@@ -33,7 +33,7 @@ enum Interruption {
     Slow,
 }
 
-pub struct PageReader<'a> {
+pub struct PageBuilder<'a> {
     replica: &'a Replica,
     read: &'a Read,
     /// The answer depends on the history after this position.
@@ -44,14 +44,14 @@ pub struct PageReader<'a> {
     limit_bytes: usize,
 }
 
-impl<'a> PageReader<'a> {
-    pub fn new(replica: &'a Replica, read: &'a Read, may_be_slow: bool) -> PageReader<'a> {
+impl<'a> PageBuilder<'a> {
+    pub fn new(replica: &'a Replica, read: &'a Read, may_be_slow: bool) -> PageBuilder<'a> {
         let after = match (read.want, &read.after) {
             (Want::Changes { after, .. }, Some(cursor)) => after.max(cursor.position.before()),
             (want, _) => want.span().0,
         };
         let limit_bytes = read.limit_bytes.min(MAX_PAGE_BYTES);
-        PageReader { replica, read, after, may_be_slow, page: Page::default(), bytes: 0, limit_bytes }
+        PageBuilder { replica, read, after, may_be_slow, page: Page::default(), bytes: 0, limit_bytes }
     }
 
     /// Whether memory alone shows that the answer is empty, as it does for most reads of changes.

@@ -17,7 +17,7 @@ use sv_ports::Shard;
 
 use super::space::{Space, Spaces};
 use crate::Config;
-use crate::disk::{DiskError, Volume, Writes};
+use crate::disk::{DiskError, Volume, WriteBatch};
 
 const KEY_PREFIX: u8 = b'h';
 /// Eviction frees one part in this many. Fills and the log wait behind its writes, so it must not free much at once.
@@ -37,7 +37,7 @@ pub struct ResidentGroups {
 
 #[derive(Default)]
 struct ShardTable {
-    groups: HashMap<Group, Entry, FixedState>,
+    groups: HashMap<Group, ResidentEntry, FixedState>,
     totals: Totals,
 }
 
@@ -48,7 +48,7 @@ pub struct Totals {
     pub bytes: u64,
 }
 
-struct Entry {
+struct ResidentEntry {
     /// The key of its record. Groups are numbered as they become resident, so that a peer can ask for the new ones.
     number: u64,
     location: Location,
@@ -78,7 +78,7 @@ fn record_key(number: u64) -> Vec<u8> {
     [&[KEY_PREFIX][..], &number.to_be_bytes()].concat()
 }
 
-fn add_record(writes: &mut Writes, number: u64, group: &Group, Location { space, bytes }: Location) {
+fn add_record(writes: &mut WriteBatch, number: u64, group: &Group, Location { space, bytes }: Location) {
     let record = format::append(Vec::with_capacity(64), &GroupRecord { group: group.clone(), space, bytes });
     writes.insert(record_key(number), Some(record.into()));
 }
@@ -101,7 +101,7 @@ impl Totals {
     }
 }
 
-impl Entry {
+impl ResidentEntry {
     /// A flood of empty groups that are each read once must not push out the groups that are in use.
     fn has_been_useful(&self) -> bool {
         self.location.bytes > 0 || self.read_at > self.filled_at + 1
@@ -188,9 +188,10 @@ impl ResidentGroups {
     pub(super) fn add(
         &self,
         groups: Vec<(Group, Location)>,
-        write: impl FnOnce(Writes) -> Result<(), DiskError>,
+        write: impl FnOnce(WriteBatch) -> Result<(), DiskError>,
     ) -> Result<(), DiskError> {
-        let (first, mut writes) = (self.next_number.fetch_add(groups.len() as u64, Relaxed), Writes::new());
+        let (first, mut writes) =
+            (self.next_number.fetch_add(groups.len() as u64, Relaxed), WriteBatch::new());
         for (number, (group, location)) in (first..).zip(&groups) {
             add_record(&mut writes, number, group, *location);
         }
@@ -202,7 +203,8 @@ impl ResidentGroups {
     fn insert(&self, number: u64, group: Group, location: Location) {
         let (mut table, now) = (self.table(&group), self.tick.load(Relaxed));
         table.totals.add(location.bytes);
-        let earlier = table.groups.insert(group, Entry { number, location, filled_at: now, read_at: now });
+        let earlier =
+            table.groups.insert(group, ResidentEntry { number, location, filled_at: now, read_at: now });
         assert!(earlier.is_none(), "a group is resident only once");
     }
 
@@ -212,10 +214,10 @@ impl ResidentGroups {
         &self,
         group: &Group,
         [old, new]: [Option<&Row>; 2],
-        writes: &mut Writes,
+        writes: &mut WriteBatch,
     ) -> Option<Space> {
         let ShardTable { groups, totals } = &mut *self.table(group);
-        let Entry { number, location, .. } = groups.get_mut(group)?;
+        let ResidentEntry { number, location, .. } = groups.get_mut(group)?;
         let before = location.bytes;
         location.bytes = (before + stored_bytes(new)).saturating_sub(stored_bytes(old)).max(1);
         totals.remove(before);
@@ -236,11 +238,11 @@ impl ResidentGroups {
     fn release_by_shard<Guard>(
         &self,
         lock: impl Fn() -> Guard,
-        mut unwanted: impl FnMut(&Group, &Entry) -> bool,
+        mut unwanted: impl FnMut(&Group, &ResidentEntry) -> bool,
     ) -> Result<usize, DiskError> {
         let mut released = Vec::new();
         for table in &self.shards {
-            let (_guard, mut table, mut writes) = (lock(), table.lock(), Writes::new());
+            let (_guard, mut table, mut writes) = (lock(), table.lock(), WriteBatch::new());
             let ShardTable { groups, totals } = &mut *table;
             for (_, entry) in groups.extract_if(|group, entry| unwanted(group, entry)) {
                 totals.remove(entry.location.bytes);
@@ -271,7 +273,7 @@ impl ResidentGroups {
             return Ok(());
         }
         // Releasing empty groups helps only with the bound on their number.
-        let rank = |entry: &Entry| (!has_too_many || entry.has_been_useful(), entry.read_at);
+        let rank = |entry: &ResidentEntry| (!has_too_many || entry.has_been_useful(), entry.read_at);
         let mut by_rank = HashMap::<_, Totals, FixedState>::default();
         for table in &self.shards {
             table
@@ -295,7 +297,7 @@ impl ResidentGroups {
             }
             (groups, bytes) = (groups.saturating_sub(tied.groups), bytes.saturating_sub(tied.bytes));
         }
-        let is_unwanted = |_: &Group, entry: &Entry| match Some(rank(entry)).cmp(&last) {
+        let is_unwanted = |_: &Group, entry: &ResidentEntry| match Some(rank(entry)).cmp(&last) {
             // It has been filled or read since the ranking began, so a reader is waiting for it.
             _ if entry.read_at == now => false,
             Ordering::Equal if groups > 0 || bytes > 0 && entry.location.bytes > 0 => {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use sv_model::{DecodeError, Epoch, Incarnation, Mark, format};
 
 use super::coverage::Coverage;
-use crate::disk::{DiskError, Volume, Writes};
+use crate::disk::{DiskError, Volume, WriteBatch};
 use crate::history::Manifest;
 
 const SAVED_KEY: &[u8] = b"s";
@@ -29,7 +29,7 @@ impl SavedState {
     /// It is compressed, because the catalog in it repeats the names of its fields for every column.
     pub fn write(&self, volume: &dyn Volume) -> Result<(), DiskError> {
         let record = lz4_flex::compress_prepend_size(&format::encode(self));
-        volume.write(Writes::from([(SAVED_KEY.into(), Some(record.into()))]))?;
+        volume.write(WriteBatch::from([(SAVED_KEY.into(), Some(record.into()))]))?;
         volume.sync()
     }
 
@@ -49,7 +49,7 @@ pub struct RowsMark {
 }
 
 impl RowsMark {
-    pub fn add_to(self, writes: &mut Writes) {
+    pub fn add_to(self, writes: &mut WriteBatch) {
         writes.insert(ROWS_MARK_KEY.into(), Some(format::encode(&self).into()));
     }
 

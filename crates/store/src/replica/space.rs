@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use sv_model::{Key, Row};
 use sv_ports::StoreError;
 
-use crate::disk::{DiskError, MAX_KEY_BYTES, Volume, Writes};
+use crate::disk::{DiskError, MAX_KEY_BYTES, Volume, WriteBatch};
 
 pub type Space = u64;
 
@@ -122,7 +122,7 @@ impl Spaces {
 
     /// Removes a little of the garbage, and says whether there is more.
     pub fn sweep(&self, volume: &dyn Volume) -> Result<bool, DiskError> {
-        let mut writes = Writes::new();
+        let mut writes = WriteBatch::new();
         for _ in 0..SWEEP_RANGES {
             let Some(keys) = self.garbage.lock().pop_front() else { break };
             let mut rest = None;

@@ -9,14 +9,14 @@ use sv_ports::{Shard, ShardSet, group_hash};
 
 use super::Replica;
 use crate::disk::DiskError;
-use crate::history::{ChangeRecord, ExportCursor, IndexedRecord, Origin, each_group};
+use crate::history::{ChangeRecord, ExportCursor, IndexedRecord, RecordOrigin, each_group};
 
 /// One call looks through at most this many blocks or resident groups, however few of them are wanted.
 const MAX_SCANNED: usize = 4096;
 
 /// Which history a replica has.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Inventory {
+pub struct HistoryInventory {
     pub mark: Mark,
     /// For each shard that is kept, where its unbroken history starts.
     since: Vec<Option<Position>>,
@@ -24,11 +24,11 @@ pub struct Inventory {
     pub complete: ShardSet,
 }
 
-impl Inventory {
-    pub fn of(replica: &Replica) -> Inventory {
+impl HistoryInventory {
+    pub fn of(replica: &Replica) -> HistoryInventory {
         let (coverage, floor) = (replica.coverage(), replica.floor());
         let since = Shard::all().map(|shard| Some(coverage.range(shard)?.since.max(floor))).collect();
-        Inventory { mark: coverage.mark, since, complete: coverage.shards(|range| range.complete) }
+        HistoryInventory { mark: coverage.mark, since, complete: coverage.shards(|range| range.complete) }
     }
 
     pub fn since(&self, shard: Shard) -> Option<Position> {
@@ -36,7 +36,7 @@ impl Inventory {
     }
 
     /// Keeps only the history that a later inventory of the same replica also has.
-    pub fn narrow(&mut self, later: &Inventory) {
+    pub fn narrow(&mut self, later: &HistoryInventory) {
         self.mark = self.mark.max(later.mark);
         self.since = Shard::all().map(|shard| Some(self.since(shard)?.max(later.since(shard)?))).collect();
     }
@@ -90,11 +90,11 @@ pub fn import(replica: &Replica, shards: ShardSet, records: Vec<ChangeRecord>) -
         let (order, groups) = (record.order(catalog), groups_in(shards, catalog, &record));
         (!groups.is_empty()).then_some(IndexedRecord { record, order, groups })
     };
-    replica.history.append(Origin::Peer, records.into_iter().filter_map(index).collect())
+    replica.history.append(RecordOrigin::Peer, records.into_iter().filter_map(index).collect())
 }
 
 pub fn finish_import(replica: &Replica) -> Result<(), DiskError> {
-    replica.history.finish(Origin::Peer)
+    replica.history.finish(RecordOrigin::Peer)
 }
 
 /// Some resident groups, in the order in which they became resident.

@@ -13,22 +13,22 @@ use super::coverage::Coverage;
 use super::resident::Location;
 use super::saved::RowsMark;
 use super::space::{row_key, row_value};
-use crate::disk::{DiskError, Writes};
-use crate::history::{ChangeRecord, IndexedRecord, Origin, each_group};
+use crate::disk::{DiskError, WriteBatch};
+use crate::history::{ChangeRecord, IndexedRecord, RecordOrigin, each_group};
 
 /// Each sorted run of a transaction becomes a segment of history. To keep those few, the parts of a large
 /// transaction are gathered up to this many chunks before they are applied.
 const GATHERED_CHUNKS: usize = 16;
 
 /// How far the log has been received. That is ahead of the replica's mark by the transaction that is being gathered.
-pub struct Received {
+pub struct LogProgress {
     mark: Mark,
     unfinished: Option<Transaction>,
 }
 
-impl Received {
-    pub fn new(mark: Mark) -> Received {
-        Received { mark, unfinished: None }
+impl LogProgress {
+    pub fn new(mark: Mark) -> LogProgress {
+        LogProgress { mark, unfinished: None }
     }
 }
 
@@ -53,7 +53,7 @@ impl RowsVersion {
 #[derive(Default)]
 struct PendingWrites {
     records: Vec<IndexedRecord>,
-    rows: Writes,
+    rows: WriteBatch,
     /// Groups that have gained a row whose primary key is too long to store.
     unstorable: BTreeSet<Group>,
 }
@@ -61,11 +61,11 @@ struct PendingWrites {
 /// The exclusive right to change the replica's coverage and its resident groups. The log waits while one exists.
 pub struct Writer<'a> {
     replica: &'a Replica,
-    received: MutexGuard<'a, Received>,
+    received: MutexGuard<'a, LogProgress>,
 }
 
 impl<'a> Writer<'a> {
-    pub fn new(replica: &'a Replica, received: MutexGuard<'a, Received>) -> Writer<'a> {
+    pub fn new(replica: &'a Replica, received: MutexGuard<'a, LogProgress>) -> Writer<'a> {
         Writer { replica, received }
     }
 
@@ -178,7 +178,7 @@ impl<'a> Writer<'a> {
 
     fn write(&mut self, pending: PendingWrites, mark: Mark) -> Result<(), DiskError> {
         metrics::counter!("sharedview_store_changes_total").increment(pending.records.len() as u64);
-        self.replica.history.append(Origin::Log, pending.records)?;
+        self.replica.history.append(RecordOrigin::Log, pending.records)?;
         self.write_rows(pending.rows, mark)?;
         if pending.unstorable.is_empty() {
             Ok(())
@@ -187,7 +187,7 @@ impl<'a> Writer<'a> {
         }
     }
 
-    fn write_rows(&mut self, mut writes: Writes, mark: Mark) -> Result<(), DiskError> {
+    fn write_rows(&mut self, mut writes: WriteBatch, mark: Mark) -> Result<(), DiskError> {
         if writes.is_empty() {
             return Ok(());
         }

@@ -40,12 +40,12 @@ struct Heard(Database, Arc<tokio::sync::Mutex<()>>);
 
 #[async_trait]
 impl Log for Heard {
-    fn follow(&self, from: Option<Place>) -> BoxStream<'static, LogEvent> {
+    fn follow(&self, from: Option<ResumePoint>) -> BoxStream<'static, LogEvent> {
         let ears = self.1.clone();
         self.0.follow(from).then(move |event| ears.clone().lock_owned().map(|_| event)).boxed()
     }
 
-    fn before(&self, place: Place) -> BoxStream<'static, Result<Batch, LogError>> {
+    fn before(&self, place: ResumePoint) -> BoxStream<'static, Result<Batch, LogError>> {
         self.0.before(place)
     }
 

@@ -259,7 +259,7 @@ impl Database {
         self.commit(writes.into_iter().collect(), |_, _, _| {})
     }
 
-    /// Writes rows of the first table, all with the same `a`, and payloads that do not compress.
+    /// WriteBatch rows of the first table, all with the same `a`, and payloads that do not compress.
     pub fn put(&self, ids: Range<u32>, a: u32) -> Position {
         let mut random = SmallRng::seed_from_u64(self.head_now().0);
         let mut row = |id| row(id, a, Some(id % 7), &format!("{:x}", random.random::<u128>()));
@@ -357,7 +357,7 @@ impl Database {
 
 #[async_trait]
 impl Log for Database {
-    fn follow(&self, from: Option<sv_ports::Place>) -> BoxStream<'static, LogEvent> {
+    fn follow(&self, from: Option<sv_ports::ResumePoint>) -> BoxStream<'static, LogEvent> {
         let next = async |(database, at): (Database, _)| {
             let (event, at) = database.next_event(at).await;
             Some((event, (database, Some(at))))
@@ -367,7 +367,7 @@ impl Log for Database {
 
     fn before(
         &self,
-        sv_ports::Place { mark: to, .. }: sv_ports::Place,
+        sv_ports::ResumePoint { mark: to, .. }: sv_ports::ResumePoint,
     ) -> BoxStream<'static, Result<Batch, LogError>> {
         let mut state = self.state.lock();
         let Some(oldest) = state.salvage_from else {

@@ -12,9 +12,9 @@ use clap::Parser;
 use kestrel::control::{Part, Peer};
 use kestrel::run::Load;
 use kestrel::source::ProducerRequest;
-use sv_cluster::net::{self, Channel, Credentials};
+use sv_cluster::net::{self, AnnouncementChannel, Credentials};
 use sv_cluster::wire::Secret;
-use sv_cluster::{Node, Roster};
+use sv_cluster::{ClusterNode, Roster};
 use sv_ingest::Ingester;
 use sv_jetstream::{Nats, Options};
 use sv_ports::NodeId;
@@ -72,13 +72,13 @@ async fn join_cluster(arguments: &Arguments, source: Generated) -> Result<()> {
     let nats = Nats::connect(Options { patient: true, ..Options::new(&arguments.nats) }).await?;
     let ingester = Ingester::start(Default::default(), Arc::new(source), nats.log(Default::default()));
     let ingester =
-        sv_cluster::Ingester { ingest: ingester.clone(), leads: Box::new(move || ingester.is_leader()) };
+        sv_cluster::LocalIngester { ingest: ingester.clone(), leads: Box::new(move || ingester.is_leader()) };
 
     let secret = Secret::new(arguments.peer_secret.as_deref().unwrap_or_default());
     let credentials = Credentials { id: NodeId(rand::random()), secret: secret.clone(), tls: None };
     let roster = Arc::new(Roster::new(Duration::from_secs(30)));
-    let node = Arc::new(Node::new(credentials.id, address, Some(ingester), None, roster.clone()));
-    let channel = Channel::new(nats.client(), nats.prefix(), secret);
+    let node = Arc::new(ClusterNode::new(credentials.id, address, Some(ingester), None, roster.clone()));
+    let channel = AnnouncementChannel::new(nats.client(), nats.prefix(), secret);
     tokio::spawn(channel.clone().hear(roster));
     tokio::spawn(channel.announce(node.clone()));
     tokio::spawn(net::listen(listener, credentials, node));

@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use kestrel::model::task::parse_number;
 use sv_model::{Arrangement, Catalog, Epoch, Incarnation, Key, Position, Table, TableName};
 use sv_ports::{
-    CatalogEvent, Fill, FillPart, IngestError, Opened, Pace, Priority, RestartRecord, Saved, Source,
+    CatalogEvent, Fill, FillPart, IngestError, OpenedSource, Pace, Priority, RestartRecord, SavedLog, Source,
     SourceEvent, SourceSession,
 };
 use tokio::time::{Instant, sleep_until};
@@ -30,7 +30,7 @@ pub struct Generated(pub &'static Database);
 #[async_trait]
 impl Source for Generated {
     /// Only the ingester in this process can ask, so the slot is always free.
-    async fn open(&self, _evict: bool) -> Result<Opened, IngestError> {
+    async fn open(&self, _evict: bool) -> Result<OpenedSource, IngestError> {
         let database = self.0;
         let start = Position(database.acknowledged.load(Ordering::Relaxed));
         let pace = Pace::new(BATCH_INTERVAL, Instant::now());
@@ -49,7 +49,7 @@ impl Source for Generated {
             Some((Ok(events), (after, pace)))
         });
         let identity = format!("kestrel {} in process {}", database.load.world.seed, std::process::id());
-        Ok(Opened { identity, start, events: events.boxed(), session: Arc::new(*self) })
+        Ok(OpenedSource { identity, start, events: events.boxed(), session: Arc::new(*self) })
     }
 }
 
@@ -77,7 +77,7 @@ impl SourceSession for Generated {
     }
 
     /// The database ends with its only ingester, so no ingester ever has to recognise it after a restart.
-    async fn restart_record(&self, _: &Saved) -> Result<RestartRecord, IngestError> {
+    async fn restart_record(&self, _: &SavedLog) -> Result<RestartRecord, IngestError> {
         Ok(RestartRecord { is_same_run: true, ..RestartRecord::default() })
     }
 

@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 use sv_model::{Epoch, Incarnation, Position};
-use sv_ports::{IncarnationStart, RestartRecord, Saved};
+use sv_ports::{IncarnationStart, RestartRecord, SavedLog};
 
 use crate::database::{Database, Timeline};
 
@@ -30,7 +30,7 @@ pub struct Backup {
 }
 
 impl Database {
-    pub fn restart_record(&self, saved: &Saved) -> RestartRecord {
+    pub fn restart_record(&self, saved: &SavedLog) -> RestartRecord {
         let Timeline { starts, restarts, .. } = self.timeline();
         let from = starts.iter().map(|it| it.at).fold(saved.proven_through(), Position::max);
         let crash = restarts.iter().copied().find(|last| *last >= from).filter(|_| !self.hides_restarts);

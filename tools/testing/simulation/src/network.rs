@@ -10,8 +10,8 @@ use futures::future::{BoxFuture, pending};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use rand::prelude::*;
-use sv_cluster::wire::{Announcement, Request};
-use sv_cluster::{Replies, Transport, Unreachable};
+use sv_cluster::wire::{Announcement, NodeRequest};
+use sv_cluster::{PeerTransport, Replies, Unreachable};
 use sv_log::{Answerer, Freshness, Network, Records, Stored};
 use sv_ports::{LogError, Outage, Priority, Register};
 use tokio::sync::mpsc;
@@ -170,8 +170,8 @@ impl Register for Port {
     }
 }
 
-impl Transport for Port {
-    fn call(&self, to: &Announcement, request: Request) -> Replies {
+impl PeerTransport for Port {
+    fn call(&self, to: &Announcement, request: NodeRequest) -> Replies {
         let place = Place::Node(to.address.parse().expect("an address is a node's number"));
         self.world.trace(format_args!("{:?} calls {place:?}", self.place));
         // As in the real handshake, a node does not answer for the one that had its address before.

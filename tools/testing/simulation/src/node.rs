@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use sv_cluster::wire::Secret;
-use sv_cluster::{Cluster, HotGroups, Node, Roster};
+use sv_cluster::{Cluster, ClusterNode, HotGroups, Roster};
 use sv_fixtures::MemoryDisk;
 use sv_ingest::Ingester;
-use sv_log::Chain;
+use sv_log::BatchLog;
 use sv_ports::{NodeId, StoreCopy};
 use sv_serve::Serve;
 use sv_store::StoreNode;
@@ -35,7 +35,7 @@ pub struct Machine {
 
 pub struct Roles {
     pub id: NodeId,
-    pub node: Arc<Node>,
+    pub node: Arc<ClusterNode>,
     pub store: Option<Arc<StoreNode>>,
     pub serve: Option<Serve>,
 }
@@ -51,12 +51,12 @@ impl Machine {
     async fn run(self, port: Arc<Port>, process: Arc<Process>, mut random: StdRng) {
         let (random, retention) = (&mut random, self.retention.unwrap_or(FOR_EVER));
         let config = sv_log::Config { max_age: retention, seed: random.random(), ..Default::default() };
-        let log = Chain::new(port.clone(), Some(port.clone()), config);
+        let log = BatchLog::new(port.clone(), Some(port.clone()), config);
         let roster = Arc::new(Roster::new(PEER_PATIENCE));
         let cluster = Arc::new(Cluster::new(self.id, roster.clone(), port.clone()));
         let ingester = self.ingests.then(|| {
             let ingest = Ingester::start(ingest_config(random, retention), port.clone(), log.clone());
-            sv_cluster::Ingester { ingest: ingest.clone(), leads: Box::new(move || ingest.is_leader()) }
+            sv_cluster::LocalIngester { ingest: ingest.clone(), leads: Box::new(move || ingest.is_leader()) }
         });
         let mut store = None;
         if let Some(disk) = self.disk {
@@ -70,7 +70,8 @@ impl Machine {
             Serve::start(serve_config(random, retention), hot.clone(), hot, cluster)
         });
         let copy = store.clone().map(|store| store as Arc<dyn StoreCopy>);
-        let node = Arc::new(Node::new(self.id, self.number.to_string(), ingester, copy, roster.clone()));
+        let node =
+            Arc::new(ClusterNode::new(self.id, self.number.to_string(), ingester, copy, roster.clone()));
         let roles = Arc::new(Roles { id: self.id, node, store, serve });
         process.roles.get_or_init(|| Arc::downgrade(&roles));
         tokio::spawn(roles.node.clone().take_member_list(port.clone(), Secret::new("")));

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future};
-use sv_log::Chain;
+use sv_log::BatchLog;
 use sv_model::{Batch, Epoch};
-use sv_ports::{Log, LogError, LogEvent, Place};
+use sv_ports::{Log, LogError, LogEvent, ResumePoint};
 
 use crate::world::World;
 
@@ -20,15 +20,15 @@ pub enum Salvage {
     Withheld,
 }
 
-pub struct ShortLog(pub Arc<Chain>, pub Arc<World>);
+pub struct ShortLog(pub Arc<BatchLog>, pub Arc<World>);
 
 #[async_trait]
 impl Log for ShortLog {
-    fn follow(&self, from: Option<Place>) -> BoxStream<'static, LogEvent> {
+    fn follow(&self, from: Option<ResumePoint>) -> BoxStream<'static, LogEvent> {
         self.0.follow(from)
     }
 
-    fn before(&self, place: Place) -> BoxStream<'static, Result<Batch, LogError>> {
+    fn before(&self, place: ResumePoint) -> BoxStream<'static, Result<Batch, LogError>> {
         let is_kept = *self.1.salvage.lock() != Salvage::Withheld;
         self.0.before(place).try_filter(move |_| future::ready(is_kept)).boxed()
     }

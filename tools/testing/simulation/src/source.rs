@@ -42,7 +42,7 @@ impl Port {
 
 #[async_trait]
 impl Source for Port {
-    async fn open(&self, evict: bool) -> Result<Opened, IngestError> {
+    async fn open(&self, evict: bool) -> Result<OpenedSource, IngestError> {
         let open = |database: &mut Database| {
             // The database learns that the connection is closed when its next keepalive is reset.
             if let Some((number, _)) = database.orphan.take_if(|it| self.world.connected(it.1, Place::Source))
@@ -64,7 +64,12 @@ impl Source for Port {
             let sender =
                 Walsender { session: session.clone(), sent: start, unsent: VecDeque::new(), batch_interval };
             let events = stream::unfold(sender, |mut sender| async { Some((sender.next().await, sender)) });
-            Ok(Opened { identity: database.identity.to_string(), start, events: events.boxed(), session })
+            Ok(OpenedSource {
+                identity: database.identity.to_string(),
+                start,
+                events: events.boxed(),
+                session,
+            })
         };
         self.query(open).await?
     }
@@ -182,7 +187,7 @@ impl SourceSession for Session {
         self.port.query(|database| database.timeline().head).await
     }
 
-    async fn restart_record(&self, saved: &Saved) -> Result<RestartRecord, IngestError> {
+    async fn restart_record(&self, saved: &SavedLog) -> Result<RestartRecord, IngestError> {
         self.port.query(|database| database.restart_record(saved)).await
     }
 

@@ -13,7 +13,8 @@ use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use sv_model::{Batch, Checkpoint, DecodeError, Epoch, Mark, Position};
 use sv_ports::{
-    Anchor, Log, LogError, LogEvent, LogWriter, Outage, Place, Publisher, Saved, SharedReading, Tail, watch,
+    Anchor, Log, LogEnd, LogError, LogEvent, LogWriter, Outage, Publisher, ResumePoint, SavedLog,
+    SharedReading, watch,
 };
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -23,9 +24,9 @@ use crate::appender::End;
 use crate::bookmark::Bookmark;
 use crate::disk::DiskRecords;
 use crate::follower::Follower;
-use crate::format::{Assembler, Broadcast, Link, Payload, Summary, Tip, seal, unseal};
-use crate::heard::{Arrival, Heard};
-use crate::publisher::ChainPublisher;
+use crate::format::{Assembler, Broadcast, Envelope, Payload, Summary, Tip, seal, unseal};
+use crate::heard::{Arrival, RecentBroadcasts};
+use crate::publisher::BatchPublisher;
 use crate::{Freshness, Network, Records, replay};
 
 /// Each reading fetches a whole record, and every client of a dead node may ask for one at once.
@@ -55,11 +56,11 @@ impl Default for Config {
     }
 }
 
-pub struct Shared {
+pub struct LogContext {
     pub config: Config,
     pub records: Arc<dyn Records>,
     pub network: Option<Arc<dyn Network>>,
-    pub heard: watch::Sender<Heard>,
+    pub heard: watch::Sender<RecentBroadcasts>,
     /// Only an ingester has one.
     pub bookmark: Arc<OnceLock<Bookmark>>,
     /// The latest failure to read or save the log. Whoever meets one tries again, and so renews it.
@@ -69,9 +70,10 @@ pub struct Shared {
     _listener: JoinSet<()>,
 }
 
-impl Shared {
-    fn new(records: Arc<dyn Records>, network: Option<Arc<dyn Network>>, config: Config) -> Shared {
-        let (heard, keepalives) = (watch::Sender::new(Heard::default()), Arc::<AtomicU64>::default());
+impl LogContext {
+    fn new(records: Arc<dyn Records>, network: Option<Arc<dyn Network>>, config: Config) -> LogContext {
+        let (heard, keepalives) =
+            (watch::Sender::new(RecentBroadcasts::default()), Arc::<AtomicU64>::default());
         let (bookmark, mut listener) = (Arc::<OnceLock<Bookmark>>::default(), JoinSet::new());
         if let Some(network) = &network {
             listener.spawn(listen(
@@ -83,7 +85,7 @@ impl Shared {
             ));
         }
         let current_epoch = SharedReading::new(EPOCH_READING_INTERVAL);
-        Shared {
+        LogContext {
             config,
             records,
             network,
@@ -113,19 +115,24 @@ impl Shared {
 }
 
 /// Both ends of the log. However many follow it, it listens once and decodes once.
-pub struct Chain(Arc<Shared>);
+pub struct BatchLog(Arc<LogContext>);
 
-impl Chain {
+impl BatchLog {
     /// Without a network, only this process hears what it publishes.
-    pub fn new(records: Arc<dyn Records>, network: Option<Arc<dyn Network>>, config: Config) -> Arc<Chain> {
-        Arc::new(Chain(Arc::new(Shared::new(records, network, config))))
+    pub fn new(
+        records: Arc<dyn Records>,
+        network: Option<Arc<dyn Network>>,
+        config: Config,
+    ) -> Arc<BatchLog> {
+        Arc::new(BatchLog(Arc::new(LogContext::new(records, network, config))))
     }
 
     /// The log of a process that is alone, kept in a directory of its own.
-    pub fn on_disk(directory: impl AsRef<Path>, config: Config) -> io::Result<Arc<Chain>> {
+    pub fn on_disk(directory: impl AsRef<Path>, config: Config) -> io::Result<Arc<BatchLog>> {
         let records = DiskRecords::open(directory.as_ref(), config.max_bytes)?;
         // After a power cut nobody remembers what was broadcast and not saved, so keep that as short as can be.
-        let chain = Chain::new(Arc::new(records), None, Config { save_interval: Duration::ZERO, ..config });
+        let chain =
+            BatchLog::new(Arc::new(records), None, Config { save_interval: Duration::ZERO, ..config });
         chain.keep_bookmark(directory.as_ref())?;
         Ok(chain)
     }
@@ -152,32 +159,33 @@ impl Chain {
 async fn listen(
     mut messages: BoxStream<'static, Bytes>,
     own_id: u64,
-    heard: watch::Sender<Heard>,
+    heard: watch::Sender<RecentBroadcasts>,
     keepalives: Arc<AtomicU64>,
     bookmark: Arc<OnceLock<Bookmark>>,
 ) {
     let mut assembler = Assembler::default();
     let mut take = |broadcast| {
         match broadcast {
-            Broadcast::Pulse { sender } | Broadcast::Links { sender, .. } if sender == own_id => {}
+            Broadcast::Pulse { sender } | Broadcast::Envelopes { sender, .. } if sender == own_id => {}
             Broadcast::Pulse { .. } => _ = keepalives.fetch_add(1, Ordering::Relaxed),
             Broadcast::Forked(epoch) => heard.send_modify(|heard| heard.forked = Some(epoch)),
-            Broadcast::Links { tip, part, .. } => {
-                let mut links: Result<Vec<Link>, _> = assembler.push(&part).map(Option::unwrap_or_default);
+            Broadcast::Envelopes { tip, part, .. } => {
+                let mut envelopes: Result<Vec<Envelope>, _> =
+                    assembler.push(&part).map(Option::unwrap_or_default);
                 heard.send_modify(|heard| {
                     heard.note(tip);
-                    let links = links.iter_mut().flat_map(std::mem::take);
-                    links.for_each(|link| heard.push(Arrival::new(link, None)));
+                    let envelopes = envelopes.iter_mut().flat_map(std::mem::take);
+                    envelopes.for_each(|envelope| heard.push(Arrival::new(envelope, None)));
                 });
                 if let Some(bookmark) = bookmark.get() {
                     let furthest = heard.borrow().tip(tip.epoch);
                     bookmark.write(furthest.unwrap_or(tip));
                 }
-                links?;
+                envelopes?;
             }
             Broadcast::Repair(part) => {
-                let links: Vec<Link> = Assembler::default().push(&part)?.unwrap_or_default();
-                heard.send_modify(|heard| heard.repairs.add(&links));
+                let envelopes: Vec<Envelope> = Assembler::default().push(&part)?.unwrap_or_default();
+                heard.send_modify(|heard| heard.repairs.add(&envelopes));
             }
         }
         Ok(())
@@ -196,19 +204,20 @@ async fn listen(
 }
 
 #[async_trait]
-impl Log for Chain {
-    fn follow(&self, from: Option<Place>) -> BoxStream<'static, LogEvent> {
+impl Log for BatchLog {
+    fn follow(&self, from: Option<ResumePoint>) -> BoxStream<'static, LogEvent> {
         let next = |mut follower: Follower| async move { Some((follower.next().await, follower)) };
         stream::unfold(Follower::new(self.0.clone(), from), next).boxed()
     }
 
-    fn before(&self, place: Place) -> BoxStream<'static, Result<Batch, LogError>> {
+    fn before(&self, place: ResumePoint) -> BoxStream<'static, Result<Batch, LogError>> {
         replay::before(self.0.records.clone(), place).try_flatten_stream().boxed()
     }
 
     async fn current_epoch(&self) -> Result<Option<Epoch>, LogError> {
-        let read = async {
-            let (_, summary) = replay::end(&*self.0.records, Freshness::Latest).await?;
+        let records = self.0.records.clone();
+        let read = async move {
+            let (_, summary) = replay::end(&*records, Freshness::Latest).await?;
             Ok(summary.map(|summary| summary.tip.epoch))
         };
         self.0.current_epoch.get(read).await
@@ -216,20 +225,21 @@ impl Log for Chain {
 }
 
 #[async_trait]
-impl LogWriter for Chain {
-    async fn tail(&self) -> Result<Tail, LogError> {
+impl LogWriter for BatchLog {
+    async fn tail(&self) -> Result<LogEnd, LogError> {
         let (revision, summary) = replay::end(&*self.0.records, Freshness::Latest).await?;
         let summary = summary.filter(|summary| self.0.heard.borrow().forked != Some(summary.tip.epoch));
-        let Some(summary) = summary else { return Ok(Tail { revision, saved: None }) };
+        let Some(summary) = summary else { return Ok(LogEnd { revision, saved: None }) };
         let checkpoint = replay::checkpoint(&*self.0.records, &summary).await?;
         let (Summary { tip, source, .. }, heard) = (summary, self.0.heard.borrow());
         let Tip { epoch, anchor, to } = heard.tip(tip.epoch).map_or(tip, |heard| heard.merge(tip));
         let (broadcast, was_heard) = (to.frontier(), heard.has_heard(epoch));
-        let saved = checkpoint.map(|checkpoint| Saved { checkpoint, source, anchor, broadcast, was_heard });
-        Ok(Tail { revision, saved })
+        let saved =
+            checkpoint.map(|checkpoint| SavedLog { checkpoint, source, anchor, broadcast, was_heard });
+        Ok(LogEnd { revision, saved })
     }
 
-    async fn begin_epoch(&self, revision: u64, source: String, anchor: Anchor) -> Result<Saved, LogError> {
+    async fn begin_epoch(&self, revision: u64, source: String, anchor: Anchor) -> Result<SavedLog, LogError> {
         let (_, previous) = replay::end(&*self.0.records, Freshness::Latest).await?;
         let saved_number = previous.map_or(0, |summary| summary.tip.epoch.number);
         let number = saved_number.max(self.0.heard.borrow().highest_epoch_number()).wrapping_add(1);
@@ -237,13 +247,13 @@ impl LogWriter for Chain {
         let tip = Tip { epoch, to: Mark::whole(anchor.position), anchor };
         let summary = Summary { tip, source: source.clone(), catalog: None };
         let mut end = End { sequence: revision, summary: summary.clone() };
-        end.append(&*self.0.records, Payload::Links, &Vec::<Link>::new(), summary).await?;
+        end.append(&*self.0.records, Payload::Envelopes, &Vec::<Envelope>::new(), summary).await?;
         let checkpoint = Checkpoint { epoch, position: anchor.position, catalog: Arc::default() };
-        Ok(Saved { checkpoint, source, anchor, broadcast: anchor.position, was_heard: true })
+        Ok(SavedLog { checkpoint, source, anchor, broadcast: anchor.position, was_heard: true })
     }
 
-    fn resume(&self, saved: &Saved, source_head: Position) -> Box<dyn Publisher> {
-        Box::new(ChainPublisher::start(self.0.clone(), saved, source_head))
+    fn resume(&self, saved: &SavedLog, source_head: Position) -> Box<dyn Publisher> {
+        Box::new(BatchPublisher::start(self.0.clone(), saved, source_head))
     }
 
     fn send_keepalive(&self) {

@@ -1,0 +1,130 @@
+//! Lets callers who want the same thing at the same time share one call, so that the load on the source and on the
+//! saved log does not grow with the number of clients.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use crate::{Outage, watch};
+
+/// With this many calls under way, one for another key is refused.
+const MAX_CALLS: usize = 256;
+
+/// The calls that are under way, by key.
+pub struct SingleFlight<K, T>(Arc<Mutex<BTreeMap<K, watch::Sender<Option<T>>>>>);
+
+impl<K, T> Default for SingleFlight<K, T> {
+    fn default() -> Self {
+        SingleFlight(Arc::default())
+    }
+}
+
+impl<K: Ord + Clone + Send + 'static, T: Clone + Send + Sync + 'static> SingleFlight<K, T> {
+    /// Runs `call`, unless a call with the same key is under way, in which case it shares that one's outcome. A call
+    /// goes on even if all its callers give up.
+    pub async fn share(&self, key: K, call: impl Future<Output = T> + Send + 'static) -> Result<T, Outage> {
+        Ok(self.join(key, call)?.until(Option::clone).await)
+    }
+
+    fn join(
+        &self,
+        key: K,
+        call: impl Future<Output = T> + Send + 'static,
+    ) -> Result<watch::Sender<Option<T>>, Outage> {
+        let mut calls = self.0.lock();
+        if let Some(outcome) = calls.get(&key) {
+            return Ok(outcome.clone());
+        }
+        if calls.len() >= MAX_CALLS {
+            return Err(Outage::Overloaded);
+        }
+        let outcome = watch::Sender::new(None);
+        calls.insert(key.clone(), outcome.clone());
+        let (calls, shared) = (self.0.clone(), outcome.clone());
+        tokio::spawn(async move {
+            let outcome = call.await;
+            calls.lock().remove(&key);
+            shared.send_replace(Some(outcome));
+        });
+        Ok(outcome)
+    }
+}
+
+/// A value that changes, such as the end of the source's log. Callers share a reading of it only if that reading
+/// began after they called, so none gets a stale value. It is read at most once in an interval.
+pub struct SharedReading<T> {
+    readings: SingleFlight<u64, T>,
+    schedule: Arc<Schedule>,
+}
+
+struct Schedule {
+    interval: Duration,
+    /// The number of the latest reading that has begun.
+    begun: AtomicU64,
+    /// When the next may begin. It is locked for the whole of a reading.
+    next_at: tokio::sync::Mutex<Instant>,
+}
+
+impl<T: Clone + Send + Sync + 'static> SharedReading<T> {
+    pub fn new(interval: Duration) -> SharedReading<T> {
+        let schedule = Schedule { interval, begun: AtomicU64::new(0), next_at: Instant::now().into() };
+        SharedReading { readings: SingleFlight::default(), schedule: Arc::new(schedule) }
+    }
+
+    pub async fn get(&self, read: impl Future<Output = T> + Send + 'static) -> T {
+        let (number, schedule) = (self.schedule.begun.load(Ordering::SeqCst) + 1, self.schedule.clone());
+        let reading = async move {
+            let mut next_at = schedule.next_at.lock().await;
+            sleep_until(*next_at).await;
+            *next_at = Instant::now() + schedule.interval;
+            schedule.begun.fetch_max(number, Ordering::SeqCst);
+            read.await
+        };
+        self.readings.share(number, reading).await.expect("readings take turns, so few are under way")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// Takes a second, and returns how many calls began before it.
+    fn call(count: &Arc<AtomicU64>) -> impl Future<Output = u64> + use<> {
+        let count = count.clone();
+        async move {
+            let earlier = count.fetch_add(1, Ordering::SeqCst);
+            sleep(SECOND).await;
+            earlier
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_is_shared_by_key_outlives_its_caller_and_is_then_forgotten() {
+        let (calls, count) = (SingleFlight::default(), Arc::default());
+        assert!(timeout(SECOND / 2, calls.share('a', call(&count))).await.is_err());
+        assert_eq!(
+            join_all(['a', 'b', 'b'].map(|key| calls.share(key, call(&count)))).await,
+            [0, 1, 1].map(Ok)
+        );
+        assert_eq!(calls.share('a', call(&count)).await, Ok(2));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_caller_never_gets_a_reading_that_began_before_it_called() {
+        let (reading, count) = (SharedReading::new(Duration::ZERO), Arc::default());
+        let read_after = async |tenths: u32| {
+            sleep(SECOND / 10 * tenths).await;
+            reading.get(call(&count)).await
+        };
+        assert_eq!(join_all([0, 1, 9, 11].map(read_after)).await, [0, 1, 1, 2]);
+    }
+}
