@@ -1,9 +1,9 @@
-//! What makes several processes one engine. It has no master and no consensus.
+//! Makes several processes into one engine, with no master and no consensus.
 //!
-//! Store and ingest nodes [announce](ClusterNode::run) themselves, and every node keeps a [`Roster`] of what it
-//! hears. [`Cluster`] turns that roster and a [`PeerTransport`] into the interfaces that the roles already use:
-//! the sharded `Store`, the leading `Ingest`, and a store node's `Peers`. Only [`net`] does I/O, so a
-//! simulation can supply its own transport and carry the announcements.
+//! Store and ingest nodes [announce](ClusterNode::run) themselves, and every node keeps a [`Roster`] of the
+//! announcements that it receives. [`Cluster`] uses that roster and a [`PeerTransport`] to implement the interfaces
+//! that the roles already use: the sharded `Store`, the leading `Ingest`, and a store node's `Peers`. Only [`net`]
+//! does I/O, so the simulation can supply its own transport and carry the announcements itself.
 
 mod hot;
 mod member_list;
@@ -29,12 +29,12 @@ pub use node::{ClusterNode, LocalIngester};
 pub use roster::{Placement, Roster, ShardHolders};
 use wire::{Announcement, NodeReply, NodeRequest};
 
-/// The call may or may not have been carried out.
+/// A call got no answer. The other node may or may not have carried it out.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Unreachable(pub String);
 
-/// Dropping it cancels the call.
+/// The replies to one call. Dropping the stream cancels the call.
 pub type Replies = BoxStream<'static, Result<NodeReply, Unreachable>>;
 
 pub trait PeerTransport: Send + Sync + 'static {
@@ -42,12 +42,12 @@ pub trait PeerTransport: Send + Sync + 'static {
     fn call(&self, to: &Announcement, request: NodeRequest) -> Replies;
 }
 
-/// The other nodes, as one node calls them.
+/// One node's client for all the others.
 pub struct Cluster {
     id: NodeId,
     roster: Arc<Roster>,
     transport: Arc<dyn PeerTransport>,
-    /// What is left to spend on hedges.
+    /// The budget for hedged reads. See `HEDGE_COST` in `sharded`.
     credits: AtomicU32,
 }
 
@@ -81,7 +81,7 @@ impl Peers for Cluster {
     fn holders(&self, shard: Shard) -> Option<Vec<NodeId>> {
         let placement = self.roster.is_settled().then(|| self.roster.placement())?;
         let ShardHolders { holders, awake, complete, .. } = placement.of(shard);
-        // A silent node is worth waiting for only while no complete copy can be had without it.
+        // A node that has gone silent is worth waiting for only while no other node has a complete copy.
         let count = if complete.iter().any(|member| member.id != self.id) { *awake } else { holders.len() };
         Some(holders[..count].iter().map(|member| member.id).filter(|id| *id != self.id).collect())
     }

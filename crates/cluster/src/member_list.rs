@@ -1,7 +1,7 @@
-//! The list of store nodes, saved beside the log.
+//! The list of store nodes, which is saved beside the log.
 //!
-//! Announcements only tell of nodes that are up. A node that has just started reads the member list to learn of
-//! the others, so that it neither takes their shards nor gives up on their history.
+//! Only nodes that are up announce themselves. A node that has just started reads the member list to learn of those
+//! that are down, so that it neither takes over their shards at once nor treats their history as lost.
 
 use std::time::Duration;
 
@@ -22,22 +22,25 @@ pub(crate) struct MemberList<'a> {
     pub roster: &'a Roster,
 }
 
-/// How a store node is listed. Until it is heard, it may have any shard.
+/// A store node's entry in the list. Until the node itself is heard from, it must be assumed to keep every shard.
 pub(crate) fn entry(node: &Announcement) -> Announcement {
     let shards = Some(ShardStatus { kept: ShardSet::ALL, ..ShardStatus::default() });
     Announcement { leading: None, shards, leaving: false, ..node.clone() }
 }
 
 impl MemberList<'_> {
-    /// Returns once every listed node has been heard, or has gone. From then on announcements are enough.
+    /// Returns once every listed node has announced itself or has been given up on. From then on, announcements are
+    /// enough.
     pub async fn learn(&self) {
         while self.read().await.is_err() || !self.roster.has_met_everyone() {
             sleep(LOOK_EVERY).await;
         }
     }
 
-    /// Never returns. A node adds others only when it has to add itself, as after the loss of the list.
-    /// Otherwise two that gave up on a third a moment apart would keep listing it again for each other.
+    /// Keeps this node in the list and removes nodes that have gone. It never returns.
+    ///
+    /// A node adds other nodes only when it also has to add itself, as after the loss of the list. Otherwise two
+    /// nodes that gave up on a third a moment apart would keep putting it back for each other.
     pub async fn keep(&self, own: Announcement) {
         loop {
             let soon = matches!(self.correct(&own).await, Ok(true) | Err(LogError::Superseded(_)));
@@ -45,7 +48,7 @@ impl MemberList<'_> {
         }
     }
 
-    /// Says whether there was anything to change.
+    /// Returns whether the list had to be changed.
     async fn correct(&self, own: &Announcement) -> Result<bool, LogError> {
         let (revision, listed) = self.read().await?;
         let stays = |node: &&Announcement| node.id != own.id && self.roster.member(node.id).is_some();

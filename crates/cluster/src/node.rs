@@ -14,12 +14,13 @@ use crate::member_list::{MemberList, entry};
 use crate::wire::{ANNOUNCE_EVERY, Announcement, NodeReply, NodeRequest, Secret, ShardStatus};
 use crate::{Roster, ShardHolders};
 
-/// How soon a change of leader or of shards is announced.
+/// How often the node checks for something new to announce, such as a change of leader or of shards.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// Long enough for peers to hear that this node is leaving, and for it to hear the same of them.
+/// A node that is leaving waits this long, so that its peers learn of that and it learns whether they are leaving
+/// too.
 const NOTICE: Duration = Duration::from_millis(300);
 
-/// An ingester, and whether it leads at the moment.
+/// The ingester in this process, and a way to ask whether it is the leader.
 pub struct LocalIngester {
     pub ingest: Arc<dyn Ingest>,
     pub leads: Box<dyn Fn() -> bool + Send + Sync>,
@@ -57,8 +58,8 @@ impl ClusterNode {
         }
     }
 
-    /// Announces this node and keeps its store's shards in step with the roster, until it is dropped.
-    /// Everyone must hear what `announce` is given, this node's own roster included.
+    /// Announces this node, and tells its store which shards to keep, until the future is dropped. `announce` must
+    /// deliver to every node's roster, including this node's own.
     pub async fn run(&self, announce: impl Fn(&Announcement)) {
         let (mut announced, mut kept) = (None::<(Announcement, Instant)>, None);
         loop {
@@ -81,7 +82,8 @@ impl ClusterNode {
         }
     }
 
-    /// Learns from the member list whom to expect. A store node also keeps it right, until this is dropped.
+    /// Tells the roster which store nodes to expect. A store node also maintains the member list, until the future is
+    /// dropped.
     pub async fn take_member_list(self: Arc<ClusterNode>, register: Arc<dyn Register>, secret: Secret) {
         let member_list = MemberList { register: &*register, secret: &secret, roster: &self.roster };
         if self.store.is_none() {
@@ -90,8 +92,8 @@ impl ClusterNode {
         member_list.keep(entry(&self.announcement())).await;
     }
 
-    /// Tells everyone that this node is leaving, and waits until its shards have complete copies that stay, or
-    /// there is nobody to take it. The caller bounds the wait.
+    /// Announces that this node is leaving. It then waits until each of its shards has a complete copy on a node that
+    /// is staying, or has no other node to go to. The caller must bound the wait.
     pub async fn leave(&self) {
         self.leaving.store(true, Ordering::Relaxed);
         let Some(store) = &self.store else { return };

@@ -1,4 +1,4 @@
-//! The leading ingester, wherever it is.
+//! Sends calls to whichever ingester is the leader.
 
 use std::time::Duration;
 
@@ -12,12 +12,13 @@ use tokio::time::{Instant, sleep};
 use crate::wire::{NodeReply, NodeRequest};
 use crate::{Cluster, Replies, Unreachable};
 
-/// A call waits this long for a leader, which covers taking over from a paused one.
+/// A call waits this long for there to be a leader. That is enough for a standby to take over from a paused one.
 const FAILOVER: Duration = Duration::from_secs(6);
 const RETRY: Duration = Duration::from_millis(100);
 
 impl Cluster {
-    /// The leader's first reply, and the rest. Every call is idempotent, so it is safe to repeat.
+    /// Returns the leader's first reply and a stream of the others. Every call is idempotent, so it is safe to send
+    /// to one ingester after another.
     async fn ask_leader(&self, request: NodeRequest) -> Result<(NodeReply, Replies), IngestError> {
         let deadline = Instant::now() + FAILOVER;
         let mut reason = Outage::Peer("no ingest node is known".into());

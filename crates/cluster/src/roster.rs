@@ -1,7 +1,7 @@
-//! Which store and ingest nodes there are, and where each shard belongs, as one node sees it.
+//! One node's view of which store and ingest nodes there are, and of where each shard belongs.
 //!
-//! Nobody agrees on this. Two nodes with different rosters send a read to different copies, which costs
-//! time and changes no answer.
+//! The nodes need not agree on this. Two nodes with different rosters may send a read to different copies, which can
+//! cost time but changes no answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,17 +17,18 @@ use crate::wire::{ANNOUNCE_EVERY, Announcement, ShardStatus};
 pub const COPIES: usize = 2;
 /// A node that has been silent this long is asked last.
 const QUIET: Duration = Duration::from_millis(1200);
-/// After this long, its shards are copied elsewhere.
+/// When a node has been silent this long, its shards are copied elsewhere.
 const ABSENT: Duration = Duration::from_secs(5);
-/// A node that failed or was slow is asked last for at least this long, and then until it is heard from.
+/// After a call to a node fails or is slow, the node is asked last for this long, and then until its next
+/// announcement.
 const PENALTY: Duration = Duration::from_secs(1);
-/// Every node that is up has been heard within this long.
+/// Within this long, every node that is up has announced itself.
 const SETTLED: Duration = Duration::from_millis(700);
 
 pub type MemberInfo = Arc<Announcement>;
 
 pub struct Roster {
-    /// How long a silent node is expected back, with its history.
+    /// How long a silent node is expected to come back with its history, before it is forgotten.
     patience: Duration,
     state: Mutex<RosterState>,
     changed: Notify,
@@ -35,8 +36,8 @@ pub struct Roster {
 
 #[derive(Default)]
 struct RosterState {
-    /// Time spent listening. It stands still while nothing is heard, so an outage of NATS, or a pause of
-    /// this process, ages nobody.
+    /// The time for which announcements have been arriving. It stands still while none arrives, so that an outage of
+    /// NATS or a pause of this process makes no other node seem silent.
     clock: Duration,
     last_heard: Option<Instant>,
     nodes: BTreeMap<NodeId, RosterEntry>,
@@ -44,7 +45,7 @@ struct RosterState {
     listed: Option<BTreeSet<NodeId>>,
     /// Every shard that some node has ever said that it keeps.
     covered: ShardSet,
-    /// Worked out on first use after a change.
+    /// It is computed on first use after each change.
     placement: Option<Arc<Placement>>,
 }
 
@@ -56,7 +57,8 @@ impl RosterState {
 
 struct RosterEntry {
     member: MemberInfo,
-    /// Or when it was found in the member list, if it has not been `met`.
+    /// The `clock` at its last announcement. If it has not been `met` yet, that is when it was found in the member
+    /// list.
     heard: Duration,
     met: bool,
     suspected: Option<Instant>,
@@ -77,17 +79,17 @@ enum Liveness {
     Absent,
 }
 
-/// For each shard.
+/// The nodes that hold each shard.
 pub struct Placement(Vec<ShardHolders>);
 
 pub struct ShardHolders {
-    /// Where it belongs.
+    /// The nodes to which the shard belongs.
     pub owners: Vec<MemberInfo>,
     /// The owners and every other node that may have some of it, in the order to ask them.
     pub holders: Vec<MemberInfo>,
-    /// How many of the holders, from the first, have been heard lately.
+    /// How many of the holders have announced themselves lately. They come first.
     pub awake: usize,
-    /// Those of them whose copy is complete.
+    /// Those of the holders that are awake and have a complete copy.
     pub complete: Vec<MemberInfo>,
 }
 
@@ -96,7 +98,8 @@ impl Placement {
         &self.0[shard.index()]
     }
 
-    /// What a store node owns, and what it has that the owners have not finished copying.
+    /// The shards that a store node should keep: those that it owns, and those that their owners have not finished
+    /// copying.
     pub(crate) fn to_keep(&self, id: NodeId, kept: ShardSet) -> ShardSet {
         let keeps = |shard: &Shard| {
             let ShardHolders { owners, complete, .. } = self.of(*shard);
@@ -154,7 +157,8 @@ impl Roster {
                 _ if node.suspected.is_some() => Liveness::Suspected,
                 _ => Liveness::Healthy,
             };
-            // A node that comes back with an empty disk has a new id, and its old self is not worth waiting for.
+            // A node that comes back with an empty disk has a new id at the old address. The old id is then not worth
+            // waiting for.
             let replaced = liveness >= Liveness::Quiet && node.member.address == member.address;
             let gone = silence > self.patience || replaced;
             changed |= std::mem::replace(&mut node.liveness, liveness) != liveness || gone;
@@ -169,8 +173,9 @@ impl Roster {
         }
     }
 
-    /// Takes the member list. A node that is new to it counts as silent until it is heard, or patience runs out.
-    /// One that is missing from it is still waited for, since the list may have been lost and begun again.
+    /// Takes in the member list. A node that is new in the list counts as silent until it announces itself or is
+    /// given up on. A node that is missing from the list is still waited for, since the list may have been lost and
+    /// begun again.
     pub(crate) fn expect(&self, member_list: &[Announcement]) {
         let RosterState { clock, nodes, listed, placement, .. } = &mut *self.state.lock();
         let ids: BTreeSet<_> = member_list.iter().map(|node| node.id).collect();
@@ -189,13 +194,14 @@ impl Roster {
         state.has_member_list() && state.nodes.values().all(|node| node.met)
     }
 
-    /// Without the member list, only time can show that there is no store node which has not been heard.
+    /// Whether there can be no store node that this one does not know of. Without the member list, only waiting can
+    /// show that.
     pub(crate) fn knows_everyone(&self) -> bool {
         let state = self.state.lock();
         state.has_member_list() || state.clock >= self.patience
     }
 
-    /// Notes that a call failed, or lost to its hedge.
+    /// Notes that a call to the node failed, or that a hedged read to another node was faster.
     pub fn suspect(&self, id: NodeId) {
         let state = &mut *self.state.lock();
         if let Some(node) = state.nodes.get_mut(&id) {
@@ -206,13 +212,15 @@ impl Roster {
         }
     }
 
-    /// Whether this node knows everyone who is up, and everyone whose shards should be left alone for now.
+    /// Whether this node has listened for long enough to know of every node that is up, and of every node that is
+    /// down but whose shards should not be moved yet.
     pub(crate) fn is_settled(&self) -> bool {
         let state = self.state.lock();
         state.clock >= if state.listed.is_some() { SETTLED } else { ABSENT }
     }
 
-    /// Until then some shard has no history, so an offset handed out now could not be resumed from.
+    /// Until this is true some shard has no history, so a client could not resume from an offset that it was given
+    /// now.
     pub fn has_seen_every_shard(&self) -> bool {
         self.state.lock().covered == ShardSet::ALL
     }
@@ -222,7 +230,7 @@ impl Roster {
         self.state.lock().last_heard.is_none_or(|heard| heard.elapsed() > ABSENT)
     }
 
-    /// The same, for as long as it takes another node to count as silent.
+    /// Like `is_cut_off`, but for the shorter time after which another node would count as silent.
     pub(crate) fn is_quiet(&self) -> bool {
         self.state.lock().last_heard.is_none_or(|heard| heard.elapsed() > QUIET)
     }
@@ -232,13 +240,15 @@ impl Roster {
         self.state.lock().nodes.get(&id).map(|node| (node.member.clone(), node.liveness >= Liveness::Quiet))
     }
 
-    /// Silent ones too, since it may be this node that has lost sight of them.
+    /// Every store node. Silent ones are included, since it may be this node that is cut off from their
+    /// announcements.
     pub(crate) fn stores(&self) -> Vec<MemberInfo> {
         let state = self.state.lock();
         state.nodes.values().map(|node| &node.member).filter(|it| it.shards.is_some()).cloned().collect()
     }
 
-    /// In the order to ask them. A leader that NATS has lost sight of may still lead, so none is left out.
+    /// The ingesters, in the order in which to ask them. Silent ones are included, since a leader that is cut off
+    /// from NATS may still hold the slot.
     pub fn ingesters(&self) -> Vec<MemberInfo> {
         let state = self.state.lock();
         let mut nodes: Vec<_> = state.nodes.values().filter(|node| node.member.leading.is_some()).collect();

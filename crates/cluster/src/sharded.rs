@@ -1,4 +1,6 @@
-//! The store, as serve nodes see it: a read is split by node, hedged to the other copy, and merged.
+//! The store, as serve nodes see it. A read is split among the nodes that keep its shards, and their pages are
+//! merged. A part that fails goes to the shard's other copy. A part that is slow is *hedged*: it is sent to the other
+//! copy as well.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,12 +18,14 @@ use crate::roster::{MemberInfo, Placement};
 use crate::wire::{NodeReply, NodeRequest};
 use crate::{Cluster, Unreachable};
 
-/// After this long the other copy is asked too, for groups that it already holds.
+/// After this long the other copy is asked too. It answers only if the groups are resident there.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
-/// A node that answers pings but not this read is taken to be stuck, and the other copy may fill.
+/// A node that answers pings, but has not answered a read for this long, is taken to be stuck. The other copy may
+/// then fill the groups.
 const STUCK_AFTER: Duration = Duration::from_secs(20);
-/// Each read earns one credit, so that a cluster which is slow everywhere gets a tenth more reads, not twice
-/// as many. A read that cannot afford its hedge still fails over, once the pings find a node paused.
+/// Each read earns one credit, and a hedge costs this many. A cluster that is slow everywhere therefore gets a tenth
+/// more reads, and not twice as many. A read that cannot afford a hedge still fails over once pings show that the
+/// node is paused.
 const HEDGE_COST: u32 = 10;
 pub(crate) const MOST_CREDITS: u32 = 64 * HEDGE_COST;
 const CONCURRENT_SHARDS: usize = 16;
@@ -64,7 +68,8 @@ impl Store for Cluster {
         };
         let ask_all = |members: Vec<MemberInfo>| join_all(members.into_iter().map(ask));
         let (stores, ingesters) = join(ask_all(self.roster.stores()), ask_all(self.roster.ingesters())).await;
-        // A few may be cut off together with this node. But if every ingester is, nobody is left to broadcast.
+        // A few store nodes may be cut off together with this node, so it takes most of them to show that the log has
+        // stopped. But if every ingester is cut off, nobody is left to broadcast.
         let most_stores = 2 * stores.iter().flatten().count() > stores.len();
         let every_ingester = !ingesters.is_empty() && ingesters.iter().all(|silent| *silent == Some(true));
         !stores.contains(&Some(false)) && (most_stores || every_ingester)
@@ -98,7 +103,7 @@ async fn read_page(cluster: &Cluster, read: Read) -> Result<Page, StoreError> {
         may_fill: true,
     };
     let parts = match search.gather(shards.clone()).await {
-        // Each node may have meant a different shard, while between them they have all the history.
+        // Each node may have lacked the history of a different shard, so the shards are now asked for one at a time.
         Err(StoreError::TooOld) if shards.len() > 1 => {
             let singly: Vec<_> =
                 shards.into_iter().map(|shard| search.gather(Shards::from([shard]))).collect();
@@ -109,22 +114,22 @@ async fn read_page(cluster: &Cluster, read: Read) -> Result<Page, StoreError> {
     merge(&read, parts)
 }
 
-/// The search for some shards' parts of a read, after some nodes have been asked.
+/// The state of getting one part of a read, from one holder after another.
 #[derive(Clone)]
 struct Search<'a> {
     cluster: &'a Cluster,
     placement: &'a Placement,
     read: &'a Read,
     asked: Vec<NodeId>,
-    /// Set unless every node that was asked said that the history is too old.
+    /// It is `None` if every node that was asked said that the history is too old.
     failure: Option<Outage>,
-    /// Whether any answered that it does not have the history.
+    /// Whether any node answered that it does not have the history.
     is_lacking: bool,
     may_fill: bool,
 }
 
 impl<'a> Search<'a> {
-    /// Asks each shard's best remaining holder.
+    /// Sends each shard's groups to the best of its holders that has not been asked yet.
     fn gather(&self, shards: Shards) -> BoxFuture<'_, Result<Vec<PartialPage>, StoreError>> {
         async move {
             let mut by_node = BTreeMap::<NodeId, (&MemberInfo, Shards)>::new();
@@ -140,7 +145,9 @@ impl<'a> Search<'a> {
         .boxed()
     }
 
-    /// A refetch is dear and cannot be taken back, so any doubt makes the client try again instead.
+    /// The error to give when every holder of a shard has failed. `TooOld` makes clients refetch, which is expensive
+    /// and cannot be taken back. So if any node might still have the history, the reader is told to try again
+    /// instead.
     fn verdict(&self, shard: Shard) -> StoreError {
         let now = self.cluster.roster.placement();
         let unasked = now.of(shard).holders.iter().any(|member| !self.asked.contains(&member.id));
@@ -186,7 +193,8 @@ impl<'a> Search<'a> {
         others.gather(shards).await
     }
 
-    /// The parts from the other copies, if they can be had. Their errors decide nothing.
+    /// Returns the pages of the other copies, or `None` if they fail. Their errors are ignored, since the first copy
+    /// may still answer.
     async fn hedge(&self, shards: &Shards) -> Option<Vec<PartialPage>> {
         sleep(HEDGE_AFTER).await;
         let held = async {

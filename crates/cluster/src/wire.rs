@@ -1,4 +1,4 @@
-//! What nodes say to each other, and how it is written as bytes.
+//! The calls and announcements between nodes, and their framing.
 
 use std::time::Duration;
 
@@ -21,9 +21,9 @@ pub const MAX_FRAME_BYTES: usize = 512 << 20;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NodeRequest {
     Read(Read),
-    /// A hedge. It never goes to the source, so that it cannot double a fill.
+    /// A hedged read. It never goes to the source, so it cannot cause a second fill of the same group.
     ReadResident(Read),
-    /// From one store node to another.
+    /// A call from one store node to another. Only the store understands its contents.
     Copy {
         priority: Priority,
         request: Bytes,
@@ -34,14 +34,15 @@ pub enum NodeRequest {
     Head,
     /// The only request that has more than one reply.
     Fill(FillRequest),
-    /// Whether a store node has stopped hearing the log, or an ingester NATS. It does not go through NATS, which may be why.
+    /// Asks a store node whether the log has stopped reaching it, or an ingester whether NATS has. The call does not
+    /// go through NATS, since that may be what has failed.
     Silence,
     IngestHealth,
     StoreHealth,
 }
 
 impl NodeRequest {
-    /// Who is waiting for it.
+    /// Each priority has a connection of its own.
     pub fn priority(&self) -> Priority {
         match self {
             NodeRequest::Read(read) | NodeRequest::ReadResident(read) => read.priority,
@@ -63,7 +64,7 @@ pub enum NodeReply {
     Position(Position),
     Fill(FillPart),
     IngestFailed(IngestError),
-    /// `None` from a node that has no place in the log.
+    /// It is `None` if the node has not started to follow the log.
     Silent(Option<bool>),
     /// The request is from a build that the receiver cannot read.
     Unreadable(String),
@@ -74,12 +75,12 @@ pub enum NodeReply {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Announcement {
     pub id: NodeId,
-    /// Its peer listener, as `HOST:PORT`.
+    /// The address at which it takes calls, as `HOST:PORT`.
     pub address: String,
     /// Whether it leads, if it is an ingester.
     pub leading: Option<bool>,
     pub shards: Option<ShardStatus>,
-    /// It is about to stop, and should be given nothing new.
+    /// The node is about to stop, and should be given no new shards.
     pub leaving: bool,
     /// Nodes copy each other's announcements into the member list.
     #[serde(flatten)]
@@ -104,7 +105,7 @@ pub enum WireError {
     Forged,
 }
 
-/// The message after its length, in four bytes.
+/// Encodes a message, with its length in four bytes in front.
 pub fn frame(message: &impl Serialize) -> Result<Bytes, WireError> {
     let mut frame = format::append(vec![0; 4], message);
     let length = frame.len() - 4;
@@ -115,7 +116,8 @@ pub fn frame(message: &impl Serialize) -> Result<Bytes, WireError> {
     Ok(frame.into())
 }
 
-/// Finds the messages in a stream of bytes. Its memory follows what has arrived, not what a length claims.
+/// Splits a stream of bytes into messages. It allocates for the bytes that have arrived, and not for what a length
+/// claims.
 #[derive(Default)]
 pub struct Frames(BytesMut);
 
@@ -141,7 +143,7 @@ impl Frames {
     }
 }
 
-/// The key that nodes share. It has no `Debug`, so that it cannot reach a log.
+/// The key that nodes share. It does not implement `Debug`, so that it cannot be logged by mistake.
 #[derive(Clone)]
 pub struct Secret([u8; 32]);
 
@@ -154,7 +156,7 @@ impl Secret {
         blake3::Hasher::new_keyed(&self.0).update(purpose).update(b":").update(message).finalize()
     }
 
-    /// A signature, the version, and the announcement.
+    /// Encodes an announcement behind a signature and the version.
     pub fn seal(&self, announcement: &Announcement) -> Bytes {
         let body = format::append(vec![VERSION], announcement);
         [self.sign(b"announcement", &body).as_bytes(), &body[..]].concat().into()

@@ -1,7 +1,7 @@
-//! Saves the backlog, one record at a time, each by compare-and-swap on the one before.
+//! Saves the leader's backlog, one record at a time. Each append is a compare-and-swap on the record before.
 //!
-//! So the saved chain is unbroken whoever writes to it, a timeout needs no special care, and a slow disk
-//! makes records larger instead of making the log fall behind.
+//! The saved log therefore has no gaps, whoever writes to it, and an append that times out needs no special care. A
+//! slow disk makes the records larger, and does not make the saved log fall behind.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,22 +21,24 @@ use crate::format::{Envelope, Payload, Pointer, Record, Summary, piece_bytes, se
 use crate::{Freshness, Records, replay};
 
 const RETRY: Duration = Duration::from_millis(100);
-/// An idle writer looks this often whether the saved log is still there.
+/// While the appender has nothing to save, it checks this often that the saved log is still there.
 const IDLE_CHECK: Duration = Duration::from_secs(1);
 /// The writer checks this often that the saved catalog is still there. An operator's purge, or a limit on the
 /// stream, drops the oldest records without asking, and no reader can start without the catalog.
 const CATALOG_CHECK: Duration = Duration::from_secs(2);
-/// A server that has just been elected can answer from the past for a moment.
+/// The appender gives up only after this many signs in a row that the log is lost, because a NATS server that has
+/// just been elected can give an old answer for a moment.
 const LOSS_SIGHTINGS: u32 = 3;
 
-/// The last record.
+/// The last record of the saved log.
 pub struct End {
     pub sequence: u64,
     pub summary: Summary,
 }
 
 impl End {
-    /// Appends a payload, after which the log is as `summary` says.
+    /// Appends a payload, in as many records as it takes. `summary` describes the log once the whole payload is in
+    /// it.
     pub async fn append(
         &mut self,
         records: &dyn Records,
@@ -56,7 +58,7 @@ impl End {
     }
 }
 
-/// The copy of the catalog that records point to. It is written again before it can be trimmed away.
+/// The copy of the catalog that new records point to. It is saved again before trimming can remove it.
 struct SavedCatalog {
     catalog: Arc<Catalog>,
     pointer: Pointer,
@@ -73,7 +75,7 @@ pub struct Appender {
     end: Option<End>,
     catalog: Option<SavedCatalog>,
     next_append: Instant,
-    /// When the log passed some sequences, oldest first.
+    /// When some records were written, and their sequence numbers, oldest first. The log is trimmed at these.
     milestones: VecDeque<(Instant, u64)>,
 }
 
@@ -135,7 +137,8 @@ impl Appender {
         }
     }
 
-    /// Any failure forgets where the log ends, so that the next step looks again.
+    /// Saves one payload, if one is due. After any failure `self.end` is `None`, so the next step finds the end
+    /// again.
     async fn step(
         &mut self,
         backlog: &Mutex<Backlog>,
@@ -189,7 +192,7 @@ impl Appender {
         Ok(AppendOutcome::Appended)
     }
 
-    /// Writes the catalog again if it has gone missing, with an empty payload that points to it.
+    /// If the saved catalog has gone missing, saves it again, followed by an empty record that points to it.
     async fn restore_catalog(&mut self, end: &mut End) -> Result<(), LogError> {
         let is_due = |saved: &&mut SavedCatalog| {
             end.summary.catalog == Some(saved.pointer) && saved.checked.elapsed() >= CATALOG_CHECK
@@ -239,7 +242,8 @@ impl Appender {
         Ok(pointer)
     }
 
-    /// The writer trims by age, not the storage, so that the log's end survives a stop of any length.
+    /// The appender trims old records itself. If the storage did it by age, a long enough stop would remove the last
+    /// record too, and with it the epoch.
     async fn trim(&mut self) {
         let Some(&(at, sequence)) = self.milestones.front() else { return };
         if at.elapsed() > self.shared.config.max_age {

@@ -1,4 +1,4 @@
-//! The leader's own copy of the newest envelopes: all that are not durable yet, and a few that are.
+//! The leader's own copy of the newest batches: all that are not durable yet, and some that are.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,24 +9,24 @@ use tokio::time::Instant;
 
 use crate::format::Envelope;
 
-/// Durable envelopes are kept this far back, since asking the leader is the quickest repair.
+/// This much is kept after it is durable, because asking the leader is the quickest way for a follower to fill a gap.
 const KEPT_BYTES: usize = 8 << 20;
-/// And this far while readers have gaps, since it is the only repair that a crowd can share.
+/// This much is kept while followers have gaps, because only the leader can answer many of them with one broadcast.
 const WANTED_BYTES: usize = 128 << 20;
 const WANTED_FOR: Duration = Duration::from_secs(3);
 
 struct BacklogEntry {
     envelope: Envelope,
-    /// As of the envelope's frontier.
+    /// The catalog at the last whole transaction in the envelope.
     catalog: Arc<Catalog>,
-    /// The size of every envelope before this one.
+    /// The total size of the envelopes that were published before this one.
     offset: u64,
 }
 
 #[derive(Default)]
 pub struct Backlog {
     entries: VecDeque<BacklogEntry>,
-    /// Sizes, counted like `BacklogEntry::offset`.
+    /// The total sizes of what has been published, and of what is durable.
     published: u64,
     durable: u64,
     wanted_at: Option<Instant>,
@@ -47,9 +47,10 @@ impl Backlog {
         self.wanted_at = Some(Instant::now());
     }
 
-    /// Notes where the saved log ends. That may be before where it ended last time, if it lost data.
+    /// Notes where the saved log ends, and drops what is no longer needed. If the saved log has lost data, it may end
+    /// earlier than it did last time.
     pub fn settle(&mut self, saved: Mark) {
-        // What could not be saved for so long has probably not been heard either.
+        // If NATS has saved nothing for so long, it has probably delivered no broadcasts either.
         if self.unsaved_bytes() > KEPT_BYTES {
             self.want();
         }
@@ -61,8 +62,8 @@ impl Backlog {
         }
     }
 
-    /// The envelopes from the first that reaches past `mark`: one, and as many more as fit. With them comes
-    /// the catalog at their end.
+    /// The first envelope that reaches past `mark`, as many more as fit in the limit, and the catalog at the end of
+    /// them.
     pub fn after(&self, mark: Mark, limit_bytes: usize) -> Option<(Vec<Envelope>, Arc<Catalog>)> {
         let mut entries = self.entries.range(self.index_after(mark)..);
         let first = entries.next()?;

@@ -1,4 +1,4 @@
-//! One process's handle on the log.
+//! A process's access to the log, for both reading and writing.
 
 use std::io;
 use std::path::Path;
@@ -29,19 +29,21 @@ use crate::heard::{Arrival, RecentBroadcasts};
 use crate::publisher::BatchPublisher;
 use crate::{Freshness, Network, Records, replay};
 
-/// Each reading fetches a whole record, and every client of a dead node may ask for one at once.
+/// Reading the epoch fetches a whole record, and all the clients of a dead node may ask for it at once.
 const EPOCH_READING_INTERVAL: Duration = Duration::from_millis(100);
-/// It is longer than any one attempt takes to fail.
+/// A failure is reported for this long. It exceeds the time that one attempt takes to fail, so a lasting outage is
+/// reported without a break.
 const OUTAGE_MEMORY: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// How much is kept for replay. A reader that misses more starts afresh.
+    /// How much of the log is kept for replay. A follower that misses more than this must start afresh.
     pub max_age: Duration,
     pub max_bytes: u64,
-    /// The least time between appends, unless they are full. No reader waits for one.
+    /// The least time between two appends, unless a whole record's worth is waiting. Followers do not wait for
+    /// appends.
     pub save_interval: Duration,
-    /// Tells this process from all others, and makes the random part of its epochs.
+    /// Identifies this process in its broadcasts, and seeds the random part of the epochs that it begins.
     pub seed: u64,
 }
 
@@ -61,9 +63,9 @@ pub struct LogContext {
     pub records: Arc<dyn Records>,
     pub network: Option<Arc<dyn Network>>,
     pub heard: watch::Sender<RecentBroadcasts>,
-    /// Only an ingester has one.
+    /// Only an ingester keeps a bookmark.
     pub bookmark: Arc<OnceLock<Bookmark>>,
-    /// The latest failure to read or save the log. Whoever meets one tries again, and so renews it.
+    /// The latest failure to read or save the log. It is renewed for as long as the attempts go on failing.
     outage: Mutex<Option<(Instant, Outage)>>,
     keepalives: Arc<AtomicU64>,
     current_epoch: SharedReading<Result<Option<Epoch>, LogError>>,
@@ -114,11 +116,11 @@ impl LogContext {
     }
 }
 
-/// Both ends of the log. However many follow it, it listens once and decodes once.
+/// The log, as one process sees it. However many followers the process has, it receives and decodes each batch once.
 pub struct BatchLog(Arc<LogContext>);
 
 impl BatchLog {
-    /// Without a network, only this process hears what it publishes.
+    /// Without a network, only followers in this process receive what it publishes.
     pub fn new(
         records: Arc<dyn Records>,
         network: Option<Arc<dyn Network>>,
@@ -127,22 +129,24 @@ impl BatchLog {
         Arc::new(BatchLog(Arc::new(LogContext::new(records, network, config))))
     }
 
-    /// The log of a process that is alone, kept in a directory of its own.
+    /// The log of a process that runs alone, kept in a directory of its own.
     pub fn on_disk(directory: impl AsRef<Path>, config: Config) -> io::Result<Arc<BatchLog>> {
         let records = DiskRecords::open(directory.as_ref(), config.max_bytes)?;
-        // After a power cut nobody remembers what was broadcast and not saved, so keep that as short as can be.
+        // After a power cut, no other node remembers what was broadcast and not saved. So each batch is saved at
+        // once.
         let chain =
             BatchLog::new(Arc::new(records), None, Config { save_interval: Duration::ZERO, ..config });
         chain.keep_bookmark(directory.as_ref())?;
         Ok(chain)
     }
 
-    /// What has lately kept this process from reading or saving the log.
+    /// The failure that has lately kept this process from reading or saving the log, if there is one.
     pub fn outage(&self) -> Option<Outage> {
         self.0.outage.lock().clone().filter(|(at, _)| at.elapsed() < OUTAGE_MEMORY).map(|(_, outage)| outage)
     }
 
-    /// Lets an ingester remember, when it is restarted, what it had heard.
+    /// Makes an ingester record in this directory how far the broadcasts have come, and loads what it recorded
+    /// before.
     pub fn keep_bookmark(&self, directory: &Path) -> io::Result<()> {
         let (bookmark, found) = Bookmark::open(directory)?;
         if let Some((tip, is_memory)) = found {
@@ -193,7 +197,7 @@ async fn listen(
     let mut unreadable = 0u64;
     while let Some(message) = messages.next().await {
         if let Err(error) = unseal(&message).and_then(&mut take) {
-            // A leader that speaks a newer format is still a leader, and must not be evicted.
+            // A leader whose broadcasts this build cannot read is still at work, so it must not be evicted.
             keepalives.fetch_add((error != DecodeError::Damaged).into(), Ordering::Relaxed);
             if unreadable.is_multiple_of(1024) {
                 tracing::error!(%error, "cannot read a broadcast");

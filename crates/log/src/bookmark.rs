@@ -1,7 +1,7 @@
-//! How far an ingester has broadcast, or heard another do so. When it is restarted it needs that to notice a
-//! restore that undid only what was not saved, and to go on in the same incarnation.
+//! A file in which an ingester records the furthest broadcast that it has sent or received. After a restart it needs
+//! that to detect a restore that undid only unsaved commits, and to continue in the same incarnation.
 //!
-//! The file is written with each broadcast and never synced, so it outlives the process but not the machine.
+//! The file is written with each broadcast and never synced. It survives the process, but not a reboot.
 
 use std::fs::File;
 use std::io;
@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::format::{Tip, seal, unseal};
 
-/// A length, a sealed tip with its stamp, and padding. It never grows, so that a full disk can still take it.
+/// The file holds a length, the sealed contents and padding. It never grows, so it can be written on a full disk.
 const BYTES: usize = 512;
 const LENGTH_BYTES: usize = 2;
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -26,19 +26,20 @@ struct BookmarkContents {
 
 pub struct Bookmark {
     file: File,
-    /// Names this file on this boot of this machine, where the system can.
+    /// Identifies this file on this boot of this machine. It is `None` if the system has no boot id.
     stamp: Option<u64>,
 }
 
 impl Bookmark {
-    /// Also returns the tip, and whether it is as good as memory: not from before a reboot, nor from a copy.
+    /// Also returns the recorded tip, and whether it is known to be the latest. One from before a reboot, or from a
+    /// copy of the file, may be out of date.
     pub fn open(directory: &Path) -> io::Result<(Bookmark, Option<(Tip, bool)>)> {
         let path = directory.join("broadcast");
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         let about = file.metadata()?;
         let name = |boot| xxh3_64(&seal(&(boot, about.dev(), about.ino(), about.created().ok())));
         let stamp = std::fs::read(BOOT_ID).ok().map(name);
-        // A copy over the same file that keeps the old time of writing cannot keep the time of the last change.
+        // A tool that copies over the file can preserve its modification time, but not its change time.
         let is_untouched = (about.mtime(), about.mtime_nsec()) == (about.ctime(), about.ctime_nsec());
         file.set_len(BYTES as u64)?;
         let mut bytes = [0; BYTES];
@@ -48,7 +49,7 @@ impl Bookmark {
         let found =
             found.map(|it: BookmarkContents| (it.tip, is_untouched && stamp.is_some() && it.stamp == stamp));
         let bookmark = Bookmark { file, stamp };
-        // Opening it has made it look untouched.
+        // Resizing the file has made the two times equal again, so the doubt must now be recorded in its contents.
         if let Some((tip, false)) = found {
             bookmark.write_stamped(tip, None);
         }

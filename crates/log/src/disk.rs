@@ -1,5 +1,5 @@
-//! Records in a directory: segment files named by their first sequence, each a run of length-prefixed
-//! records. Records carry their own checksums.
+//! The saved log of a process that runs alone. It is a directory of files, each named after its first sequence number
+//! and holding records with their lengths in front. The records carry their own checksums.
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -19,14 +19,14 @@ use crate::{Freshness, Records, Stored};
 
 const MAX_RECORD_BYTES: usize = 4 << 20;
 const PREFIX_BYTES: u64 = 4;
-/// The log is dropped a segment at a time, so this many make up its bound.
+/// Old records are dropped a file at a time. This many files make up the bound on the log's size.
 const SEGMENTS: u64 = 32;
 
 struct RecordFile {
     first: u64,
     path: PathBuf,
     file: Arc<File>,
-    /// Where each record starts, and then where the last one ends.
+    /// The offset of each record, followed by the end of the last one.
     offsets: Vec<u64>,
 }
 
@@ -61,7 +61,8 @@ impl RecordFile {
         RecordLocation { sequence, file: self.file.clone(), start, length: self.offsets[index + 1] - start }
     }
 
-    /// Only the last record can be torn, since each is synced before the next is written.
+    /// Removes a torn record after a crash. Only the last can be torn, since each is synced before the next is
+    /// written.
     fn recover(&mut self) -> io::Result<()> {
         if self.offsets.len() > 1 {
             let last = self.locate(self.next_sequence() - 1).read()?;
@@ -92,11 +93,11 @@ impl RecordLocation {
 
 struct RecordDirectory {
     path: PathBuf,
-    /// Locked for as long as it is open.
+    /// The directory itself, which is locked against other processes while this is open.
     handle: File,
     max_bytes: u64,
     segments: Mutex<VecDeque<RecordFile>>,
-    /// Held through a write, so that readers of `segments` never wait for the disk.
+    /// An append holds this lock and not that of `segments`, so that readers never wait for its sync.
     writing: Mutex<()>,
 }
 
@@ -116,7 +117,7 @@ impl RecordDirectory {
         location.map(RecordLocation::read).transpose()
     }
 
-    /// `None` unless the last record is `after`.
+    /// Returns the new record's sequence number, or `None` if the last record is not `after`.
     fn append(&self, after: u64, record: &[u8]) -> io::Result<Option<u64>> {
         let _writing = self.writing.lock();
         if self.last_sequence() != after {
@@ -146,7 +147,7 @@ impl RecordDirectory {
         action(self.segments.lock().back_mut().expect("the last segment is never dropped"))
     }
 
-    /// The newest two always stay, since the newest may be empty.
+    /// The newest two files always stay, because the newest may be empty and the last record must not be lost.
     fn drop_oldest(&self, unwanted: impl Fn(&VecDeque<RecordFile>) -> bool) -> io::Result<()> {
         loop {
             let mut segments = self.segments.lock();

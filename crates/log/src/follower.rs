@@ -1,4 +1,8 @@
-//! One reader's unbroken stream, made from broadcasts where it can be and repaired where it cannot.
+//! Gives one reader the log without gaps or overlap.
+//!
+//! Nearly every batch comes from a broadcast. When the next one is missing, the follower asks the leader for it, or
+//! else replays the saved log. If that no longer reaches back far enough, or is in another epoch, the reader is told
+//! to start afresh from a checkpoint. Every batch passes the same checks, however it came: see [`Follower::advance`].
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -20,19 +24,19 @@ use crate::repairs::Repairs;
 use crate::replay::{self, Replay, ReplayedRun};
 use crate::{Freshness, Network};
 
-/// After this much silence, look whether the saved log has moved on.
+/// After this long without a broadcast, the follower checks whether the saved log has moved on.
 const SILENCE: Duration = Duration::from_secs(1);
-/// The pause after a batch that cannot be used.
+/// The pause after a batch that cannot be decoded, or that contradicts what the reader has had.
 const PAUSE_WHEN_STUCK: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(50);
-/// The leader is asked this long before the saved log, since a paused one never answers.
+/// The leader gets this long to answer before the saved log is read as well. A paused leader never answers.
 const HEAD_START: Duration = Duration::from_millis(300);
 const LEADER_PATIENCE: Duration = Duration::from_secs(1);
 
-/// Why a follower turns from the broadcasts to the slower ways of reading.
+/// Why a follower needs more than the broadcasts.
 #[derive(Clone, Copy, PartialEq)]
 enum RepairReason {
-    /// It has not asked yet, or has met another epoch.
+    /// It has not yet confirmed that its epoch is the current one, or it has received a broadcast of another.
     Epoch,
     Gap,
     Silence,
@@ -40,7 +44,7 @@ enum RepairReason {
 
 enum Continuation {
     Arrival(Arc<Arrival>),
-    /// From the leader.
+    /// The leader sent these in reply to a request.
     Envelopes(Vec<Envelope>),
     Replayed(ReplayedRun),
     Start(Checkpoint),
@@ -51,28 +55,30 @@ pub struct Follower {
     shared: Arc<LogContext>,
     heard: watch::Receiver<RecentBroadcasts>,
     seen: u64,
-    /// Tells [`RecentBroadcasts`] what to keep.
+    /// A copy of `seen`, the number of broadcasts that this follower has passed. It tells [`RecentBroadcasts`] which
+    /// to keep.
     reported: Arc<AtomicU64>,
     place: Option<(Epoch, Mark)>,
     lineage: Arc<Lineage>,
-    /// The last one that the reader was given.
+    /// The last catalog that the reader was given.
     catalog: Arc<Catalog>,
-    /// Set while the reader has yet to be told of `lineage`.
+    /// It is set from when `lineage` changes without a catalog until the reader has been told.
     overrun: Option<Overrun>,
-    /// The last transaction at or before the place, once it is known.
+    /// The last transaction at or before the reader's mark, once that is known.
     last: Option<Anchor>,
     repaired: VecDeque<Envelope>,
-    /// Where the replay in progress goes on.
+    /// The sequence number at which the replay in progress continues.
     replaying: Option<u64>,
     must_check_epoch: bool,
-    /// Repairs in a row that came to nothing.
+    /// How many attempts at repair in a row have found nothing.
     failures: u32,
 }
 
 impl Follower {
     pub fn new(shared: Arc<LogContext>, from: Option<ResumePoint>) -> Follower {
         let reported = Arc::new(AtomicU64::new(u64::MAX));
-        // A single process replays from its own disk, which is cheaper than keeping a huge transaction in memory.
+        // In a single process, a follower that falls behind replays from the local disk. That is cheaper than keeping
+        // a huge transaction in memory for it.
         if shared.network.is_some() {
             shared.heard.send_modify(|heard| heard.add_reader(&reported));
         }
@@ -141,7 +147,7 @@ impl Follower {
         LogEvent::Start(checkpoint)
     }
 
-    /// Drops overlap. These are the checks that every batch passes, however it came.
+    /// Checks that a batch continues the reader's history, and returns the part of it that the reader has not had.
     async fn advance(&mut self, arrival: &Arrival) -> Result<Option<Arc<Batch>>, String> {
         let envelope = &arrival.envelope;
         let fits = |(epoch, mark): &(Epoch, Mark)| {
@@ -149,8 +155,9 @@ impl Follower {
         };
         let Some((epoch, mark)) = self.place.filter(fits) else { return Ok(None) };
         let batch = arrival.batch().as_ref().map_err(|error| error.to_string())?;
-        // A leader proves the source against all that it knows was broadcast. This reader may have heard
-        // more from the last one, which a restored source no longer has.
+        // A new leader verifies the source against every broadcast that it knows of. But this reader may have
+        // received more from the old leader, and a restore may have undone that. So the reader's last transaction
+        // must also be the last one before its mark in the new leader's stream.
         let behind = batch.transactions.iter().take_while(|it| it.position <= mark.position).last();
         let previous = behind.map(Anchor::of).or(envelope.previous);
         let agrees = self.last.zip(previous).map(|(last, previous)| last == previous);
@@ -191,8 +198,9 @@ impl Follower {
         Ok(Some(batch))
     }
 
-    /// `None` if the envelope and this reader are on two branches. It needs no memory of the last transaction,
-    /// which a reader lacks when it starts from its disk.
+    /// The reader's lineage after this batch, or `None` if the batch is of a history that does not include the
+    /// reader's. This check works without the last transaction, which a reader may not know when it starts from its
+    /// disk.
     fn lineage_after(&self, mark: Mark, envelope: &Envelope, batch: &Batch) -> Option<Arc<Lineage>> {
         if self.lineage.includes(envelope.incarnation, envelope.tip.to.position) {
             return Some(self.lineage.clone());
@@ -206,7 +214,8 @@ impl Follower {
         self.must_check_epoch = true;
     }
 
-    /// While this epoch is being broadcast there is no need to ask about it. A newer one will be heard again.
+    /// While the reader's epoch is being broadcast, there is no need to ask whether it is current. If a newer epoch
+    /// has begun, its next broadcast will raise the question again.
     fn note_lookup(&mut self, lookup: &BroadcastLookup) {
         match lookup {
             BroadcastLookup::Next(_) => self.must_check_epoch = false,
@@ -216,7 +225,7 @@ impl Follower {
         }
     }
 
-    /// The next broadcast that fits, or else whatever a repair finds.
+    /// Waits for the next broadcast that continues the reader's stream, or for an attempt at repair to end.
     async fn find(&mut self) -> Continuation {
         let lookup = self.heard.borrow_and_update().lookup(&mut self.seen, self.place, &self.lineage);
         self.reported.store(self.seen, Ordering::Relaxed);
@@ -237,7 +246,7 @@ impl Follower {
             failures: self.failures,
         };
         let repeated = |heard: &RecentBroadcasts| heard.repairs.after(self.place?);
-        // The saved log may be slow to answer, and must not hold up a broadcast that fits.
+        // The saved log may be slow to answer, and must not delay a broadcast that the reader can use.
         let repair = tokio::select! {
             biased;
             lookup = next_broadcast(&mut self.heard, &mut self.seen, self.place, &self.lineage, reason), if reason != RepairReason::Gap => {
@@ -279,7 +288,8 @@ async fn next_broadcast(
     }
 }
 
-/// One try at finding what comes next. It changes nothing, so it can be abandoned.
+/// One attempt to find the next batches without a broadcast. It changes no state, so it can be abandoned at any
+/// point.
 struct RepairAttempt<'a> {
     shared: &'a LogContext,
     place: Option<(Epoch, Mark)>,
@@ -304,7 +314,7 @@ impl RepairAttempt<'_> {
         let Some(network) = self.shared.network.as_deref().filter(|_| reason == RepairReason::Gap) else {
             return self.replay(place, reason).await;
         };
-        // One that keeps missing the broadcast turns to the saved log.
+        // If the leader keeps promising a broadcast that does not arrive, the follower turns to the saved log.
         let is_of_use = |found: &Continuation| self.failures < 2 || !matches!(found, Continuation::Nothing);
         let mut leader = pin!(async { ask_leader(network, place).await.filter(is_of_use) });
         match timeout(HEAD_START, &mut leader).await {
@@ -312,7 +322,8 @@ impl RepairAttempt<'_> {
             Ok(None) => return self.replay(place, reason).await,
             Err(_) => {}
         }
-        // On a crowded envelope the answer may still come, and the saved log may have no leader to read it from.
+        // Both are now awaited. On a congested network the leader's answer may still come, and during an election in
+        // NATS the saved log may not answer at all.
         let mut replay = pin!(self.replay(place, reason));
         tokio::select! {
             biased;
@@ -329,8 +340,8 @@ impl RepairAttempt<'_> {
 
     async fn replay(&self, place: (Epoch, Mark), reason: RepairReason) -> Result<Continuation, LogError> {
         let records = &*self.shared.records;
-        // A replica can supply envelopes, but only the authority can say that they are gone. Ask it now and
-        // then anyway, in case the replica is stuck.
+        // Any replica can supply batches, but only the stream's leader can say that they are gone. Every fourth
+        // attempt goes straight to it, in case the replica is stuck.
         if reason != RepairReason::Epoch && self.failures % 4 != 3 {
             match replay::after(records, place, Freshness::Any).await? {
                 Replay::Found(stretch) => return Ok(Continuation::Replayed(stretch)),
@@ -350,11 +361,12 @@ impl RepairAttempt<'_> {
         let (last, Some(mut summary)) = replay::end(records, Freshness::Latest).await? else {
             return Ok(Continuation::Nothing);
         };
-        // A store node that was away when the epoch changed still owes its shards a copy of the history.
+        // A reader that was away when the epoch changed starts from the new epoch's beginning, because a store node
+        // needs all of its history.
         if self.place.is_some_and(|(epoch, _)| epoch != summary.tip.epoch) {
             summary = replay::opening(records, summary.tip.epoch, last).await?.unwrap_or(summary);
         }
-        // In the middle of a transaction that outgrew the log there is nowhere better to start yet.
+        // If the reader is inside a transaction that is larger than the saved log, there is no later checkpoint yet.
         let start = Mark::whole(summary.tip.to.frontier());
         if self.place.is_some_and(|(epoch, mark)| epoch == summary.tip.epoch && start <= mark) {
             return Ok(Continuation::Nothing);
@@ -373,7 +385,7 @@ async fn ask_leader(network: &dyn Network, (epoch, after): (Epoch, Mark)) -> Opt
             RepairReply::Part(part) => part,
             RepairReply::Lacking => return None,
             RepairReply::Broadcast => {
-                // The broadcast ends this wait, unless it is lost.
+                // The caller abandons this wait when the broadcast arrives. It runs out only if that is lost.
                 sleep(ROUND).await;
                 return Some(Continuation::Nothing);
             }

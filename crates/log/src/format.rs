@@ -1,4 +1,5 @@
-//! What travels and what is stored. Everything is sealed with a format number and a checksum.
+//! The messages that are broadcast and the records that are saved. Each is *sealed*: it has a version number in front
+//! and a checksum behind. They grow by the rules in `docs/formats.md`.
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -8,14 +9,14 @@ use sv_ports::Anchor;
 use xxhash_rust::xxh3::xxh3_64;
 
 const FORMAT: u8 = 3;
-/// Room for everything in a message or record but its piece.
+/// Room for everything in a message or a record except its fragment of the payload.
 const MESSAGE_OVERHEAD_BYTES: usize = 1024;
 /// Room for everything in an encoded envelope but its batch.
 const ENVELOPE_OVERHEAD_BYTES: usize = 384;
-/// Postgres's largest row, old and new, fits.
+/// The largest row that Postgres allows fits in this twice, as the old and the new row of a change.
 const MAX_PAYLOAD_BYTES: usize = 3 << 30;
 
-/// How far a log reaches.
+/// The end of a log, saved or broadcast.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tip {
     pub epoch: Epoch,
@@ -25,26 +26,27 @@ pub struct Tip {
 }
 
 impl Tip {
-    /// All that two tips of one epoch know between them.
+    /// The furthest mark and the newest anchor of two tips of one epoch.
     pub fn merge(self, other: Tip) -> Tip {
         let anchor = if other.anchor.position > self.anchor.position { other.anchor } else { self.anchor };
         Tip { epoch: self.epoch, to: self.to.max(other.to), anchor }
     }
 
-    /// What the source may forget once this tip is durable.
+    /// Once this tip is durable, the source may discard its log up to this position. It stops short of the anchor,
+    /// which the next leader must be able to stream again.
     pub fn releases(self) -> Position {
         self.to.frontier().min(self.anchor.position.before())
     }
 }
 
-/// An encoded batch, with enough beside it to place it in the chain without decoding it.
+/// An encoded batch, with a header that lets a node tell where it belongs in the log without decoding it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Envelope {
     pub from: Mark,
     /// The last transaction at or before `from`, unless the writer began without knowing it.
     pub previous: Option<Anchor>,
     pub tip: Tip,
-    /// The source's, at the tip.
+    /// The source's incarnation at the tip.
     pub incarnation: Incarnation,
     /// Where the source's log ended when the writer began to lead.
     #[serde(default)]
@@ -74,7 +76,7 @@ impl Envelope {
         }
     }
 
-    /// Whether a reader at `mark` can take this next.
+    /// Whether this batch is the next for a reader at `mark`. It may overlap what the reader has had.
     pub fn continues(&self, mark: Mark) -> bool {
         self.from <= mark && mark < self.tip.to
     }
@@ -95,19 +97,19 @@ pub enum Broadcast {
     Pulse {
         sender: u64,
     },
-    /// A reader has been given two histories under one epoch, so it must end.
+    /// A reader has been given two different histories in this epoch, so the epoch must end.
     Forked(Epoch),
-    /// The payload is a list of envelopes.
+    /// New batches. The payload is a list of envelopes.
     Envelopes {
         sender: u64,
         tip: Tip,
         part: Fragment,
     },
-    /// Earlier envelopes that many have asked for, all in one part.
+    /// Earlier envelopes that many followers have asked for, as a single fragment.
     Repair(Fragment),
 }
 
-/// Asks the leader for the envelopes that follow a mark.
+/// Asks the leader for the envelopes after a mark. `index` says which fragment of that list is wanted.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RepairRequest {
     pub epoch: Epoch,
@@ -118,22 +120,22 @@ pub struct RepairRequest {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum RepairReply {
     Lacking,
-    /// Of a list of envelopes.
+    /// A fragment of a list of envelopes.
     Part(Fragment),
-    /// They have just been sent to everyone, or soon will be.
+    /// The envelopes have just been broadcast again, or soon will be.
     Broadcast,
 }
 
-/// Every record describes the whole log up to itself, so the last one is all that a successor needs.
+/// Describes the whole log up to a record. Every record has one, so a new leader needs to read only the last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
     pub tip: Tip,
     pub source: String,
-    /// The catalog at the tip's frontier. `None` is the empty one.
+    /// Where to find the catalog at the tip's frontier. `None` stands for the empty catalog.
     pub catalog: Option<Pointer>,
 }
 
-/// Where a payload is stored.
+/// Where a payload is in the saved log.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pointer {
     pub start: u64,
@@ -148,30 +150,30 @@ pub enum Payload {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Record {
-    /// It takes a payload into account only with that payload's last part.
+    /// The summary takes a payload into account only in the record that has its last fragment.
     pub summary: Summary,
     pub payload: Payload,
-    /// The payload's first part is the first record from this sequence on.
+    /// The payload begins in the first record at or after this sequence number.
     pub start: u64,
     pub part: Fragment,
 }
 
-/// A piece of a payload, which may be larger than a message.
+/// A payload may be larger than a message, so it travels in fragments.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fragment {
-    /// Of the whole payload.
+    /// The checksum of the whole payload.
     pub checksum: u64,
     pub index: u32,
     pub last: bool,
     pub piece: Bytes,
 }
 
-/// How much payload fits in a message.
+/// How many bytes of a payload fit in one message.
 pub fn piece_bytes(message_bytes: usize) -> usize {
     message_bytes.saturating_sub(MESSAGE_OVERHEAD_BYTES).max(MESSAGE_OVERHEAD_BYTES)
 }
 
-/// Never returns nothing, since no encoding is empty.
+/// Encodes a payload, and cuts it into one or more fragments.
 pub fn split(payload: &impl Serialize, message_bytes: usize) -> Vec<Fragment> {
     let whole = Bytes::from(format::encode(payload));
     let checksum = xxh3_64(&whole);
@@ -186,7 +188,7 @@ pub fn split(payload: &impl Serialize, message_bytes: usize) -> Vec<Fragment> {
     pieces.enumerate().map(part).collect()
 }
 
-/// Joins parts that arrive in order. A payload with a part missing is dropped.
+/// Joins fragments that arrive in order. A payload of which a fragment is missing is dropped.
 #[derive(Default)]
 pub struct Assembler {
     expected: (u64, u32),
@@ -194,8 +196,8 @@ pub struct Assembler {
 }
 
 impl Assembler {
-    /// Returns the payload with its last part. It fails only if the payload is intact, and from a build that
-    /// this one cannot read.
+    /// Returns the payload once it has its last fragment. It fails only if the payload is intact, and comes from a
+    /// build that this one cannot read.
     pub fn push<T: DeserializeOwned>(&mut self, part: &Fragment) -> Result<Option<T>, DecodeError> {
         if part.index == 0 {
             self.bytes = Vec::new();

@@ -1,4 +1,5 @@
-//! The latest broadcasts, shared by a process's followers, so that each batch is decoded once at most.
+//! The latest broadcasts that a process has received. All its followers share them, so each batch is decoded at most
+//! once.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,13 +12,14 @@ use tokio::time::Instant;
 use crate::format::{Envelope, Tip};
 use crate::repairs::Repairs;
 
-/// About two seconds at full load.
+/// This is about two seconds of broadcasts at full load.
 const MAX_BYTES: usize = 32 << 20;
 const MAX_ARRIVALS: usize = 4096;
-/// This many times as much is kept while a follower has yet to read it. It then repairs only its gap, where
-/// otherwise it would chase the log, and a hundred followers that do so together never catch up.
+/// The bounds are this many times higher while a follower has yet to read the oldest broadcast. That follower then
+/// has only its original gap to repair. Otherwise it would have to chase the saved log, and a hundred followers that
+/// do so at once never catch up.
 const WHILE_UNREAD: usize = 16;
-/// An older heartbeat no longer shows that the source is there.
+/// An empty batch shows that the source is alive, but only for this long.
 const HEARTBEAT_MAX_AGE: Duration = Duration::from_secs(1);
 
 pub struct Arrival {
@@ -27,7 +29,7 @@ pub struct Arrival {
 }
 
 impl Arrival {
-    /// The publisher's own process has the batch already.
+    /// `batch` is given in the publisher's own process, which need not decode it.
     pub fn new(envelope: Envelope, batch: Option<Arc<Batch>>) -> Arc<Arrival> {
         let batch = batch.map_or_else(OnceLock::new, |batch| Ok(batch).into());
         Arc::new(Arrival { envelope, at: Instant::now(), batch })
@@ -42,14 +44,15 @@ impl Arrival {
     }
 }
 
-/// What the broadcasts hold for one follower.
+/// What a follower finds when it looks through the broadcasts.
 pub enum BroadcastLookup {
     Next(Arc<Arrival>),
-    /// The broadcasts have moved on past something that it lacks.
+    /// The broadcasts continue after a batch that the follower lacks.
     Gap,
-    /// Somebody is writing another epoch. It may be a new leader, or an old one that woke up.
+    /// Another epoch is being broadcast, either by a new leader or by an old one that has woken up.
     OtherEpoch,
-    /// The source itself is behind it, and in an incarnation that it never saw. It holds what a restore has undone.
+    /// The source's log ends before the follower's mark, in an incarnation that the follower does not know. A restore
+    /// has therefore undone something that the follower has had.
     Fork,
     Nothing,
 }
@@ -62,11 +65,11 @@ pub struct RecentBroadcasts {
     bytes: usize,
     /// How many arrivals each follower has seen.
     readers: Vec<Weak<AtomicU64>>,
-    /// The furthest tips of the last few epochs, newest last.
+    /// The furthest tip of each of the last few epochs, with the newest epoch last.
     tips: VecDeque<Tip>,
-    /// The last epoch that some reader found to have two histories.
+    /// The last epoch in which some reader found two different histories.
     pub forked: Option<Epoch>,
-    /// The epoch that this ingester had heard before it was restarted.
+    /// The epoch whose broadcasts this ingester had received before it was restarted.
     pub remembered: Option<Epoch>,
     pub repairs: Repairs,
 }
@@ -119,7 +122,8 @@ impl RecentBroadcasts {
         self.tips.iter().map(|tip| tip.epoch.number).max().unwrap_or(0)
     }
 
-    /// Looks through the arrivals after `seen`, and moves it past those that are of no more use.
+    /// Looks through the arrivals after the first `seen`, and advances `seen` past those that the follower will not
+    /// need again.
     pub fn lookup(&self, seen: &mut u64, place: Option<(Epoch, Mark)>, lineage: &Lineage) -> BroadcastLookup {
         *seen = self.dropped.max(*seen);
         let mut lookup = BroadcastLookup::Nothing;
@@ -130,7 +134,8 @@ impl RecentBroadcasts {
                 return BroadcastLookup::Gap;
             }
             *seen += 1;
-            // An earlier leader's broadcast from past the end of its incarnation. The next leader sends that stretch again.
+            // An earlier leader may have broadcast this from beyond the end of its incarnation. The next leader sends
+            // that range again.
             let is_superseded = lineage.knows(envelope.incarnation)
                 && !lineage.includes(envelope.incarnation, envelope.tip.to.position);
             match mark {

@@ -1,4 +1,6 @@
-//! The log: batches that chain by position, broadcast at once and saved alongside.
+//! The log that carries the source's transactions to every node. Each batch begins at the mark where the one before
+//! ends. The leader broadcasts a batch at once, since Postgres has already made it durable, and saves it in the
+//! background for followers that miss the broadcast.
 //!
 //! ```text
 //!              ┌── broadcast ──► heard (one per process) ──► follower, follower, …
@@ -8,10 +10,11 @@
 //!                     └──────────────── repairer ◄──────────────┘
 //! ```
 //!
-//! What a crowd asks of the repairer is broadcast again, and kept in each process's `repairs`.
+//! Batches that many followers ask the repairer for are broadcast again, and each process keeps those in `repairs`.
 //!
-//! Nothing here trusts the transport: it may lose, repeat, reorder or damage anything. The same code
-//! runs over one process's disk, over JetStream, and over memory in a simulation.
+//! Nothing here trusts the transport, which may lose, repeat, reorder or damage any message. The same code runs over
+//! one process's disk, over JetStream, and over memory in the simulation. Start reading at `publisher` and
+//! `follower`.
 
 mod appender;
 mod backlog;

@@ -1,4 +1,4 @@
-//! The leader's end of the log.
+//! The leader's end of the log. It broadcasts each batch, and runs the tasks that save batches and answer followers.
 
 use std::sync::Arc;
 
@@ -22,13 +22,14 @@ pub struct BatchPublisher {
     backlog: Arc<Mutex<Backlog>>,
     published: Arc<Notify>,
     released: watch::Receiver<Result<Position, LogError>>,
-    /// The newest transaction that anyone has broadcast, and the one that this publisher last passed.
+    /// `anchor` is the newest transaction that any leader has broadcast, and `last` is the one that this publisher
+    /// broadcast last. They differ while a new leader repeats what the old one had not saved.
     anchor: Anchor,
     last: Option<Anchor>,
     source_head: Position,
-    /// As of the last whole transaction.
+    /// The catalog as of the last transaction that has been published in full.
     catalog: Arc<Catalog>,
-    /// From a transaction that has been published in part.
+    /// The catalog of a transaction that has been published only in part.
     coming_catalog: Option<Arc<Catalog>>,
     _tasks: JoinSet<()>,
 }
@@ -70,7 +71,8 @@ impl BatchPublisher {
                 self.anchor = Anchor::of(transaction);
             }
             if let Some(catalog) = &transaction.catalog {
-                // An incarnation begins before its first transaction, so a checkpoint inside that one has it already.
+                // An incarnation begins before its first transaction does. A checkpoint that is saved in the middle
+                // of that transaction must therefore have the new lineage already.
                 if catalog.lineage != self.catalog.lineage {
                     Arc::make_mut(&mut self.catalog).lineage = catalog.lineage.clone();
                 }

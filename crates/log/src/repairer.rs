@@ -1,7 +1,7 @@
-//! The leader's answers to readers that have a gap.
+//! The leader's answers to followers that have missed some batches.
 //!
-//! After an outage of the network every reader has the same gap. RequestedRange to each in turn, it would take the
-//! leader's one envelope far longer than the outage did, so what a crowd asks for is broadcast again.
+//! After an outage of the network, every follower has the same gap. Sending it to each in turn would take the leader
+//! far longer than the outage did. So a range of batches that many followers ask for is broadcast again.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use crate::Network;
 use crate::backlog::Backlog;
 use crate::format::{Broadcast, Fragment, RepairReply, RepairRequest, piece_bytes, seal, split, unseal};
 
-/// A stretch is broadcast once this many have asked for it within one `ROUND`.
+/// A range is broadcast once this many followers have asked for it within one `ROUND`.
 const ASKERS_TO_BROADCAST: usize = 8;
 pub const ROUND: Duration = Duration::from_millis(500);
 const STRETCHES_AT_ONCE: usize = 4;
@@ -25,9 +25,9 @@ pub struct Repairer {
     backlog: Arc<Mutex<Backlog>>,
     network: Arc<dyn Network>,
     epoch: Epoch,
-    /// The last answer. A large one is asked for part by part.
+    /// The range that was last asked for, and its fragments. A follower asks for those one at a time.
     last: Option<(Mark, Mark, Vec<Fragment>)>,
-    /// The stretches that were asked for in the last round.
+    /// The ranges that have been asked for within the last round.
     sent: VecDeque<RequestedRange>,
 }
 
@@ -54,7 +54,8 @@ impl Repairer {
         let Some(place) = self.covering(after).or_else(|| self.begin(after)) else {
             return self.part(after, index).map(RepairReply::Part);
         };
-        // A crowd that has been sent one stretch will want the next, so those who ask first wait for more.
+        // Followers that have been sent one range by broadcast will all want the next. So those who ask first are
+        // told to wait for a broadcast of that too.
         let is_widely_wanted = self.sent.iter().any(|sent| sent.is_broadcast && sent.after <= after);
         let sent = &mut self.sent[place];
         sent.askers += 1;
@@ -68,7 +69,7 @@ impl Repairer {
         Some(RepairReply::Broadcast)
     }
 
-    /// The stretch, and a few after it, so that the envelopes do not stand idle while the next question travels.
+    /// Broadcasts the range and a few after it, so that the network is not idle while the next request travels.
     fn broadcast(&mut self, mut place: usize) -> Option<()> {
         for left in (0..STRETCHES_AT_ONCE).rev() {
             let RequestedRange { after, to, .. } = self.sent[place];
@@ -86,12 +87,13 @@ impl Repairer {
         Some(())
     }
 
-    /// Readers lose the log a few batches apart, so their gaps need not begin at one mark.
+    /// Finds a range that contains the mark. Followers lose the log a few batches apart, so their gaps begin at
+    /// different marks.
     fn covering(&self, mark: Mark) -> Option<usize> {
         self.sent.iter().position(|sent| sent.after <= mark && mark < sent.to)
     }
 
-    /// Starts to count who asks for a stretch, if it would fit in a broadcast.
+    /// Starts to count the requests for the range after a mark, if it fits in one broadcast.
     fn begin(&mut self, after: Mark) -> Option<usize> {
         let (to, _) = self.stretch(after).filter(|(_, parts)| parts.len() == 1)?;
         let place = Some(self.sent.len()).filter(|place| *place < MAX_STRETCHES)?;
@@ -103,7 +105,7 @@ impl Repairer {
         self.stretch(after)?.1.get(index).cloned()
     }
 
-    /// A message's worth of envelopes, and where they end.
+    /// About one message's worth of envelopes after a mark, and the mark at which they end.
     fn stretch(&mut self, after: Mark) -> Option<(Mark, &[Fragment])> {
         if self.last.as_ref().is_none_or(|(answered, ..)| *answered != after) {
             let message_bytes = self.network.max_message_bytes();

@@ -1,4 +1,5 @@
-//! Envelopes that the leader has broadcast again, kept until a slow follower has had time to reach them.
+//! The batches that the leader has broadcast a second time. They are kept until a slow follower has had time to reach
+//! them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,13 +9,14 @@ use tokio::time::Instant;
 
 use crate::format::Envelope;
 
-/// About twenty seconds at full load. Beyond it the earliest go, and a slower follower fetches its own.
+/// This is about twenty seconds at full load. Beyond it the earliest are dropped, and a slower follower must ask for
+/// itself.
 const MAX_BYTES: usize = 64 << 20;
 const LINGER: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct Repairs {
-    /// All of one epoch, by where they end.
+    /// They are all of one epoch, and are listed by the mark at which they end.
     envelopes: BTreeMap<Mark, Envelope>,
     bytes: usize,
     added: Option<Instant>,

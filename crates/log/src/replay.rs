@@ -1,4 +1,4 @@
-//! Reading the saved log: its end, its catalog, and the envelopes after a mark or before it.
+//! Reads the saved log: its end, its catalog, and the batches after a mark or before one.
 
 use std::future::ready;
 use std::ops::RangeInclusive;
@@ -12,12 +12,12 @@ use sv_ports::{LogError, Outage, ResumePoint};
 use crate::format::{Assembler, Envelope, Payload, Pointer, Record, Summary, Tip, unless_damaged, unseal};
 use crate::{Freshness, Records, Stored};
 
-/// How many records are fetched at once, so that replay outruns the log on a slow network.
+/// This many records are fetched at once, so that a replay is faster than the log grows even on a slow network.
 const WINDOW: u64 = 8;
-/// In records. Under load that is most of a second.
+/// The fewest records that [`before`] reads. Under load they cover most of a second.
 const SHORTEST_STRETCH: u64 = 16;
 
-/// Envelopes that chain from a mark, and the sequence to go on from.
+/// Envelopes that continue from a mark without a gap, and the sequence number at which to read on.
 pub struct ReplayedRun {
     pub envelopes: Vec<Envelope>,
     pub resume: u64,
@@ -27,7 +27,7 @@ pub enum Replay {
     Found(ReplayedRun),
     /// The saved log does not reach past the mark yet.
     NotYet,
-    /// It is in another epoch, or has a hole after the mark.
+    /// The saved log is in another epoch, or lacks the batch after the mark.
     Lost,
 }
 
@@ -35,7 +35,7 @@ fn open(stored: &Stored) -> Result<Option<Record>, LogError> {
     Ok(unless_damaged(unseal(&stored.bytes))?)
 }
 
-/// The last sequence, and what its record says if it is intact.
+/// The sequence number of the last record, and its summary if the record is intact.
 pub async fn end(records: &dyn Records, freshness: Freshness) -> Result<(u64, Option<Summary>), LogError> {
     match records.last(freshness).await? {
         Some(stored) => Ok((stored.sequence, open(&stored)?.map(|record| record.summary))),
@@ -43,7 +43,7 @@ pub async fn end(records: &dyn Records, freshness: Freshness) -> Result<(u64, Op
     }
 }
 
-/// `None` if the catalog has been lost.
+/// The checkpoint at the summary's tip, or `None` if its catalog has been lost.
 pub async fn checkpoint(records: &dyn Records, summary: &Summary) -> Result<Option<Checkpoint>, LogError> {
     let catalog = match summary.catalog {
         Some(pointer) => catalog(records, pointer).await?,
@@ -90,14 +90,15 @@ pub async fn after(
     Ok(stretch.map_or(Replay::Lost, Replay::Found))
 }
 
-/// The sequences of the payload with which the log first got so far, given a later one.
+/// Searches for the first payload after which the log's tip is far enough, and returns its sequence numbers. `found`
+/// is those of some payload for which that holds.
 async fn first_payload(
     records: &dyn Records,
     mut found: RangeInclusive<u64>,
     is_far_enough: impl Fn(&Tip) -> bool,
     freshness: Freshness,
 ) -> Result<RangeInclusive<u64>, LogError> {
-    // Most gaps are recent, so gallop back from the end before bisecting.
+    // Most gaps are recent, so the search steps back from the end in doubling strides before it bisects.
     let (mut low, mut high, mut stride) = (0, *found.end(), 1u64);
     while low + 1 < high {
         let probe = high.saturating_sub(stride).max(low.midpoint(high));
@@ -116,14 +117,16 @@ async fn first_payload(
     Ok(found)
 }
 
-/// The batches that lead up to the place, from as far before it as the log's end is after it.
+/// The batches that lead up to a point. They begin as far before it as the log's end is after it, so the ranges
+/// double as the caller works backwards.
 pub async fn before(
     records: Arc<dyn Records>,
     ResumePoint { epoch, mark, catalog, .. }: ResumePoint,
 ) -> Result<impl Stream<Item = Result<Batch, LogError>>, LogError> {
     let lineage = catalog.lineage.clone();
     let is_there = |tip: &Tip| tip.epoch == epoch && tip.to >= mark;
-    // Only a log that ends in the reader's own history can show that something is gone.
+    // The caller takes missing batches to be gone for good. Only a saved log that ends in its own history can show
+    // that.
     let elsewhere = || LogError::Unavailable(Outage::Stale);
     let stored = records.last(Freshness::Latest).await?.ok_or_else(elsewhere)?;
     let record = open(&stored)?.filter(|record| is_there(&record.summary.tip)).ok_or_else(elsewhere)?;
@@ -159,7 +162,8 @@ pub async fn before(
     }))
 }
 
-/// Reads from `sequence` until it has some envelopes. `None` at the end of the log, or at a hole.
+/// Reads from `sequence` until it has some envelopes that continue from the mark. Returns `None` if it first meets
+/// the end of the log, or a gap.
 pub async fn read_on(
     records: &dyn Records,
     mut sequence: u64,
@@ -193,7 +197,8 @@ pub async fn read_on(
     Ok((!stretch.envelopes.is_empty()).then_some(stretch))
 }
 
-/// The summary with which an epoch began, unless that has been trimmed. Its records end at `last`.
+/// The summary of an epoch's first record, or `None` if that has been trimmed. `last` is the sequence number of its
+/// last record.
 pub async fn opening(records: &dyn Records, epoch: Epoch, last: u64) -> Result<Option<Summary>, LogError> {
     let (mut low, mut high, mut first) = (0, last.saturating_add(1), None);
     while low + 1 < high {

@@ -1,4 +1,4 @@
-//! The two things that the log needs from the world.
+//! The two services that the log is built on: durable records, and unreliable messages between processes.
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -8,15 +8,15 @@ use sv_ports::LogError;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Freshness {
-    /// Any replica will do, even one that is behind. This works during an election.
+    /// Any replica may answer, even one that is behind. This works while NATS is electing a leader.
     Any,
-    /// Only the authority will do: a record that it lacks is gone.
+    /// Only the stream's leader may answer, so a record that is not found is really gone.
     Latest,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Stored {
-    /// Counts up from one.
+    /// Sequence numbers start at one.
     pub sequence: u64,
     pub bytes: Bytes,
 }
@@ -47,14 +47,14 @@ pub type Answerer = Box<dyn Fn(&[u8]) -> Bytes + Send + Sync>;
 pub trait Network: Send + Sync + 'static {
     fn max_message_bytes(&self) -> usize;
 
-    /// Never waits: what cannot be sent is dropped.
+    /// Sends to every process. It never waits, and drops a message that cannot be sent.
     fn broadcast(&self, message: Bytes);
 
     fn listen(&self) -> BoxStream<'static, Bytes>;
 
-    /// Asks whoever is answering. It may never return.
+    /// Sends a request to whichever process is in [`Network::answer`]. If there is none, it may never return.
     async fn ask(&self, question: Bytes) -> Option<Bytes>;
 
-    /// Answers questions until the future is dropped.
+    /// Answers requests until the future is dropped.
     fn answer(&self, answerer: Answerer) -> BoxFuture<'static, ()>;
 }

@@ -14,7 +14,7 @@ pub enum IngestError {
     Invalid(String),
     #[error(transparent)]
     Unavailable(#[from] Outage),
-    /// Ask another ingester.
+    /// The caller should ask another ingester.
     #[error("this ingester does not lead")]
     NotLeader,
 }
@@ -32,21 +32,21 @@ pub struct FillRequest {
 pub enum FillPart {
     /// About a megabyte of rows of the requested groups, in no order.
     Rows(Vec<Row>),
-    /// The last part. A snapshot is not a position: the rows reflect every transaction up to
-    /// `visible_through`, none after `watermark`, and any of those between. They become the groups at
-    /// `watermark` or later once the history after `visible_through` is laid over them.
+    /// The last part. A Postgres snapshot does not correspond to one position. The rows reflect every transaction up
+    /// to `visible_through`, none after `watermark`, and any subset of those in between. Applying the changes after
+    /// `visible_through` to them gives the exact groups at `watermark` or any later position.
     End { visible_through: Position, watermark: Position },
 }
 
-/// Its rows are worthless unless it reaches [`FillPart::End`].
+/// The rows must be discarded unless the stream reaches [`FillPart::End`].
 pub type Fill = BoxStream<'static, Result<FillPart, IngestError>>;
 
-/// The calls that change the catalog are idempotent, and return a position at which it has changed.
+/// The calls that change the catalog are idempotent. Each returns a position at which the change is in the catalog.
 #[async_trait]
 pub trait Ingest: Send + Sync + 'static {
     async fn join(&self, table: TableName) -> Result<Position, IngestError>;
 
-    /// Begins those that have not begun, and notes that all are still in use.
+    /// Begins those of the arrangements that have not begun, and records that all of them are still in use.
     async fn arrange(&self, arrangements: Vec<Arrangement>) -> Result<Position, IngestError>;
 
     /// Makes one shape's clients refetch, or with `None` those of every shape on the table.

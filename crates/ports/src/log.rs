@@ -12,11 +12,11 @@ use crate::Outage;
 
 #[derive(Clone, Debug)]
 pub enum LogEvent {
-    /// Forget everything and start from here: the reader is new, the epoch changed, or it missed more
-    /// than the log keeps.
+    /// The reader must forget what it has and start from this checkpoint. It is new, or the epoch has changed, or it
+    /// has missed more than the log keeps.
     Start(Checkpoint),
-    /// Begins exactly where the last event ended. While ingest hears from the source, one arrives at
-    /// least twice a second, so silence means that the reader is cut off.
+    /// The batch begins exactly where the last event ended. While the source is alive, one arrives at least twice a
+    /// second, so silence means that the reader is cut off.
     Batch(Arc<Batch>),
 }
 
@@ -52,19 +52,19 @@ pub enum Conflict {
     WriterStopped,
 }
 
-/// How far a reader has come, and by which history.
+/// How far a reader has followed the log, and in which history of the source.
 #[derive(Clone, Debug)]
 pub struct ResumePoint {
     pub epoch: Epoch,
     pub mark: Mark,
-    /// The last one that the reader was given. Its lineage names the history.
+    /// The last catalog that the reader was given. Its lineage identifies the history.
     pub catalog: Arc<Catalog>,
     /// The last transaction at or before the mark, if the reader knows it.
     pub last: Option<Anchor>,
 }
 
 impl ResumePoint {
-    /// The place of a reader that has been given no catalog and no transaction.
+    /// For a reader that has been given no catalog and no transaction.
     pub fn new(epoch: Epoch, mark: Mark) -> ResumePoint {
         ResumePoint { epoch, mark, catalog: Arc::default(), last: None }
     }
@@ -72,24 +72,25 @@ impl ResumePoint {
 
 #[async_trait]
 pub trait Log: Send + Sync + 'static {
-    /// An endless stream without gaps or overlap. It resumes after `from` if it can, and otherwise opens
-    /// with a [`LogEvent::Start`]: of a new epoch from its beginning, or else near the head. A slow reader delays nobody else.
+    /// An endless stream without gaps or overlap. It resumes after `from` if it can. Otherwise it opens with a
+    /// [`LogEvent::Start`], which is at the beginning of a new epoch or else near the end of the log. A slow reader
+    /// delays no other.
     fn follow(&self, from: Option<ResumePoint>) -> BoxStream<'static, LogEvent>;
 
-    /// A stretch of the saved log that leads up to a place, oldest first. It may have holes, and is empty if
-    /// nothing from before there is kept. Asking again from where it began gives one that is twice as long.
+    /// Some saved batches that lead up to a point, oldest first. There may be gaps among them, and there are none if
+    /// nothing from before the point is kept. Asking again from where they began gives about twice as many.
     fn before(&self, _: ResumePoint) -> BoxStream<'static, Result<Batch, LogError>> {
         Box::pin(stream::empty())
     }
 
-    /// Asks the authority, since this node may not have heard of the newest epoch yet.
+    /// Reads the saved log, since this node may not have received a broadcast of the newest epoch yet.
     async fn current_epoch(&self) -> Result<Option<Epoch>, LogError>;
 }
 
-/// One small value that is saved beside the log.
+/// One small value that is saved beside the log, and changed by compare-and-swap.
 #[async_trait]
 pub trait Register: Send + Sync + 'static {
-    /// The authority's revision and value, which at first are zero and empty.
+    /// The current revision and value. Before the first write they are zero and empty.
     async fn read(&self) -> Result<(u64, Bytes), LogError>;
 
     /// Fails with [`LogError::Superseded`] unless the value is still at `revision`.
@@ -111,25 +112,25 @@ impl Anchor {
     }
 }
 
-/// Where a new leader takes over.
+/// What a new leader needs to take over.
 #[derive(Clone, Debug, PartialEq)]
 pub struct SavedLog {
     /// The log is durable up to here.
     pub checkpoint: Checkpoint,
-    /// What the source called itself when the epoch began.
+    /// How the source identified itself when the epoch began.
     pub source: String,
     /// The newest transaction that is known to have been broadcast, durable or not.
     pub anchor: Anchor,
     /// Readers may have been told that nothing committed after the anchor, up to here.
     pub broadcast: Position,
-    /// Whether this ingester has heard the epoch being broadcast since its machine started. If not, all of the
-    /// above is from a disk, which may have been put back.
+    /// Whether this ingester has received a broadcast of the epoch since its machine started. If not, all the other
+    /// fields come from a disk, which may have been restored from a backup.
     pub was_heard: bool,
 }
 
 impl SavedLog {
-    /// A restore to any earlier position would keep the anchor from streaming again. One to here or later
-    /// would not, even if that is behind the checkpoint.
+    /// Streaming the anchor again proves that the source's history is intact up to here. A restore to an earlier
+    /// position would remove the anchor. A restore to a later one would not, even if it is before the checkpoint.
     pub fn proven_through(&self) -> Position {
         self.checkpoint.position.min(self.anchor.position)
     }
@@ -138,9 +139,9 @@ impl SavedLog {
 /// The end of the durable log.
 #[derive(Clone, Debug, PartialEq)]
 pub struct LogEnd {
-    /// Changes with every write.
+    /// It changes with every write.
     pub revision: u64,
-    /// `None` if the log is empty, or has lost so much that only a new epoch will do.
+    /// It is `None` if the log is empty, or has lost so much that a new epoch must begin.
     pub saved: Option<SavedLog>,
 }
 
@@ -148,30 +149,30 @@ pub struct LogEnd {
 pub trait LogWriter: Send + Sync + 'static {
     async fn tail(&self) -> Result<LogEnd, LogError>;
 
-    /// Numbers a new epoch by compare-and-swap: it fails unless the log is still at `revision`. The epoch
-    /// starts just after `anchor`, with an empty catalog.
+    /// Begins a new epoch, provided that the log is still at `revision`. The epoch starts just after `anchor`, with
+    /// an empty catalog.
     async fn begin_epoch(&self, revision: u64, source: String, anchor: Anchor) -> Result<SavedLog, LogError>;
 
-    /// Goes on from the checkpoint. What is not yet durable when the result is dropped may never be.
-    /// `source_head` is where the source's log ends now, which no reader is past unless the source was restored.
+    /// Starts to publish from the checkpoint. Whatever is not durable when the publisher is dropped may be lost.
+    /// `source_head` is where the source's log ends now. No reader can be past that unless the source was restored.
     fn resume(&self, saved: &SavedLog, source_head: Position) -> Box<dyn Publisher>;
 
     /// Tells the other ingesters that this one is at work, even if it has nothing to publish yet.
     fn send_keepalive(&self);
 
-    /// How many keepalives have come from the others.
+    /// How many keepalives have come from other ingesters.
     fn keepalives_heard(&self) -> u64;
 }
 
 #[async_trait]
 pub trait Publisher: Send + Sync {
-    /// Broadcasts the batch at once, and saves it alongside, waiting out any outage.
+    /// Broadcasts the batch at once, and saves it in the background, for however long the saved log is unavailable.
     fn publish(&mut self, batch: Arc<Batch>);
 
-    /// The size of what is not durable yet. It is for the caller to bound.
+    /// The size of the batches that are not durable yet. The caller must bound it.
     fn backlog_bytes(&self) -> usize;
 
-    /// Waits until more is durable, and returns the position through which the source may forget its
-    /// log. That is always before the anchor that a successor would find. Safe to cancel.
+    /// Waits until more is durable, and returns the position through which the source may discard its log. That is
+    /// always before the anchor that the next leader would find. It is safe to cancel.
     async fn released(&mut self) -> Result<Position, LogError>;
 }

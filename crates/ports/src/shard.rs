@@ -73,19 +73,19 @@ impl FromIterator<Shard> for ShardSet {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u64);
 
-/// The other store nodes, as one of them sees them. What they say to each other is opaque and versioned.
+/// How a store node reaches the other store nodes. Only the store understands the messages.
 #[async_trait]
 pub trait Peers: Send + Sync + 'static {
-    /// The other nodes that own the shard or still keep it, best first, or `None` until the cluster's
-    /// members are known. A copy is not complete until each of them has answered or left this list.
+    /// The other nodes that own the shard or still keep it, best first. It is `None` until the cluster's members are
+    /// known. This node's copy is not complete until each of them has answered, or has left this list.
     fn holders(&self, shard: Shard) -> Option<Vec<NodeId>>;
 
-    /// Calls [`StoreCopy::answer`] there, and fails soon if the node is dead or paused. Requests and
-    /// replies are a few megabytes at most, plus one row.
+    /// Calls [`StoreCopy::answer`] on that node, and fails soon if it is dead or paused. Requests and replies are at
+    /// most a few megabytes, plus one row.
     async fn ask(&self, node: NodeId, priority: Priority, request: Bytes) -> Result<Bytes, Outage>;
 }
 
-/// The peers of a store that is alone.
+/// The peers of a store that runs alone.
 pub struct NoPeers;
 
 #[async_trait]
@@ -101,30 +101,32 @@ impl Peers for NoPeers {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CopyStatus {
-    /// How far it has applied the log, or `None` until it has a place in it.
+    /// How far the node has applied the log, or `None` if it has not started to follow it.
     pub frontier: Option<(Epoch, Position)>,
     /// Whether it has had no batch for a second.
     pub silent: bool,
     /// The shards that it keeps current.
     pub kept: ShardSet,
-    /// Those of them that have nothing left to copy from a peer. None has, until the node has caught up with its peers.
+    /// Those of them for which it has nothing left to copy. It is empty until the node has caught up with its peers
+    /// in the log.
     pub complete: ShardSet,
     pub resident_groups: u64,
     pub resident_bytes: u64,
     pub history_bytes: u64,
 }
 
-/// One store node, as the cluster drives it. Its [`Store::read`] is `Unavailable` for a shard that it does
-/// not keep, and for history that it is still copying. Its `TooOld` speaks for this copy alone. The
-/// cursor that ends a page always names one of the read's groups.
+/// One store node, as the cluster controls it. Its [`Store::read`] gives `Unavailable` for a shard that it does not
+/// keep, and `Awaited` for history that it is still copying. Its `TooOld` says nothing about other copies. The cursor
+/// that ends a page always names one of the read's groups.
 #[async_trait]
 pub trait StoreCopy: Store {
-    /// Discards every other shard, once its other holders have all of its history. Until the first call, a node keeps what its disk has.
+    /// Starts to keep these shards. Any other shard is discarded once its other holders have all of its history.
+    /// Until the first call, a node keeps the shards that are on its disk.
     fn keep(&self, shards: ShardSet);
 
     fn status(&self) -> CopyStatus;
 
-    /// A read that never goes to the source: `Unavailable` if it needs a group that is not held.
+    /// A read that never goes to the source. It gives `Unavailable` if it needs a group that is not resident.
     async fn read_resident(&self, read: Read) -> Result<Page, StoreError>;
 
     /// The serving side of [`Peers::ask`].

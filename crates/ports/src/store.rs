@@ -1,4 +1,5 @@
-//! The store's one question: these groups at a position, or their changes between two.
+//! The store answers one kind of question: the rows of some groups at a position, or their changes between two
+//! positions.
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
@@ -13,14 +14,14 @@ const FIRST_WINDOW: usize = 1024;
 pub struct Read {
     /// The reader's. After a restore, the reader and the store may be in different ones for a moment.
     pub history: SourceHistory,
-    /// Ascending and distinct, and no key has a NULL. There may be tens of thousands.
+    /// They are ascending and distinct, and no key has a NULL. There may be a hundred thousand or more.
     #[serde(with = "sv_model::format::packed")]
     pub groups: Vec<Group>,
     pub want: Want,
-    /// How far the reader has followed the log, if that is past what it wants. Old rows are made from new
-    /// ones, so a column that was migrated since is wrong in them, and a reader must have heard of that.
+    /// How far the reader has followed the log. The store makes old rows by rolling back new ones, so a column that
+    /// has been migrated since is wrong in them. It therefore refuses a reader that has not yet seen the migration.
     pub heard: Position,
-    /// Only items after this one. Its group need not be among `groups`.
+    /// Asks only for the items after this cursor, whose group need not be among `groups`.
     pub after: Option<Cursor>,
     /// The page ends once its rows pass this size.
     pub limit_bytes: usize,
@@ -28,7 +29,7 @@ pub struct Read {
 }
 
 impl Read {
-    /// Whether all that the reader has heard and wants is part of this history.
+    /// Whether everything that the reader has seen, and everything that it asks for, is part of this lineage.
     pub fn is_within(&self, lineage: &Lineage) -> bool {
         lineage.includes(self.history.incarnation, self.heard.max(self.want.span().1))
     }
@@ -73,17 +74,19 @@ impl Read {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum StoreError {
-    /// The history is gone for good, so the reader must refetch. It is never said on a guess.
+    /// The history is gone for good, so the reader's clients must refetch. This is never returned while any node
+    /// might have it.
     #[error("the history does not reach back that far")]
     TooOld,
     /// The query is at fault, as when a group is beyond the size limit. The message is for the client.
     #[error("{0}")]
     Invalid(String),
-    /// Try again. This includes another epoch, and a position that did not arrive in time.
+    /// The reader should try again. This is also the answer for another epoch, and for a position that did not arrive
+    /// in time.
     #[error(transparent)]
     Unavailable(#[from] Outage),
-    /// The copies that answer lack the history, and a node that is away may have it. That can take as long
-    /// as the cluster's patience, so the reader must not wait for it while it has a turn that others need.
+    /// The copies that answered lack the history, and a node that is down may have it. That node may be waited for
+    /// over many seconds, so the reader must not hold a turn that others need while it waits.
     #[error("a store node that may have that history is away")]
     Awaited,
 }
@@ -100,7 +103,8 @@ impl From<IngestError> for StoreError {
 
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
-    /// A position that is too new is waited for. Nothing is ever rounded.
+    /// Waits for a position that the store has not reached yet. It never answers for a different position than the
+    /// one asked for.
     async fn read(&self, read: Read) -> Result<Page, StoreError>;
 
     /// Whether any store node is following the log and answers.
@@ -108,13 +112,14 @@ pub trait Store: Send + Sync + 'static {
         Health::default()
     }
 
-    /// Whether most store nodes, or else all ingesters, say that they hear nothing, and no store node hears the
-    /// log. Then probably no serve node does.
+    /// Whether the log seems to have stopped for everybody, so that a client would gain nothing from another serve
+    /// node. That is so if no store node is receiving it, and most store nodes or all ingesters confirm this.
     async fn is_log_silent(&self) -> bool {
         false
     }
 
-    /// Whether store nodes say that they are up, and none of them answers. Another serve node may fare better.
+    /// Whether store nodes announce that they are up, but none of them answers this node. Another serve node may
+    /// reach them.
     async fn is_out_of_reach(&self) -> bool {
         false
     }

@@ -167,7 +167,7 @@ impl Source {
         self.head.store(to.frontier().0, Relaxed);
     }
 
-    /// WriteBatch at the full rate for as long as it is told to. Returns the thread's own CPU seconds.
+    /// Writes at the full rate for as long as it is told to. Returns the thread's own CPU seconds.
     fn write(&self, go_on: impl Fn(Duration) -> bool) -> f64 {
         let (began, mut due, mut random) = (Instant::now(), Duration::ZERO, rand::rng());
         while go_on(due) {

@@ -4,18 +4,19 @@ use sv_ports::ShardSet;
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The shards to keep from the start. With `None`, those on the disk, until the cluster says.
+    /// The shards to keep from the start. With `None`, the node keeps those on its disk until the cluster assigns
+    /// others.
     pub shards: Option<ShardSet>,
     /// How long a change stays in the history. Only time for which the node runs counts.
     pub retention: Duration,
-    /// Beyond this the oldest history goes, however young.
+    /// Beyond this size the oldest history is removed, even if it is younger than `retention`.
     pub max_history_bytes: u64,
     /// Beyond either of these, the groups that were read longest ago stop being resident.
     pub max_resident_bytes: u64,
     pub max_resident_groups: usize,
     /// A larger group is refused.
     pub max_group_bytes: u64,
-    /// Memory for recently read history.
+    /// The memory for the indexes and Bloom filters of the history.
     pub cache_bytes: u64,
     /// How much of a large transaction, fill or roll-back is worked on in memory at once.
     pub chunk_bytes: usize,

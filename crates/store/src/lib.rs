@@ -1,11 +1,11 @@
-//! A store node: it follows the log, keeps the history of its shards and the rows of the groups that
-//! somebody has asked for, and answers [`sv_ports::Store`]'s one question.
+//! A store node follows the log, and answers [`sv_ports::Store`]'s reads. It keeps the history of every group in its
+//! shards, but the rows only of the groups that somebody has asked for. Start reading at `replica`.
 //!
 //! ```text
-//! node      tasks and time: following the log, flights to the source, calls to peers
-//! replica   the rules: what a batch, a fill or a read does. No runtime, no clock
+//! node      tasks and timers: following the log, fills, and calls to peers
+//! replica   what a batch, a fill or a read does to the data. It has no runtime and no clock
 //! history   changes by group and position
-//! disk      the seam: a directory, or memory for the simulation
+//! disk      the interface to storage, and its implementation in a directory
 //! ```
 
 // A unit test cannot use the fixtures crate's disk, which implements the traits of the library proper.

@@ -1,4 +1,5 @@
-//! The calling side. Each peer gets a connection for each priority, so that a move never queues behind bulk.
+//! Makes calls to other nodes. There is a connection to each peer for each priority, so that a move never waits
+//! behind bulk data.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -20,7 +21,8 @@ use crate::{Announcement, PeerTransport, Replies, Unreachable};
 
 /// A peer that has calls outstanding is pinged after this much silence.
 const PING_AFTER: Duration = Duration::from_millis(150);
-/// How long a peer may take over a ping, or over connecting. Giving up on bulk work wastes more.
+/// How long a peer may take to accept a connection or to answer a ping. Bulk work gets longer, because more is wasted
+/// by giving up on it.
 const URGENT_PATIENCE: Duration = Duration::from_millis(600);
 const BULK_PATIENCE: Duration = Duration::from_secs(3);
 

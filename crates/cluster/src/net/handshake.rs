@@ -1,8 +1,8 @@
-//! How two nodes agree on a version and prove to each other that they know the secret, without sending it.
+//! How two nodes agree on a version, and prove to each other that they know the secret without sending it.
 //!
-//! Each sends a hello with a fresh nonce, and then a keyed hash of both hellos. The caller proves itself
-//! first, so a stranger who connects learns nothing to guess the secret from. Under TLS the proofs also
-//! cover the session's keys, so they cannot be relayed.
+//! Each sends a hello with a fresh nonce, and then a keyed hash of both hellos. The caller proves itself first, so an
+//! attacker who connects learns nothing from which to guess the secret. Under TLS the proofs also cover the session's
+//! keys, so they cannot be relayed.
 
 use std::io::{self, Error, ErrorKind};
 use std::path::Path;
@@ -21,9 +21,10 @@ use crate::wire::{OLDEST_VERSION, Secret, VERSION};
 const MAGIC: &[u8; 6] = b"svpeer";
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-sharedview-peer";
 
-/// The magic, the oldest and newest version, the sender's id and a nonce. No version may change this.
+/// `MAGIC`, the oldest and the newest version that the sender speaks, its id and a nonce. This layout must never
+/// change.
 type Hello = [u8; 6 + 2 + 8 + 16];
-/// Ties the proofs to a TLS session. It is zero without one.
+/// Keying material that ties the proofs to a TLS session. It is all zeros without TLS.
 type Binding = [u8; 32];
 
 pub(super) trait PeerSocket: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -36,7 +37,7 @@ pub struct PeerTls {
 }
 
 impl PeerTls {
-    /// From PEM files. A node's certificate must name the host that it advertises.
+    /// Loads PEM files. A node's certificate must name the host that it advertises.
     pub fn load(certificate: &Path, key: &Path, authority: &Path) -> io::Result<PeerTls> {
         let unreadable =
             |path: &Path, error| Error::other(format!("cannot read {}: {error}", path.display()));
@@ -114,7 +115,7 @@ impl Credentials {
         Ok(socket)
     }
 
-    /// The other node's id, and our hello followed by its.
+    /// Exchanges hellos. Returns the other node's id, and this node's hello followed by the other's.
     async fn greet(&self, socket: &mut dyn PeerSocket) -> io::Result<(NodeId, [Hello; 2])> {
         let nonce: [u8; 16] = rand::random();
         let ours = [&MAGIC[..], &[OLDEST_VERSION, VERSION], &self.id.0.to_le_bytes(), &nonce].concat();

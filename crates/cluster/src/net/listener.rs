@@ -1,4 +1,4 @@
-//! The answering side.
+//! Accepts connections from other nodes, and answers their calls.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -24,9 +24,10 @@ use super::{CALL_WINDOW_BYTES, CONNECTION_WINDOW_BYTES, Credentials, HTTP2_FRAME
 use crate::ClusterNode;
 use crate::wire::{NodeReply, frame};
 
-/// A caller that is silent for twice this long loses its calls, and with them any source connection.
+/// A caller that is silent for twice this long has its calls cancelled, which frees any connection to the source that
+/// they hold.
 const PATIENCE: Duration = Duration::from_secs(4);
-/// More calls than this wait at the caller.
+/// Further calls on one connection wait at the caller.
 const CALLS_PER_CONNECTION: u32 = 8192;
 /// The descriptors that callers can take from this node without knowing the peer secret.
 const MAX_HANDSHAKES: usize = 256;
@@ -129,7 +130,7 @@ async fn answer(socket: Box<dyn PeerSocket>, node: Arc<ClusterNode>) {
     builder.initial_stream_window_size(CALL_WINDOW_BYTES).max_frame_size(HTTP2_FRAME_BYTES);
     builder.initial_connection_window_size(CONNECTION_WINDOW_BYTES).auto_date_header(false);
     builder.max_concurrent_streams(CALLS_PER_CONNECTION);
-    // Hedging cancels calls in bursts, which the defaults take for an attack.
+    // Hedged reads cancel calls in bursts, which hyper's default limits would treat as an attack.
     builder
         .max_pending_accept_reset_streams(CALLS_PER_CONNECTION as usize)
         .max_local_error_reset_streams(None);

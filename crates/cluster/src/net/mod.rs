@@ -20,7 +20,7 @@ pub use nats::{AnnouncementChannel, reachable, survey};
 
 use crate::wire::Frames;
 
-/// What a sender may have in flight on one call.
+/// How much a sender may have in flight on one call.
 const CALL_WINDOW_BYTES: u32 = 2 << 20;
 /// The same for a whole connection. It is far larger, so that calls which nobody reads do not stall the rest.
 const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;

@@ -1,7 +1,8 @@
-//! Announcements and status, over core NATS. It needs no JetStream leader, so an election stops neither.
+//! Carries announcements and status reports over core NATS. That needs no JetStream leader, so an election stops
+//! neither.
 //!
-//! Serve nodes only listen. The traffic is therefore the store and ingest nodes times all nodes, and a
-//! serve node's own share of it does not grow with the number of serve nodes.
+//! Serve nodes only listen. The announcements that each node receives therefore do not grow with the number of serve
+//! nodes.
 
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use crate::{ClusterNode, Roster};
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 const CONCURRENT_REPORTS: usize = 16;
 
-/// One cluster's subjects. Each of its tasks runs until it is dropped.
+/// The NATS subjects of one cluster. Each of its asynchronous methods runs until it is dropped.
 #[derive(Clone)]
 pub struct AnnouncementChannel {
     client: Client,
@@ -54,7 +55,8 @@ impl AnnouncementChannel {
         }
     }
 
-    /// Runs the node. While NATS is away nothing queues, since an old announcement is worse than none.
+    /// Runs the node, and publishes its announcements. They are dropped while NATS is unreachable, since a late
+    /// announcement is worse than none.
     pub async fn announce(self, node: Arc<ClusterNode>) {
         let (newest, mut unsent) = watch::channel(Bytes::new());
         let send = async {
@@ -98,7 +100,8 @@ pub async fn survey<T: DeserializeOwned>(
     Ok(nodes)
 }
 
-/// Where others can reach a listener: a wildcard becomes the address from which this host reaches NATS.
+/// The address at which other nodes can reach a listener. A wildcard becomes the address from which this host reaches
+/// NATS.
 pub async fn reachable(listening: SocketAddr, nats_urls: &str) -> Option<SocketAddr> {
     if !listening.ip().is_unspecified() {
         return Some(listening);

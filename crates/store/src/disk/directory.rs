@@ -24,16 +24,17 @@ const FORMAT_PREFIX: &str = "sharedview store format ";
 const DEFAULT_CACHE_BYTES: u64 = 64 << 20;
 const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
-/// The tree's first worker never compacts, and spins while it has no idle worker to hand that to.
+/// The LSM tree's first worker never compacts. It spins while it has no idle worker to hand a compaction to.
 const WORKER_THREADS: usize = 4;
 const MAX_OPEN_FILES: usize = 1024;
-/// The first byte of the key that counts writes. The store's own keys are all above it.
+/// The first byte of the keys that count writes. All the store's own keys sort after them.
 const COUNT: u8 = 0;
 
 pub struct DirectoryDisk {
     path: PathBuf,
     cache_bytes: u64,
-    /// The tree stopped without saying why. If it met damage, it would do so again on every opening.
+    /// It is set when the tree has stopped without giving a reason. If that was damage, the tree would stop again
+    /// after every opening, so the next opening reads all of it to find out.
     suspect: Arc<AtomicBool>,
 }
 
@@ -78,8 +79,8 @@ impl Disk for DirectoryDisk {
             .worker_threads(WORKER_THREADS)
             .open()?;
         let memtable_bytes = MAX_MEMTABLE_BYTES.min(self.cache_bytes / 4);
-        // The first level is rewritten by every compaction into it, and its size follows from that of a table.
-        // Filters would go unused, since every read is a scan.
+        // Every compaction into the first level rewrites that level, and its size is a multiple of a table's, so
+        // tables are kept small. Bloom filters are off, because every read is a range scan.
         let options = || {
             KeyspaceCreateOptions::default()
                 .max_memtable_size(memtable_bytes)
@@ -103,7 +104,7 @@ impl Disk for DirectoryDisk {
     }
 
     fn wipe(&self) -> Result<(), DiskError> {
-        // Without the marker, an interrupted wipe is finished on opening.
+        // The marker goes first. If the wipe is interrupted, the next opening finds no marker and finishes it.
         if self.path.exists() {
             unless_missing(fs::remove_file(self.path.join("format")))?;
             sync(&self.path)?;
@@ -128,9 +129,10 @@ struct DirectoryVolume {
 }
 
 impl DirectoryVolume {
-    /// The tree takes damage in a journal for a torn tail and goes on to the next journal, and it takes a
-    /// lost manifest for an empty tree. So each write but the first replaces the key of the one before it
-    /// with its own: unless just the first and the last are there, some were lost.
+    /// Detects lost writes, which the tree itself does not: it treats damage in a journal as a torn tail and goes on
+    /// to the next journal, and it treats a lost manifest as an empty tree. So every write adds a key with its
+    /// number, and removes that of the write before, except the first. If any keys but the first and the last are
+    /// found, or the first is missing, writes were lost.
     fn recover_count(&self) -> Result<u64, DiskError> {
         let mut counts = Vec::new();
         self.scan(&[COUNT][..]..&[COUNT + 1], &mut |key, _| {
@@ -240,7 +242,7 @@ impl From<io::Error> for DiskError {
     fn from(error: io::Error) -> DiskError {
         match error.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => DiskError::Full,
-            // What the tree makes of files that are missing or cut short.
+            // The tree reports files that are missing or cut short in all these ways.
             ErrorKind::NotFound
             | ErrorKind::AlreadyExists
             | ErrorKind::UnexpectedEof

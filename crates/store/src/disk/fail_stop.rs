@@ -1,4 +1,5 @@
-//! A write that fails leaves memory ahead of the disk. Nothing may be saved on top of that, by any thread.
+//! After a failed write, the replica's memory is ahead of its disk. If any thread then saved that state, the disk
+//! would claim to have what it lacks.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};

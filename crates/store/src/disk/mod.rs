@@ -1,4 +1,4 @@
-//! All that the store needs of a disk: one ordered map, and files that only grow.
+//! What the store needs from a disk: one ordered key-value map, and some append-only files.
 
 mod directory;
 mod fail_stop;
@@ -79,29 +79,30 @@ impl<'a> ChunkedWrites<'a> {
 pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> ControlFlow<()>;
 
 pub trait Disk: Send + Sync + 'static {
-    /// There is one volume at a time. After any error it must be dropped and opened again.
+    /// Only one volume may be open at a time. After any error it must be dropped, and the disk opened again.
     fn open(&self) -> Result<Arc<dyn Volume>, DiskError>;
 
     /// Discards everything. No volume may be open.
     fn wipe(&self) -> Result<(), DiskError>;
 
-    /// Whether calls can take time, and so belong on threads of their own.
+    /// Whether calls may block, and must therefore run on threads of their own.
     fn blocks(&self) -> bool;
 }
 
 pub trait Volume: Send + Sync + 'static {
-    /// Visits keys and values in order. Damage is an error, never a wrong value. It is no snapshot: of the
-    /// writes that are made meanwhile it may see any part.
+    /// Visits keys and values in order. Damage gives an error, and never a wrong value. The scan is not a snapshot:
+    /// it may see any subset of the writes that are made meanwhile.
     fn scan(&self, keys: Range<&[u8]>, visit: Visit<'_>) -> Result<(), DiskError>;
 
-    /// Atomic. A crash loses only calls since the last [`Volume::sync`], and only the latest of them.
+    /// Applies the writes atomically. A crash may lose the latest calls since the last [`Volume::sync`], but never a
+    /// call without all that came after it.
     fn write(&self, writes: WriteBatch) -> Result<(), DiskError>;
 
     fn sync(&self) -> Result<(), DiskError>;
 
     fn files(&self) -> Result<Vec<u64>, DiskError>;
 
-    /// Makes the file if need be. Readers must check what they get back.
+    /// Creates the file if necessary. Files have no checksums of their own, so readers must verify what they read.
     fn write_file(&self, file: u64, offset: u64, bytes: &[u8]) -> Result<(), DiskError>;
 
     fn read_file(&self, file: u64, range: Range<u64>) -> Result<Vec<u8>, DiskError>;

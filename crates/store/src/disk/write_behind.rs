@@ -1,5 +1,6 @@
-//! The tree takes no write while it syncs or changes journals, and every live move waits for the log's writes.
-//! So writes wait in memory instead, where readers see them, and a thread hands them on in order.
+//! A queue in front of the LSM tree. The tree accepts no writes while it syncs or switches journals, and every live
+//! move waits for the log's writes. So writes wait in memory, where readers can see them, and a thread passes them to
+//! the tree in order.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Bound, ControlFlow, Range};
@@ -10,7 +11,8 @@ use parking_lot::{Condvar, Mutex};
 
 use super::{DiskError, Visit, Volume, WriteBatch};
 
-/// Some seconds of a busy node's writes. Beyond it writers wait, which is how a large fill is paced.
+/// This is some seconds of a busy node's writes. Beyond it writers wait, which slows a large fill to the speed of the
+/// disk.
 const MAX_BYTES: usize = 16 << 20;
 const ENTRY_BYTES: usize = 96;
 
@@ -28,11 +30,11 @@ struct WriteBehindState {
 
 #[derive(Default)]
 struct WriteQueue {
-    /// Each stays here until the volume has it.
+    /// A batch stays here until the volume has taken it.
     waiting: VecDeque<Arc<WriteBatch>>,
     bytes: usize,
     written: usize,
-    /// Nothing later is handed on, or the volume would have a hole.
+    /// After a failure nothing more is passed on, or the volume would have later writes without an earlier one.
     failure: Option<DiskError>,
     closed: bool,
 }
@@ -82,7 +84,8 @@ impl WriteBehindState {
 
 impl Volume for WriteBehind {
     fn scan(&self, keys: Range<&[u8]>, visit: Visit<'_>) -> Result<(), DiskError> {
-        // The queue is looked at before the volume, so that a write which passes between them is not missed.
+        // The queue is read before the volume, so that a write which moves from one to the other meanwhile is not
+        // missed.
         let waiting = self.shared.queue.lock().waiting.clone();
         let range = (Bound::Included(keys.start), Bound::Excluded(keys.end));
         let mut newer = BTreeMap::new();

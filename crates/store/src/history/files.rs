@@ -1,4 +1,4 @@
-//! Segment files are made of frames: a checksum, a length, and that many bytes.
+//! Reads and writes segment files. They consist of frames, each of which is a checksum, a length and that many bytes.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use crate::disk::{DiskError, Volume};
 
 pub const HEADER_BYTES: usize = 12;
 
-/// Every part of an index is an array of these.
+/// Every part of an index is an array of 64-bit words.
 pub type IndexWords = Arc<[u64]>;
 
 #[derive(Clone)]
@@ -27,11 +27,12 @@ impl quick_cache::Weighter<(u64, u64), IndexWords> for ByBytes {
 
 pub struct SegmentFiles {
     pub volume: Arc<dyn Volume>,
-    /// By file and offset. Blocks are left to the operating system, which keeps them compressed.
+    /// Parts of indexes, by file and offset. Blocks of records are left to the operating system's cache, where they
+    /// stay compressed.
     cache: Mutex<Cache<(u64, u64), IndexWords, ByBytes, FixedState>>,
 }
 
-/// A frame is only valid in its own place.
+/// The checksum is seeded with the frame's location, so a frame that is read from the wrong place fails it.
 fn checksum(file: u64, offset: u64, payload: &[u8]) -> [u8; 8] {
     xxh3_64_with_seed(payload, file.rotate_left(40) ^ offset).to_le_bytes()
 }
@@ -62,7 +63,7 @@ impl SegmentFiles {
         if intact { Ok(payload) } else { Err(damaged(file, frame.start)) }
     }
 
-    /// Where the frame that starts the range ends.
+    /// Reads the header of the frame at the start of the range, and returns where the frame ends.
     pub fn frame_end(&self, file: u64, within: Range<u64>) -> Result<u64, DiskError> {
         let payload = within.start + HEADER_BYTES as u64;
         let header = self.volume.read_file(file, within.start..payload)?;

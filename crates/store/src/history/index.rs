@@ -1,5 +1,5 @@
-//! Which blocks of a segment a group appears in. Groups are known here by 32 bits of their hash, so the
-//! answer may include other blocks too.
+//! The index of a segment, which says in which blocks a group appears. It identifies a group by 32 bits of its hash,
+//! so an answer may include some blocks of other groups.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -14,11 +14,11 @@ const PAGE_WORDS: usize = 512;
 const PAGE_BYTES: u64 = (HEADER_BYTES + PAGE_WORDS * 8) as u64;
 const NONE: u32 = u32::MAX;
 
-/// The index of a segment that is being written: for each hash, a list of blocks from the newest back.
+/// The index of a segment that is still being written. For each hash it has a linked list of blocks, newest first.
 #[derive(Default)]
 pub struct Postings {
     newest: HashMap<u32, u32, FixedState>,
-    /// A block, and the link before it.
+    /// A block's number, and the index of the previous entry for the same hash.
     links: Vec<(u32, u32)>,
 }
 
@@ -50,7 +50,7 @@ impl Postings {
         filter
     }
 
-    /// WriteBatch sorted pages of `(hash, block)`, and then the first entry of each page.
+    /// Writes the index as sorted pages of `(hash, block)`, followed by the *fences*: the first entry of each page.
     pub fn write(&self, files: &SegmentFiles, file: u64, start: u64) -> Result<IndexPages, DiskError> {
         let mut hashes: Vec<_> = self.newest.keys().copied().collect();
         hashes.sort_unstable();
@@ -79,7 +79,7 @@ pub struct IndexPages {
 }
 
 impl IndexPages {
-    /// Ascending.
+    /// The blocks from `from_block` on that are listed under the hash, in ascending order.
     pub fn blocks(
         &self,
         files: &SegmentFiles,
@@ -101,7 +101,8 @@ impl IndexPages {
     }
 }
 
-/// A Bloom filter of 16 bits a hash, each hash within one word. About one miss in 200 gets through.
+/// A Bloom filter with 16 bits for each hash, in which a lookup reads one word. About one absent hash in 200 passes
+/// it.
 pub struct BloomFilter(Vec<u64>);
 
 impl BloomFilter {

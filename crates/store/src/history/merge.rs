@@ -1,7 +1,8 @@
-//! Merging the changes of many groups, from many segments, into cursor order.
+//! Merges the changes of many groups, from many segments, into cursor order.
 //!
-//! Every step, whether it searches an index, reads a block or yields a change, waits in one heap under the
-//! least place that could come of it. So a page pays for what it returns, and not for what lies beyond.
+//! The work is divided into steps: searching an index, reading a block, and yielding a change. All steps wait in one
+//! heap, ordered by the earliest cursor that each could produce. A page therefore reads only the blocks that it
+//! needs, and none that lie beyond its end.
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
@@ -18,7 +19,7 @@ use crate::disk::DiskError;
 
 #[derive(Clone, Copy)]
 pub struct HistoryQuery<'a> {
-    /// It must have the groups' arrangements, none of them starting later than `after`.
+    /// The catalog must have the groups' arrangements, and none of them may start later than `after`.
     pub catalog: &'a Catalog,
     pub groups: &'a [Group],
     pub after: Position,
@@ -26,13 +27,13 @@ pub struct HistoryQuery<'a> {
     pub cursor: Option<&'a Cursor>,
 }
 
-/// A cursor, with the group as an index.
+/// A [`Cursor`] in which the group is an index into the query's groups.
 type MergeKey = (Position, usize, Key);
 
 enum MergeStep {
     /// Look these groups up in a segment's index.
     Search(usize, Range<usize>),
-    /// Read the next of a group's blocks in a segment. They are listed from the last.
+    /// Read the next of a group's blocks in a segment. They are listed in reverse, so the next is the last.
     Read(usize, Vec<BlockAt>),
     Yield(Item),
 }
@@ -67,7 +68,7 @@ pub struct MergedChanges<'a> {
     hashes: Vec<u64>,
     heap: BinaryHeap<Reverse<QueuedStep>>,
     yielded: Option<MergeKey>,
-    /// The block that was read last, by segment and number: the next group often wants it too.
+    /// The block that was read last, with its segment and number. The next group often needs the same block.
     block: Option<((usize, u32), Vec<ChangeRecord>)>,
 }
 
@@ -85,7 +86,7 @@ impl<'a> MergedChanges<'a> {
         });
         for segment in 0..changes.segments.len() {
             let extent = changes.segments[segment].extent().clone();
-            // The groups before the cursor's are done with its position.
+            // Groups that sort before the cursor's have nothing left at the cursor's position.
             for (groups, from) in [(0..split, next(resume)), (split..query.groups.len(), resume)] {
                 let from = from.max(extent.first).max(next(query.after));
                 if from <= extent.last && !groups.is_empty() {
@@ -119,7 +120,8 @@ impl<'a> MergedChanges<'a> {
         Ok(())
     }
 
-    /// How many of the blocks are certain to have nothing after the cursor.
+    /// How many of the blocks certainly have nothing after the cursor. It bisects, since a large transaction has
+    /// many.
     fn blocks_before(&self, cursor: &Cursor, segment: usize, blocks: &[BlockAt]) -> Result<usize, DiskError> {
         let table = self.query.catalog.arrangements[&cursor.group.arrangement].0.table;
         let order = (cursor.position, table, cursor.primary_key.clone());

@@ -1,8 +1,10 @@
-//! Changes by group and position.
+//! The history of changes, indexed by group and position.
 //!
-//! Each change is stored once, in a compressed [`Segment`], and indexed under every group that it touches.
-//! Nothing is ever rewritten, and retention removes whole files. The history does not know which of its
-//! shards it is complete for: that is the replica's business.
+//! Each change is stored once, in a compressed [`Segment`], and is indexed under every group that it touches. A
+//! segment is first appended to, then *closed* to further records, then *sealed* by writing its index, and at last
+//! *retired* by retention, which deletes whole files. Nothing is ever rewritten.
+//!
+//! The history does not know for which shards it is complete. The replica's `Coverage` records that.
 
 mod files;
 mod index;
@@ -29,21 +31,21 @@ use sv_ports::group_hash;
 use crate::Config;
 use crate::disk::{DiskError, Volume};
 
-/// A segment is closed at either of these. The first bounds the memory of its index, to about 20 MB.
+/// A segment is closed when it reaches either of these. The first bounds the memory of its index to about 20 MB.
 const SEGMENT_POSTINGS: usize = 900_000;
 const SEGMENT_BYTES: u64 = 64 << 20;
-/// Sealing is left to the next save, unless so many segments are waiting for it.
+/// Closed segments are sealed by the next save, or at once if more than this many are waiting.
 const MAX_CLOSED: usize = 2;
-/// A full disk never costs history that is younger than this.
+/// History that is younger than this is never removed to make room on a full disk.
 const SHED_AGE: Duration = Duration::from_secs(600);
 
 pub struct History {
     files: SegmentFiles,
     config: Config,
     segments: RwLock<Segments>,
-    /// By [`RecordOrigin`].
+    /// The segment that takes the records of each [`RecordOrigin`].
     appending: [Mutex<Option<Appending>>; 2],
-    /// The node's uptime when it was last told. Whoever seals has this.
+    /// The lock is held while segments are sealed. Its value is the node's uptime at the last save.
     sealing: Mutex<Duration>,
 }
 
@@ -52,19 +54,19 @@ struct Segments {
     /// Changes at or before this position may be gone.
     floor: Position,
     next_file: u64,
-    /// Ascending by last position, which is given.
+    /// Each is listed with its last position, and they are in that order.
     sealed: Vec<(Position, Arc<Segment>)>,
     unsealed: Vec<Arc<Segment>>,
-    /// Those of the unsealed that take no more records.
+    /// Those of the unsealed segments that take no more records.
     closed: Vec<Arc<Segment>>,
-    /// Below the floor, but their files may still be in use.
+    /// Segments that are below the floor, but whose files a reader may still be using.
     retired: Vec<(Extent, Weak<Segment>)>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     floor: Position,
-    /// The sealed ones come first, ascending by last position.
+    /// The sealed segments come first, in the order of their last positions.
     extents: Vec<Extent>,
 }
 
@@ -75,7 +77,7 @@ impl Segments {
     }
 }
 
-/// Each has a segment of its own to append to, since they are at different places in the log.
+/// Records from the log and records copied from a peer are at different positions, so they go to separate segments.
 #[derive(Clone, Copy)]
 pub enum RecordOrigin {
     Log,
@@ -85,11 +87,11 @@ pub enum RecordOrigin {
 struct Appending {
     segment: Arc<Segment>,
     last: RecordOrder,
-    /// The uptime when retention first saw it.
+    /// The node's uptime at the first save after the segment began.
     seen_at: Option<Duration>,
 }
 
-/// How far an export has come. It means nothing once the history has been closed.
+/// How far an export has come. It is valid only until the disk is closed.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct ExportCursor {
     file: u64,
@@ -118,7 +120,7 @@ impl History {
                     segments.sealed.push((last, Segment::recover(&files, extent, catalog)?.into()))
                 }
                 (true, false) => segments.unsealed.push(Segment::recover(&files, extent, catalog)?.into()),
-                // It was shed.
+                // The segment was removed to make room on a full disk.
                 (false, true) if segments.sealed.is_empty() => segments.floor = segments.floor.max(last),
                 (false, _) => return Err(DiskError::Corrupt(format!("history segment {file} is missing"))),
             }
@@ -134,7 +136,7 @@ impl History {
         records.sort_by(|one, other| one.order.cmp(&other.order));
         let mut slot = self.appending[origin as usize].lock();
         for IndexedRecord { record, order, groups } in records {
-            // The next part of a large transaction is sorted only within itself.
+            // A segment must be sorted, and the parts of a large transaction are each sorted only within themselves.
             if slot.as_ref().is_some_and(|appending| order <= appending.last) {
                 self.close(&mut slot)?;
             }
@@ -153,7 +155,7 @@ impl History {
         }
     }
 
-    /// No more records are expected from there for now.
+    /// Closes the origin's segment, because no more records are expected for now.
     pub fn finish(&self, origin: RecordOrigin) -> Result<(), DiskError> {
         self.close(&mut self.appending[origin as usize].lock())
     }
@@ -190,7 +192,7 @@ impl History {
         self.segments.read().floor
     }
 
-    /// The segments that have anything after the position, and perhaps a few more.
+    /// Every segment that has a record after the position, and perhaps a few others.
     fn reaching_past(&self, position: Position) -> Vec<Arc<Segment>> {
         let segments = self.segments.read();
         let sealed = &segments.sealed[segments.sealed.partition_point(|(last, _)| *last <= position)..];
@@ -211,8 +213,8 @@ impl History {
         MergedChanges::new(&self.files, self.reaching_past(query.after), query)
     }
 
-    /// Visits the records in `(after, through]` a block at a time, starting at the bookmark. If the visitor
-    /// breaks, it returns where to go on from.
+    /// Visits the records in `(after, through]` a block at a time, starting at the cursor. If the visitor breaks, it
+    /// returns the cursor from which to continue.
     pub fn export(
         &self,
         (after, through): (Position, Position),
@@ -242,8 +244,8 @@ impl History {
         self.segments.read().extents().map(|extent| extent.bytes()).sum()
     }
 
-    /// Retires what is too old, too much, or before `needed_after`. The floor only ever rises to a change
-    /// that was removed, so an offset with no change after it never ages.
+    /// Retires the segments that are too old, that exceed the bound on size, or that end at or before `needed_after`.
+    /// The floor rises only to a change that was removed, so an offset with no change after it never expires.
     pub fn trim(&self, now: Duration, needed_after: Position) -> Result<(), DiskError> {
         for slot in &self.appending {
             let mut slot = slot.lock();
@@ -263,7 +265,8 @@ impl History {
         let segments = &mut *guard;
         for (last, segment) in &segments.sealed {
             let extent = segment.extent();
-            // A segment that was sealed between two saves has the time of the first.
+            // A segment that was sealed between two saves is stamped with the time of the first, so it may be younger
+            // than it seems.
             let keep = self.config.retention + self.config.save_interval * 2;
             let expired = extent.seal.as_ref().is_some_and(|seal| now > seal.at + keep);
             if expired || *last <= needed_after.max(segments.floor) || bytes > self.config.max_history_bytes {
@@ -278,7 +281,7 @@ impl History {
         Ok(())
     }
 
-    /// WriteBatch out, and describes, all that has been appended.
+    /// Writes out all that has been appended, and returns a manifest of it.
     pub fn cut(&self) -> Result<Manifest, DiskError> {
         let slots = self.appending.each_ref().map(Mutex::lock);
         slots
@@ -296,14 +299,15 @@ impl History {
         changed.try_for_each(|extent| self.files.volume.sync_file(extent.file))
     }
 
-    /// Removes the retired segments that nobody is reading. A manifest without them must be durable.
+    /// Deletes the files of retired segments that nobody is reading. A manifest without them must already be durable.
     pub fn remove_retired(&self) -> Result<(), DiskError> {
         let is_dropped = |(_, segment): &mut (_, Weak<Segment>)| segment.upgrade().is_none();
         let dropped: Vec<_> = self.segments.write().retired.extract_if(.., is_dropped).collect();
         dropped.iter().try_for_each(|(extent, _)| self.files.volume.remove_file(extent.file))
     }
 
-    /// Makes room on a full disk, where no manifest can be written, by removing the oldest quarter.
+    /// Makes room on a full disk by deleting the oldest quarter of the history. No manifest can be written at that
+    /// point, so the next opening finds the files missing and raises the floor.
     pub fn shed(&self) -> Result<(), DiskError> {
         let (mut wanted, now) = (self.bytes() / 4, *self.sealing.lock());
         let segments = self.segments.read();

@@ -14,10 +14,10 @@ pub struct ChangeRecord {
     pub change: Change,
 }
 
-/// Within one group this is the order of cursors.
+/// The order of the records in a segment. Within one group, it is also the order of cursors.
 pub type RecordOrder = (Position, TableId, Key);
 
-/// A record on its way in, with the hashes of the groups under which it is to be found.
+/// A record that is about to be appended, with the hashes of the groups to index it under.
 pub struct IndexedRecord {
     pub record: ChangeRecord,
     pub order: RecordOrder,
@@ -35,7 +35,7 @@ impl ChangeRecord {
         postcard::to_io(self, block).expect("plain data encodes");
     }
 
-    /// The rows share the block's memory.
+    /// Decodes a block. The rows are slices of it.
     pub fn decode_all(block: &Bytes) -> Result<Vec<ChangeRecord>, DiskError> {
         let row = |encoded: Option<&[u8]>| encoded.map(|encoded| Row::from_encoded(block.slice_ref(encoded)));
         let (mut records, mut rest) = (Vec::with_capacity(32), &block[..]);

@@ -1,5 +1,6 @@
-//! A segment is one file: compressed blocks of records in [`ChangeRecord::order`], and, once it is sealed, its
-//! index and its table of blocks. Until then those are in memory, and are rebuilt after a crash.
+//! A segment is one file of history. It holds compressed blocks of records in [`ChangeRecord::order`]. When it is
+//! sealed, its index and its table of blocks are appended. Until then those are in memory, and are rebuilt from the
+//! blocks after a crash.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -15,10 +16,10 @@ use super::index::{BloomFilter, IndexPages, Postings};
 use super::record::{ChangeRecord, each_group};
 use crate::disk::DiskError;
 
-/// Reading one change costs decompressing this much.
+/// To read one change, a block of about this size must be decompressed.
 const BLOCK_BYTES: usize = 8 << 10;
 
-/// What the manifest says of a segment.
+/// A segment's entry in the manifest.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Extent {
     pub file: u64,
@@ -30,7 +31,7 @@ pub struct Extent {
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct SealedIndex {
-    /// The node's uptime. Every change in the segment is older.
+    /// The node's uptime when the segment was sealed. Every change in it is older.
     pub at: Duration,
     pages: IndexPages,
     table: Range<u64>,
@@ -49,9 +50,9 @@ pub struct Segment(RwLock<SegmentState>);
 
 struct SegmentState {
     extent: Extent,
-    /// Empty once it is sealed.
+    /// It is empty once the segment is sealed.
     open: OpenIndex,
-    /// Only recently sealed segments have one.
+    /// Only the most recently sealed segments keep their filter in memory.
     filter: Option<BloomFilter>,
 }
 
@@ -74,7 +75,7 @@ struct OpenIndex {
     tail: Vec<u8>,
 }
 
-/// A block, and a position that none of its records is before.
+/// A block's number, and the position of its first record.
 pub type BlockAt = (u32, Position);
 
 /// The first block that may have a record at or after the position.
@@ -113,7 +114,8 @@ impl Segment {
         RwLockReadGuard::map(self.0.read(), |state| &state.extent)
     }
 
-    /// For one writer at a time, as are `flush` and `seal`. Returns the size of the index and of the file.
+    /// Appends a record, and returns the number of entries in the index and the size of the file. Only one thread at
+    /// a time may call `push`, `flush` or `seal`.
     pub fn push(
         &self,
         files: &SegmentFiles,
@@ -147,7 +149,7 @@ impl Segment {
         Ok(())
     }
 
-    /// It must have been flushed.
+    /// Writes the index and the table of blocks. The segment must have been flushed.
     pub fn seal(&self, files: &SegmentFiles, now: Duration) -> Result<(), DiskError> {
         let state = self.0.read();
         let pages = state.open.postings.write(files, state.extent.file, state.extent.blocks_end)?;
@@ -163,7 +165,7 @@ impl Segment {
         Ok(())
     }
 
-    /// Drops the filter unless it fits in the budget, and returns what is left of that.
+    /// Drops the Bloom filter unless it fits in the budget, and returns what is left of the budget.
     pub fn fit_filter(&self, budget: u64) -> u64 {
         let Some(bytes) = self.0.read().filter.as_ref().map(BloomFilter::bytes) else { return budget };
         if bytes > budget {

@@ -1,7 +1,7 @@
-//! How far the log has been applied, and the reads that wait for it to go further.
+//! How far the log has been applied, and the reads that are waiting for it to go further.
 //!
-//! Each is woken once, when its mark has come. A node that is catching up has thousands waiting, and if
-//! every batch woke them all it would replay more slowly than the log grows.
+//! Each read is woken once, when its mark has been applied. A node that is catching up has thousands waiting. If
+//! every batch woke them all, it would replay more slowly than the log grows.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,12 +16,12 @@ pub struct AppliedMark(Mutex<Waiters>);
 struct Waiters {
     applied: Mark,
     heard: Instant,
-    /// By mark, and then in the order that they came.
+    /// The waiting reads, by mark and then in the order in which they came.
     waiting: BTreeMap<(Mark, u64), oneshot::Sender<()>>,
     tickets: u64,
 }
 
-/// Takes a reader that gives up out of the queue.
+/// Removes a read from the queue when it is dropped, as when the read times out.
 struct Ticket<'a>(&'a AppliedMark, (Mark, u64));
 
 impl Drop for Ticket<'_> {
@@ -48,7 +48,7 @@ impl AppliedMark {
         }
     }
 
-    /// How long it is since the log said anything.
+    /// The time since the log last delivered anything.
     pub fn silence(&self) -> Duration {
         self.0.lock().heard.elapsed()
     }

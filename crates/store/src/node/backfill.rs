@@ -1,6 +1,7 @@
-//! Completing a shard that this node has gained or rebuilt. It has followed the log since then, so what it
-//! lacks is older history and resident groups, and it takes both from peers: the groups as `mirror` does.
-//! If no peer has a complete copy, `salvage` looks in the saved log for what they all lack.
+//! Completes the shards that this node has gained or is rebuilding.
+//!
+//! The node has followed the log since it took the shard, so it lacks only older history and the resident groups. It
+//! copies both from peers. If no peer has a complete copy, `salvage` reads the missing history from the saved log.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -22,22 +23,23 @@ use crate::replica::{Coverage, ShardRange};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
-/// Shards by the peer that has the most of their history, and by where this node's own starts.
+/// Shards to copy, grouped by the peer that has the most of their history and by where this node's own history
+/// starts.
 type Sources = BTreeMap<(NodeId, Position), ShardSet>;
 
 #[derive(Default)]
 struct BackfillPlan {
     history: Sources,
-    /// Shards that are left to the saved log.
+    /// The shards whose older history can only be in the saved log.
     orphans: ShardsWithoutCopy,
-    /// There is no older history of these.
+    /// The shards for which there is no older history to be had.
     current: ShardSet,
-    /// The peers that may hold groups of those.
+    /// The peers on which groups of those shards may be resident.
     with_groups: BTreeMap<NodeId, ShardSet>,
 }
 
 pub async fn run(session: &Arc<StoreSession>) -> Infallible {
-    // The saved log has nothing that leads up to here.
+    // The saved log is known to have nothing before this position.
     let mut log_start = Position::default();
     let mut has_failed = false;
     loop {
@@ -47,7 +49,8 @@ pub async fn run(session: &Arc<StoreSession>) -> Infallible {
             continue;
         }
         let outcome = advance(session, coverage, &mut log_start).await;
-        // One failure is usual, since the saved log is a moment behind the broadcasts.
+        // A single failure is usual, since the saved log is a moment behind the broadcasts. Only a second is
+        // reported.
         match (std::mem::replace(&mut has_failed, outcome.is_err()), outcome) {
             (_, Ok(true)) => continue,
             (true, Err(error)) => tracing::warn!(%error, "copying shards failed, and will be tried again"),
@@ -57,7 +60,7 @@ pub async fn run(session: &Arc<StoreSession>) -> Infallible {
     }
 }
 
-/// Says whether it got anywhere.
+/// Takes one step for every incomplete shard, and returns whether any of them made progress.
 async fn advance(
     session: &Arc<StoreSession>,
     coverage: Arc<Coverage>,
@@ -71,17 +74,18 @@ async fn advance(
         copy_resident(session, node, shards, &mut MirrorCursor::default()).await?;
     }
     if !current.is_empty() {
-        // Once this node says that it is complete, the old copy may be discarded.
+        // The copy must be durable first. Once this node reports the shards as complete, the old holder may discard
+        // them.
         session.work(|replica| replica.save(Duration::ZERO)).await?;
     }
-    // A shard that was lost and gained again meanwhile has a new range, of which nothing has been learnt.
+    // A shard that was lost and gained again meanwhile has a new range, to which this plan does not apply.
     let complete =
         move |shard, range: &mut ShardRange| range.complete |= coverage.range(shard) == Some(*range);
     session.update_ranges(current, complete).await;
     let Some(through) = orphans.values().copied().max() else {
         return Ok(!history.is_empty() || !current.is_empty());
     };
-    // One stretch at a time, since a peer that comes back is quicker.
+    // Only one range is read before planning again, since a peer that comes back is a quicker source.
     if !salvage(session, orphans, through).await? {
         *log_start = through;
     }
@@ -102,7 +106,7 @@ async fn plan(session: &StoreSession, coverage: &Coverage, log_start: Position) 
         let since = |node: &NodeId| Some((inventories[node].as_ref().ok()?.since(shard)?, *node));
         let silent = nodes.iter().any(|node| matches!(inventories[node], Err(PeerError::Failed(_))));
         let is_complete = |node| inventories[node].as_ref().is_ok_and(|it| it.complete.contains(shard));
-        // No history is of use from before the first arrangement.
+        // History from before the first arrangement began is of no use.
         let lacks = coverage.first_start().is_some_and(|start| start.max(floor) < own);
         match nodes.iter().filter_map(since).min_by_key(|(since, _)| *since) {
             Some((since, node)) if since.max(floor) < own => {
@@ -132,12 +136,13 @@ async fn copy_history(
 ) -> Result<(), PeerError> {
     tracing::info!(node = node.0, shards = shards.len(), "copying history from a peer");
     let after = session.replica.floor();
-    // The copy is good from the latest start that the peer had at any time during it.
+    // The peer may trim its history during the copy. So the copy is complete only from the latest start that it
+    // reported.
     let mut inventory: HistoryInventory =
         ask(session, node, Priority::Background, PeerRequest::Inventory).await?;
     let (mut next, mut peer_session) = (Some(ExportCursor::default()), None);
     while let Some(from) = next {
-        // A node that was only restarting takes its shards back, long before their copy would be over.
+        // If the old holder was only restarting, it takes its shards back long before this copy would finish.
         let coverage = session.replica.coverage();
         shards = shards.iter().filter(|shard| coverage.range(*shard).is_some()).collect();
         if shards.is_empty() {
@@ -154,7 +159,8 @@ async fn copy_history(
         session.work(move |replica| import(replica, shards, export.records)).await?;
     }
     session.work(finish_import).await?;
-    // The peer left out arrangements that it had dropped, so they must be gone here too.
+    // The peer left out arrangements that it had already dropped. This node must have dropped them too before it
+    // extends the ranges.
     session.wait_for(inventory.mark, session.context.config.fill_timeout).await?;
     let extend = move |shard: Shard, range: &mut ShardRange| {
         if let Some(since) = inventory.since(shard).filter(|_| range.since <= through) {

@@ -1,7 +1,8 @@
-//! Gaining and giving up shards.
+//! Gains and gives up shards as the cluster assigns them, without ever losing history.
 //!
-//! A copy calls itself complete when no peer that it can see has older history, and it may not have seen
-//! them all. So copies keep showing each other what they have, and none is discarded on an announcement alone.
+//! A copy reports itself complete when no peer that it knows of has older history, but it may not know of them all.
+//! So an announcement is never enough to discard a shard. The holders keep comparing their inventories, and a node
+//! gives a shard up only when every other holder has all the history that it has.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -18,9 +19,10 @@ use super::session::StoreSession;
 use crate::replica::transfer::HistoryInventory;
 
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
-/// A node that reaches its peers' marks within this long is as good as current.
+/// A node counts as caught up if it reaches its peers' marks within this long.
 const CLOSE_BEHIND: Duration = Duration::from_millis(500);
-/// When a partition heals, the log may be heard again before the peers are.
+/// After the log has been silent, the node goes on comparing itself with its peers for this long. When a partition
+/// heals, the log may become reachable before they do.
 const DOUBT_AFTER_SILENCE: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -42,7 +44,8 @@ pub async fn run(session: &Arc<StoreSession>) -> Infallible {
     }
 }
 
-/// A node that was away or cut off has to replay the log. Until it has, reads and shards should stay with the others.
+/// Maintains `caught_up`. A node that was down or cut off has to replay the log, and until it has, reads and shards
+/// should stay with the other nodes.
 pub async fn catch_up(session: &StoreSession) -> Infallible {
     let mut in_doubt_until = Instant::now();
     loop {
@@ -86,7 +89,7 @@ async fn keep(session: &Arc<StoreSession>, shards: ShardSet) {
     }
 }
 
-/// Returns the shards of which every other holder has all the history that this node has.
+/// Returns the shards for which every other holder has all the history that this node has.
 async fn compare(session: &StoreSession) -> ShardSet {
     let holders = |shard| Some((shard, session.context.peers.holders(shard)?));
     let shards: Vec<(Shard, Vec<NodeId>)> = kept(session).iter().filter_map(holders).collect();
@@ -102,7 +105,8 @@ async fn compare(session: &StoreSession) -> ShardSet {
     shards.iter().filter(spare).map(|(shard, _)| *shard).collect()
 }
 
-/// Goes back to copying wherever the peer has older history, and returns the shards where it has not.
+/// Answers a peer's comparison with the shards in which this node is complete, and has all the peer's history. A
+/// shard in which the peer has older history stops being complete, so that `backfill` copies it.
 pub async fn answer(session: &Arc<StoreSession>, theirs: &HistoryInventory) -> ShardSet {
     let (coverage, floor) = (session.replica.coverage(), session.replica.floor());
     let lacks = |shard: &Shard| {

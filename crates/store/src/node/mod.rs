@@ -1,4 +1,5 @@
-//! The running node. It has at most one [`StoreSession`], and answers trouble by closing it and opening another.
+//! The running store node. It has at most one [`StoreSession`]. If the disk fails or the log cannot be continued, it
+//! closes that session and opens another.
 
 mod applied;
 mod backfill;
@@ -27,11 +28,12 @@ use tokio::time::timeout;
 
 use crate::{Config, Disk, DiskError};
 
-/// Runs until it is dropped, which is as abrupt as a crash.
+/// It runs until it is dropped, which stops it as abruptly as a crash. See [`StoreNode::shutdown`].
 pub struct StoreNode {
     supervisor: Arc<Supervisor>,
     task: AbortHandle,
-    /// The shards that its disk had at the start, or may have had.
+    /// The shards that its disk had at the start. If the disk could not be opened because it is full, it may have had
+    /// any.
     found: ShardSet,
 }
 
@@ -59,8 +61,8 @@ impl NodeContext {
 }
 
 impl StoreNode {
-    /// Fails only for what an operator must fix, such as a disk in another format or in use. A damaged disk
-    /// is rebuilt, and a full one is waited for.
+    /// Fails only for a problem that an operator must fix, such as a disk that is in use or in another format. The
+    /// node rebuilds a damaged disk by itself, and waits for room on a full one.
     pub async fn start(
         config: Config,
         disk: Arc<dyn Disk>,
@@ -136,7 +138,7 @@ impl StoreCopy for StoreNode {
     }
 
     fn status(&self) -> CopyStatus {
-        // While its disk is closed it still has its history, and peers must know to wait for that.
+        // While the disk is closed it still has its history, and peers must know that they should wait for it.
         let closed = || CopyStatus {
             kept: self.supervisor.context.shards.get().unwrap_or(self.found),
             ..Default::default()

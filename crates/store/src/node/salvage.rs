@@ -1,7 +1,8 @@
-//! Taking history from the saved log, when no peer has it: in a new cluster, or after the loss of both copies.
+//! Reads a shard's history from the saved log when no peer has it, as in a new cluster or after the loss of both
+//! copies.
 //!
-//! The node goes on following the head, and works backwards from where its own history starts. Most
-//! clients are only a little behind, so they are served long before all of the log has been read.
+//! The node goes on following the log meanwhile, and works backwards from where its own history starts. Most clients
+//! are only a little behind, so they can be served long before all of the log has been read.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,17 +16,18 @@ use crate::history::ChangeRecord;
 use crate::replica::ShardRange;
 use crate::replica::transfer::{finish_import, import};
 
-/// Shards, each with where its history starts. One pass over the log serves them all.
+/// Each shard is listed with the position where its history starts. One pass over the log serves them all.
 pub type ShardsWithoutCopy = BTreeMap<Shard, Position>;
 
-/// Extends their history some way back from `through`, the latest start. Returns false if the log cannot.
+/// Extends the shards' history some way back from `through`, the latest of their starts. Returns false if the saved
+/// log has nothing from before then.
 pub async fn salvage(
     session: &Arc<StoreSession>,
     orphans: ShardsWithoutCopy,
     through: Position,
 ) -> Result<bool, StoreError> {
     let mut reached = Mark::whole(through);
-    // Part of a transaction is of no use.
+    // A range can start only at a whole transaction, so this reads back until it has passed the start of one.
     while reached.position == through {
         let Some(from) = import_stretch(session, &orphans, reached).await? else { return Ok(false) };
         reached = from;
@@ -41,7 +43,7 @@ pub async fn salvage(
     Ok(true)
 }
 
-/// Returns the mark from which what it imported is unbroken up to `to`.
+/// Imports some batches from before `to`. Returns the mark from which they reach `to` without a gap.
 async fn import_stretch(
     session: &Arc<StoreSession>,
     orphans: &ShardsWithoutCopy,

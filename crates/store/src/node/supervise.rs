@@ -1,4 +1,4 @@
-//! What a node does until it stops: open the disk, follow the log, and start again when either breaks.
+//! A store node's main loop: open the disk, follow the log, and start again if either fails.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use crate::DiskError;
 use crate::replica::Replica;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// The pause between bouts of sweeping, which keeps it to a small share of a core.
+/// The pause between two steps of the sweep, which keeps it to a small share of a core.
 const SWEEP_PAUSE: Duration = Duration::from_millis(10);
 
 type Events = BoxStream<'static, LogEvent>;
@@ -25,7 +25,8 @@ type Events = BoxStream<'static, LogEvent>;
 enum SessionEnd {
     Stopped,
     Failed(DiskError),
-    /// The log cannot continue what the disk has. The events follow on from the checkpoint.
+    /// The log cannot continue from what is on the disk. The node must start empty at the checkpoint, which the
+    /// events follow.
     Outdated(Checkpoint, Events),
 }
 
@@ -73,7 +74,8 @@ impl Supervisor {
                 SessionEnd::Stopped => return self.ended.send_modify(|ended| *ended = true),
                 SessionEnd::Outdated(start, events) => match create(&self.context, start.clone()).await {
                     Ok(replica) => self.serve(replica, events).await,
-                    // It keeps its place in the log, since the other copy may lack what comes meanwhile.
+                    // The node keeps the stream of events while it waits for its disk, since the other copy may lack
+                    // what comes meanwhile.
                     Err(error) => self.repair(error, async { SessionEnd::Outdated(start, events) }).await,
                 },
                 SessionEnd::Failed(error) => {
@@ -110,7 +112,8 @@ impl Supervisor {
         }
     }
 
-    /// What is in memory is forgotten, as in a crash, and the log replays what the disk did not take.
+    /// Waits before the disk is opened again, and first empties it if it is damaged. As after a crash, what was only
+    /// in memory is forgotten, and the log replays it.
     async fn repair(&self, error: DiskError, then: impl Future<Output = SessionEnd>) -> SessionEnd {
         tracing::error!(%error, "the store is out of service until its disk works again");
         metrics::counter!("sharedview_store_disk_failures_total").increment(1);
@@ -146,7 +149,7 @@ impl Supervisor {
             never = save(&session) => match never {},
             never = sweep(&session) => match never {},
         };
-        // Until the cluster says otherwise, a new epoch's history is kept for the same shards as the last's.
+        // Unless the cluster has assigned shards, the next session keeps the same ones as this, even in a new epoch.
         let kept = session.status().kept;
         self.context.shards.send_modify(|shards| _ = shards.get_or_insert(kept));
         self.current.send_replace(None);
@@ -162,7 +165,7 @@ async fn follow(session: &Arc<StoreSession>, mut events: Events) -> SessionEnd {
     loop {
         let (epoch, mark) = (session.replica.epoch, session.replica.coverage().mark);
         let continues = match events.next().await {
-            // The log lost a tail that this node has, and will send the same again.
+            // The saved log has lost its end. This node already has that part, and skips it when it comes again.
             Some(LogEvent::Start(start)) if start.epoch == epoch && Mark::whole(start.position) <= mark => {
                 true
             }

@@ -87,7 +87,7 @@ impl Intake {
         self.groups.binary_search_by(|group| group.key.encoded().cmp(&key)).ok()
     }
 
-    /// WriteBatch the row to the group's space, or deletes it there. The group grows by `bytes`.
+    /// Writes the row to the group's space, or deletes it there. The group grows by `bytes`.
     fn put(
         &mut self,
         group: usize,

@@ -259,7 +259,7 @@ impl Database {
         self.commit(writes.into_iter().collect(), |_, _, _| {})
     }
 
-    /// WriteBatch rows of the first table, all with the same `a`, and payloads that do not compress.
+    /// Writes rows of the first table, all with the same `a`, and payloads that do not compress.
     pub fn put(&self, ids: Range<u32>, a: u32) -> Position {
         let mut random = SmallRng::seed_from_u64(self.head_now().0);
         let mut row = |id| row(id, a, Some(id % 7), &format!("{:x}", random.random::<u128>()));
