@@ -34,6 +34,7 @@ impl<'a> Evaluator<'a> {
                 Ok(!left.has_null() && self.views()?.contains(*select, &left)?)
             }
             Op::Member(ty, constant) => Ok(self.member(&expr.arguments, ty, *constant)? == Some(wanted)),
+            Op::Case => self.is(self.chosen(&expr.arguments)?, wanted),
             _ => Ok(self.value(expr)?.truth() == Some(wanted)),
         }
     }
@@ -70,8 +71,20 @@ impl<'a> Evaluator<'a> {
                 arguments.find(|value| !matches!(value, Ok(Value::Null))).unwrap_or(Ok(Value::Null))?
             }
             Op::Call(function) => function.apply(&mut arguments.collect::<Evaluated<SmallVec<[_; 2]>>>()?)?,
+            Op::Case => self.value(self.chosen(&expr.arguments)?)?,
             Op::List(..) | Op::Subquery(_) => return Err(MISTYPED),
         })
+    }
+
+    /// Returns the result that a `CASE` chooses. The conditions after it, and the other results, are not evaluated.
+    fn chosen(&self, arguments: &'a [Expr]) -> Evaluated<&'a Expr> {
+        let (otherwise, arms) = arguments.split_last().ok_or(MISTYPED)?;
+        for [condition, result] in arms.as_chunks().0 {
+            if self.is(condition, true)? {
+                return Ok(result);
+            }
+        }
+        Ok(otherwise)
     }
 
     fn params(&self) -> Evaluated<&'a Params> {

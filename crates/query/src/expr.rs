@@ -54,6 +54,8 @@ pub enum Op {
     },
     Coalesce,
     Call(Function),
+    /// The arguments are each condition followed by its result, and then the result for `ELSE`.
+    Case,
     /// An `IN` list before planning, which turns it into an [`Op::Member`].
     #[serde(skip)]
     List(Ty, Vec<Key>, Origin),
@@ -94,6 +96,17 @@ impl Comparison {
             Comparison::LessOrEqual => order.is_le(),
             Comparison::Greater => order.is_gt(),
             Comparison::GreaterOrEqual => order.is_ge(),
+        }
+    }
+
+    /// The comparison that says the same with its operands exchanged.
+    pub fn flipped(self) -> Comparison {
+        match self {
+            Comparison::Less => Comparison::Greater,
+            Comparison::LessOrEqual => Comparison::GreaterOrEqual,
+            Comparison::Greater => Comparison::Less,
+            Comparison::GreaterOrEqual => Comparison::LessOrEqual,
+            symmetric => symmetric,
         }
     }
 

@@ -5,9 +5,12 @@ use std::cmp::Ordering;
 use serde::Serialize;
 
 use crate::EvalError;
+use crate::strings::StringFunction;
 use crate::value::arithmetic::{self, Arithmetic};
 use crate::value::array::Array;
+use crate::value::numeric::{self, Rounding};
 use crate::value::text::{self, Casing};
+use crate::value::time::Field;
 use crate::value::{Evaluated, MISTYPED, Ty, Value, cast, json};
 
 /// Digests include each variant's number, so add new ones at the end.
@@ -69,6 +72,16 @@ pub enum Function {
         hours: bool,
         days: bool,
     },
+    String(StringFunction),
+    /// The second argument is the number of decimal places to keep.
+    Round(Rounding),
+    /// `extract`, and the type of its argument.
+    Extract(Field, Ty),
+    /// `date_trunc`.
+    Truncate(Field),
+    /// `jsonb_typeof`.
+    JsonType,
+    JsonArrayLength,
 }
 
 impl Function {
@@ -83,6 +96,7 @@ impl Function {
         };
         let array = match (self, arguments) {
             (Function::Cast { from, to }, [value]) => return cast::apply(take(value), from, to),
+            (Function::String(function), arguments) => return function.apply(arguments),
             (Function::Greatest, values) => {
                 return Ok(extreme(values, Ordering::Greater).unwrap_or(Value::Null));
             }
@@ -114,6 +128,12 @@ impl Function {
             (Function::Justify { hours, days }, [Value::Interval(interval)]) => {
                 Value::Interval(interval.justified(*hours, *days)?)
             }
+            (Function::Round(rounding), [Value::Float(value), _]) => Value::Float(rounding.of_float(*value)),
+            (Function::Round(rounding), [Value::Numeric(value), Int(places)]) => {
+                Value::Numeric(numeric::round_to(value, *places, *rounding)?.into())
+            }
+            (Function::Extract(field, ty), [Value::Micros(instant)]) => field.extract(ty, *instant)?,
+            (Function::Truncate(field), [Value::Micros(instant)]) => Value::Micros(field.truncate(*instant)?),
             (Function::Rank(labels), [Text(label)]) => {
                 let rank = labels.iter().position(|other| other == label);
                 Int(rank.ok_or(EvalError("the enum has a label that the plan does not know"))? as i64)
@@ -144,6 +164,8 @@ impl Function {
             }
             (Function::JsonGet, [Text(value), place]) => text(json_get(value, place)?.map(String::from)),
             (Function::JsonToText, [Text(value)]) => text(json::to_text(value)?),
+            (Function::JsonType, [Text(value)]) => Text(json::type_name(value).into()),
+            (Function::JsonArrayLength, [Text(value)]) => count(Some(json::array_length(value)?)),
             (Function::JsonKey, [Text(value)]) => {
                 Text(json::normalise(value, json::Numbers::Trimmed)?.into())
             }

@@ -17,6 +17,7 @@ mod paths;
 mod plan;
 mod planner;
 mod query;
+mod strings;
 
 pub use params::Params;
 pub use plan::{AccessPath, Index, Keys, Plan, Select, SelectId, Subqueries, Term};

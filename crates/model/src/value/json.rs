@@ -80,6 +80,25 @@ pub fn field<'a>(text: &'a str, name: &str) -> Evaluated<Option<&'a str>> {
     Ok(if let Json::Object(fields) = open(text)? { fields.get(name).map(|value| value.get()) } else { None })
 }
 
+/// `jsonb_typeof`, of a value as Postgres prints it.
+pub fn type_name(text: &str) -> &'static str {
+    match text.bytes().next() {
+        Some(b'{') => "object",
+        Some(b'[') => "array",
+        Some(b'"') => "string",
+        Some(b't' | b'f') => "boolean",
+        Some(b'n') => "null",
+        _ => "number",
+    }
+}
+
+pub fn array_length(text: &str) -> Evaluated<usize> {
+    match open(text)? {
+        Json::Array(items) => Ok(items.len()),
+        _ => Err(EvalError("cannot get the length of a jsonb value that is not an array")),
+    }
+}
+
 /// Evaluates `-> 2`, which counts from the end if it is negative. Postgres stores a scalar as an array of
 /// one, so `-> 0` returns the scalar itself.
 pub fn item(text: &str, place: i64) -> Evaluated<Option<&str>> {

@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use num_bigint::{BigInt, BigUint, Sign};
+use serde::Serialize;
 
 use super::arithmetic::Arithmetic;
 use super::{DIVISION_BY_ZERO, Evaluated, INVALID};
@@ -70,6 +71,47 @@ pub fn round(text: &str) -> Option<i128> {
     let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
     let away = if text.starts_with('-') { -1 } else { 1 };
     whole.parse::<i128>().ok()?.checked_add(if fraction >= "5" { away } else { 0 })
+}
+
+/// Which of `floor`, `ceil`, `round` and `trunc` is meant.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub enum Rounding {
+    Down,
+    Up,
+    /// A half goes away from zero in a `numeric`, and to the even neighbour in a float.
+    Nearest,
+    TowardZero,
+}
+
+impl Rounding {
+    pub fn of_float(self, value: f64) -> f64 {
+        match self {
+            Rounding::Down => value.floor(),
+            Rounding::Up => value.ceil(),
+            Rounding::Nearest => value.round_ties_even(),
+            Rounding::TowardZero => value.trunc(),
+        }
+    }
+}
+
+/// Rounds to a number of decimal places, which may be negative.
+pub fn round_to(text: &str, places: i64, rounding: Rounding) -> Evaluated<String> {
+    if special(text).is_some() {
+        return Ok(text.into());
+    }
+    let scale =
+        i32::try_from(places).ok().filter(|it| it.unsigned_abs() <= MAX_EXPONENT as u32).ok_or(TOO_LONG)?;
+    let value = Decimal::read(text)?;
+    let finer = value.scale.max(scale);
+    let (units, step) = (value.at(finer), Decimal { units: 1.into(), scale }.at(finer));
+    let rest = &units % &step;
+    let adjustment = match (rounding, rest.sign()) {
+        (Rounding::Down, Sign::Minus) => (-1).into(),
+        (Rounding::Up, Sign::Plus) => 1.into(),
+        (Rounding::Nearest, _) => rest * 2 / &step,
+        _ => BigInt::ZERO,
+    };
+    Ok(Decimal { units: units / step + adjustment, scale }.print())
 }
 
 pub fn apply(operator: Arithmetic, a: &str, b: &str) -> Evaluated<String> {

@@ -2,8 +2,10 @@
 
 use std::fmt::Write;
 
+use serde::Serialize;
+
 use super::interval::Interval;
-use super::{Evaluated, INVALID, OUT_OF_RANGE, Ty, Value};
+use super::{Evaluated, INVALID, MISTYPED, OUT_OF_RANGE, Ty, Value};
 use crate::EvalError;
 
 pub const SECOND: i128 = 1_000_000;
@@ -93,6 +95,109 @@ pub fn difference(ty: &Ty, a: i128, b: i128) -> Evaluated<Value<'static>> {
     } else {
         Value::Interval(Interval::new(0, days, micros)?)
     })
+}
+
+/// A part of an instant, as `extract` and `date_trunc` name it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub enum Field {
+    Year,
+    Quarter,
+    Month,
+    /// The week of ISO 8601, which starts on a Monday and belongs to the year of its Thursday.
+    Week,
+    Day,
+    Hour,
+    Minute,
+    Second,
+    DayOfWeek,
+    IsoDayOfWeek,
+    DayOfYear,
+    Epoch,
+}
+
+impl Field {
+    pub fn named(name: &str) -> Option<Field> {
+        Some(match &*name.to_ascii_lowercase() {
+            "year" | "years" => Field::Year,
+            "quarter" => Field::Quarter,
+            "month" | "months" => Field::Month,
+            "week" | "weeks" => Field::Week,
+            "day" | "days" => Field::Day,
+            "hour" | "hours" => Field::Hour,
+            "minute" | "minutes" => Field::Minute,
+            "second" | "seconds" => Field::Second,
+            "dow" => Field::DayOfWeek,
+            "isodow" => Field::IsoDayOfWeek,
+            "doy" => Field::DayOfYear,
+            "epoch" => Field::Epoch,
+            _ => return None,
+        })
+    }
+
+    /// Returns this part of an instant of type `ty`, as a `numeric`.
+    pub fn extract(self, ty: &Ty, instant: i128) -> Evaluated<Value<'static>> {
+        let numeric = |text: String| Ok(Value::Numeric(text.into()));
+        let seconds = |micros: i128| {
+            let sign = if micros < 0 { "-" } else { "" };
+            numeric(format!("{sign}{}.{:06}", micros.abs() / SECOND, micros.abs() % SECOND))
+        };
+        match (self, infinity(instant)) {
+            (_, 0) => {}
+            (Field::Year | Field::Epoch, 1) => return numeric("Infinity".into()),
+            (Field::Year | Field::Epoch, _) => return numeric("-Infinity".into()),
+            _ => return Ok(Value::Null),
+        }
+        let day_of_year = |day: i128| day - i128::from(days_from(calendar(day * DAY).0, 1, 1)) + 1;
+        let ((year, month, day), days, time) =
+            (calendar(instant), instant.div_euclid(DAY), instant.rem_euclid(DAY));
+        let whole: i128 = match self {
+            Field::Year => if year > 0 { year } else { year - 1 }.into(),
+            Field::Quarter => ((month + 2) / 3).into(),
+            Field::Month => month.into(),
+            Field::Week => (day_of_year(days - days_since_monday(days) + 3) + 6) / 7,
+            Field::Day => day.into(),
+            Field::Hour => time / (3600 * SECOND),
+            Field::Minute => time / (60 * SECOND) % 60,
+            Field::Second => return seconds(time % (60 * SECOND)),
+            Field::DayOfWeek => (days_since_monday(days) + 1) % 7,
+            Field::IsoDayOfWeek => days_since_monday(days) + 1,
+            Field::DayOfYear => day_of_year(days),
+            Field::Epoch if *ty == Ty::Date => instant / SECOND,
+            Field::Epoch if instant < i64::MAX.into() => return seconds(instant),
+            // Postgres loses digits here.
+            Field::Epoch => {
+                return Err(EvalError("the epoch of a timestamp after the year 294,246 is not supported"));
+            }
+        };
+        numeric(whole.to_string())
+    }
+
+    /// Returns the start of the year, the quarter and so on that has the timestamp.
+    pub fn truncate(self, instant: i128) -> Evaluated<i128> {
+        if is_infinite(instant) {
+            return Ok(instant);
+        }
+        let ((year, month, _), days) = (calendar(instant), instant.div_euclid(DAY));
+        let first_of = |month| i128::from(days_from(year, month, 1)) * DAY;
+        let multiple_of = |step| instant - instant.rem_euclid(step);
+        let start = match self {
+            Field::Year => first_of(1),
+            Field::Quarter => first_of(month - (month - 1) % 3),
+            Field::Month => first_of(month),
+            Field::Week => (days - days_since_monday(days)) * DAY,
+            Field::Day => days * DAY,
+            Field::Hour => multiple_of(3600 * SECOND),
+            Field::Minute => multiple_of(60 * SECOND),
+            Field::Second => multiple_of(SECOND),
+            Field::DayOfWeek | Field::IsoDayOfWeek | Field::DayOfYear | Field::Epoch => return Err(MISTYPED),
+        };
+        add(&Ty::Timestamp, start, 0)
+    }
+}
+
+/// Takes days since 1970, which began on a Thursday.
+fn days_since_monday(days: i128) -> i128 {
+    (days + 3).rem_euclid(7)
 }
 
 pub fn parse_instant(ty: &Ty, text: &str) -> Evaluated<i128> {

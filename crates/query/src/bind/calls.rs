@@ -11,7 +11,7 @@ use crate::value::arithmetic::Arithmetic;
 use crate::value::{Ty, Value};
 
 /// The bound call, or `None` if nothing of that name takes those types.
-type Found = Checked<Option<Typed>>;
+pub type Found = Checked<Option<Typed>>;
 
 impl Binder<'_> {
     pub fn call(&self, name: &str, operands: Vec<Typed>) -> Checked<Typed> {
@@ -25,6 +25,14 @@ impl Binder<'_> {
             }
             "[]" => subscript(operands),
             "~~" | "~~*" | "!~~" | "!~~*" | "like()" | "ilike()" => self.like(name, operands),
+            "~" | "~*" | "!~" | "!~*" if operands.len() == 2 => {
+                Err(format!("regular expressions ({name}) are not supported in a filter: use LIKE or ILIKE"))
+            }
+            _ if (name.ends_with("()") || name == "EXTRACT")
+                && let Some(found) = self.function(name, operands.clone())? =>
+            {
+                Ok(Some(found))
+            }
             _ => match <[Typed; 2]>::try_from(operands) {
                 Ok([left, right]) => self.binary(name, left, right),
                 Err(mut operands) if operands.len() == 1 => self.unary(name, operands.remove(0)),
@@ -62,7 +70,7 @@ impl Binder<'_> {
             "upper()" if is_textual(&ty) => {
                 (Function::Upper(self.casing(&operand.collation)?), text(operand)?, Ty::Text)
             }
-            "length()" | "char_length()" if is_textual(&ty) => {
+            "length()" | "char_length()" | "character_length()" if is_textual(&ty) => {
                 self.check_counting("the length of text")?;
                 (Function::Length, text(operand)?, Ty::Int4)
             }
@@ -155,18 +163,14 @@ impl Binder<'_> {
             }
             Some(_) => return Err("ESCAPE must be empty, or one ASCII character that is not a letter".into()),
         };
-        let Ok([mut value, pattern]) = <[Typed; 2]>::try_from(operands) else { return Ok(None) };
+        let Ok([value, pattern]) = <[Typed; 2]>::try_from(operands) else { return Ok(None) };
         if !is_textual(&value.ty) || !is_textual(&pattern.ty) {
             return Ok(None);
         }
-        // This is the one operator that sees the padding of a `char(n)`, which only a column still has.
-        match (&value.ty, &mut value.expr.op) {
-            (Ty::Char, Op::Column { ty, .. }) if name.contains('~') => (value.ty, *ty) = (Ty::Text, Ty::Text),
-            (Ty::Char, _) => {
-                return Err("LIKE on a char(n) expression is not supported: cast it to text".into());
-            }
-            _ => {}
+        if value.ty == Ty::Char && !name.contains('~') {
+            return Ok(None);
         }
+        let value = value.with_padding("LIKE")?;
         let collation = Derivation::among([&value, &pattern]);
         collation.check_deterministic()?;
         let mut operands = vec![text(value)?, text(pattern)?];
@@ -189,15 +193,15 @@ impl Binder<'_> {
     }
 }
 
-fn is_textual(ty: &Ty) -> bool {
+pub fn is_textual(ty: &Ty) -> bool {
     ty.is_text() || *ty == Ty::Unknown
 }
 
-fn is_int4(ty: &Ty) -> bool {
+pub fn is_int4(ty: &Ty) -> bool {
     matches!(ty, Ty::Int2 | Ty::Int4 | Ty::Unknown)
 }
 
-fn text(operand: Typed) -> Checked<Typed> {
+pub fn text(operand: Typed) -> Checked<Typed> {
     operand.cast(&Ty::Text)
 }
 

@@ -5,12 +5,15 @@ use sv_model::Key;
 
 use super::collation::Derivation;
 use super::typed::common_type;
-use super::{Binder, Typed, calls};
+use super::{Binder, Context, Typed, calls};
 use crate::Origin;
 use crate::expr::{Comparison, Expr, Op};
 use crate::function::Function;
 use crate::parse::{Checked, Node};
 use crate::value::{Ty, Value, cast};
+
+/// Each item nests the expression two levels deeper.
+const MAX_ORDERED_COLUMNS: usize = 8;
 
 pub fn named(operator: &str) -> Option<Comparison> {
     Some(match operator {
@@ -34,9 +37,17 @@ impl<'a> Binder<'a> {
         comparison: Comparison,
         left: &'a Node,
         right: &'a Node,
+        context: Context,
     ) -> Checked<Expr> {
         match (left, right) {
-            (Node::Row(left), Node::Row(right)) if left.len() == right.len() && !comparison.orders() => {
+            (_, Node::Scalar(subquery)) => self.compare_with_scalar(comparison, left, subquery, context),
+            (Node::Scalar(subquery), _) if !matches!(right, Node::Row(_)) => {
+                self.compare_with_scalar(comparison.flipped(), right, subquery, context)
+            }
+            (Node::Row(left), Node::Row(right)) if left.len() == right.len() && comparison.orders() => {
+                self.order_rows(comparison, left, right)
+            }
+            (Node::Row(left), Node::Row(right)) if left.len() == right.len() => {
                 let pairs = left.iter().zip(right).map(|(left, right)| {
                     let (left, right) = (self.bind(left)?, self.bind(right)?);
                     self.compare(Comparison::Equal, left, right)
@@ -49,6 +60,29 @@ impl<'a> Binder<'a> {
                 self.compare(comparison, left, right)
             }
         }
+    }
+
+    /// Binds `(a, b) < (x, y)` as `a <= x AND (a < x OR b < y)`, which agrees with Postgres about NULLs too. Its
+    /// first term is a range, and so can be an access path.
+    fn order_rows(&mut self, comparison: Comparison, left: &'a [Node], right: &'a [Node]) -> Checked<Expr> {
+        if left.len() > MAX_ORDERED_COLUMNS {
+            return Err(format!(
+                "rows that are compared by order can have at most {MAX_ORDERED_COLUMNS} items"
+            ));
+        }
+        let (loose, strict) = match comparison {
+            Comparison::Less | Comparison::LessOrEqual => (Comparison::LessOrEqual, Comparison::Less),
+            _ => (Comparison::GreaterOrEqual, Comparison::Greater),
+        };
+        let mut first = |comparison| {
+            let (left, right) = (self.bind(&left[0])?, self.bind(&right[0])?);
+            self.compare(comparison, left, right)
+        };
+        if left.len() == 1 {
+            return first(comparison);
+        }
+        let (loose, strict) = (first(loose)?, first(strict)?);
+        Ok(Expr::all([loose, Expr::any([strict, self.order_rows(comparison, &left[1..], &right[1..])?])]))
     }
 
     pub fn compare(&self, comparison: Comparison, left: Typed, right: Typed) -> Checked<Expr> {
@@ -103,7 +137,7 @@ impl<'a> Binder<'a> {
         let mut terms = Vec::new();
         if matches!(left, Node::Row(_)) {
             for item in items {
-                terms.push(self.compare_nodes(Comparison::Equal, left, item)?);
+                terms.push(self.compare_nodes(Comparison::Equal, left, item, Context::Value)?);
             }
             return Ok(Expr::any(terms));
         }

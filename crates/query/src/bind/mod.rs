@@ -1,8 +1,11 @@
 //! Turns a syntax tree into a typed expression. Names are resolved, and operators chosen, as Postgres would.
 
 mod calls;
+mod case;
 mod collation;
 mod compare;
+mod functions;
+mod scalar;
 mod subquery;
 mod typed;
 
@@ -33,7 +36,15 @@ pub fn filter(node: &Node, tables: &[Arc<Table>], dependencies: &mut Dependencie
         weight: 0,
         origin: Origin::Author,
     }
-    .condition(node)
+    .filter(node)
+}
+
+/// How the result of an expression is used.
+#[derive(Clone, Copy, PartialEq)]
+enum Context {
+    /// It only matters whether the result is true, as in a `WHERE`. NULL and false may stand for each other.
+    Filter,
+    Value,
 }
 
 /// One mention of a table in a `FROM`, or the outer table.
@@ -71,8 +82,12 @@ struct Binder<'a> {
 }
 
 impl<'a> Binder<'a> {
-    fn condition(&mut self, node: &'a Node) -> Checked<Expr> {
-        self.bind(node)?.condition()
+    fn filter(&mut self, node: &'a Node) -> Checked<Expr> {
+        self.bind_in(node, Context::Filter)?.condition()
+    }
+
+    fn bind(&mut self, node: &'a Node) -> Checked<Typed> {
+        self.bind_in(node, Context::Value)
     }
 
     fn bind_all(&mut self, nodes: &'a [Node]) -> Checked<Vec<Typed>> {
@@ -80,15 +95,15 @@ impl<'a> Binder<'a> {
     }
 
     /// The result has the origin of the parameters under the node, even if they were folded into one constant.
-    fn bind(&mut self, node: &'a Node) -> Checked<Typed> {
+    fn bind_in(&mut self, node: &'a Node, context: Context) -> Checked<Typed> {
         let siblings = std::mem::take(&mut self.origin);
-        let typed = self.bind_node(node)?;
+        let typed = self.bind_node(node, context)?;
         let origin = self.origin;
         self.origin = origin.max(siblings);
         Ok(Typed { origin, ..typed })
     }
 
-    fn bind_node(&mut self, node: &'a Node) -> Checked<Typed> {
+    fn bind_node(&mut self, node: &'a Node, context: Context) -> Checked<Typed> {
         let typed = match node {
             Node::Column(names) => self.column(names)?,
             Node::Number(digits) => number(digits)?,
@@ -101,10 +116,12 @@ impl<'a> Binder<'a> {
             }
             Node::Bool(value) => Typed::boolean(Expr::boolean(*value)),
             Node::And(terms) | Node::Or(terms) => {
-                let terms = terms.iter().map(|term| self.condition(term)).collect::<Checked<Vec<_>>>()?;
+                let terms = terms.iter().map(|term| self.bind_in(term, context)?.condition());
+                let terms = terms.collect::<Checked<Vec<_>>>()?;
                 Typed::boolean(if matches!(node, Node::And(_)) { Expr::all(terms) } else { Expr::any(terms) })
             }
-            Node::Call(name, operands) => self.operation(name, operands)?,
+            Node::Call(name, operands) => self.operation(name, operands, context)?,
+            Node::Case(case) => self.case(case, context)?,
             Node::Cast(operand, name) => self.cast(operand, name)?,
             Node::InList(operands) => Typed::boolean(self.in_list(&operands[0], &operands[1..])?),
             Node::Quantified { operator, all, operands } => {
@@ -113,11 +130,16 @@ impl<'a> Binder<'a> {
                 let (left, array) = (self.bind(&operands[0])?, self.bind(&operands[1])?);
                 Typed::boolean(self.quantified(comparison, *all, left, array)?)
             }
-            Node::Row(_) => return Err("a row such as (a, b) is supported only with =, <> and IN".into()),
+            Node::Row(_) => {
+                return Err(
+                    "a row such as (a, b) can only be compared with another of the same length".into()
+                );
+            }
+            Node::Scalar(subquery) => Typed::boolean(self.scalar(subquery, context)?),
             Node::Subquery(subquery) => Typed::boolean(self.subquery(subquery)?),
         };
         // Making an object sorts its keys by their length in bytes, which shows when it is printed.
-        let takes_part = matches!(node, Node::Call(name, _) if matches!(&**name, "->" | "#>" | "[]"));
+        let takes_part = matches!(node, Node::Call(name, _) if matches!(&**name, "->" | "#>" | "[]" | "jsonb_extract_path()"));
         if *typed.ty.element() == Ty::Jsonb && !takes_part && !matches!(node, Node::Column(_)) {
             self.check_encoding("making jsonb, as by a cast,", |encoding| encoding == "SQL_ASCII")?;
         }
@@ -130,14 +152,22 @@ impl<'a> Binder<'a> {
 
     /// Binds an operator. Those that take rows or repeat an operand need the operands' syntax, and the rest
     /// only their types.
-    fn operation(&mut self, name: &str, operands: &'a [Node]) -> Checked<Typed> {
+    fn operation(&mut self, name: &str, operands: &'a [Node], context: Context) -> Checked<Typed> {
         Ok(Typed::boolean(match (name, operands) {
             ("BETWEEN", [operand, low, high]) => Expr::all([
-                self.compare_nodes(Comparison::GreaterOrEqual, operand, low)?,
-                self.compare_nodes(Comparison::LessOrEqual, operand, high)?,
+                self.compare_nodes(Comparison::GreaterOrEqual, operand, low, context)?,
+                self.compare_nodes(Comparison::LessOrEqual, operand, high, context)?,
             ]),
             (_, [left, right]) if let Some(comparison) = compare::named(name) => {
-                self.compare_nodes(comparison, left, right)?
+                self.compare_nodes(comparison, left, right, context)?
+            }
+            ("nullif()", [value, other]) => return self.null_if(value, other),
+            ("IS NULL", [Node::Scalar(subquery)]) => self.scalar_is_not_null(subquery)?.negated(),
+            ("IS NOT NULL", [Node::Scalar(subquery)]) => self.scalar_is_not_null(subquery)?,
+            ("IS DISTINCT FROM", [Node::Row(left), Node::Row(right)]) if left.len() == right.len() => {
+                let pairs = self.bind_all(left)?.into_iter().zip(self.bind_all(right)?);
+                let tests = pairs.map(|pair| Ok(self.call(name, <[_; 2]>::from(pair).into())?.expr));
+                Expr::any(tests.collect::<Checked<Vec<_>>>()?)
             }
             _ => {
                 let operands = self.bind_all(operands)?;

@@ -5,8 +5,9 @@
 //! decides which rows of its neighbour count, so it becomes a subquery in that neighbour's filter.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
-use sv_model::KeySpec;
+use sv_model::{KeyForm, KeySpec};
 
 use super::collation::Derivation;
 use super::compare::operand_type;
@@ -43,9 +44,21 @@ impl Conditions {
     }
 }
 
+/// What is asked of a subquery's rows.
+pub enum Use<'t> {
+    /// Whether one of them has these values. With no values, whether there is a row.
+    In(Vec<Typed>),
+    /// Whether the first column of one of them passes this test.
+    Exists(&'t dyn Fn(&Binder<'_>, Typed) -> Checked<Expr>),
+}
+
 impl<'a> Binder<'a> {
     pub fn subquery(&mut self, syntax: &'a parse::SubquerySyntax) -> Checked<Expr> {
         let left = self.bind_all(&syntax.left)?;
+        self.subquery_as(syntax, Use::In(left))
+    }
+
+    pub fn subquery_as(&mut self, syntax: &'a parse::SubquerySyntax, usage: Use<'_>) -> Checked<Expr> {
         let first = self.relations.len();
         for (table, alias) in &syntax.from {
             let relation = Relation { table: &self.tables[*table], alias: alias.as_deref() };
@@ -64,9 +77,24 @@ impl<'a> Binder<'a> {
             self.gather(node, &mut conditions)?;
             self.scopes.pop();
         }
+        let pairs = match usage {
+            Use::In(left) => left.into_iter().zip(output).map(<[_; 2]>::from).collect(),
+            Use::Exists(test) => {
+                conditions.others.push(test(self, output[0].clone().resolved()?)?);
+                Vec::new()
+            }
+        };
+        self.join(scope, pairs, conditions)
+    }
 
-        let listed = left.len();
-        let mut pairs: Vec<[Typed; 2]> = left.into_iter().zip(output).map(<[_; 2]>::from).collect();
+    /// Makes one subquery of the relations in `scope`. `pairs` are the left side of `IN` and the selected columns.
+    fn join(
+        &self,
+        scope: Range<usize>,
+        mut pairs: Vec<[Typed; 2]>,
+        mut conditions: Conditions,
+    ) -> Checked<Expr> {
+        let (first, listed) = (scope.start, pairs.len());
         for relation in scope.clone() {
             pairs.extend(conditions.take_links(relation, |other| other < first));
         }
@@ -102,7 +130,10 @@ impl<'a> Binder<'a> {
     fn gather(&mut self, node: &'a Node, conditions: &mut Conditions) -> Checked<()> {
         match node {
             Node::And(terms) => return terms.iter().try_for_each(|term| self.gather(term, conditions)),
-            Node::Call(name, sides) if name == "=" && !matches!(sides[0], Node::Row(_)) => {
+            Node::Call(name, sides)
+                if name == "="
+                    && !sides.iter().any(|side| matches!(side, Node::Row(_) | Node::Scalar(_))) =>
+            {
                 let (left, right) = (self.bind(&sides[0])?, self.bind(&sides[1])?);
                 let (a, b) = (relations(&left.expr), relations(&right.expr));
                 if !a.is_empty() && !b.is_empty() && a != b {
@@ -111,7 +142,7 @@ impl<'a> Binder<'a> {
                     conditions.others.push(self.compare(Comparison::Equal, left, right)?);
                 }
             }
-            _ => conditions.others.extend(self.condition(node)?.split(&Op::And)),
+            _ => conditions.others.extend(self.filter(node)?.split(&Op::And)),
         }
         Ok(())
     }
@@ -160,7 +191,8 @@ impl<'a> Binder<'a> {
 /// exactly when the two values are equal in SQL.
 fn add_column(subquery: &mut Subquery, [left, output]: [Typed; 2]) -> Checked<Expr> {
     Derivation::among([&left, &output]).check_deterministic()?;
-    let (Op::Column { ty: stored, .. }, Some(column)) = (&output.expr.op, output.expr.key_column()) else {
+    let (Op::Column { ty: stored, .. }, Some(mut column)) = (&output.expr.op, output.expr.key_column())
+    else {
         return Err(match output.expr.op {
             Op::Column { .. } => {
                 format!("matching a subquery on a column of type {} is not supported", output.ty)
@@ -169,18 +201,23 @@ fn add_column(subquery: &mut Subquery, [left, output]: [Typed; 2]) -> Checked<Ex
         });
     };
     let ty = operand_type(&left.ty, &output.ty)?;
+    if ty == Ty::Char {
+        // Against a `char(n)`, Postgres ignores the trailing spaces of a `varchar` too.
+        column.1 = KeyForm::Padded;
+    }
     let is_plain = left.expr.key_column().is_some();
     // The source is asked for groups by value, so each value must be input that the left column accepts.
     let is_lookup = match (&left.ty, stored) {
         (a, b) if a == b || (a.is_exact() && b.is_integer()) => true,
         (Ty::Text | Ty::Varchar, b) => b.is_text() && ty != Ty::Char,
+        (Ty::Char, _) => ty == Ty::Char,
         _ => false,
     };
     let left = match (&left.ty, stored) {
         (a, b) if a == b && (is_plain || b.prints_exactly()) => left,
         (a, b) if a.is_exact() && b.is_exact() => left,
         (Ty::Unknown, b) if b.prints_exactly() => left.cast(&ty)?,
-        (_, b) if b.is_text() && (ty != Ty::Char || *b == Ty::Char) => left.cast(&ty)?,
+        (_, b) if b.is_text() => left.cast(&ty)?,
         // A date is printed as a timestamp, and is not converted, since it may not fit in one.
         (_, Ty::Timestamp | Ty::Timestamptz) => Typed { ty: stored.clone(), ..left.computed() },
         (a, b) => {

@@ -93,6 +93,23 @@ impl Typed {
             .map_err(|error| format!("a constant in the filter has no value: {error}"))
     }
 
+    /// Makes a quoted constant or a parameter text, as Postgres does where nothing else gives it a type.
+    pub fn resolved(self) -> Checked<Typed> {
+        if self.ty == Ty::Unknown { self.cast(&Ty::Text) } else { Ok(self) }
+    }
+
+    /// Prepares an operand of `what`, which sees the padding of a `char(n)`. Only a column still has that.
+    pub fn with_padding(mut self, what: &str) -> Checked<Typed> {
+        match (&self.ty, &mut self.expr.op) {
+            (Ty::Char, Op::Column { ty, .. }) => (self.ty, *ty) = (Ty::Text, Ty::Text),
+            (Ty::Char, _) => {
+                return Err(format!("{what} on a char(n) expression is not supported: cast it to text"));
+            }
+            _ => {}
+        }
+        Ok(self)
+    }
+
     pub fn condition(self) -> Checked<Expr> {
         match &self.ty {
             Ty::Bool | Ty::Unknown => Ok(self.cast(&Ty::Bool)?.expr),

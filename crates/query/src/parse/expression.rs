@@ -1,11 +1,13 @@
 //! Converts expressions, and checks that the library gave their operators the precedence that Postgres would.
 
 use sqlparser::ast::{
-    AccessExpr, BinaryOperator, CastKind, DataType, Expr, Function, FunctionArg, FunctionArgExpr,
-    FunctionArguments, InTarget, Subscript, UnaryOperator, Value,
+    AccessExpr, BinaryOperator, CastKind, DataType, Expr, InTarget, Subscript, UnaryOperator, Value,
 };
 
-use super::{Checked, Converter, MAX_DEPTH, Node, TypeName, identifier, qualified, too_deep, unsupported};
+use super::subquery::Usage;
+use super::{
+    Checked, Converter, MAX_DEPTH, Node, TypeName, identifier, qualified, refusals, too_deep, unsupported,
+};
 
 /// Postgres's levels of operator precedence, from the loosest to the tightest.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -74,6 +76,10 @@ fn check_precedence(operand: &Expr, operator: Level, may_chain: bool) -> Checked
     }
     let text: String = operand.to_string().chars().take(100).collect();
     Err(format!("add parentheses in or around `{text}`, to say which operator comes first"))
+}
+
+fn is_subquery(expr: &Expr) -> bool {
+    matches!(expr, Expr::Subquery(_)) || matches!(expr, Expr::Nested(inner) if is_subquery(inner))
 }
 
 pub fn negate_if(negated: bool, node: Node) -> Node {
@@ -162,7 +168,7 @@ impl Converter<'_> {
 
     fn atom(&mut self, expr: Expr) -> Checked<Node> {
         Ok(match expr {
-            Expr::Identifier(name) => Node::Column(vec![identifier(&name)]),
+            Expr::Identifier(name) => Node::Column(vec![refusals::unreserved(&name)?]),
             Expr::CompoundIdentifier(names) => Node::Column(names.iter().map(identifier).collect()),
             Expr::Value(value) => self.constant(value.value)?,
             Expr::Nested(inner) => self.node(*inner)?,
@@ -183,11 +189,12 @@ impl Converter<'_> {
                     _ => return Err("write an interval as in INTERVAL '1 day'".into()),
                 }
             }
-            Expr::Function(function) => self.function(function)?,
             Expr::CompoundFieldAccess { root, access_chain } => self.subscripts(*root, access_chain)?,
-            Expr::Exists { subquery, negated } => negate_if(negated, self.subquery(None, *subquery)?),
-            Expr::Subquery(_) => return Err("a subquery is supported only after IN, = ANY or EXISTS".into()),
-            other => return Err(unsupported(&other)),
+            Expr::Exists { subquery, negated } => {
+                negate_if(negated, self.subquery(Usage::Exists, *subquery)?)
+            }
+            Expr::Subquery(query) => self.subquery(Usage::Value, *query)?,
+            other => self.call(other)?,
         })
     }
 
@@ -222,10 +229,14 @@ impl Converter<'_> {
     fn is_in(&mut self, left: Expr, target: InTarget) -> Checked<Node> {
         check_precedence(&left, Level::Like, false)?;
         match target {
+            // Postgres takes `IN ((SELECT …))` for a subquery, and not for a list of one value.
+            InTarget::List(items) if items.len() == 1 && is_subquery(&items[0]) => {
+                Err("remove the extra parentheses around the subquery after IN".into())
+            }
             InTarget::List(items) if !items.is_empty() => {
                 Ok(Node::InList(self.nodes([left].into_iter().chain(items))?))
             }
-            InTarget::Subquery(query) => self.subquery(Some(left), *query),
+            InTarget::Subquery(query) => self.subquery(Usage::In(Box::new(left)), *query),
             _ => Err("IN needs a list of at least one value, or a subquery".into()),
         }
     }
@@ -235,29 +246,17 @@ impl Converter<'_> {
         match (operator, all, right) {
             (BinaryOperator::Eq, false, Expr::Subquery(query))
             | (BinaryOperator::NotEq, true, Expr::Subquery(query)) => {
-                Ok(negate_if(all, self.subquery(Some(left), *query)?))
+                Ok(negate_if(all, self.subquery(Usage::In(Box::new(left)), *query)?))
             }
+            (_, _, right) if is_subquery(&right) => Err(
+                "the only forms of ANY and ALL with a subquery are = ANY (SELECT …) and <> ALL (SELECT …)"
+                    .into(),
+            ),
             (_, _, right) => {
                 let operands = Box::new([self.node(left)?, self.node(right)?]);
                 Ok(Node::Quantified { operator: operator.to_string(), all, operands })
             }
         }
-    }
-
-    fn function(&mut self, mut function: Function) -> Checked<Node> {
-        let FunctionArguments::List(list) = &mut function.args else { return Err(unsupported(&function)) };
-        let arguments = std::mem::take(&mut list.args);
-        // Whatever else the call has, such as DISTINCT or OVER, shows when it is printed.
-        let name = qualified(&function.name)?.join(".");
-        if function.to_string() != format!("{}()", function.name) || name != name.to_ascii_lowercase() {
-            return Err(unsupported(&function));
-        }
-        let argument = |argument| match argument {
-            FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => self.node(expr),
-            other => Err(unsupported(&other)),
-        };
-        let arguments = arguments.into_iter().map(argument).collect::<Checked<_>>()?;
-        Ok(if name == "row" { Node::Row(arguments) } else { Node::Call(format!("{name}()"), arguments) })
     }
 
     fn subscripts(&mut self, root: Expr, chain: Vec<AccessExpr>) -> Checked<Node> {

@@ -2,10 +2,12 @@
 //! here, with a message that names it.
 //!
 //! `lexer` splits the text, `tokens` screens the result, and the `sqlparser` library builds its own tree.
-//! `expression` and `subquery` then convert that into ours.
+//! `expression`, `functions` and `subquery` then convert that into ours.
 
 mod expression;
+mod functions;
 mod lexer;
+mod refusals;
 mod subquery;
 mod tokens;
 
@@ -55,6 +57,18 @@ pub enum Node {
     Row(Vec<Node>),
     /// `IN (SELECT …)`, or `EXISTS` if there is no left side.
     Subquery(Box<SubquerySyntax>),
+    /// A subquery that is used as one value. It has no left side.
+    Scalar(Box<SubquerySyntax>),
+    Case(Box<CaseSyntax>),
+}
+
+#[derive(Debug)]
+pub struct CaseSyntax {
+    /// In `CASE a WHEN 1 THEN …`, the value that each `WHEN` is compared with.
+    pub operand: Option<Node>,
+    /// Each `WHEN` with its `THEN`.
+    pub arms: Vec<(Node, Node)>,
+    pub otherwise: Node,
 }
 
 /// The type in a cast.

@@ -8,15 +8,31 @@ use sqlparser::ast::{
 };
 
 use super::{
-    Checked, Converter, MAX_TABLE_MENTIONS, Node, SubquerySyntax, identifier, qualified, table_name,
+    Checked, Converter, MAX_TABLE_MENTIONS, Node, SubquerySyntax, qualified, refusals, table_name,
     too_many_tables, unsupported,
 };
 
+/// Where a subquery stands.
+pub enum Usage {
+    /// After this left side and `IN`.
+    In(Box<Expr>),
+    Exists,
+    Value,
+}
+
 impl Converter<'_> {
-    /// Converts `left IN (query)`, or `EXISTS (query)` if there is no left side.
-    pub fn subquery(&mut self, left: Option<Expr>, mut query: Query) -> Checked<Node> {
+    pub fn subquery(&mut self, usage: Usage, mut query: Query) -> Checked<Node> {
+        let (is_exists, is_value) = (matches!(usage, Usage::Exists), matches!(usage, Usage::Value));
+        // `LIMIT 1` changes neither whether there is a row, nor a result that has at most one.
+        if query
+            .limit_clause
+            .take()
+            .is_some_and(|it| !(is_exists || is_value) || it.to_string().trim() != "LIMIT 1")
+        {
+            return Err(refusals::of_word("LIMIT"));
+        }
         let SetExpr::Select(select) = &mut *query.body else {
-            return Err("a subquery must be one SELECT".into());
+            return Err("a subquery must be one SELECT, in one pair of parentheses".into());
         };
         let (projection, from, filter) =
             (take(&mut select.projection), take(&mut select.from), select.selection.take());
@@ -28,10 +44,12 @@ impl Converter<'_> {
         if rest != "SELECT" {
             return Err(unsupported(&rest.replacen("SELECT", "", 1).trim()));
         }
-        let is_exists = left.is_none();
-        let left = match left.map(|left| self.node(left)).transpose()? {
-            Some(Node::Row(items)) => items,
-            left => left.into_iter().collect(),
+        let left = match usage {
+            Usage::In(left) => match self.node(*left)? {
+                Node::Row(items) => items,
+                left => vec![left],
+            },
+            Usage::Exists | Usage::Value => Vec::new(),
         };
         let mut subquery =
             SubquerySyntax { left, output: Vec::new(), from: Vec::new(), conditions: Vec::new() };
@@ -46,8 +64,7 @@ impl Converter<'_> {
                 other => return Err(format!("a subquery must name its columns, instead of `{other}`")),
             }
         }
-        if subquery.output.len() != subquery.left.len() && !is_exists || subquery.left.is_empty() != is_exists
-        {
+        if !is_exists && !is_value && subquery.output.len() != subquery.left.len() {
             return Err("a subquery must select as many columns as there are before IN".into());
         }
         for tables in from {
@@ -59,7 +76,7 @@ impl Converter<'_> {
         if subquery.from.is_empty() {
             return Err("a subquery must have a FROM".into());
         }
-        Ok(Node::Subquery(Box::new(subquery)))
+        Ok(if is_value { Node::Scalar } else { Node::Subquery }(Box::new(subquery)))
     }
 
     fn join(&mut self, tables: TableWithJoins, subquery: &mut SubquerySyntax) -> Checked<()> {
@@ -78,7 +95,9 @@ impl Converter<'_> {
     }
 
     fn relation(&mut self, factor: &TableFactor) -> Checked<(usize, Option<String>)> {
-        let TableFactor::Table { name, alias, .. } = factor else { return Err(unsupported(factor)) };
+        let TableFactor::Table { name, alias, .. } = factor else {
+            return Err("FROM can name only tables: move a subquery into WHERE, with IN or EXISTS".into());
+        };
         let plain = alias.as_ref().map_or(name.to_string(), |alias| format!("{name} {alias}"));
         if factor.to_string() != plain
             || alias.as_ref().is_some_and(|it| !it.columns.is_empty() || it.at.is_some())
@@ -98,6 +117,6 @@ impl Converter<'_> {
             self.tables.push(table);
             self.tables.len() - 1
         });
-        Ok((place, alias.as_ref().map(|alias| identifier(&alias.name))))
+        Ok((place, alias.as_ref().map(|alias| refusals::unreserved(&alias.name)).transpose()?))
     }
 }

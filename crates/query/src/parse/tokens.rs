@@ -7,7 +7,7 @@
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
 
-use super::{Checked, MAX_BYTES, MAX_DEPTH, MAX_TABLE_MENTIONS, lexer, too_deep, too_many_tables};
+use super::{Checked, MAX_BYTES, MAX_DEPTH, MAX_TABLE_MENTIONS, lexer, refusals, too_deep, too_many_tables};
 
 /// The parser builds `a + b + c …` in a loop but frees it by recursion, so this bounds the stack.
 const MAX_OPERATORS: usize = 4000;
@@ -17,14 +17,8 @@ const KEYWORDS: &str = "ALL AND ANY AS AT BETWEEN CAST CHARACTER COLLATE DISTINC
     WITH WITHOUT ZONE";
 /// These are keywords only before a quoted constant, as in `DATE '2024-12-31'`.
 const TYPES: &str = "BOOLEAN DATE INTERVAL JSONB NUMERIC TEXT TIMESTAMPTZ UUID";
-/// The rest of the words that cannot be a column or an alias in Postgres. Hiding one would make it a name,
-/// and `a LEFT JOIN b` an inner join.
-const RESERVED: &str = "ANALYSE ANALYZE ARRAY ASC ASYMMETRIC AUTHORIZATION BINARY BOTH CASE CHECK COLLATION COLUMN \
-    CONCURRENTLY CONSTRAINT CREATE CROSS CURRENT_CATALOG CURRENT_DATE CURRENT_ROLE CURRENT_SCHEMA CURRENT_TIME \
-    CURRENT_TIMESTAMP CURRENT_USER DEFAULT DEFERRABLE DESC DO ELSE END EXCEPT FETCH FOR FOREIGN FREEZE FULL GRANT \
-    GROUP HAVING INITIALLY INTERSECT INTO ISNULL LATERAL LEADING LEFT LIMIT LOCALTIME LOCALTIMESTAMP NATURAL NOTNULL \
-    OFFSET ONLY ORDER OUTER OVERLAPS PLACING PRIMARY REFERENCES RETURNING RIGHT SESSION_USER SIMILAR SYMMETRIC \
-    SYSTEM_USER TABLE TABLESAMPLE THEN TO TRAILING UNION UNIQUE USER USING VARIADIC VERBOSE WHEN WINDOW";
+/// These are keywords only before a parenthesis, since their arguments are not separated by commas.
+const FUNCTIONS: &str = "EXTRACT POSITION SUBSTRING TRIM";
 
 pub fn split(text: &str) -> Checked<Vec<Token>> {
     if text.len() > MAX_BYTES || text.contains('\0') {
@@ -37,12 +31,30 @@ pub fn of_filter(text: &str) -> Checked<Vec<Token>> {
     let mut tokens = split(text)?;
     check_type_names(&tokens)?;
     check_size(&tokens)?;
+    // For each parenthesis or `CASE` that is open, the word that it began with.
+    let mut enclosing: Vec<Keyword> = Vec::new();
     for place in 0..tokens.len() {
-        if !is_keyword(&tokens, place)?
+        if !is_keyword(&tokens, place, enclosing.last().copied())?
             && let Token::Word(word) = &mut tokens[place]
         {
             word.keyword = Keyword::NoKeyword;
         }
+        match &tokens[..=place] {
+            [.., Token::Word(word), Token::LParen] if word.keyword != Keyword::CASE => {
+                enclosing.push(word.keyword)
+            }
+            [.., Token::LParen] => enclosing.push(Keyword::NoKeyword),
+            [.., Token::Word(word)] if word.keyword == Keyword::CASE => enclosing.push(word.keyword),
+            [.., Token::Word(word)] if word.keyword == Keyword::END => _ = enclosing.pop(),
+            [.., Token::RParen] => _ = enclosing.pop(),
+            _ => {}
+        }
+        if enclosing.len() > MAX_DEPTH {
+            return Err(too_deep());
+        }
+    }
+    if enclosing.contains(&Keyword::CASE) {
+        return Err("syntax error: CASE has no END; if it is a name, put it in double quotes".into());
     }
     Ok(tokens)
 }
@@ -51,7 +63,8 @@ pub fn of_filter(text: &str) -> Checked<Vec<Token>> {
 fn check_type_names(tokens: &[Token]) -> Checked<()> {
     (1..=tokens.len()).try_for_each(|end| match &tokens[..end] {
         [.., Token::Word(word), Token::LParen, Token::RParen] if word.keyword != Keyword::IN => {
-            Err(format!("{word}() is not supported in a filter"))
+            let name = word.value.to_ascii_lowercase();
+            Err(refusals::of_function(&name).unwrap_or(format!("{word}() is not supported in a filter")))
         }
         [.., Token::RBracket, Token::SingleQuotedString(_)] => {
             Err("syntax error: write an array as in '{1,2}'::int[]".into())
@@ -60,19 +73,33 @@ fn check_type_names(tokens: &[Token]) -> Checked<()> {
     })
 }
 
-fn is_keyword(tokens: &[Token], place: usize) -> Checked<bool> {
+fn is_keyword(tokens: &[Token], place: usize, enclosing: Option<Keyword>) -> Checked<bool> {
     let word = match &tokens[..=place] {
         [.., Token::Period, _] => return Ok(false),
         [.., Token::Word(word)] if word.quote_style.is_none() => word.value.to_ascii_uppercase(),
         _ => return Ok(false),
     };
     let is_among = |words: &str| words.split(' ').any(|other| other == word);
+    let is_syntax = match enclosing {
+        Some(Keyword::CASE) => is_among("WHEN THEN ELSE END"),
+        Some(Keyword::SUBSTRING) => word == "FOR",
+        Some(Keyword::TRIM) => is_among("BOTH LEADING TRAILING") && tokens[place - 1] == Token::LParen,
+        _ => false,
+    };
     match tokens.get(place + 1) {
+        _ if is_syntax || word == "CASE" => Ok(true),
+        Some(Token::LParen) if is_among(FUNCTIONS) => Ok(true),
+        Some(Token::LParen) if is_among("LEFT RIGHT") => Ok(false),
+        Some(Token::Number(..)) if word == "LIMIT" && tokens.get(place + 2) == Some(&Token::RParen) => {
+            Ok(true)
+        }
         Some(Token::LBracket) if word == "ARRAY" => Ok(true),
         Some(Token::SingleQuotedString(_)) if is_among(TYPES) => Ok(true),
-        _ if word == "UNION" => Err("UNION is not supported: write it as IN (…) OR IN (…)".into()),
-        _ if is_among(RESERVED) => {
-            Err(format!("{word} is not supported in a filter; if it is a name, put it in double quotes"))
+        _ if refusals::is_reserved(&word) => Err(refusals::of_word_before(&word, tokens.get(place + 1))),
+        Some(Token::Word(_))
+            if word == "WITH" && tokens[..place].last().is_none_or(|it| *it == Token::LParen) =>
+        {
+            Err(refusals::of_word(&word))
         }
         _ => Ok(is_among(KEYWORDS)),
     }
@@ -82,11 +109,10 @@ fn check_size(tokens: &[Token]) -> Checked<()> {
     let is_constant = |token: &Token| {
         matches!(token, Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_))
     };
-    let (mut operators, mut depth, mut joins) = (0, 0_usize, 0);
+    let (mut operators, mut joins) = (0, 0);
     for place in 0..tokens.len() {
         match &tokens[..=place] {
-            [.., Token::LParen] => depth += 1,
-            [.., Token::RParen] => depth = depth.saturating_sub(1),
+            [.., Token::LParen | Token::RParen] => {}
             [.., Token::Word(word)] if word.keyword == Keyword::JOIN => joins += 1,
             // The items of a list such as `(0, -1, '2'::int)` cannot make the tree deeper.
             [.., Token::Comma] | [.., Token::Comma, Token::Minus] => {}
@@ -95,9 +121,6 @@ fn check_size(tokens: &[Token]) -> Checked<()> {
             | [.., item]
                 if is_constant(item) => {}
             _ => operators += 1,
-        }
-        if depth > MAX_DEPTH {
-            return Err(too_deep());
         }
     }
     if operators > MAX_OPERATORS {

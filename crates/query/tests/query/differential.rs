@@ -224,7 +224,7 @@ impl<'a> Round<'a> {
     fn compare(&mut self, sql: &str, ours: &[Result<bool, EvalError>], theirs: &[Result<bool, String>]) {
         // SQL leaves open whether an operand that cannot change the result is evaluated at all.
         let words: Vec<&str> = sql.split(|it: char| !it.is_alphanumeric()).collect();
-        let lazy = ["AND", "OR", "IN", "NULL", "NULLIF", "ANY", "ALL", "SELECT", "ROW"];
+        let lazy = ["AND", "OR", "IN", "NULL", "NULLIF", "CASE", "ANY", "ALL", "SELECT", "ROW"];
         let may_skip = words.iter().any(|word| lazy.contains(&&*word.to_uppercase()))
             || ["[", "->", "#>"].iter().any(|symbol| sql.contains(symbol));
         self.findings.count("filters compared");
@@ -419,6 +419,29 @@ async fn the_spellings_that_people_use_are_accepted() {
         "i4 IN (SELECT x.i4 FROM x, y WHERE x.m = y.m AND y.b)",
         "i4 IN (SELECT x.i4 FROM x INNER JOIN y ON (x.m = y.m AND x.b = y.b))",
         "'1' IN (SELECT i4 FROM x)",
+        "ch IN (SELECT v FROM x)",
+        "ch NOT IN (SELECT v FROM x WHERE v IS NOT NULL)",
+        "EXISTS (SELECT 1 FROM x WHERE x.v = a.ch LIMIT 1)",
+        "v IN (SELECT ch FROM x)",
+        "i4 = (SELECT i4 FROM x WHERE id = 1 LIMIT 1)",
+        "NOT i4 = (SELECT i4 FROM x WHERE id = 99)",
+        "i2 = 1 OR (SELECT lower(t) FROM x WHERE id = 2) = 'a'",
+        "coalesce((SELECT x.b FROM x WHERE x.id = a.i2), false)",
+        "(tz, id) < ('2024-01-01', 7)",
+        "(i2, i4, id) >= (1, 1, 20)",
+        "CASE WHEN i4 <> 0 THEN 10 / i4 > 1 ELSE b END",
+        "case m when 'ok' then 1 when 'sad' then 2 else 3 end < 3",
+        "CASE (i2) WHEN (1) THEN (b) END",
+        "CASE WHEN b THEN CASE WHEN i2 = 1 THEN t END ELSE v END = 'a'",
+        "CONCAT(ch, '-', b, i4, m, tz) LIKE 'a   -t%'",
+        "SUBSTRING(t FROM 2) = 'b' OR pg_catalog.substr(t, 1, 1) = 'a' OR substring(t, 1, '1') = 'b'",
+        "split_part(t, '_', -1) = 'b'",
+        "LEFT(t, 1) = RIGHT(t, 1)",
+        "trim(BOTH 'a' FROM t) = '' OR trim(t, 'b') = 'a'",
+        "position('b' in t) = 2",
+        "EXTRACT(YEAR FROM tz) = 2024 AND extract('month' from d) = 2",
+        "t = ANY (string_to_array('a,b', ','))",
+        "nullif(t, '') IS NULL",
         "EXISTS (SELECT 1 FROM x WHERE x.i2 = a.i2 AND EXISTS (SELECT 1 FROM y WHERE y.b = x.b))",
     ] {
         if let Err(refusal) = schema::plan(&round.catalog, &schema::shape("a", filter, &[])) {

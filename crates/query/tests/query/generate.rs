@@ -13,6 +13,8 @@ fn templates(kind: Kind) -> &'static [&'static str] {
             "<same> <cmp> <same>", "<same> <cmp> <same>", "<same> = <same>", "<same> = <same>", "<same> IS <not> NULL", "<same> IS <not> DISTINCT FROM <same>",
             "<same> <not> BETWEEN <same> AND <same>", "<same> <not> IN (<list>)", "<same> <not> IN (<list>)", "<same> <cmp> ANY (ARRAY[<list>])",
             "(<same>, <Number>) <not> IN ((<same>, <Number>), (<same>, <Number>))", "(<same>, <Text>) <cmp> ROW(<same>, <Text>)",
+            "ROW(<same>, <Number>, <Instant>) <cmp> ROW(<same>, <Number>, <Instant>)", "(i2, <same>) <not> BETWEEN (<Number>, <same>) AND (<Number>, <same>)",
+            "ROW(<same>, <Bool>) IS <not> DISTINCT FROM ROW(<same>, <Bool>)", "jsonb_exists(<Json>, <Text>)",
             "<Bool> AND <Bool>", "<Bool> AND <Bool>", "<Bool> OR <Bool>", "<Bool> OR <Bool>", "NOT <Bool>",
             "<Bool> IS <not> TRUE", "<Bool> IS <not> FALSE", "<Bool> IS <not> UNKNOWN",
             "<Text> <not> LIKE <pattern>", "<Text> <not> ILIKE <pattern>", "<Text> <not> ILIKE <Text>", "<Text> LIKE <pattern> ESCAPE '_'",
@@ -26,31 +28,49 @@ fn templates(kind: Kind) -> &'static [&'static str] {
             "<Number> & <Number>", "<Number> | <Number>", "<Number> # <Number>", "~ <Number>", "<Number> << 15", "<Number> >> 2", "<Number> << 31", "<Number>::smallint", "<Number>::int", "CAST(<Number> AS bigint)",
             "<Number>::numeric", "<Number>::real", "<Number>::double precision", "<Text>::int", "<Bool>::int", "<Json>::numeric", "<Json>::int",
             "length(<Text>)", "cardinality(<Numbers>)", "array_ndims(<Texts>)", "array_length(<Numbers>, <Number>)", "ia[<Number>]", "(<Numbers>)[1][2]", "d - <Instant>",
+            "strpos(<Text>, <Text>)", "position((<Text>) IN (<Text>))", "mod(<Number>, <Number>)", "floor(<Number>)", "ceil(<Number>)", "round(<Number>)", "trunc(<Number>)",
+            "round(<Number>, <small>)", "trunc(<Number>, <small>)", "extract(<field> FROM <Instant>)", "extract(<field> FROM <Instant>)", "date_part('<field>', <Instant>)",
+            "jsonb_array_length(<Json>)",
         ],
         Kind::Text => &[
             "lower(<Text>)", "upper(<Text>)", "<Text> || <Text>", "<Text> || <same>", "<same>::text", "<Text>::varchar", "<Text>::bpchar",
             "<Text> COLLATE \"C\"", "<Json> ->> <key>", "<Json> #>> <Texts>", "(<Texts>)[1]",
+            "concat(<same>, <Text>, <Bool>)", "concat_ws(<Text>, <Text>, <same>)", "substring(<Text> FROM <small> FOR <small>)", "substring(<Text> FOR <small>)",
+            "substring(<Text>, <Number>)", "substr(<Text>, <Number>, <Number>)", "left(<Text>, <small>)", "right(<Text>, <small>)", "split_part(<Text>, <Text>, <small>)",
+            "trim(<Text>)", "trim(LEADING <Text> FROM <Text>)", "trim(TRAILING FROM <Text>)", "btrim(<Text>, <Text>)", "replace(<Text>, <Text>, <Text>)",
+            "jsonb_typeof(<Json>)", "jsonb_extract_path_text(<Json>, <Text>, <key>)",
         ],
         Kind::Instant => &[
             "<Instant> + <Interval>", "<Instant> - <Interval>", "<Interval> + <Instant>", "<Instant> + <Number>", "<Instant> - <Number>", "<Instant> + <Time>",
             "<Instant>::date", "<Instant>::timestamp", "<Instant>::timestamp with time zone", "<Instant> AT TIME ZONE 'UTC'", "DATE '2024-01-01'", "TIMESTAMP '2024-01-01 00:00+01'",
+            "date_trunc('<field>', <Instant>)", "date_trunc('<field>', <Instant>)", "date(<Instant>)",
         ],
         Kind::Time => &["<Time> + <Interval>", "<Time> - <Interval>", "<Instant>::time"],
         Kind::Interval => &["<Interval> + <Interval>", "<Interval> - <Interval>", "- <Interval>", "<Instant> - <Instant>", "<Time> - <Time>", "INTERVAL '1 day'",
             "justify_days(<Interval>)", "justify_hours(<Interval>)", "justify_interval(<Interval>)", "justify_interval(<Interval> - <Interval>)"],
-        Kind::Json => &["<Json> -> <key>", "<Json> #> <Texts>", "<Text>::jsonb", "js::jsonb"],
+        Kind::Json => &["<Json> -> <key>", "<Json> #> <Texts>", "<Text>::jsonb", "js::jsonb", "jsonb_extract_path(<Json>, <key>)"],
         Kind::Numbers => &[
             "ARRAY[<Number>, <Number>]", "ARRAY[]::int[]", "<Numbers> || <Numbers>", "<Numbers> || <Number>", "<Number> || <Numbers>",
             "array_append(<Numbers>, <Number>)", "array_prepend(<Number>, <Numbers>)", "array_cat(<Numbers>, <Numbers>)", "<Numbers>::int8[]", "<Numbers>::numeric[]",
         ],
-        Kind::Texts => &["ARRAY[<Text>, <Text>]", "<Texts> || <Texts>", "<Texts> || <Text>"],
+        Kind::Texts => &["ARRAY[<Text>, <Text>]", "<Texts> || <Texts>", "<Texts> || <Text>", "string_to_array(<Text>, <Text>)"],
         Kind::Mood => &["ma[1]"],
         Kind::Moods => &["<Moods> || <Mood>"],
         Kind::Uuid => &["<Uuid>::text::uuid"],
     }
 }
 
-const CHOICES: [&str; 3] = ["coalesce(<own>, <own>)", "greatest(<own>, <own>)", "least(<own>, <own>, <own>)"];
+const CHOICES: [&str; 7] = [
+    "coalesce(<own>, <own>)",
+    "greatest(<own>, <own>)",
+    "least(<own>, <own>, <own>)",
+    "nullif(<own>, <own>)",
+    "CASE WHEN <Bool> THEN <own> END",
+    "CASE WHEN <Bool> THEN <own> WHEN <Bool> THEN <own> ELSE <own> END",
+    "CASE <same> WHEN <same> THEN <own> WHEN <same> THEN <own> ELSE <own> END",
+];
+const FIELDS: [&str; 12] =
+    ["year", "quarter", "MONTH", "week", "day", "hour", "minute", "second", "dow", "isodow", "doy", "epoch"];
 const PATTERNS: [&str; 14] =
     ["%", "", "_", "a%", "%B", "a_", "a___", "%a%b%", "a\\%", "a\\_b", "a\\\\%", "%é", "i%", "%σ"];
 
@@ -94,9 +114,11 @@ impl Generator {
         if kind == Kind::Bool && self.chance(10) {
             return self.subquery(depth);
         }
-        let choices = if self.chance(8) { &CHOICES } else { templates(kind) };
+        let choices = if self.chance(16) { &CHOICES } else { templates(kind) };
         let same = self.sample(None).kind;
-        let words = ["<own>", "<same>", "<list>", "<cmp>", "<not>", "<pattern>", "<key>"].map(String::from);
+        let words =
+            ["<own>", "<same>", "<list>", "<cmp>", "<not>", "<pattern>", "<key>", "<small>", "<field>"]
+                .map(String::from);
         let kinds = SAMPLES.iter().map(|sample| format!("<{:?}>", sample.kind));
         let holes: Vec<String> = words.into_iter().chain(kinds).collect();
         let (mut rest, mut text) = (self.pick(choices), String::new());
@@ -110,9 +132,11 @@ impl Generator {
                 "<list>" => self.list(|generator| generator.operand(same, depth.min(2))),
                 "<cmp>" => self.pick(&["=", "<>", "!=", "<", "<=", ">", ">="]).into(),
                 "<not>" => self.pick(&["", "NOT"]).into(),
+                "<small>" => self.pick(&["-2", "-1", "0", "1", "1", "2", "3", "i2", "i4"]).into(),
+                "<field>" => self.pick(&FIELDS).into(),
                 "<pattern>" => quote(self.pick(&PATTERNS)),
                 "<key>" => self.pick(&["'a'", "'a'", "'b'", "'1'", "0", "1", "-1", "t", "i2"]).into(),
-                _ => self.operand(SAMPLES[place - 7].kind, depth),
+                _ => self.operand(SAMPLES[place - 9].kind, depth),
             };
             rest = &rest[start + holes[place].len()..];
         }
@@ -158,7 +182,7 @@ impl Generator {
     fn keyed(&mut self, depth: u32) -> String {
         let column = self.joinable();
         let other = if self.chance(70) { column } else { self.sample(Some(column.kind)) };
-        match self.random.random_range(0..if depth > 1 { 14 } else { 7 }) {
+        match self.random.random_range(0..if depth > 1 { 16 } else { 7 }) {
             0 | 1 => format!("{} = {}", column.name, self.constant(other)),
             2 => format!("{} IN ({})", column.name, self.list(|generator| generator.constant(other))),
             3 => self
@@ -168,6 +192,13 @@ impl Generator {
             5..=8 => self.subquery(depth),
             9 | 10 => format!("({} AND {})", self.keyed(depth - 1), self.keyed(depth - 1)),
             11 | 12 => format!("({} OR {})", self.keyed(depth - 1), self.keyed(depth - 1)),
+            13 => format!(
+                "CASE WHEN {} THEN {} ELSE {} END",
+                self.keyed(1),
+                self.keyed(depth - 1),
+                self.keyed(1)
+            ),
+            14 => self.scalar_subquery(),
             _ => format!("({}) {}", self.subquery(depth), self.pick(&["IS NULL", "IS NOT FALSE", "= b"])),
         }
     }
@@ -191,7 +222,36 @@ impl Generator {
         (format!("{} r{}", self.pick(&TABLES).0, self.aliases), format!("r{}", self.aliases))
     }
 
+    /// A comparison with a subquery that usually has at most one row, and sometimes none.
+    fn scalar_subquery(&mut self) -> String {
+        let is_outermost = self.aliases == 0;
+        let ((from, alias), (left, right)) = (self.relation(), self.pair());
+        let key = match self.random.random_range(0..8) {
+            0 | 1 if is_outermost => format!("{alias}.id = a.{}", self.pick(&["id", "i2", "i4"])),
+            2 => format!("{alias}.id = (SELECT i2 FROM x WHERE id = {})", self.random.random_range(0..14)),
+            3 => self.keyed(1),
+            4 => format!("{alias}.id = {} AND {}", self.random.random_range(0..14), self.keyed(1)),
+            _ => format!("{alias}.id = {}", self.random.random_range(0..14)),
+        };
+        let select = |output: &str| format!("(SELECT {output} FROM {from} WHERE {key})");
+        let sample = SAMPLES.iter().find(|sample| sample.name == right).unwrap();
+        let (constant, equality) = (self.constant(sample), self.pick(&["=", "=", "<>"]));
+        let test = match self.random.random_range(0..8) {
+            0 => format!("{} {} {constant}", select(right), self.pick(&["=", "<>", "<", ">="])),
+            1 => format!("{constant} {} {}", self.pick(&["=", "<>", "<=", ">"]), select(right)),
+            2 => format!("{} IS {}NULL", select(right), self.pick(&["", "NOT "])),
+            3 => select("b"),
+            4 => format!("({left}, b) {equality} {}", select(&format!("{right}, b"))),
+            5 => format!("{} {equality} {left}", select(right)),
+            _ => format!("{left} {equality} {}", select(right)),
+        };
+        self.pick(&["#", "#", "NOT #", "(#) IS NULL"]).replace('#', &test)
+    }
+
     fn subquery(&mut self, depth: u32) -> String {
+        if self.chance(12) {
+            return self.scalar_subquery();
+        }
         let is_outermost = self.aliases == 0;
         let (mut from, alias) = self.relation();
         let mut conditions = Vec::new();

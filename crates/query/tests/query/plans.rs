@@ -55,6 +55,10 @@ fn filters_take_their_most_selective_path() {
         ("label_id = 1 OR 1 = 0", "label_id=1!"),
         ("label_id = ANY('{}')", "label_id=!"),
         ("NOT done", "done=f!"),
+        ("label_id = (SELECT org_id FROM projects WHERE id = $1)", "label_id=#1!; id=7!"),
+        ("(SELECT org_id FROM projects p WHERE p.id = tasks.project_id) = $1", "project_id=#1!; org_id=7!"),
+        ("CASE WHEN done THEN assignee_id = $1 ELSE label_id = $2 END", "assignee_id=7 | label_id=8"),
+        ("CASE WHEN $1 = '' THEN title > 'a' ELSE label_id = $2 END", "label_id=8"),
         ("title IS NULL", "=!"),
     ] {
         assert_eq!(routes(&kestrel(), filter), expected, "{filter}");

@@ -41,6 +41,8 @@ async fn arithmetic_gives_every_digit_that_postgres_does() {
                 "a::int8",
                 "a::real::numeric",
                 "(a::float8 / b)::numeric",
+                "concat_ws(' ', floor(a), ceil(a), round(a), trunc(a), round(a::float8)::int8)",
+                "concat_ws(' ', round(a, 2), trunc(a, 3), round(a, -2), trunc(a, -1), round(a, 30))",
             ][..],
         ),
         (
@@ -54,6 +56,11 @@ async fn arithmetic_gives_every_digit_that_postgres_does() {
                 "a + justify_hours(b)",
                 "a + justify_interval(b)",
                 "a + (a - (a - b))",
+                "concat_ws(' ', extract(year FROM a), extract(quarter FROM a), extract(month FROM a), extract(week FROM a))",
+                "concat_ws(' ', extract(day FROM a), extract(dow FROM a), extract(isodow FROM a), extract(doy FROM a))",
+                "concat_ws(' ', extract(hour FROM a), extract(minute FROM a), extract(second FROM a), extract(epoch FROM a))",
+                "concat_ws(' ', date_trunc('year', a), date_trunc('quarter', a), date_trunc('month', a), date_trunc('week', a))",
+                "concat_ws(' ', date_trunc('day', a), date_trunc('hour', a), date_trunc('minute', a), date_trunc('second', a))",
             ],
         ),
     ] {
@@ -66,6 +73,38 @@ async fn arithmetic_gives_every_digit_that_postgres_does() {
             let table = schema::table(1, "pairs", &[columns[0], columns[1], "result text"]);
             assert_eq!(sweep(table, &format!("({expression})::text = result"), &rows), 0, "{expression}");
         }
+    }
+}
+
+#[tokio::test]
+async fn every_short_text_is_cut_and_searched_as_in_postgres() {
+    let oracle = Oracle::start().await;
+    let words = "WITH RECURSIVE words(word) AS (SELECT '' UNION ALL
+        SELECT word || letter FROM words, unnest('{a,é,\" \"}'::text[]) letter WHERE length(word) < 4)";
+    let cases = "words a(a), (SELECT word FROM words WHERE length(word) < 3 UNION ALL SELECT NULL) b(b), generate_series(-5, 5) n";
+    for expression in [
+        "concat_ws('|', substr(a, n), substr(a, n, length(b)), left(a, n), right(a, n))",
+        "concat_ws('|', split_part(a, b, nullif(n, 0)), strpos(a, b), replace(a, b, 'aé'))",
+        "concat_ws('|', btrim(a, b), ltrim(a, b), rtrim(a, b), trim(a), concat_ws(b, a, NULL, b, n > 0))",
+        "concat_ws('|', cardinality(string_to_array(a, b)), (string_to_array(a, b))[n])",
+    ] {
+        let rows = oracle.ask(&format!("{words} SELECT a, b, n, {expression} FROM {cases}")).await.unwrap();
+        let table = schema::table(1, "cases", &["a text", "b text", "n int4", "result text"]);
+        assert_eq!(sweep(table, &format!("{expression} = result"), &rows), 0, "{expression}");
+    }
+}
+
+/// The random tests allow either side to skip a part of a `CASE`, so they would not notice this.
+#[test]
+fn a_case_evaluates_only_what_it_needs() {
+    let rows = [[Some("0".into())].into(), [Some("5".into())].into(), [None].into()];
+    for filter in [
+        "CASE WHEN n <> 0 THEN 10 / n = 2 ELSE true END",
+        "CASE WHEN n = 0 THEN true WHEN 10 / n = 2 THEN true ELSE n IS NULL END",
+        "CASE coalesce(n, 0) WHEN 0 THEN 2 ELSE 10 / n END = 2",
+        "NOT CASE WHEN n > 0 THEN 10 / n <> 2 ELSE false END",
+    ] {
+        assert_eq!(sweep(schema::table(1, "numbers", &["n int4"]), filter, &rows), 0, "{filter}");
     }
 }
 

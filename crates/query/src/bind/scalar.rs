@@ -1,0 +1,128 @@
+//! Binds a subquery that is used as one value, as in `team_id = (SELECT team_id FROM users WHERE id = $1)`.
+//!
+//! Postgres fails if such a subquery returns two rows, so it is accepted only if it gives a value to every column
+//! of a unique key. It then differs from `IN` or `EXISTS` in one way: with no row, a comparison is NULL and not
+//! false.
+
+use std::collections::BTreeSet;
+
+use sv_model::Slot;
+
+use super::subquery::Use;
+use super::{Binder, Context, Typed};
+use crate::expr::{Comparison, Expr, Op, Subquery};
+use crate::parse::{Checked, Node, SubquerySyntax};
+use crate::value::{Ty, Value};
+
+impl<'a> Binder<'a> {
+    /// Binds `left <comparison> (subquery)`.
+    pub fn compare_with_scalar(
+        &mut self,
+        comparison: Comparison,
+        left: &'a Node,
+        syntax: &'a SubquerySyntax,
+        context: Context,
+    ) -> Checked<Expr> {
+        let left = match left {
+            Node::Row(items) => self.bind_all(items)?,
+            left => vec![self.bind(left)?],
+        };
+        if let [constant] = &left[..]
+            && constant.literal().is_some()
+        {
+            return self.test_scalar(syntax, context, &|binder, value| {
+                binder.compare(comparison, constant.clone(), value)
+            });
+        }
+        if comparison.orders() {
+            return Err("a subquery's value can be compared with a column only by = or <>".into());
+        }
+        let has_row = self.has_its_row(syntax, left.len())?;
+        let is_in = self.subquery_as(syntax, Use::In(left))?;
+        Ok(match (comparison, context) {
+            (Comparison::Equal, Context::Filter) => is_in,
+            (Comparison::Equal, Context::Value) => or_null_unless(is_in, has_row),
+            _ => or_null_unless(is_in, has_row).negated(),
+        })
+    }
+
+    /// Binds a subquery that stands alone, which must be boolean.
+    pub fn scalar(&mut self, syntax: &'a SubquerySyntax, context: Context) -> Checked<Expr> {
+        self.test_scalar(syntax, context, &|_, value| match value.ty {
+            Ty::Bool => Ok(value.expr),
+            ty => {
+                Err(format!("a subquery that returns {ty} must be one whole side of a comparison or IS NULL"))
+            }
+        })
+    }
+
+    pub fn scalar_is_not_null(&mut self, syntax: &'a SubquerySyntax) -> Checked<Expr> {
+        self.test_scalar(syntax, Context::Filter, &|binder, value| {
+            Ok(binder.call("IS NOT NULL", vec![value])?.expr)
+        })
+    }
+
+    /// Moves a test of the subquery's value into its `WHERE`. The result is NULL if there is no row.
+    fn test_scalar(
+        &mut self,
+        syntax: &'a SubquerySyntax,
+        context: Context,
+        test: &dyn Fn(&Binder<'_>, Typed) -> Checked<Expr>,
+    ) -> Checked<Expr> {
+        self.has_its_row(syntax, 1)?;
+        let passes = self.subquery_as(syntax, Use::Exists(test))?;
+        if context == Context::Filter {
+            return Ok(passes);
+        }
+        let fails =
+            self.subquery_as(syntax, Use::Exists(&|binder, value| Ok(test(binder, value)?.negated())))?;
+        Ok(or_null_unless(passes, fails))
+    }
+
+    /// Checks that the subquery returns at most one row of so many columns, and binds it as `EXISTS`.
+    fn has_its_row(&mut self, syntax: &'a SubquerySyntax, columns: usize) -> Checked<Expr> {
+        if syntax.output.len() != columns {
+            return Err("a subquery must select as many columns as it is compared with".into());
+        }
+        let exists = self.subquery_as(syntax, Use::In(Vec::new()))?;
+        match &exists.op {
+            Op::Subquery(subquery) if syntax.from.len() == 1 && has_at_most_one_row(subquery) => Ok(exists),
+            _ => Err(
+                "a subquery that is used as one value could return several rows: read one table, and give \
+                      each column of its primary key with =, or else use IN (SELECT …) or EXISTS"
+                    .into(),
+            ),
+        }
+    }
+}
+
+/// Makes `truth OR (NULL AND NOT is_known)`.
+fn or_null_unless(truth: Expr, is_known: Expr) -> Expr {
+    Expr::any([truth, Expr::all([Typed::constant(&Value::Null, Ty::Bool).expr, is_known.negated()])])
+}
+
+fn has_at_most_one_row(subquery: &Subquery) -> bool {
+    let table = &subquery.table;
+    // Two values of a `varchar` key can both equal one `char(n)`.
+    let correlated = subquery.output.0[subquery.listed..].iter().filter(|(slot, form)| {
+        table.column(*slot).is_some_and(|column| Ty::of(&column.ty).key_form().as_ref() == Some(form))
+    });
+    let terms = subquery.filter.clone().split(&Op::And);
+    let given: BTreeSet<Slot> =
+        correlated.map(|(slot, _)| *slot).chain(terms.iter().flat_map(given_by)).collect();
+    table.primary_key.iter().all(|slot| given.contains(slot))
+}
+
+/// Returns the columns that have only one value in the rows that pass a condition.
+fn given_by(condition: &Expr) -> Vec<Slot> {
+    let columns = match &condition.op {
+        Op::Column { .. } => std::slice::from_ref(condition),
+        Op::Not => &condition.arguments,
+        Op::List(_, keys, _) if keys.len() <= 1 => &condition.arguments,
+        Op::Subquery(inner) if inner.listed == condition.arguments.len() && has_at_most_one_row(inner) => {
+            &condition.arguments
+        }
+        _ => &[],
+    };
+    columns.iter().filter_map(|column| Some(column.key_column()?.0)).collect()
+}
