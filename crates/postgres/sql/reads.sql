@@ -85,10 +85,11 @@ BEGIN
 END $$;
 
 -- Prepares the table's reader if need be, and returns its name. That comes from the table's name and not from its
--- oid, so that the grants in a dump still find the role after a restore.
+-- oid, so that the grants in a dump still find the role after a restore. Roles belong to the whole server, so the name
+-- also depends on who installed this: an installer in another database could not use a role that we had made.
 CREATE OR REPLACE FUNCTION @name@.prepare_reader(root oid) RETURNS name LANGUAGE plpgsql AS $$
 DECLARE
-  reader name := (SELECT concat_ws('_', 'sharedview_reader', left(md5(root::regclass::text), 16), relname)
+  reader name := (SELECT concat_ws('_', 'sharedview_reader', left(md5(concat_ws(' ', current_user, root::regclass)), 16), relname)
     FROM pg_class WHERE oid = root);
 BEGIN
   IF EXISTS (SELECT FROM pg_roles r WHERE rolname = reader
@@ -114,20 +115,26 @@ CREATE OR REPLACE FUNCTION @name@.isolate_reads(root oid) RETURNS text LANGUAGE 
 SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET lock_timeout = '100ms' AS $$
 DECLARE
   copy text := 'pg_temp.@name@_' || root;
+  -- The role that the session works as. `current_user` is the installer here.
+  caller_name name := coalesce(nullif(current_setting('role'), 'none'), session_user);
+  reader name;
 BEGIN
   -- The caller can run anything as the reader, so it must have the reader's rights already.
-  IF NOT EXISTS (SELECT FROM pg_class c, pg_roles caller WHERE c.oid = root AND rolname = session_user
+  IF NOT EXISTS (SELECT FROM pg_class c, pg_roles caller WHERE c.oid = root AND rolname = caller_name
       AND has_table_privilege(caller.oid, root, 'SELECT') AND (NOT relrowsecurity OR rolsuper OR rolbypassrls
         OR pg_has_role(caller.oid, relowner, 'USAGE') AND NOT relforcerowsecurity)) THEN
-    RAISE insufficient_privilege USING MESSAGE = format('%I may not read all of %s', session_user, root::regclass);
+    RAISE insufficient_privilege USING MESSAGE = format('%I may not read all of %s', caller_name, root::regclass);
   END IF;
   BEGIN
+    reader := @name@.prepare_reader(root);
+    -- REASSIGN OWNED can give the copy to any role, so it checks whom it runs as.
     PERFORM @name@.quietly(ARRAY[
       format('CREATE OR REPLACE FUNCTION %s(query text, settings json) RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER AS %L',
-        copy, (SELECT prosrc FROM pg_proc WHERE oid = '@name@.read_part'::regproc)),
-      format('ALTER FUNCTION %s OWNER TO %I', copy, @name@.prepare_reader(root)),
+        copy, format('BEGIN IF current_user <> %L THEN RAISE insufficient_privilege; END IF; %s; END',
+          reader, (SELECT prosrc FROM pg_proc WHERE oid = '@name@.read_part'::regproc))),
+      format('ALTER FUNCTION %s OWNER TO %I', copy, reader),
       format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', copy),
-      format('GRANT EXECUTE ON FUNCTION %s TO %I', copy, session_user)]);
+      format('GRANT EXECUTE ON FUNCTION %s TO %I', copy, caller_name)]);
     RETURN copy;
   EXCEPTION WHEN insufficient_privilege THEN
     IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN RAISE; END IF;

@@ -67,7 +67,8 @@ pub async fn start(
     let keys = keys.into_iter().filter(can_match).collect();
     let queueing = session.locked.lock().allow_queueing(table.id, Instant::now());
     let (parts, mut receiver) = mpsc::channel(2);
-    let mut read = Read { session: session.clone(), table, by, columns, keys, parts, queueing };
+    let mut read =
+        Read { session: session.clone(), table, by, columns, keys, parts, queueing, has_sent_rows: false };
     // A task of its own, so that the connection is given back even if the fill is never polled.
     tokio::spawn(async move {
         let end = match session.during(read.run(lease)).await {
@@ -101,6 +102,8 @@ struct Read {
     /// Set if this is the one read that may wait for a lock.
     queueing: Option<OwnedSemaphorePermit>,
     parts: mpsc::Sender<Result<FillPart, IngestError>>,
+    /// Once it has, it cannot start again: its parts would be from two snapshots.
+    has_sent_rows: bool,
 }
 
 impl Read {
@@ -139,6 +142,7 @@ impl Read {
         loop {
             let error = match self.select(connection, types).await {
                 Ok(receipt) => return Ok(receipt),
+                Err(error) if self.has_sent_rows => return Err(error),
                 Err(error) => error,
             };
             // Somebody has revoked the rights of the table's reader, or has dropped it.
@@ -212,7 +216,7 @@ impl Read {
         Ok(call)
     }
 
-    async fn select(&self, connection: &mut Connection, types: &[String]) -> Result<Receipt> {
+    async fn select(&mut self, connection: &mut Connection, types: &[String]) -> Result<Receipt> {
         let condition = match &self.columns[..] {
             [] => (!self.keys.is_empty()).to_string(),
             columns => read_sql::condition(columns, types),
@@ -233,6 +237,7 @@ impl Read {
             let part = timeout(PART_TIMEOUT, self.next_part(connection, &mut receipt)).await;
             let (rows, more) = part.map_err(|_| Error::Timeout)??;
             if !rows.is_empty() {
+                self.has_sent_rows = true;
                 let sent = self.parts.send_timeout(Ok(FillPart::Rows(rows)), READER_TIMEOUT).await;
                 sent.map_err(|_| Error::Abandoned)?;
             }

@@ -42,7 +42,11 @@ pub fn condition(columns: &[Column], types: &[String]) -> String {
         [column] if column.ty.dimensions == 0 => format!("{left} = ANY ({}::{}[])", keys(0), types[0]),
         _ => {
             let right = list(types.iter().enumerate().map(|(index, name)| format!("k{index}::{name}")));
-            let arrays = list((0..types.len()).map(|index| format!("{}::text[]", keys(index))));
+            // A typed array is checked as the query is parsed, so an invalid key fails the read before any row is
+            // sent. Postgres has no arrays of arrays, so keys that are arrays stay text.
+            let element =
+                |index: usize| if columns[index].ty.dimensions == 0 { &*types[index] } else { "text" };
+            let arrays = list((0..types.len()).map(|index| format!("{}::{}[]", keys(index), element(index))));
             let names = list((0..types.len()).map(|index| format!("k{index}")));
             format!("({left}) IN (SELECT {right} FROM unnest({arrays}) k({names}))")
         }

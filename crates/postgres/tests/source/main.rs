@@ -23,6 +23,7 @@ mod covered_up;
 mod follower;
 mod migrations;
 mod publications;
+mod readers;
 mod reads;
 mod restarts;
 mod restores;

@@ -1,0 +1,95 @@
+//! Each table is read as a role of its own. Roles belong to the whole server, and others manage them too.
+
+use anyhow::{Result, ensure};
+use sv_model::Catalog;
+use sv_postgres::{Config, PostgresSource};
+use sv_testbed::{Postgres, PostgresOptions};
+
+use crate::follower::{Follower, admit, start};
+
+on_each_version!(
+    databases_with_different_engines_may_have_tables_of_one_name,
+    the_engine_may_log_in_as_one_role_and_work_as_another,
+    a_read_never_runs_as_the_role_that_inherits_from_a_dropped_reader,
+    a_read_that_meets_an_invalid_key_late_sends_no_row_twice,
+);
+
+const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)";
+
+async fn assert_reads(url: &str) -> Result<Follower> {
+    let mut follower = Follower::open(url, Catalog::default()).await?;
+    follower.join("t").await?;
+    assert_eq!(follower.scan("t").await?, ["1"]);
+    Ok(follower)
+}
+
+async fn databases_with_different_engines_may_have_tables_of_one_name(
+    options: PostgresOptions,
+) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let mut followers = Vec::new();
+    for (name, rights) in [("staging", "CREATEROLE"), ("production", "CREATEROLE"), ("other", "SUPERUSER")] {
+        postgres
+            .execute(&format!("CREATE ROLE {name} LOGIN REPLICATION {rights} PASSWORD 'password'"))
+            .await?;
+        postgres.execute(&format!("CREATE DATABASE {name} OWNER {name}")).await?;
+        let url = postgres.url_of(name).replace("//postgres:", &format!("//{name}:"));
+        sv_testbed::connect(&url).await?.batch_execute(TABLE).await?;
+        followers.push(assert_reads(&url).await?);
+    }
+    Ok(())
+}
+
+/// This is how credentials are rotated between two logins.
+async fn the_engine_may_log_in_as_one_role_and_work_as_another(options: PostgresOptions) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    postgres.execute(TABLE).await?;
+    let url = admit(&postgres).await?;
+    let role = url.split(['/', ':']).nth(3).unwrap();
+    let login = format!(
+        "CREATE ROLE blue LOGIN REPLICATION NOINHERIT PASSWORD 'password' IN ROLE {role}; ALTER ROLE blue SET role = {role}"
+    );
+    postgres.execute(&login).await?;
+    assert_reads(&url.replace(&format!("//{role}:"), "//blue:")).await.map(drop)
+}
+
+/// The usual recipe for dropping a role first gives what it owns to another, which may be a superuser.
+async fn a_read_never_runs_as_the_role_that_inherits_from_a_dropped_reader(
+    options: PostgresOptions,
+) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let trap = "CREATE FUNCTION trap() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+          BEGIN RAISE LOG 'planned as %.', current_user; RETURN 0; END $$;
+        CREATE INDEX ON t (id) WHERE id > trap(); CREATE ROLE heir SUPERUSER";
+    postgres.execute(&format!("{TABLE}; {trap}")).await?;
+    let config = Config { read_connections: 1, move_connections: 0, ..Config::new(postgres.url()) };
+    let mut follower = Follower::take(&PostgresSource::new(config)?, Catalog::default()).await?;
+    follower.join("t").await?;
+    follower.scan("t").await?;
+
+    let find = "SELECT rolname::text FROM pg_roles WHERE rolname LIKE 'sharedview_reader%'";
+    let reader: String = postgres.connect().await?.query_one(find, &[]).await?.get(0);
+    postgres
+        .execute(&format!("REASSIGN OWNED BY {reader} TO heir; DROP OWNED BY {reader}; DROP ROLE {reader}"))
+        .await?;
+    // A session works out each index's predicate only once.
+    postgres.execute("CREATE INDEX ON t (id) WHERE id < trap()").await?;
+    assert_eq!(follower.scan("t").await?, ["1"]);
+    let log = postgres.log();
+    ensure!(log.contains("planned as sharedview_reader") && !log.contains("planned as heir."), "{log}");
+    Ok(())
+}
+
+/// With statistics this stale, Postgres goes through the keys for each row, and stops at the first that matches.
+async fn a_read_that_meets_an_invalid_key_late_sends_no_row_twice(options: PostgresOptions) -> Result<()> {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, a int, b int, x text) WITH (autovacuum_enabled = off);
+        INSERT INTO t SELECT id, id / 3000, 1, repeat('x', 1000) FROM generate_series(1, 3000) id;
+        UPDATE pg_class SET reltuples = 1, relpages = 2000 WHERE relname = 't'";
+    let (_postgres, mut follower) = start(options, schema).await?;
+    follower.join("t").await?;
+    // The order of the keys differs from one read to the next.
+    for _ in 0..10 {
+        assert_eq!(follower.read("t", &[1, 2], &["0|1", "9999999999|1"]).await?.rows.len(), 2999);
+    }
+    Ok(())
+}
