@@ -16,6 +16,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 
 - [Netting](netting.md): a transaction becomes one change a key, matched by content and sorted on disk when it is large.
 - [Continuity](continuity.md): a source proves that it is the same history by streaming the last broadcast transaction again, and a handle names the life that its offset belongs to, which ends where Postgres says that it was broadcast to.
+- [A crash that cannot be located](unlocated-crash.md): a node that was ahead proves its own history, so the epoch goes on.
 - [Failover](ingest-failover.md): one slot that is handed over, and not a slot for each ingester.
 - [The log](log.md): broadcast first and save alongside, so that no reader waits for JetStream.
 
@@ -57,6 +58,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [The simulation](simulation.md): a paused runtime for each process, so that a kill and a pause are real. The bugs that it found.
 - [Checking under load](kestrel-checking.md): how the load generator checks 150,000 clients without slowing the run.
 - [Hostile use](hostile-use.md): what one client can do to the others, from outside, before and after the fixes.
+- [A second reading](second-reading.md): what other publications, proxies and operators did to the parts that the simulation does not run.
 
 ## Speed
 
