@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod cluster;
+mod deep;
 mod electric_client;
 mod health;
 mod large;
