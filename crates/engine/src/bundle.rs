@@ -50,14 +50,19 @@ impl Bundle {
         candidates.chunk_by(|a, b| a.group == b.group).map(bundle).collect()
     }
 
-    pub fn union(mut parts: SmallVec<[Arc<Bundle>; 1]>) -> Arc<Bundle> {
+    /// The parts may overlap, so the caller says how many different rows they can have at most.
+    pub fn union(mut parts: SmallVec<[Arc<Bundle>; 1]>, most_rows: usize) -> Arc<Bundle> {
         match parts.len() {
             1 => parts.remove(0),
             _ => Arc::new(Bundle::Union {
-                rows: parts.iter().map(|part| part.rows()).sum(),
+                rows: parts.iter().map(|part| part.rows()).sum::<usize>().min(most_rows),
                 parts: parts.into_vec(),
             }),
         }
+    }
+
+    pub fn is_union(&self) -> bool {
+        matches!(self, Bundle::Union { .. })
     }
 
     pub fn rows(&self) -> usize {

@@ -284,15 +284,10 @@ impl Cohort {
             Some(&context.subscriptions.get(id).filter(|_| is_needed)?.params)
         };
         let in_order = self.start.cursor().is_some();
-        let mut locator =
-            Locator { router, empty: &context.empty, span, params: &params, in_order, failed: Vec::new() };
-        let located: Vec<_> = reading
-            .reach
-            .changed_in(&context.views, span)
-            .map(|view| (view.clone(), locator.locate(&view)))
-            .collect();
-        budget.charge(4 * (changes.len() + located.iter().map(|(_, needs)| 1 + needs.len()).sum::<usize>()));
-        let (failed, writes) = (locator.failed, Writes::of(if located.is_empty() { &[] } else { &changes }));
+        let locator = Locator { router, empty: &context.empty, span, params: &params, in_order };
+        let (located, failed) = locator.locate(reading.reach.changed_in(&context.views, span), budget);
+        budget.charge(4 * changes.len());
+        let writes = Writes::of(if located.is_empty() { &[] } else { &changes });
         let limit = CANDIDATE_OVERHEAD * self.pages * context.limits.page_bytes;
         let moved = MovedRows::new(
             router,

@@ -11,13 +11,19 @@ use sv_query::EvalError;
 use crate::budget::Budget;
 use crate::bundle::Bundle;
 use crate::event::{Candidate, Event, Operation};
-use crate::probe::Reader;
+use crate::ids::Set;
+use crate::probe::{Memo, Reader};
 use crate::progress::Progress;
 
 /// The old row is judged by the views just before the transaction, and the new row by the views at it. A row
 /// and the membership that makes it visible can therefore change together.
-fn decide(reader: Reader<'_>, candidate: &Candidate) -> Result<Option<Operation>, EvalError> {
-    let (earlier, now) = (reader.at(candidate.position.before()), reader.at(candidate.position));
+fn decide(
+    reader: Reader<'_>,
+    memo: &mut Memo,
+    candidate: &Candidate,
+) -> Result<Option<Operation>, EvalError> {
+    let now = reader.at(candidate.position, memo);
+    let earlier = now.before();
     let was = candidate.before.as_ref().map_or(Ok(false), |row| earlier.includes(row))?;
     let is = candidate.after.as_ref().map_or(Ok(false), |row| now.includes(row))?;
     let columns = reader.plan.plan.columns.iter().copied();
@@ -36,6 +42,9 @@ pub struct Evaluation {
     after: Progress,
     /// A stack of bundles, each with the number of its rows or parts that are done.
     todo: Vec<(Arc<Bundle>, usize)>,
+    /// The addresses of inner unions that have been opened. Nested subqueries can lead to one in many ways.
+    opened: Set<usize>,
+    memo: Memo,
     events: Vec<Event>,
 }
 
@@ -43,7 +52,7 @@ impl Evaluation {
     pub fn new(after: Progress, bundles: impl Iterator<Item = Arc<Bundle>>) -> Evaluation {
         let mut todo: Vec<_> = bundles.map(|bundle| (bundle, 0)).collect();
         todo.reverse();
-        Evaluation { after, todo, events: Vec::new() }
+        Evaluation { after, todo, opened: Set::default(), memo: Memo::default(), events: Vec::new() }
     }
 
     /// Returns whether every candidate has been decided.
@@ -57,6 +66,7 @@ impl Evaluation {
                     let next = parts.get(*done).cloned();
                     *done += 1;
                     match next {
+                        Some(part) if part.is_union() && !self.opened.insert(Arc::as_ptr(&part).addr()) => {}
                         Some(part) => self.todo.push((part, 0)),
                         None => drop(self.todo.pop()),
                     }
@@ -76,8 +86,10 @@ impl Evaluation {
                 let operation = match last_move {
                     Some((position, same)) if candidate.is_moved && position == candidate.position => same,
                     _ => {
-                        budget.charge(reader.plan.cost(1, candidate.row_bytes()));
-                        decide(reader, candidate)?
+                        let operation = decide(reader, &mut self.memo, candidate)?;
+                        budget
+                            .charge(reader.plan.cost(1, candidate.row_bytes()) + self.memo.take_steps() / 2);
+                        operation
                     }
                 };
                 last_move =

@@ -13,7 +13,7 @@ use crate::ids::{RequestId, SubscriptionId};
 use crate::interface::{Effect, Reason};
 use crate::loads::Asker;
 use crate::pipelines::Pipelines;
-use crate::probe::Reader;
+use crate::probe::{Memo, Reader};
 use crate::progress::Span;
 use crate::reads::Answer;
 use crate::scan::Scan;
@@ -40,6 +40,7 @@ struct Reading {
     held_at: u64,
     began: Duration,
     scan: Scan,
+    memo: Memo,
     /// A page from the store, and how many of its items have been filtered.
     answer: Option<(Answer, usize)>,
     rows: Vec<Row>,
@@ -105,6 +106,7 @@ impl FirstSync {
                     held_at,
                     began,
                     scan,
+                    memo: Memo::default(),
                     answer: None,
                     rows: Vec::new(),
                     bytes: 0,
@@ -132,14 +134,14 @@ impl FirstSync {
 
     /// The subscription's groups, less those that are known to be empty.
     fn groups(&self, context: &Context, budget: &mut Budget) -> Result<Vec<Group>, Reason> {
-        let (at, mut groups) = (self.span.after, Vec::new());
-        let probe = context.reader(self.subscription).expect("the subscription exists").at(at);
+        let (at, mut groups, mut memo) = (self.span.after, Vec::new(), Memo::default());
+        let probe = context.reader(self.subscription).expect("the subscription exists").at(at, &mut memo);
         let visited = probe.each_group(|group| {
-            budget.charge(1);
             if !context.empty.is_empty_from(&group, at) {
                 groups.push(group);
             }
         });
+        budget.charge(memo.take_steps());
         visited.map(|()| groups).map_err(Reason::of_filter)
     }
 }
@@ -153,7 +155,7 @@ impl Reading {
         budget: &mut Budget,
     ) -> Result<Filtered, EvalError> {
         let Some((Answer { asked, page }, done)) = &mut self.answer else { return Ok(Filtered::All) };
-        let probe = reader.at(at);
+
         for item in &page.items[*done..] {
             if budget.is_spent() {
                 return Ok(Filtered::Part);
@@ -161,7 +163,8 @@ impl Reading {
             *done += 1;
             let (group, row) =
                 (&asked[item.group as usize], item.new.as_ref().expect("a page of rows has only rows"));
-            budget.charge(reader.plan.cost(1, row.encoded().len()));
+            budget.charge(reader.plan.cost(1, row.encoded().len()) + self.memo.take_steps() / 2);
+            let probe = reader.at(at, &mut self.memo);
             if probe.includes(row)? && probe.sends_under(group, row)? {
                 self.rows.push(row.clone());
                 self.bytes += row.encoded().len();

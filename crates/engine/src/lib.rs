@@ -18,7 +18,7 @@
 //! | `progress`, `event`, `interface` | The order of a stream, its events, and the engine's inputs and effects. |
 //! | `views`, `probe` | Subqueries are answered from shared, multi-version views. |
 //! | `reach`, `routing`, `plans` | The walk from subscriptions to views, and back from rows to subscriptions. |
-//! | `moves`, `moved_rows` | The rows that a change to a view may have moved. |
+//! | `flips`, `moves`, `moved_rows` | The rows that a change to a view may have moved. |
 //! | `evaluation` | The exact decision for one subscription. |
 //! | `live`, `pipelines` | The first schedule for those steps, which follows the log. |
 //! | `cohort`, `catch_up` | The second, which reads the store's history for clients that are behind. |
@@ -37,6 +37,7 @@ mod engine;
 mod evaluation;
 mod event;
 mod first_sync;
+mod flips;
 mod ids;
 mod index;
 mod interface;

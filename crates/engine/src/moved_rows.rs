@@ -14,7 +14,7 @@ use crate::budget::Budget;
 use crate::bundle::{Bundle, Meter};
 use crate::event::Candidate;
 use crate::ids::Map;
-use crate::moves::{Need, trace};
+use crate::moves::{Located, Need, trace};
 use crate::progress::{Progress, Span};
 use crate::reach::ViewKey;
 use crate::routing::{Posts, Router};
@@ -41,15 +41,15 @@ impl Writes {
     }
 }
 
-/// The number of one of [`MovedRows::views`].
+/// The number of one of the [`Located`] moves that share the read.
 type Cause = usize;
 
 pub struct MovedRows {
     start: Progress,
     /// It moves earlier if the rows do not fit in `limit_bytes`. Everything up to it is complete all the same.
     end: Progress,
-    /// The changed views.
-    views: Vec<ViewKey>,
+    /// The changed views of each [`Located`].
+    views: Vec<Vec<ViewKey>>,
     /// In the order of their groups.
     needs: Vec<(Need, Cause)>,
     scan: Scan,
@@ -64,13 +64,13 @@ impl MovedRows {
     pub fn new(
         router: Router<'_>,
         (start, end): (Progress, Progress),
-        located: Vec<(ViewKey, Vec<Need>)>,
+        located: Vec<Located>,
         (changes, writes): (&[Arc<Candidate>], Arc<Writes>),
         limit_bytes: usize,
     ) -> MovedRows {
         let (mut views, mut needs) = (Vec::new(), Vec::new());
-        for (cause, (view, own)) in located.into_iter().enumerate() {
-            views.push(view);
+        for (cause, Located { views: changed, needs: own }) in located.into_iter().enumerate() {
+            views.push(changed);
             needs.extend(own.into_iter().map(|need| (need, cause)));
         }
         needs.sort_by(|(a, _), (b, _)| a.group.cmp(&b.group));
@@ -90,8 +90,8 @@ impl MovedRows {
         moved
     }
 
-    pub fn views(&self) -> &[ViewKey] {
-        &self.views
+    pub fn views(&self) -> Vec<ViewKey> {
+        self.views.concat()
     }
 
     pub fn end(&self) -> &Progress {
@@ -150,8 +150,11 @@ impl MovedRows {
         }
         let mut moves = SmallVec::<[(Position, Xid, bool, Cause); 2]>::new();
         for (Need { moved_by, is_access_group, .. }, cause) in needs {
-            let traced =
-                if moved_by.is_none() { trace(router, &self.views[*cause], row, span) } else { Vec::new() };
+            let traced = if moved_by.is_none() {
+                trace(router, &self.views[*cause][0], row, span)
+            } else {
+                Vec::new()
+            };
             moves
                 .extend(moved_by.iter().chain(&traced).map(|&(at, xid)| (at, xid, *is_access_group, *cause)));
         }

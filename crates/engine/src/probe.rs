@@ -3,10 +3,12 @@
 //! A probe finds views through the values that they contain, so it cannot notice that one is missing. Every
 //! view that the subscription reaches must therefore have been hydrated first.
 
+use std::cell::Cell;
+
 use sv_model::{Group, Key, Position, Row};
 use sv_query::{EvalError, Keys, Params, Plan, SelectId, Subqueries};
 
-use crate::ids::PathId;
+use crate::ids::{Map, PathId, Set};
 use crate::plan::SharedPlan;
 use crate::views::{Supports, View, Views};
 
@@ -14,8 +16,28 @@ use crate::views::{Supports, View, Views};
 /// costs one client a retry, where going on would give it a wrong answer.
 pub const NOT_HYDRATED: EvalError = EvalError("a view is not hydrated at the position");
 
-/// With this few on one side of a join, it is not worth counting the other.
+/// With this few on one side of a join, it is not worth counting the other. Nor is an answer that took this few
+/// steps worth remembering.
 const FEW: usize = 8;
+const MOST_ANSWERS: usize = 1 << 16;
+
+/// Whether a value is in a subquery's result at a position.
+type Answers = Map<(SelectId, Position, Key), Result<bool, EvalError>>;
+
+/// One subscription's answers that took long to find. In nested subqueries many ways lead to the same question,
+/// and without this the work would be the product of the levels' sizes instead of their sum.
+#[derive(Default)]
+pub struct Memo {
+    answers: Answers,
+    steps: usize,
+}
+
+impl Memo {
+    /// The work that probes have done since this was last called.
+    pub fn take_steps(&mut self) -> usize {
+        std::mem::take(&mut self.steps)
+    }
+}
 
 /// One subscription's way into the views.
 #[derive(Clone, Copy)]
@@ -26,15 +48,11 @@ pub struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
-    pub fn at(self, position: Position) -> Probe<'a> {
+    /// The memo must have been used with no other subscription's constants.
+    pub fn at(self, position: Position, memo: &'a mut Memo) -> Probe<'a> {
         assert!(position <= self.views.frontier(), "the views have not reached {position}");
-        Probe { reader: self, position }
-    }
-
-    /// Whether the value entered or left the subquery's result at a position.
-    pub fn flipped(self, select: SelectId, value: &Key, position: Position) -> Result<bool, EvalError> {
-        Ok(self.at(position.before()).contains(select, value)?
-            != self.at(position).contains(select, value)?)
+        let (answers, steps) = (Cell::from_mut(&mut memo.answers), Cell::from_mut(&mut memo.steps));
+        Probe { reader: self, position, answers, steps }
     }
 }
 
@@ -42,9 +60,11 @@ impl<'a> Reader<'a> {
 pub struct Probe<'a> {
     reader: Reader<'a>,
     position: Position,
+    answers: &'a Cell<Answers>,
+    steps: &'a Cell<usize>,
 }
 
-type Test<'t> = &'t mut dyn FnMut(&Key) -> Result<bool, EvalError>;
+type Test<'t, T> = &'t mut dyn FnMut(&T) -> Result<bool, EvalError>;
 
 fn any<T>(
     items: impl IntoIterator<Item = T>,
@@ -54,9 +74,19 @@ fn any<T>(
 }
 
 impl<'a> Probe<'a> {
+    /// The probe for the state that the transaction at this position started from.
+    pub fn before(self) -> Probe<'a> {
+        Probe { position: self.position.before(), ..self }
+    }
+
     /// Whether the row is in the subscription's result.
     pub fn includes(&self, row: &Row) -> Result<bool, EvalError> {
         self.matches(Plan::OUTER, row)
+    }
+
+    /// Whether the value entered or left the subquery's result at this position.
+    pub fn flipped(&self, select: SelectId, value: &Key) -> Result<bool, EvalError> {
+        Ok(self.before().contains(select, value)? != self.contains(select, value)?)
     }
 
     /// Whether an included row is sent under this group. Under `OR` several access paths can reach one row,
@@ -89,8 +119,24 @@ impl<'a> Probe<'a> {
     }
 
     pub fn view(&self, path: PathId, key: &Key) -> Result<&'a View, EvalError> {
+        self.step();
         let view = self.reader.views.find(self.reader.plan.family(path), key);
         view.filter(|view| view.is_hydrated_at(self.position)).ok_or(NOT_HYDRATED)
+    }
+
+    /// Whether any of the views that a subquery reads passes the test. Each is tested once.
+    pub fn any_view(&self, select: SelectId, test: Test<'_, View>) -> Result<bool, EvalError> {
+        any(self.reader.plan.paths_of(select), |path| {
+            let (keys, mut seen) = (self.reader.plan.path(path).keys, Set::default());
+            self.any_key(keys, &mut |key| {
+                let is_new = matches!(keys, Keys::Constant(_)) || seen.insert(key.clone());
+                Ok(is_new && test(self.view(path, key)?)?)
+            })
+        })
+    }
+
+    fn step(&self) {
+        self.steps.update(|steps| steps + 1);
     }
 
     fn matches(&self, select: SelectId, row: &Row) -> Result<bool, EvalError> {
@@ -98,27 +144,27 @@ impl<'a> Probe<'a> {
     }
 
     /// Whether any of the keys passes the test.
-    fn any_key(&self, keys: Keys, test: Test<'_>) -> Result<bool, EvalError> {
+    fn any_key(&self, keys: Keys, test: Test<'_, Key>) -> Result<bool, EvalError> {
         match keys {
             Keys::Constant(constant) => any(self.reader.params.keys(constant), test),
             Keys::Values(child) => self.any_value(child, &mut |key| Ok(!key.has_null() && test(key)?)),
         }
     }
 
-    fn any_value(&self, select: SelectId, test: Test<'_>) -> Result<bool, EvalError> {
-        any(self.reader.plan.paths_of(select), |path| {
-            self.any_key(self.reader.plan.path(path).keys, &mut |key| {
-                any(self.view(path, key)?.values.iter(), |(value, supports)| {
-                    Ok(self.is_supported(select, supports)? && test(value)?)
-                })
+    fn any_value(&self, select: SelectId, test: Test<'_, Key>) -> Result<bool, EvalError> {
+        self.any_view(select, &mut |view| {
+            any(view.values.iter(), |(value, supports)| {
+                Ok(self.is_supported(select, supports)? && test(value)?)
             })
         })
     }
 
     /// Whether one of the rows behind a value is present and passes the subscription's part of the filter.
     fn is_supported(&self, select: SelectId, supports: &Supports) -> Result<bool, EvalError> {
-        any(supports.iter().filter(|(_, versions)| versions.present_at(self.position)), |(rest, _)| {
-            rest.as_deref().map_or(Ok(true), |row| self.matches(select, row))
+        any(supports, |(rest, versions)| {
+            self.step();
+            Ok(versions.present_at(self.position)
+                && rest.as_deref().map_or(Ok(true), |row| self.matches(select, row))?)
         })
     }
 
@@ -128,6 +174,7 @@ impl<'a> Probe<'a> {
     }
 
     fn reaches(&self, keys: Keys, key: &Key) -> Result<bool, EvalError> {
+        self.step();
         match keys {
             Keys::Constant(constant) => Ok(self.reader.params.keys(constant).binary_search(key).is_ok()),
             Keys::Values(child) => self.contains(child, key),
@@ -144,13 +191,11 @@ impl<'a> Probe<'a> {
             return any(params.keys(constant), |key| self.view_contains(path, key, value));
         }
         let holders = views.holders(plan.family(path)).get(value.encoded());
-        let mut budget = holders.size_hint().0;
-        if budget > FEW {
-            let mut found = false;
+        if holders.size_hint().0 > FEW {
+            let (give_up_at, mut found) = (self.steps.get() + 2 * holders.size_hint().0, false);
             let stopped = self.any_key(keys, &mut |key| {
-                budget -= 1;
                 found = self.view_contains(path, key, value)?;
-                Ok(found || budget == 0)
+                Ok(found || self.steps.get() > give_up_at)
             })?;
             if found || !stopped {
                 return Ok(found);
@@ -164,7 +209,23 @@ impl<'a> Probe<'a> {
 
 impl Subqueries for Probe<'_> {
     fn contains(&self, select: SelectId, value: &Key) -> Result<bool, EvalError> {
-        any(self.reader.plan.paths_of(select), |path| self.path_contains(path, value))
+        let (answers, question) = (self.answers.take(), || (select, self.position, value.clone()));
+        let known = if answers.is_empty() { None } else { answers.get(&question()).copied() };
+        self.answers.set(answers);
+        if let Some(answer) = known {
+            return answer;
+        }
+        let began = self.steps.get();
+        let answer = any(self.reader.plan.paths_of(select), |path| self.path_contains(path, value));
+        if self.steps.get() - began > FEW {
+            let mut answers = self.answers.take();
+            if answers.len() == MOST_ANSWERS {
+                answers.clear();
+            }
+            answers.insert(question(), answer);
+            self.answers.set(answers);
+        }
+        answer
     }
 
     fn any(&self, select: SelectId, test: &mut dyn FnMut(&Key) -> bool) -> Result<bool, EvalError> {

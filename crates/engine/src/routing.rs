@@ -12,7 +12,7 @@ use sv_query::{Keys, Params, Plan};
 
 use crate::budget::{Budget, cheaper_of};
 use crate::bundle::Bundle;
-use crate::ids::{Map, PathId, SubscriptionId, ViewId};
+use crate::ids::{Map, PathId, Set, SubscriptionId, ViewId};
 use crate::index::Index;
 use crate::plan::SharedPlan;
 use crate::reach::{Reach, ViewKey, constants};
@@ -86,43 +86,47 @@ impl<'a> Router<'a> {
     }
 
     /// Visits the subscriptions that may reach a key by a path, some more than once, until a visit returns `None`.
-    pub fn walk(
+    /// Many ways can lead to a view in the middle of nested subqueries, and `seen` keeps it from being walked twice.
+    fn walk(
         self,
-        path: PathId,
-        key: &Key,
+        (path, key): (PathId, &Key),
+        seen: &mut Set<(PathId, ViewId)>,
         visit: &mut dyn FnMut(SubscriptionId) -> Option<()>,
     ) -> Option<()> {
-        match self.plan.path(path).keys {
-            Keys::Constant(_) => self.subscribers.by_key[path.0].get(key.encoded()).try_for_each(visit),
-            Keys::Values(child) => self.plan.paths_of(child).try_for_each(|inner| {
-                self.holders(inner, key).try_for_each(|(_, view)| self.walk(inner, &view.key, visit))
-            }),
+        let Keys::Values(child) = self.plan.path(path).keys else {
+            return self.subscribers.by_key[path.0].get(key.encoded()).try_for_each(visit);
+        };
+        for inner in self.plan.paths_of(child) {
+            let is_last_step = matches!(self.plan.path(inner).keys, Keys::Constant(_));
+            for (id, view) in self.holders(inner, key) {
+                if is_last_step || seen.insert((inner, id)) {
+                    self.walk((inner, &view.key), seen, visit)?;
+                }
+            }
         }
+        Some(())
     }
 
-    pub fn any_reader(self, (path, key): (PathId, &Key), test: impl Fn(SubscriptionId) -> bool) -> bool {
-        self.walk(path, key, &mut |id| (!test(id)).then_some(())).is_none()
+    pub fn any_reader(self, view: (PathId, &Key), test: impl Fn(SubscriptionId) -> bool) -> bool {
+        self.walk(view, &mut Set::default(), &mut |id| (!test(id)).then_some(())).is_none()
     }
 
-    /// The subscriptions that may read a view, each once, unless at `cost` apiece they exceed the budget.
-    pub fn readers(
-        self,
-        (path, key): &ViewKey,
-        cost: usize,
-        budget: &mut Budget,
-    ) -> Option<Vec<SubscriptionId>> {
-        let mut found = Vec::new();
-        self.walk(*path, key, &mut |id| {
-            found.push(id);
-            budget.spend(cost)
-        })?;
+    /// The subscriptions that may read any of the views, each once, unless at `cost` apiece they exceed the budget.
+    pub fn readers(self, views: &[ViewKey], cost: usize, budget: &mut Budget) -> Option<Vec<SubscriptionId>> {
+        let (mut found, mut seen) = (Vec::new(), Set::default());
+        for (path, key) in views {
+            self.walk((*path, key), &mut seen, &mut |id| {
+                found.push(id);
+                budget.spend(cost)
+            })?;
+        }
         found.sort_unstable();
         found.dedup();
         Some(found)
     }
 
-    pub fn all_readers(self, view: &ViewKey) -> Vec<SubscriptionId> {
-        self.readers(view, 0, &mut Budget::unlimited()).expect("the budget is unlimited")
+    pub fn all_readers(self, views: &[ViewKey]) -> Vec<SubscriptionId> {
+        self.readers(views, 0, &mut Budget::unlimited()).expect("the budget is unlimited")
     }
 
     /// Routes rows that were changed. Each bundle is of one group.
@@ -134,10 +138,10 @@ impl<'a> Router<'a> {
     /// view and reach the row, and either of those sets can be the small one. A user who joins a team of
     /// 40,000 is the only reader of the changed view. A project that is given to that team has a hundred
     /// assignees.
-    pub fn route_moved(self, view: &ViewKey, bundles: &[Arc<Bundle>]) -> Posts {
-        let all = Bundle::union(bundles.into());
+    pub fn route_moved(self, views: &[ViewKey], bundles: &[Arc<Bundle>]) -> Posts {
+        let all = Bundle::union(bundles.into(), usize::MAX);
         let to_readers = |budget: &mut Budget| {
-            Some(self.readers(view, all.rows(), budget)?.into_iter().map(|id| (id, all.clone())).collect())
+            Some(self.readers(views, all.rows(), budget)?.into_iter().map(|id| (id, all.clone())).collect())
         };
         cheaper_of(2 * all.rows() + 16, to_readers, |budget| self.route(bundles, budget))
     }
@@ -148,7 +152,7 @@ impl<'a> Router<'a> {
             let arrangement = self.plan.path(path).index.arrangement;
             let own = bundles.iter().filter(|bundle| bundle.group().arrangement == arrangement);
             let keyed = own.map(|bundle| (&bundle.group().key, bundle.clone())).collect();
-            self.join(path, keyed, budget, &mut posts)?;
+            self.join(path, (keyed, usize::MAX), budget, &mut posts)?;
         }
         Some(posts)
     }
@@ -158,7 +162,7 @@ impl<'a> Router<'a> {
     fn join(
         self,
         path: PathId,
-        keyed: Vec<(&Key, Arc<Bundle>)>,
+        (keyed, most_rows): (Vec<(&Key, Arc<Bundle>)>, usize),
         budget: &mut Budget,
         posts: &mut Posts,
     ) -> Option<()> {
@@ -171,6 +175,7 @@ impl<'a> Router<'a> {
             }
             return Some(());
         };
+        let rows = keyed.iter().map(|(_, bundle)| bundle.rows()).sum::<usize>().min(most_rows);
         for inner in self.plan.paths_of(child) {
             let mut by_view = Map::<ViewId, (&Key, SmallVec<[Arc<Bundle>; 1]>)>::default();
             for (key, bundle) in &keyed {
@@ -179,8 +184,8 @@ impl<'a> Router<'a> {
                     by_view.entry(id).or_insert((&view.key, SmallVec::new())).1.push(bundle.clone());
                 }
             }
-            let united = by_view.into_values().map(|(key, parts)| (key, Bundle::union(parts)));
-            self.join(inner, united.collect(), budget, posts)?;
+            let united = by_view.into_values().map(|(key, parts)| (key, Bundle::union(parts, rows)));
+            self.join(inner, (united.collect(), rows), budget, posts)?;
         }
         Some(())
     }

@@ -1,5 +1,7 @@
 //! The constants that were lifted out of a query.
 
+use std::ops::Range;
+
 use sv_model::{Cell, Key};
 
 /// One subscription's constants. There is one of these for each subscription, so it is kept small.
@@ -33,6 +35,10 @@ impl Params {
         let spilled = |key: &Key| Some(key.encoded().len()).filter(|length| *length > 16).unwrap_or(0);
         let keys = self.constants.iter().flatten().map(|key| size_of::<Key>() + spilled(key));
         size_of::<Params>() + size_of_val(&*self.constants) + keys.sum::<usize>()
+    }
+
+    pub(crate) fn lists_in(&self, constants: Range<usize>) -> &[Box<[Key]>] {
+        &self.constants[constants]
     }
 
     pub(crate) fn cell(&self, constant: usize) -> Cell<'_> {

@@ -1,6 +1,7 @@
 //! A plan, which is all that the rest of the engine knows about a query.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::Serialize;
@@ -39,6 +40,17 @@ pub struct Plan {
 
 impl Plan {
     pub const OUTER: SelectId = 0;
+
+    /// The constants that a subscription gives the subqueries. If two are given the same, their results are the same.
+    pub fn subquery_constants<'p>(&self, params: &'p Params) -> Vec<&'p [Box<[Key]>]> {
+        let is_outermost =
+            |select: &&Select| select.term.as_ref().is_some_and(|term| term.parent == Plan::OUTER);
+        self.selects
+            .iter()
+            .filter(is_outermost)
+            .map(|select| params.lists_in(select.constants.clone()))
+            .collect()
+    }
 
     /// Whether planning the query against `catalog` would give this plan again. It does not plan, so it is cheap.
     pub fn holds_in(&self, catalog: &Catalog) -> bool {
@@ -88,6 +100,8 @@ pub struct Select {
     pub(crate) fixed: Expr,
     /// The other conjuncts, which have parameters or subqueries, or can fail.
     pub(crate) varying: Expr,
+    /// The numbers of the constants that it and its subqueries use.
+    pub(crate) constants: Range<usize>,
 }
 
 impl Select {

@@ -127,6 +127,7 @@ impl Planner {
             term,
             fixed: Expr::boolean(true),
             varying: Expr::boolean(true),
+            constants: self.constants.len()..self.constants.len(),
         });
         self.lift(&mut filter, id, true);
         let (fixed, varying): (Vec<_>, Vec<_>) =
@@ -137,6 +138,7 @@ impl Planner {
                 .choose(id, &fixed, &varying);
 
         let select = &mut self.selects[id];
+        select.constants.end = self.constants.len();
         (select.keyed, select.fixed, select.varying) = (keyed, Expr::all(fixed), Expr::all(varying));
         for (by, keys) in paths {
             let kept = (!keyed).then_some(&select.reads);

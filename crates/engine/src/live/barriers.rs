@@ -9,7 +9,7 @@ use sv_model::{Key, Position};
 use sv_query::Keys;
 
 use crate::budget::{Budget, cheaper_of};
-use crate::ids::{Map, PathId};
+use crate::ids::{Map, PathId, Set, ViewId};
 use crate::probe::Reader;
 use crate::reach::ViewKey;
 
@@ -44,8 +44,15 @@ impl Barriers {
                 Some(first)
             };
             let by_barriers = |budget: &mut Budget| {
-                budget.spend(4 * views.len())?;
-                Some(views.iter().filter(|(key, _)| may_reach(reader, *path, key)).map(|(_, it)| it[0]).min())
+                let (mut first, mut ruled_out) = (None, Set::default());
+                for (key, positions) in views {
+                    if first.is_none_or(|first| positions[0] < first)
+                        && may_reach(reader, (*path, key), &mut ruled_out, budget)?
+                    {
+                        first = Some(positions[0]);
+                    }
+                }
+                Some(first)
             };
             cheaper_of(16, by_own_views, by_barriers)
         };
@@ -78,26 +85,39 @@ fn each_key(
     Some(())
 }
 
-fn may_reach(reader: Reader<'_>, path: PathId, key: &Key) -> bool {
+/// `ruled_out` has the views that the subscription is already known not to read.
+fn may_reach(
+    reader: Reader<'_>,
+    (path, key): (PathId, &Key),
+    ruled_out: &mut Set<(PathId, ViewId)>,
+    budget: &mut Budget,
+) -> Option<bool> {
     let Reader { views, plan, params } = reader;
+    budget.spend(1)?;
     let child = match plan.path(path).keys {
-        Keys::Constant(own) => return params.keys(own).binary_search(key).is_ok(),
+        Keys::Constant(own) => return Some(params.keys(own).binary_search(key).is_ok()),
         Keys::Values(child) => child,
     };
-    plan.paths_of(child).any(|inner| {
+    for inner in plan.paths_of(child) {
         let (family, mut found) = (plan.family(inner), false);
         let holders = views.holders(family).get(key.encoded());
         let has_key =
             |own: &Key| views.find(family, own).is_some_and(|view| view.values.get(key.encoded()).is_some());
         // It works from the smaller side: the subscription's own views, or those that have the key as a value.
-        match each_key(reader, inner, &mut Budget::new(holders.size_hint().0), &mut |own| {
-            found |= has_key(own)
-        }) {
-            Some(()) => found,
-            None => {
-                found
-                    || holders.filter_map(|id| views.get(id)).any(|view| may_reach(reader, inner, &view.key))
+        let (count, mut own_side) = (holders.size_hint().0, Budget::new(holders.size_hint().0));
+        let is_settled = each_key(reader, inner, &mut own_side, &mut |own| found |= has_key(own)).is_some();
+        budget.spend(own_side.used_of(count))?;
+        for (id, view) in holders.take_while(|_| !is_settled).filter_map(|id| Some((id, views.get(id)?))) {
+            if found {
+                break;
+            } else if !ruled_out.contains(&(inner, id)) {
+                found = may_reach(reader, (inner, &view.key), ruled_out, budget)?;
+                ruled_out.extend((!found).then_some((inner, id)));
             }
         }
-    })
+        if found {
+            return Some(true);
+        }
+    }
+    Some(false)
 }

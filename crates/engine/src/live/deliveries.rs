@@ -113,7 +113,7 @@ impl Deliveries {
         let after = context.frontier().before();
         let pending = self.pending_of(context, id, false);
         if !std::mem::replace(&mut pending.is_awaited, true) {
-            pending.routed.push((after, Bundle::union(SmallVec::new())));
+            pending.routed.push((after, Bundle::union(SmallVec::new(), 0)));
             self.routed += 1;
         }
     }

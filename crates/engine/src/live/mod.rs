@@ -289,23 +289,13 @@ impl Pipeline {
     ) {
         let (router, span) = (context.router(self.plan), *span);
         let params = |id, position| context.subscriptions.awaiting(id, position);
-        let mut locator = Locator {
-            router,
-            empty: &context.empty,
-            span,
-            params: &params,
-            in_order: false,
-            failed: Vec::new(),
-        };
-        let mut located: Vec<_> = views.iter().map(|view| (view.clone(), locator.locate(view))).collect();
-        located.retain(|(_, needs)| !needs.is_empty());
-        budget.charge(located.iter().map(|(_, needs)| 4 * needs.len()).sum());
+        let locator = Locator { router, empty: &context.empty, span, params: &params, in_order: false };
+        let (mut located, failed) = locator.locate(views.iter().cloned(), budget);
         // Moves of a like size share a read, and so do those that want the same groups.
-        located.sort_by_cached_key(|(_, needs)| {
-            (needs.len(), needs.iter().map(|need| &need.group).min().cloned())
+        located.sort_by_cached_key(|it| {
+            (it.needs.len(), it.needs.iter().map(|need| &need.group).min().cloned())
         });
-        let (share, failed, mut started) =
-            (located.len().div_ceil(READS_PER_SPAN), locator.failed, Vec::new());
+        let (share, mut started) = (located.len().div_ceil(READS_PER_SPAN), Vec::new());
         let writes = Writes::of(if located.is_empty() { &[] } else { changes });
         while !located.is_empty() {
             let own = located.split_off(located.len().saturating_sub(share));
@@ -334,7 +324,7 @@ impl Pipeline {
             self.abandon_move(context, id, "out_of_memory");
         } else if !context.read_next(asker, rows.scan()) {
             let (span, rows) = self.end_move(context, id);
-            let (views, posts) = (rows.views().to_vec(), rows.route(context.router(self.plan), &self.meter));
+            let (views, posts) = (rows.views(), rows.route(context.router(self.plan), &self.meter));
             budget.charge(2 * posts.len());
             self.deliveries.post(context, span, posts, true);
             self.deliveries.lift(context, &views, span.after);
@@ -352,7 +342,7 @@ impl Pipeline {
     /// Gives up on a move. The readers of its views will get its rows by catching up, a page at a time.
     pub fn abandon_move(&mut self, context: &mut Context, id: MoveId, cause: &'static str) {
         let (span, rows) = self.end_move(context, id);
-        self.fall_behind(context, rows.views(), span, cause);
+        self.fall_behind(context, &rows.views(), span, cause);
     }
 
     /// Gives up on both unlocated spans, since the second depends on the first.
@@ -370,11 +360,9 @@ impl Pipeline {
     }
 
     fn fall_behind(&mut self, context: &mut Context, views: &[ViewKey], span: Span, cause: &'static str) {
-        for view in views {
-            for id in context.router(self.plan).all_readers(view) {
-                if context.subscriptions.awaiting(id, span.through).is_some() {
-                    self.deliveries.fall_behind(context, id, cause);
-                }
+        for id in context.router(self.plan).all_readers(views) {
+            if context.subscriptions.awaiting(id, span.through).is_some() {
+                self.deliveries.fall_behind(context, id, cause);
             }
         }
         self.deliveries.lift(context, views, span.after);

@@ -105,10 +105,12 @@ impl View {
         supports.flat_map(move |(rest, versions)| versions.flips(span).map(|at| (at, rest.as_deref())))
     }
 
-    /// Whether a row with this `rest` is in the view for the whole span.
-    pub fn always_has(&self, rest: Option<&Row>, span: Span) -> bool {
-        let mut supports = self.values.iter().flat_map(|(_, supports)| supports);
-        supports.any(|(other, versions)| other.as_deref() == rest && versions.present_throughout(span))
+    /// The `rest` of each kind of row that is in the view for the whole span.
+    pub fn rests_throughout(&self, span: Span) -> impl Iterator<Item = Option<&Row>> {
+        let supports = self.values.iter().flat_map(|(_, supports)| supports);
+        supports
+            .filter(move |(_, versions)| versions.present_throughout(span))
+            .map(|(rest, _)| rest.as_deref())
     }
 
     pub fn hold(&mut self, hold: Hold) {

@@ -1,0 +1,110 @@
+//! What one transaction changed in a subscription's subqueries, worked out exactly.
+//!
+//! This is the general way to find moved rows. It is needed where a value does not simply name a group: under
+//! negation, where a subquery only filters another, and where the left side of `IN` is an expression.
+
+use sv_model::{Group, Key, Position};
+use sv_query::{EvalError, Plan, SelectId, Subqueries};
+
+use crate::plan::SharedPlan;
+use crate::probe::Probe;
+use crate::progress::Span;
+use crate::views::Supports;
+
+pub struct Flips<'a> {
+    pub plan: &'a SharedPlan,
+    pub position: Position,
+    /// The subscription's probe at that position.
+    pub probe: Probe<'a>,
+    /// The values whose rows the transaction changed, in the views that each subquery reads.
+    pub deltas: &'a [(SelectId, &'a Key)],
+}
+
+impl Flips<'_> {
+    /// The groups that hold every row that moved. `None` means that any of the subscription's rows may have, or that
+    /// there are more than `limit` groups.
+    pub fn groups(&self, limit: usize) -> Result<Option<Vec<Group>>, EvalError> {
+        let mut groups = Vec::new();
+        for child in self.plan.children(Plan::OUTER) {
+            match (self.of(child, limit)?, &self.plan.term(child).index) {
+                (Some(values), _) if values.is_empty() => {}
+                (Some(values), Some(index)) => {
+                    groups
+                        .extend(values.into_iter().map(|key| Group { arrangement: index.arrangement, key }));
+                }
+                _ => return Ok(None),
+            }
+        }
+        Ok(Some(groups))
+    }
+
+    /// The left sides for which the term of `select` may have changed, in order. `None` means any at all, or more
+    /// than `limit`.
+    fn of(&self, select: SelectId, limit: usize) -> Result<Option<Vec<Key>>, EvalError> {
+        let mut suspects = self.suspects(select)?;
+        suspects.sort_unstable();
+        suspects.dedup();
+        let mut flips = Vec::new();
+        for value in suspects {
+            if flips.len() > limit {
+                return Ok(None);
+            } else if self.probe.flipped(select, &value)? {
+                flips.push(value);
+            }
+        }
+        if self.plan.term(select).positive {
+            flips.retain(|value| !value.has_null());
+        } else if !flips.is_empty() {
+            // Where unknown differs from false, a value matters beyond its own group: if it is NULL, if it
+            // is the only one, or if it has several columns, since `(1, NULL)` is unknown against `(1, 5)`.
+            let has_several_columns = self.plan.plan.selects[select].output.0.len() > 1;
+            let has_any = |probe: Probe<'_>| probe.any(select, &mut |_| true);
+            if has_several_columns
+                || flips.iter().any(Key::has_null)
+                || has_any(self.probe.before())? != has_any(self.probe)?
+            {
+                return Ok(None);
+            }
+        }
+        Ok(Some(flips))
+    }
+
+    /// The values that may have flipped: those of the deltas, and those behind a flip further in.
+    fn suspects(&self, select: SelectId) -> Result<Vec<Key>, EvalError> {
+        let own = self.deltas.iter().filter(|(of, _)| *of == select);
+        let (mut suspects, span) =
+            (Vec::from_iter(own.map(|(_, value)| (*value).clone())), Span::of(self.position));
+        for child in self.plan.children(select) {
+            let flipped = self.of(child, usize::MAX)?;
+            match (&flipped, self.plan.path_through(child)) {
+                (Some(keys), _) if keys.is_empty() => {}
+                (Some(keys), Some(path)) => {
+                    for key in keys {
+                        suspects.extend(self.probe.before().view(path, key)?.values_during(span).cloned());
+                    }
+                }
+                // The child only filters this subquery's rows. A view that is first read at this position has been
+                // reached by a flip in another child, so those that were read before it are enough.
+                _ => {
+                    let left = self.plan.term(child).index.as_ref().zip(flipped.as_ref());
+                    let is_affected = |supports: &Supports| {
+                        let rests = || supports.iter().filter_map(|(rest, _)| rest.as_deref());
+                        left.is_none_or(|(index, keys)| {
+                            rests().any(|row| keys.binary_search(&index.by.key(row)).is_ok())
+                        })
+                    };
+                    self.probe.before().any_view(select, &mut |view| {
+                        suspects.extend(
+                            view.values
+                                .iter()
+                                .filter(|(_, it)| is_affected(it))
+                                .map(|(value, _)| value.clone()),
+                        );
+                        Ok(false)
+                    })?;
+                }
+            }
+        }
+        Ok(suspects)
+    }
+}
