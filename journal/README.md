@@ -48,7 +48,8 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Calls between nodes](calls-between-nodes.md): HTTP/2 on a connection for each priority, so that a move never queues behind a copy.
 - [Recovering from an outage](recovery.md): clients stay while nobody hears the log, and a stall leaves only shared work.
 - [Health](health.md): the leader judges whether it delivers and every node asks it. Errors say who is to blame, and a locked table holds up nobody else.
-- [Hot groups](hot-groups.md): each serve node keeps a copy of what it reads most, current from the log.
+- [Hot groups](hot-groups.md): each serve node keeps a copy of what it reads most, current from the log. They have since been removed.
+- [What earned its place](optional-mechanisms.md): on the rough mix the steered TCP window is needed, and hot groups gain nothing.
 
 ## Checking
 

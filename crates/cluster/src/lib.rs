@@ -5,7 +5,6 @@
 //! that the roles already use: the sharded `Store`, the leading `Ingest`, and a store node's `Peers`. Only [`net`]
 //! does I/O, so the simulation can supply its own transport and carry the announcements itself.
 
-mod hot;
 mod member_list;
 mod merge;
 pub mod net;
@@ -24,7 +23,6 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use sv_ports::{Health, NodeId, Outage, Peers, Priority, Shard};
 
-pub use hot::HotGroups;
 pub use node::{ClusterNode, LocalIngester};
 pub use roster::{Placement, Roster, ShardHolders};
 use wire::{Announcement, NodeReply, NodeRequest};

@@ -2,7 +2,6 @@
 
 mod formats;
 mod fuzz;
-mod hot;
 mod model;
 mod network;
 mod placement;

@@ -20,22 +20,6 @@ pub fn arrangement() -> Arrangement {
     Arrangement { table: TABLE, by: KeySpec(vec![(1, KeyForm::Verbatim)]) }
 }
 
-pub fn catalog(schema_version: Position) -> Arc<Catalog> {
-    let name = TableName { schema: "public".into(), name: "tasks".into() };
-    let table = Table {
-        id: TABLE,
-        name,
-        schema_version,
-        columns: vec![],
-        primary_key: vec![0],
-        deleted_shapes: BTreeMap::new(),
-        name_changes: Default::default(),
-        unknown: Default::default(),
-    };
-    let arrangements = [(arrangement().id(), (arrangement(), schema_version))].into();
-    Arc::new(Catalog { tables: [(TABLE, Arc::new(table))].into(), arrangements, ..Catalog::default() })
-}
-
 pub fn groups(keys: impl IntoIterator<Item = u32>) -> Vec<Group> {
     let group = |key: u32| Group {
         arrangement: arrangement().id(),
@@ -87,25 +71,10 @@ impl History {
         self.0[self.0.len() - 1].clone()
     }
 
-    pub fn truncate(&mut self) -> Transaction {
-        let position = Position(self.head().0 + 10);
-        self.0.push(Transaction {
-            position,
-            xid: 1,
-            committed_at: 0,
-            catalog: Some(catalog(position)),
-            changes: Default::default(),
-        });
-        self.0[self.0.len() - 1].clone()
-    }
-
     /// Each with where it was last written.
     fn rows(&self, at: Position) -> BTreeMap<Key, (Position, Row)> {
         let mut rows = BTreeMap::new();
         for transaction in self.0.iter().filter(|transaction| transaction.position <= at) {
-            if transaction.catalog.is_some() {
-                rows.clear();
-            }
             for change in &transaction.changes {
                 change.old.iter().for_each(|row| drop(rows.remove(&primary_key(row))));
                 rows.extend(

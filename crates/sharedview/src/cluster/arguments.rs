@@ -4,7 +4,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
 use humantime::parse_duration;
 use sv_jetstream::{Nats, Options};
@@ -51,9 +50,6 @@ pub struct ClusterArguments {
     #[arg(long, env = "SHAREDVIEW_HANDOVER_TIMEOUT", value_name = "TIME", default_value = "10m")]
     #[arg(value_parser = parse_duration)]
     pub handover_timeout: Duration,
-    /// Memory for a serve node's copies of the groups that it reads most, or 0 for none.
-    #[arg(long, env = "SHAREDVIEW_HOT_GROUP_BYTES", value_name = "SIZE", default_value = "64MiB")]
-    pub hot_group_bytes: ByteSize,
 }
 
 impl ClusterArguments {

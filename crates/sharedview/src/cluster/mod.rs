@@ -12,8 +12,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use sv_cluster::net::{self, AnnouncementChannel, Credentials, Dialer, PeerTls};
 use sv_cluster::wire::Secret;
-use sv_cluster::{Cluster, ClusterNode, HotGroups, LocalIngester, Roster};
-use sv_ports::{Ingest, Log, NodeId, Store};
+use sv_cluster::{Cluster, ClusterNode, LocalIngester, Roster};
+use sv_ports::{Ingest, NodeId};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
@@ -68,15 +68,10 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
             Some(start_store(arguments, None, log.clone(), cluster.clone(), cluster.clone()).await?);
     }
     if flags.has(Role::Serve) {
-        let (log, store): (Arc<dyn Log>, Arc<dyn Store>) = match flags.hot_group_bytes.as_u64() {
-            0 => (log.clone(), cluster.clone()),
-            bytes => {
-                let hot = HotGroups::new(cluster.clone(), log.clone(), bytes as usize);
-                (hot.clone(), hot)
-            }
-        };
-        roles.serve =
-            Some((start_serve(arguments, log, store, cluster.clone()), cluster.clone() as Arc<dyn Ingest>));
+        roles.serve = Some((
+            start_serve(arguments, log.clone(), cluster.clone(), cluster.clone()),
+            cluster.clone() as Arc<dyn Ingest>,
+        ));
     }
 
     let ingester = roles.ingester.clone();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use sv_cluster::wire::Secret;
-use sv_cluster::{Cluster, ClusterNode, HotGroups, Roster};
+use sv_cluster::{Cluster, ClusterNode, Roster};
 use sv_fixtures::MemoryDisk;
 use sv_ingest::Ingester;
 use sv_log::BatchLog;
@@ -65,10 +65,9 @@ impl Machine {
             let started = StoreNode::start(config, Arc::new(disk), log, cluster.clone(), cluster.clone());
             store = Some(Arc::new(started.await.expect("only an operator's mistake stops a store")));
         }
-        let serve = self.serves.then(|| {
-            let hot = HotGroups::new(cluster.clone(), log.clone(), sized(random, 8, 20));
-            Serve::start(serve_config(random, retention), hot.clone(), hot, cluster)
-        });
+        let serve = self
+            .serves
+            .then(|| Serve::start(serve_config(random, retention), log.clone(), cluster.clone(), cluster));
         let copy = store.clone().map(|store| store as Arc<dyn StoreCopy>);
         let node =
             Arc::new(ClusterNode::new(self.id, self.number.to_string(), ingester, copy, roster.clone()));

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use crate::run;
 
 /// The rare paths that a round of seeds must take, each with the metric that counts it.
-const RARE_PATHS: [(&str, &str); 21] = [
+const RARE_PATHS: [(&str, &str); 20] = [
     ("a transaction of several messages delivered twice", "simulation_transactions_compared"),
     ("a lease cut", "sharedview_evictions_total lease"),
     ("a group evicted from the store", "sharedview_store_evictions_total"),
@@ -29,7 +29,6 @@ const RARE_PATHS: [(&str, &str); 21] = [
     ("a leader evicted", "sharedview_ingest_evictions_total"),
     ("a disk failure", "sharedview_store_disk_failures_total"),
     ("a hedge that won", "sharedview_hedges_won_total"),
-    ("a read of a hot group", "sharedview_hot_group_reads_total"),
 ];
 
 #[derive(Default)]

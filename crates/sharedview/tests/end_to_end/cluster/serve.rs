@@ -1,12 +1,11 @@
 //! Serve nodes come and go, and keep nothing that matters.
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
 use sv_checker::{Capture, Refetches, Transport, now};
 use sv_testbed::{Balancer, Cluster, ClusterOptions, Link, Postgres, eventually, free_port, http_get};
 use tokio::time::timeout;
 
-use super::{Events, MORE_TEAMS, Stage, small, total};
+use super::{Events, MORE_TEAMS, Stage, small};
 use crate::scene::{PATIENCE, Scene, TEAMS, visible_to};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -88,8 +87,8 @@ async fn behind_haproxy_a_rolling_restart_fails_no_request() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn first_syncs_of_one_teams_rows_come_from_the_serve_nodes_own_copies() -> Result<()> {
-    let mut stage = Stage::start(small()).await?;
+async fn members_of_one_team_sync_its_rows_while_they_change() -> Result<()> {
+    let stage = Stage::start(small()).await?;
     stage.scene.commit("INSERT INTO team_members SELECT 20, u FROM generate_series(100, 199) u").await?;
     for user in 100..200 {
         stage.scene.synced(&visible_to(user), Transport::LongPoll).await?.leave();
@@ -98,39 +97,5 @@ async fn first_syncs_of_one_teams_rows_come_from_the_serve_nodes_own_copies() ->
             .commit(&format!("UPDATE tasks SET project_id = 100 + {user} % 9 WHERE id = 1000"))
             .await?;
     }
-    // A hundred members read the team's five projects.
-    assert!(total(&stage.cluster().serve, "sharedview_hot_group_reads_total").await? > 250.0);
     stage.judge().await.map(drop)
-}
-
-/// `SV_BINARY=target/release/sharedview cargo test --test end_to_end hot_groups -- --ignored --nocapture`
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "a measurement"]
-async fn what_hot_groups_save() -> Result<()> {
-    let postgres = Postgres::start().await?;
-    let giant_team = "INSERT INTO team_members SELECT 50, u FROM generate_series(100, 2099) u;
-        INSERT INTO team_projects SELECT 50, p FROM generate_series(100, 103) p;
-        INSERT INTO tasks SELECT n, 100 + n % 4, repeat(md5(n::text), 6) FROM generate_series(1000, 2999) n";
-    postgres.execute(&format!("{TEAMS};{giant_team}")).await?;
-    let ticks = |node: &sv_testbed::Node| -> Result<u64> {
-        let stat = std::fs::read_to_string(format!("/proc/{}/stat", node.pid().unwrap_or(0)))?;
-        Ok(stat.split(' ').skip(13).take(2).map(str::parse::<u64>).sum::<Result<_, _>>()?)
-    };
-    for bytes in ["0", "64MiB"].repeat(3) {
-        let engine = sv_testbed::EngineOptions::default().flag("--hot-group-bytes", bytes);
-        let cluster = Cluster::start(&postgres.url(), ClusterOptions { engine, serve: 3, ..small() }).await?;
-        let (http, urls) = (&reqwest::Client::builder().no_proxy().build()?, &cluster.serve_urls());
-        let syncs = stream::iter(100..2100).map(|user| async move {
-            let request = http.get(format!("{}/v1/shape?offset=-1", urls[user as usize % 3]));
-            let response = request.query(&visible_to(user).url_parameters()).send().await?;
-            let body = response.text().await?;
-            ensure!(body.matches("insert").count() == 2000, "{body:.300}");
-            Ok(())
-        });
-        syncs.buffer_unordered(16).try_collect::<()>().await?;
-        let [store, serve] =
-            [&cluster.store, &cluster.serve].map(|nodes| nodes.iter().flat_map(ticks).collect::<Vec<_>>());
-        println!("{bytes}: hundredths of a second on store nodes {store:?}, and on serve nodes {serve:?}");
-    }
-    Ok(())
 }
