@@ -201,7 +201,14 @@ impl<'a> Probe<'a> {
                 return Ok(found);
             }
         }
-        any(holders.filter_map(|id| views.get(id)), |view| {
+        // The holders are the views that have had the value at any time. Most can be ruled out without recursion.
+        let may_have = |view: &&View| {
+            self.step();
+            let mut supports = view.values.get(value.encoded()).into_iter().flatten();
+            supports.any(|(_, versions)| versions.present_at(self.position))
+                || !view.is_hydrated_at(self.position)
+        };
+        any(holders.filter_map(|id| views.get(id)).filter(may_have), |view| {
             Ok(self.reaches(keys, &view.key)? && self.view_contains(path, &view.key, value)?)
         })
     }
