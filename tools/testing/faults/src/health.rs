@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use sv_checker::{Crowd, Kind, Nodes, Query, Transport};
 use sv_testbed::http_get;
 use tokio::task::JoinSet;
@@ -31,6 +32,9 @@ pub struct Conditions {
     /// With two store nodes away, some first syncs and resumes get a 503 from a healthy node, as
     /// docs/deployment.md says.
     pub lacks_stores: AtomicBool,
+    /// A store node finds damage to its disk only when it reads there, which may be in a calm. Each damaged disk
+    /// therefore allows its node one alarm.
+    pub damaged: Mutex<Vec<Node>>,
 }
 
 /// Polls and judges every node's health until it is dropped.
@@ -74,9 +78,20 @@ struct Watcher {
 }
 
 impl Watcher {
+    fn may_have_found_damage(&self, found_at: &mut Option<Instant>) -> bool {
+        if found_at.is_some_and(|at| at.elapsed() < ALARM) {
+            return true;
+        }
+        let mut damaged = self.conditions.damaged.lock();
+        let index = damaged.iter().position(|node| *node == self.node);
+        *found_at = index.map(|index| damaged.remove(index)).map(|_| Instant::now());
+        found_at.is_some()
+    }
+
     /// Ends at the first violation. `position` is that of the node's probe, if it serves.
     async fn run(self, position: Option<impl Fn() -> u64>) {
         let (mut last_position, mut commits_by_then, mut healthy_and_stalled_since) = (0, 0, None);
+        let mut found_damage_at = None;
         let lie = loop {
             sleep(EVERY).await;
             let (was_calm, asked_at) = (self.conditions.is_calm.load(Relaxed), Instant::now());
@@ -87,7 +102,8 @@ impl Watcher {
                 if *status != 503 || said["reason"].as_str().is_none_or(str::is_empty) {
                     break format!("answers {status} with no reason: {body}");
                 }
-                if was_calm && self.conditions.is_calm.load(Relaxed) {
+                let is_calm = was_calm && self.conditions.is_calm.load(Relaxed);
+                if is_calm && !self.may_have_found_damage(&mut found_damage_at) {
                     break format!("is unhealthy while nothing is wrong: {body}");
                 }
             }

@@ -112,6 +112,9 @@ impl Round {
         let (from, ended_before) = (now(), self.world.crowd.streams_ended());
         for &fault in &episode.faults {
             self.world.inject(fault, episode.duration).await.with_context(|| format!("doing {fault:?}"))?;
+            if let Fault::CorruptDisk(node) = fault {
+                self.health.conditions.damaged.lock().push(node);
+            }
             sleep(episode.duration / 10).await;
         }
         sleep(episode.duration).await;
