@@ -177,16 +177,16 @@ async fn run(seed: u64) -> Result<()> {
         if dice.below(4) > 0 {
             catch_up(&mut first, 0).await.with_context(|| format!("{query:?}"))?;
         }
-        scene.crowd.add_later(first, Duration::from_millis([0, 0, 1000, 2500][dice.below(4) as usize]));
+        scene.clients.add_later(first, Duration::from_millis([0, 0, 1000, 2500][dice.below(4) as usize]));
         let habit = [Habit::Steady, Habit::Slow, Habit::Resuming][dice.below(3) as usize];
         let second = scene.nodes.client(&query, Transport::Sse).with_habit(habit);
-        scene.crowd.add_later(second, Duration::from_millis(1 + u64::from(dice.below(3000))));
+        scene.clients.add_later(second, Duration::from_millis(1 + u64::from(dice.below(3000))));
     }
     let scripts = (0..WRITERS).map(|_| (0..TRANSACTIONS_EACH).map(|_| dice.transaction()).collect());
     futures::future::try_join_all(scripts.map(|script| write(&scene.postgres, script))).await?;
 
     let end = scene.finish_history().await?;
-    let clients = std::mem::take(&mut scene.crowd).finish(end, PATIENCE).await?;
+    let clients = std::mem::take(&mut scene.clients).finish(end, PATIENCE).await?;
     if dice.below(2) == 0 {
         scene.engine.restart().await?;
     }

@@ -237,7 +237,7 @@ async fn locked_tables_do_not_delay_the_others() -> Result<()> {
     let of_team_2 = "project_id IN (SELECT project_id FROM team_projects WHERE team_id = 2)";
     for n in 0..LOCKED {
         let client = scene.synced(&Query::new(&format!("t{n}"), of_team_2), Transport::Sse).await?;
-        scene.crowd.add(client);
+        scene.clients.add(client);
     }
     let mut bystander = scene.synced(&visible_to(1), Transport::LongPoll).await?;
 

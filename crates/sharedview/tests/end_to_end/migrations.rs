@@ -107,7 +107,7 @@ async fn disturb(changes: &[(&str, &str)]) -> Result<()> {
         scene.excuse(from, Refetches::Reading(table.to_owned()));
     }
     scene.excuse(start, Refetches::None);
-    scene.crowd.add(absent);
+    scene.clients.add(absent);
     scene.judge().await.map(drop)
 }
 

@@ -55,7 +55,7 @@ async fn a_first_sync_keeps_its_position_through_writes_and_restarts_between_pag
             .await?;
         scene.engine.restart().await?;
     }
-    scene.crowd.add(client);
+    scene.clients.add(client);
     assert_eq!(scene.judge().await?.refetches, 0);
     Ok(())
 }
@@ -89,7 +89,7 @@ async fn idle_clients_and_the_slot_keep_up_with_a_log_that_does_not_concern_them
             source.query_one(slots, &[]).await?.try_get::<_, i64>(0)? as u64 >= position,
             "the slot lags"
         );
-        ensure!(scene.crowd.share_at(position, |_| true) == 1.0, "the clients lag");
+        ensure!(scene.clients.share_at(position, |_| true) == 1.0, "the clients lag");
         Ok(())
     };
     eventually("the frontier", Duration::from_secs(50), kept_up).await?;

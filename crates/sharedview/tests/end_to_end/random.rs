@@ -228,17 +228,17 @@ async fn run(seed: u64) -> Result<()> {
         let mut delay = || Duration::from_millis(1 + dice.below(1500) as u64);
         if index.is_multiple_of(2) {
             catch_up(&mut first, 0).await.with_context(|| format!("{query:?}"))?;
-            scene.crowd.add(first);
+            scene.clients.add(first);
         } else {
-            scene.crowd.add_later(first, delay());
+            scene.clients.add_later(first, delay());
         }
-        scene.crowd.add_later(scene.nodes.client(query, Transport::Sse), delay());
+        scene.clients.add_later(scene.nodes.client(query, Transport::Sse), delay());
     }
     // `--held-bytes` must fit the largest scan, and then it may fit everything. These crowd the other rows out.
     let evicts = seed % 5 == 2;
     for id in (1..=FILLERS).filter(|_| evicts) {
         let client = scene.nodes.client(&Query::new("filler", "id = $1").param(id), Transport::Sse);
-        scene.crowd.add_later(client, Duration::from_millis(30 * id));
+        scene.clients.add_later(client, Duration::from_millis(30 * id));
     }
     let scripts = (0..WRITERS).map(|_| (0..TRANSACTIONS_EACH).map(|_| dice.transaction()).collect());
     let writing = futures::future::try_join_all(scripts.map(|script| write(&scene.postgres, script)));
@@ -252,7 +252,7 @@ async fn run(seed: u64) -> Result<()> {
     }
 
     let end = scene.finish_history().await?;
-    let clients = std::mem::take(&mut scene.crowd).finish(end, PATIENCE).await?;
+    let clients = std::mem::take(&mut scene.clients).finish(end, PATIENCE).await?;
     if evicts {
         assert!(scene.engine.metric("sharedview_store_evictions_total").await? > 0.0, "nothing was evicted");
     }

@@ -58,7 +58,7 @@ async fn scene(options: EngineOptions) -> Result<Scene> {
     let mut scene = Scene::start_with(TEAMS, options).await?;
     scene.follow(&visible_to(1)).await?;
     let absent = scene.synced(&visible_to(1), Transport::LongPoll).await?;
-    scene.crowd.add_later(absent, Duration::from_secs(3600));
+    scene.clients.add_later(absent, Duration::from_secs(3600));
     scene.commit_for_all(TOUCH).await?;
     Ok(scene)
 }
@@ -76,7 +76,7 @@ async fn clients_resume_after_kills_under_writes_with_no_refetch() -> Result<()>
     };
     let killing = async {
         for (user, lifetime) in (2..).zip([700, 0, 30, 1500, 100, 400]) {
-            scene.crowd.add(scene.nodes.client(&visible_to(user), Transport::Sse));
+            scene.clients.add(scene.nodes.client(&visible_to(user), Transport::Sse));
             sleep(Duration::from_millis(lifetime)).await;
             scene.engine.restart().await?;
         }
@@ -106,7 +106,7 @@ async fn a_client_whose_view_was_empty_resumes_into_tables_it_never_read() -> Re
         scene.commit(sql).await?;
     }
     scene.engine.restart().await?;
-    scene.crowd.add(absent);
+    scene.clients.add(absent);
     assert_eq!(scene.judge().await?.changes, 25);
     Ok(())
 }

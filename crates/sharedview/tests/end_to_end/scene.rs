@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use sv_checker::{
-    Capture, Client, Crowd, Disturbance, Entry, Limits, Micros, Nodes, Position, Query, Record, Recorder,
+    Capture, Client, Clients, Disturbance, Entry, Limits, Micros, Nodes, Position, Query, Record, Recorder,
     Refetches, Report, Transport, judge, now,
 };
 use sv_testbed::{Engine, EngineOptions, Postgres, Scratch};
@@ -48,7 +48,7 @@ impl Processes for Engine {
 }
 
 pub struct Scene<E = Engine> {
-    pub crowd: Crowd,
+    pub clients: Clients,
     pub nodes: Nodes,
     pub engine: E,
     pub urls: Vec<String>,
@@ -78,7 +78,7 @@ impl<E: Processes> Scene<E> {
         let recorder = Recorder::create(folder.path())?;
         let nodes = Nodes::new(urls.clone(), recorder.clone())?;
         Ok(Self {
-            crowd: Crowd::default(),
+            clients: Clients::default(),
             nodes,
             engine,
             urls,
@@ -97,12 +97,12 @@ impl<E: Processes> Scene<E> {
         Ok(head.get::<_, i64>(0) as Position - 1)
     }
 
-    /// Commits, and waits until every client in the crowd has heard. It must concern all of them.
+    /// Commits, and waits until every running client has heard. It must concern all of them.
     pub async fn commit_for_all(&self, sql: &str) -> Result<()> {
         let before = self.commit("").await?;
         self.commit(sql).await?;
         let heard = || async {
-            ensure!(self.crowd.share_at(before + 1, |_| true) == 1.0, "some have not");
+            ensure!(self.clients.share_at(before + 1, |_| true) == 1.0, "some have not");
             Ok(())
         };
         sv_testbed::eventually(&format!("clients to hear of {sql}"), PATIENCE, heard).await
@@ -129,11 +129,11 @@ impl<E: Processes> Scene<E> {
         Ok(client)
     }
 
-    /// Adds a client of each transport to the crowd, once they have synced.
+    /// Adds a client of each transport to the running ones, once they have synced.
     pub async fn follow(&mut self, query: &Query) -> Result<()> {
         for transport in [Transport::LongPoll, Transport::Sse] {
             let client = self.synced(query, transport).await?;
-            self.crowd.add(client);
+            self.clients.add(client);
         }
         Ok(())
     }
@@ -158,11 +158,11 @@ impl<E: Processes> Scene<E> {
         Ok(())
     }
 
-    /// Brings the crowd to the end of the history, and fails if any client ever saw anything wrong.
+    /// Brings the running clients to the end of the history, and fails if any client ever saw anything wrong.
     pub async fn judge(mut self) -> Result<Report> {
         if self.capture.is_some() {
             let end = self.finish_history().await?;
-            self.crowd.finish(end, PATIENCE).await?;
+            self.clients.finish(end, PATIENCE).await?;
         }
         self.recorder.flush()?;
         let record = Record::read(self.folder.path())?;

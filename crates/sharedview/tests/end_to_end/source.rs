@@ -18,7 +18,7 @@ async fn a_write_from_before_its_table_joined_is_not_lost_when_it_commits_after(
     writer
         .batch_execute("BEGIN; UPDATE tasks SET priority = 9; INSERT INTO team_members VALUES (2, 1)")
         .await?;
-    scene.crowd.add(scene.nodes.client(&visible_to(1), Transport::Sse));
+    scene.clients.add(scene.nodes.client(&visible_to(1), Transport::Sse));
     sleep(Duration::from_secs(2)).await;
     writer.batch_execute("COMMIT").await?;
     scene.commit_for_all(TOUCH).await?;
@@ -44,7 +44,7 @@ async fn rows_read_while_a_commit_is_streamed_but_invisible_include_it() -> Resu
         eventually("the commit to wait", PATIENCE, waits).await?;
         scene.follow(&visible_to(2)).await?;
         // This arrangement's history begins after the commit, so all that it can do is wait.
-        scene.crowd.add(scene.nodes.client(&Query::new("tasks", "priority = 3"), Transport::Sse));
+        scene.clients.add(scene.nodes.client(&Query::new("tasks", "priority = 3"), Transport::Sse));
         sleep(Duration::from_secs(2)).await;
         let release = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
         ensure!(source.execute(release, &[]).await? == 1, "the commit was no longer waiting");
@@ -64,7 +64,7 @@ async fn a_commit_that_is_visible_and_then_erased_by_a_crash_reaches_nobody() ->
     for (project, milliseconds) in (3..).zip([0, 2, 10, 50]) {
         scene.commit(&format!("SET synchronous_commit = off; {TOUCH}")).await?;
         scene
-            .crowd
+            .clients
             .add(scene.nodes.client(&Query::new("tasks", "project_id = $1").param(project), Transport::Sse));
         sleep(Duration::from_millis(milliseconds)).await;
         scene.postgres.crash();

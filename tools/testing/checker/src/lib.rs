@@ -10,7 +10,7 @@
 
 mod body;
 mod client;
-mod crowd;
+mod clients;
 mod history;
 mod judge;
 mod notes;
@@ -20,7 +20,7 @@ mod query;
 mod record;
 
 pub use client::{Client, Habit, Nodes, Transport};
-pub use crowd::Crowd;
+pub use clients::Clients;
 pub use history::{Capture, History, migrate};
 pub use judge::{Kind, Limits, Report, Violation, judge};
 pub use notes::{NOTE, Notes, prepare_notes};

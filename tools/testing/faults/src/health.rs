@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use sv_checker::{Crowd, Kind, Nodes, Query, Transport};
+use sv_checker::{Clients, Kind, Nodes, Query, Transport};
 use sv_testbed::http_get;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -40,13 +40,13 @@ pub struct Conditions {
 /// Polls and judges every node's health until it is dropped.
 pub struct HealthWatch {
     pub conditions: Arc<Conditions>,
-    pub probes: Crowd,
+    pub probes: Clients,
     _tasks: JoinSet<()>,
 }
 
 impl HealthWatch {
     pub fn start(world: &mut World) -> Result<Self> {
-        let (conditions, mut probes, mut tasks) = (Arc::default(), Crowd::default(), JoinSet::new());
+        let (conditions, mut probes, mut tasks) = (Arc::default(), Clients::default(), JoinSet::new());
         for node in NODES {
             let mut position = None;
             if let Node::Serve(_) = node {

@@ -182,10 +182,10 @@ async fn main() -> Result<()> {
         Command::Read { nodes, part } => {
             let (recorder, span) = (Recorder::create(&part.record)?, Duration::from_secs(part.seconds));
             let nodes = Nodes::new(nodes, recorder.clone())?;
-            let mut crowd = part.workload.subscribe(&nodes, span);
-            part.workload.add_sleepers(&nodes, &mut crowd).await;
+            let mut clients = part.workload.subscribe(&nodes, span);
+            part.workload.add_sleepers(&nodes, &mut clients).await;
             tokio::time::sleep(span).await;
-            crowd.finish(0, Duration::from_secs(60)).await?;
+            clients.finish(0, Duration::from_secs(60)).await?;
             recorder.flush()
         }
         Command::Judge { record, latency } => {

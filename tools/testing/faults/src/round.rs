@@ -84,13 +84,13 @@ impl Round {
         let (started, from) = (Instant::now(), now());
         let nodes = Nodes::new(self.world.cluster.serve_urls(), self.world.recorder.clone())?;
         let span = episodes.iter().map(|episode| episode.duration + CALM * 2).sum::<Duration>() + CALM;
-        self.world.crowd = workload.subscribe(&nodes, span);
+        self.world.clients = workload.subscribe(&nodes, span);
         let mut recovered =
             self.recover(&Episode { faults: Vec::new(), duration: Duration::ZERO }, from).await;
         let mut done = Vec::new();
         for episode in episodes {
             if recovered {
-                workload.add_sleepers(&nodes, &mut self.world.crowd).await;
+                workload.add_sleepers(&nodes, &mut self.world.clients).await;
                 recovered = self.disturb(episode).await.with_context(|| format!("{episode:?}"))?;
                 done.extend(&episode.faults);
             }
@@ -98,8 +98,8 @@ impl Round {
         let (_paused, loaded_for) = (self.world.writers.pause().await, started.elapsed());
         let end = self.world.finish_history().await?;
         sleep(CALM).await;
-        for crowd in [&mut self.world.crowd, &mut self.health.probes] {
-            std::mem::take(crowd).finish(end, if recovered { RECOVERY } else { CALM }).await?;
+        for clients in [&mut self.world.clients, &mut self.health.probes] {
+            std::mem::take(clients).finish(end, if recovered { RECOVERY } else { CALM }).await?;
         }
         self.restart_the_dead(&[])?;
         Ok((done, loaded_for))
@@ -109,7 +109,7 @@ impl Round {
         self.restart_the_dead(&[])?;
         self.health.conditions.is_calm.store(false, Relaxed);
         self.health.conditions.lacks_stores.store(episode.lacks_stores(), Relaxed);
-        let (from, ended_before) = (now(), self.world.crowd.streams_ended());
+        let (from, ended_before) = (now(), self.world.clients.streams_ended());
         for &fault in &episode.faults {
             self.world.inject(fault, episode.duration).await.with_context(|| format!("doing {fault:?}"))?;
             if let Fault::CorruptDisk(node) = fault {
@@ -118,7 +118,7 @@ impl Round {
             sleep(episode.duration / 10).await;
         }
         sleep(episode.duration).await;
-        let ended = self.world.crowd.streams_ended() - ended_before;
+        let ended = self.world.clients.streams_ended() - ended_before;
         if episode.keeps_streams() && ended > 0 {
             let detail = format!("{ended} streams ended during {episode:?}");
             self.world.violations.add(Kind::Disconnected, detail);
@@ -186,9 +186,9 @@ impl Round {
             .context("shards lack copies")??;
         let head = self.world.end_of_log().await?;
         sleep(PULSE).await;
-        let share = self.world.crowd.share_at(head, Workload::is_busy);
+        let share = self.world.clients.share_at(head, Workload::is_busy);
         ensure!(share >= 0.97, "only {:.0}% of the busy clients are current", share * 100.0);
-        let share = self.world.crowd.share_at(healed_at, Query::is_noted);
+        let share = self.world.clients.share_at(healed_at, Query::is_noted);
         ensure!(share == 1.0, "only {:.0}% of the migrated tables' clients are current", share * 100.0);
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
-use sv_checker::{Client, Crowd, Habit, Nodes, Query, Transport};
+use sv_checker::{Client, Clients, Habit, Nodes, Query, Transport};
 use sv_testbed::connect;
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use tokio::task::JoinSet;
@@ -136,11 +136,11 @@ impl Workload {
     }
 
     /// Starts the clients. Latecomers arrive over `span`.
-    pub fn subscribe(self, nodes: &Nodes, span: Duration) -> Crowd {
-        let mut crowd = Crowd::default();
+    pub fn subscribe(self, nodes: &Nodes, span: Duration) -> Clients {
+        let mut clients = Clients::default();
         for user in 0..self.users() {
             let lateness = (user + 1).saturating_sub(self.subscriptions);
-            crowd.add_later(
+            clients.add_later(
                 Self::client(nodes, &Self::query(user), user),
                 span * lateness / (self.users() - self.subscriptions),
             );
@@ -151,18 +151,18 @@ impl Workload {
         let intricate = (0..count).map(Self::intricate_query).chain((0..count.max(13)).map(documents::query));
         let queries = ordinary.chain(intricate).chain(application::queries());
         for (number, query) in (0..).zip(queries) {
-            crowd.add(Self::client(nodes, &query, number));
+            clients.add(Self::client(nodes, &query, number));
             for (habit, shift) in [(Habit::Slow, 1), (Habit::Resuming, 2)] {
                 // With a delay, recovery does not wait for it.
                 let client = Self::client(nodes, &query, number + shift).with_habit(habit);
-                crowd.add_later(client, Duration::from_millis(1));
+                clients.add_later(client, Duration::from_millis(1));
             }
         }
-        crowd
+        clients
     }
 
     /// Adds clients that sync now, and then stay away for between 5 s and three minutes, or until the end.
-    pub async fn add_sleepers(self, nodes: &Nodes, crowd: &mut Crowd) {
+    pub async fn add_sleepers(self, nodes: &Nodes, clients: &mut Clients) {
         let sync = |(index, query): (u32, Query)| async move {
             let mut sleeper = Self::client(nodes, &query, rand::random());
             let _ = timeout(Duration::from_secs(10), sleeper.catch_up(0)).await;
@@ -174,7 +174,7 @@ impl Workload {
         queries.shuffle(&mut rand::rng());
         let mut syncing: FuturesUnordered<_> = (0..).zip(queries).map(sync).collect();
         while let Some((sleeper, away)) = syncing.next().await {
-            crowd.add_later(sleeper, away);
+            clients.add_later(sleeper, away);
         }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use sv_checker::{Capture, Crowd, Entry, Position, Recorder, migrate};
+use sv_checker::{Capture, Clients, Entry, Position, Recorder, migrate};
 use sv_testbed::{Cluster, ClusterOptions, Link, NatsOptions, Postgres, PostgresOptions, Proxy, eventually};
 use tokio::task::block_in_place;
 
@@ -17,7 +17,7 @@ use crate::violations::Violations;
 use crate::workload::{Workload, Writers};
 
 pub struct World {
-    pub crowd: Crowd,
+    pub clients: Clients,
     pub writers: Writers,
     pub cluster: Cluster,
     pub postgres: Postgres,
@@ -72,9 +72,10 @@ impl World {
         }
         cluster.wait_until_healthy().await?;
         cluster.wait_until_placed(3).await?;
-        let (crowd, writers, random) = (Crowd::default(), Writers::default(), StdRng::seed_from_u64(seed));
+        let (clients, writers, random) =
+            (Clients::default(), Writers::default(), StdRng::seed_from_u64(seed));
         Ok(Self {
-            crowd,
+            clients,
             writers,
             cluster,
             postgres,
@@ -210,8 +211,8 @@ impl World {
             }
             Fault::Restore(restored) => self.take_snapshot(restored).await?,
             Fault::ClockJump(node, seconds) => self.machine(node).set_clock_offset(seconds)?,
-            Fault::StallClients => self.crowd.stall(10, duration),
-            Fault::ReconnectWave => self.crowd.disconnect(duration),
+            Fault::StallClients => self.clients.stall(10, duration),
+            Fault::ReconnectWave => self.clients.disconnect(duration),
             Fault::Everyday(operation) => everyday::begin(self, operation).await?,
         }
         Ok(())

@@ -68,7 +68,7 @@ impl Stage {
             scene.follow(&visible_to(user)).await?;
         }
         let absent = scene.synced(&visible_to(5), Transport::LongPoll).await?;
-        scene.crowd.add_later(absent, Duration::from_secs(3600));
+        scene.clients.add_later(absent, Duration::from_secs(3600));
         let (stop_writing, stopped) = oneshot::channel();
         let writer = tokio::spawn(write(scene.postgres.url(), stopped));
         Ok(Stage { scene, electric, stop_writing, writer })
@@ -102,7 +102,7 @@ impl Stage {
         drop(self.stop_writing);
         self.writer.await??;
         let end = electric_client::finish(&mut self.scene, self.electric).await?;
-        std::mem::take(&mut self.scene.crowd).finish(end, PATIENCE).await?;
+        std::mem::take(&mut self.scene.clients).finish(end, PATIENCE).await?;
         self.scene.judge().await
     }
 }

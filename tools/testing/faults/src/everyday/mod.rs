@@ -203,7 +203,7 @@ fn add_new_clients(world: &mut World) -> Result<()> {
     for _ in 0..10 {
         let label = world.random.random_range(1000..1_000_000);
         let client = nodes.client(&Query::new("tasks", "label_id = $1").param(label), Transport::LongPoll);
-        world.crowd.add_later(client, Duration::from_millis(world.random.random_range(1..300)));
+        world.clients.add_later(client, Duration::from_millis(world.random.random_range(1..300)));
     }
     Ok(())
 }

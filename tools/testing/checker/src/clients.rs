@@ -21,18 +21,18 @@ enum Order {
 
 /// Clients that each follow their query in a task of their own.
 #[derive(Default)]
-pub struct Crowd {
+pub struct Clients {
     tasks: JoinSet<Client>,
     progress: Vec<(Query, Arc<Progress>)>,
     orders: watch::Sender<Order>,
 }
 
-impl Crowd {
+impl Clients {
     pub fn add(&mut self, client: Client) {
         self.add_later(client, Duration::ZERO);
     }
 
-    /// The client makes its next request after `delay`, or when the crowd finishes.
+    /// The client makes its next request after `delay`, or when the others finish.
     pub fn add_later(&mut self, mut client: Client, delay: Duration) {
         if delay.is_zero() {
             self.progress.push((client.query.clone(), client.progress.clone()));
