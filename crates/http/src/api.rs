@@ -1,7 +1,7 @@
 //! Routes each request, and answers those that are not for a shape: health, metrics, status and preflights.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use http_body_util::{BodyExt, Limited};
@@ -14,7 +14,7 @@ use sv_ports::Ingest;
 use sv_query::{Query, Shape};
 use sv_serve::Serve;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::access::{Grant, basic_password};
 use crate::body::Body;
@@ -39,13 +39,26 @@ const MAX_POST_BYTES: usize = 64 << 10;
 /// A preflight's list of headers is echoed, unless it is longer than this.
 const MAX_ECHO_BYTES: usize = 2048;
 
+const SERVING_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What a node says of itself at `/v1/health`. The texts are for the operator.
+#[derive(Clone, Debug)]
+pub enum Health {
+    /// A 200: the node is doing its work. It comes with any warnings.
+    Active(Vec<String>),
+    /// A 202: the node is ready to replace another process, and serves nobody until that has ended.
+    Standby(&'static str),
+    /// A 503, with the reason and any fix.
+    Waiting(String),
+}
+
 /// What the HTTP layer needs from the process that it runs in.
 pub trait Node: Send + Sync + 'static {
-    /// `None` on a node without the serve role, which answers only for its health and metrics.
+    /// `None` on a node without the serve role, which answers only for its health and metrics. A standby
+    /// gains the role when it takes over, and no node loses it.
     fn serving(&self) -> Option<(Serve, Arc<dyn Ingest>)>;
 
-    /// `Ok` with any warnings while the node is doing its work. Otherwise `Err` with the reason, and any fix.
-    fn health(&self) -> Result<Vec<String>, String>;
+    fn health(&self) -> Health;
 
     /// The node's metrics, in Prometheus's text format.
     fn metrics(&self) -> String;
@@ -58,7 +71,7 @@ pub struct Api {
     pub leaving: AtomicBool,
     access: Access,
     node: Arc<dyn Node>,
-    serving: Option<(Shapes, Arc<dyn Ingest>)>,
+    serving: OnceLock<(Shapes, Arc<dyn Ingest>)>,
 }
 
 /// The parts of a request that routing reads. The other headers are dropped at once, since they can be large, and
@@ -115,14 +128,15 @@ pub enum Routed {
 impl Api {
     pub fn new(config: Config, access: Access, node: Arc<dyn Node>) -> Api {
         let draining = watch::Sender::new(false);
-        let shapes = |serve| Shapes::new(serve, &config, &access, draining.clone());
-        let serving = node.serving().map(|(serve, ingest)| (shapes(serve), ingest));
-        Api { config, draining, leaving: AtomicBool::new(false), access, node, serving }
+        Api { config, draining, leaving: AtomicBool::new(false), access, node, serving: OnceLock::new() }
     }
 
     /// Keeps the record that `max_offset_age` needs, if that is set. It never returns.
     pub async fn track_offset_ages(&self) {
-        match &self.serving {
+        while self.serving().is_err() {
+            sleep(SERVING_INTERVAL).await;
+        }
+        match self.serving.get() {
             Some((Shapes { serve, offset_ages: Some(ages), .. }, _)) => ages.track(serve).await,
             _ => std::future::pending().await,
         }
@@ -220,7 +234,13 @@ impl Api {
     }
 
     fn serving(&self) -> Result<&(Shapes, Arc<dyn Ingest>), Problem> {
-        self.serving.as_ref().ok_or(Problem::Unavailable("this node does not have the serve role"))
+        if let Some(serving) = self.serving.get() {
+            return Ok(serving);
+        }
+        let absent = Problem::Unavailable("this node is a standby, or does not have the serve role");
+        let (serve, ingest) = self.node.serving().ok_or(absent)?;
+        let shapes = || Shapes::new(serve, &self.config, &self.access, self.draining.clone());
+        Ok(self.serving.get_or_init(|| (shapes(), ingest)))
     }
 
     /// Electric's clients send a POST body only to ask for a subset, which is not supported. A POST with an
@@ -262,11 +282,14 @@ impl Api {
     fn health(&self) -> Response {
         let (status, reason) = match self.node.health() {
             _ if self.leaving.load(Ordering::Relaxed) => ("draining", "this node is shutting down".into()),
-            Err(reason) => ("waiting", reason),
-            Ok(none) if none.is_empty() => {
+            Health::Waiting(reason) => ("waiting", reason),
+            Health::Standby(reason) => {
+                return reply::json(StatusCode::ACCEPTED, &json!({ "status": "standby", "reason": reason }));
+            }
+            Health::Active(none) if none.is_empty() => {
                 return reply::json(StatusCode::OK, &json!({ "status": "active" }));
             }
-            Ok(warnings) => {
+            Health::Active(warnings) => {
                 return reply::json(StatusCode::OK, &json!({ "status": "active", "warnings": warnings }));
             }
         };

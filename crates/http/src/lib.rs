@@ -39,9 +39,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 pub use access::{Access, AccessError, Keys, Tokens};
-pub use api::Node;
+pub use api::{Health, Node};
 pub use server::Server;
-pub use socket::{Tls, TlsError};
+pub use socket::{Tls, TlsError, listen};
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -1,7 +1,6 @@
 //! The listener. It accepts connections, and lets them finish when the node shuts down.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -30,21 +29,17 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn bind(
-        address: SocketAddr,
+    /// The listener comes from [`listen`](crate::listen).
+    pub fn new(
+        listener: TcpListener,
         tls: Option<Tls>,
         config: Config,
         access: Access,
         node: Arc<dyn Node>,
-    ) -> io::Result<Server> {
-        let listener = socket::listen(address, config.lease)?;
+    ) -> Server {
         // Prometheus shows no increase for a counter whose first sample is 1, so this one starts at 0.
         socket::stalled().increment(0);
-        Ok(Server { listener, tls, api: Arc::new(Api::new(config, access, node)) })
-    }
-
-    pub fn address(&self) -> io::Result<SocketAddr> {
-        self.listener.local_addr()
+        Server { listener, tls, api: Arc::new(Api::new(config, access, node)) }
     }
 
     /// Serves until `stop` resolves with a notice period. During that period the health check fails, and all

@@ -17,6 +17,8 @@ pub struct Config {
     pub backlog_bytes: usize,
     /// A standby evicts a leader that has been silent for this long, and up to a fifth more.
     pub evict_after: Duration,
+    /// Whether no other ingester can write this log, as in a single process. No keepalives are then heard.
+    pub has_private_log: bool,
     /// How often an idle leader commits an anchor, which is what lets the slot move on.
     pub anchor_interval: Duration,
     /// How many fills of each kind are read at once. The rest wait, and are read together.
@@ -37,6 +39,7 @@ impl Default for Config {
             spill_directory: std::env::temp_dir(),
             backlog_bytes: 128 << 20,
             evict_after: Duration::from_millis(2500),
+            has_private_log: false,
             anchor_interval: Duration::from_secs(10),
             move_reads: 3,
             first_sync_reads: 3,

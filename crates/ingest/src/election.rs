@@ -149,8 +149,7 @@ impl Election {
             // does not blame the leader for it.
             sleep(POLL_INTERVAL).await;
             until_eviction = until_eviction.saturating_sub(POLL_INTERVAL);
-            // An empty log has never had a leader, so the slot may well be another installation's.
-            let evict = until_eviction.is_zero() && self.log.tail().await?.saved.is_some();
+            let evict = until_eviction.is_zero() && self.may_evict().await?;
             if self.log.keepalives_heard() != keepalives {
                 (keepalives, self.evictions) = (self.log.keepalives_heard(), 0);
                 until_eviction = self.eviction_delay();
@@ -168,6 +167,16 @@ impl Election {
                 until_eviction = self.eviction_delay();
             }
         }
+    }
+
+    /// Whether the slot's holder may be an earlier writer of this log. Any other holder sends its keepalives
+    /// elsewhere, so its silence means nothing, and evicting it would make all its clients refetch.
+    async fn may_evict(&self) -> Result<bool, StepDown> {
+        // An empty log has never had a leader.
+        let Some(saved) = self.log.tail().await?.saved else { return Ok(false) };
+        // A log's own writer keeps the slot behind the anchor.
+        let is_slot_ahead = self.source.held_slot_start().is_some_and(|start| start >= saved.anchor.position);
+        Ok(!(self.config.has_private_log && is_slot_ahead))
     }
 
     /// Fails if the log belongs to another database and that database's engine is still writing it. Otherwise the

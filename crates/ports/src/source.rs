@@ -96,6 +96,11 @@ pub trait Source: Send + Sync + 'static {
     /// With `evict`, that ingester's stream is ended first. Dropping the result gives the slot up.
     async fn open(&self, evict: bool) -> Result<OpenedSource, IngestError>;
 
+    /// What [`OpenedSource::start`] would have been, when `open` last found that another ingester had the slot.
+    fn held_slot_start(&self) -> Option<Position> {
+        None
+    }
+
     /// What the source has lately observed of its open session, or of the attempt to open one.
     fn health(&self) -> SourceHealth {
         SourceHealth::default()

@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
+use sv_model::Position;
 use sv_ports::{IngestError, OpenedSource, Outage, Source, SourceHealth};
 
 use crate::client::{Connection, answered};
@@ -24,6 +25,7 @@ pub struct PostgresSource {
     target: Arc<Target>,
     /// A standby keeps one connection, to ask whether the slot is free.
     waiting: Mutex<Option<Connection>>,
+    held_slot_start: Mutex<Option<Position>>,
     stuck: Stuck,
     stage: Mutex<Stage>,
 }
@@ -45,6 +47,7 @@ impl PostgresSource {
             config,
             target,
             waiting: Mutex::default(),
+            held_slot_start: Mutex::default(),
             stuck: Stuck::default(),
             stage: Mutex::default(),
         })
@@ -61,6 +64,7 @@ impl PostgresSource {
         if let Some(slot) = server.slot.as_ref().filter(|slot| slot.is_ours)
             && let Some(holder) = slot.holder
         {
+            *self.held_slot_start.lock() = Some(slot.start());
             // Making a slot can take long, and evicting its maker would only start the wait again.
             if !evict || slot.confirmed.is_none() {
                 *self.waiting.lock() = Some(control);
@@ -155,6 +159,10 @@ impl Source for PostgresSource {
             let lost_race = error.is(code::OBJECT_IN_USE) || error.is(code::DUPLICATE_OBJECT);
             if lost_race { IngestError::NotLeader } else { error.into() }
         })
+    }
+
+    fn held_slot_start(&self) -> Option<Position> {
+        *self.held_slot_start.lock()
     }
 
     fn health(&self) -> SourceHealth {

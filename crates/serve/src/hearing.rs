@@ -41,6 +41,15 @@ impl Hearing {
         self.alone.store(false, Ordering::Relaxed);
     }
 
+    /// Stops keeping clients without waiting for a silence. Returns whether they have yet to be woken.
+    pub fn give_up(&self) -> bool {
+        let _no_batch_meanwhile = self.last.lock();
+        self.hears.store(false, Ordering::Relaxed);
+        let was_alone = self.alone.swap(true, Ordering::Relaxed);
+        self.let_go.notify_waiters();
+        !was_alone
+    }
+
     pub fn hears(&self) -> Result<(), Refusal> {
         self.hears.load(Ordering::Relaxed).then_some(()).ok_or_else(cut_off)
     }

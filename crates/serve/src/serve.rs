@@ -50,6 +50,14 @@ impl Serve {
         self.node.health()
     }
 
+    /// Sends the clients away, and takes no more until the log is heard again. It is for a process that knows that
+    /// another has taken its place.
+    pub fn let_clients_go(&self) {
+        if self.node.hearing.give_up() {
+            self.node.state.read().wake_all_clients();
+        }
+    }
+
     pub fn catalog(&self) -> Arc<Catalog> {
         self.node.state.read().engine.catalog().clone()
     }

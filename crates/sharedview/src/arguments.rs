@@ -73,6 +73,12 @@ pub struct ServeArguments {
     pub cluster: ClusterArguments,
 }
 
+impl ServeArguments {
+    pub fn is_single_process(&self) -> bool {
+        self.cluster.nats.nats.is_none()
+    }
+}
+
 #[derive(Args)]
 pub struct ExplainArguments {
     /// The shape's table.

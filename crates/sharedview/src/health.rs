@@ -159,6 +159,8 @@ impl HealthCheck {
         sleep(TOLERANCE).await;
         loop {
             match self.verdict() {
+                // A single process that stands by is doing what it should, and says so itself.
+                _ if self.cluster.is_none() && self.roles.waits_for_slot() => {}
                 Err(reason) if logged.is_none_or(|at| at.elapsed() > LOG_INTERVAL) => {
                     tracing::warn!(%reason, "this node is not healthy");
                     logged = Some(Instant::now());

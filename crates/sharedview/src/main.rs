@@ -7,6 +7,7 @@ mod health;
 mod process;
 mod roles;
 mod serve;
+mod standby;
 mod telemetry;
 
 use std::process::ExitCode;

@@ -1,27 +1,35 @@
 //! What the engine needs from the operating system.
 
 use std::fs::{self, File, TryLockError};
+use std::mem::ManuallyDrop;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// File descriptors that authenticated clients may not use. They are for the store's files, peers, the source,
 /// and connections that have not authenticated.
 const RESERVED_FILES: u64 = 1024;
 
-/// Locks the data directory until the returned file is closed. A crash closes it, so no stale lock is left.
-pub fn lock(directory: &Path) -> Result<File> {
-    let name = directory.display();
-    let file = fs::create_dir_all(directory).and_then(|()| File::create(directory.join("lock")));
-    let file = file.with_context(|| format!("cannot write to {name}: give another --data-dir"))?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => {
-            bail!("another sharedview is using {name}: give each its own --data-dir")
+/// The lock on the data directory. Only the end of the process releases it, however that comes. So no stale lock is
+/// left, and no thread of this process can still be writing when its successor begins.
+pub struct DirectoryLock(ManuallyDrop<File>);
+
+impl DirectoryLock {
+    pub fn open(directory: &Path) -> Result<DirectoryLock> {
+        let file = fs::create_dir_all(directory).and_then(|()| File::create(directory.join("lock")));
+        let advice = || format!("cannot write to {}: give another --data-dir", directory.display());
+        Ok(DirectoryLock(ManuallyDrop::new(file.with_context(advice)?)))
+    }
+
+    /// Returns false if another process has the lock.
+    pub fn try_acquire(&self) -> Result<bool> {
+        match self.0.try_lock() {
+            Ok(()) => Ok(true),
+            Err(TryLockError::WouldBlock) => Ok(false),
+            Err(TryLockError::Error(error)) => Err(error).context("cannot lock --data-dir"),
         }
-        Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {name}")),
     }
 }
 

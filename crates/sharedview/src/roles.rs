@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use sv_ingest::Ingester;
+use sv_ingest::{Ingester, Status};
 use sv_log::BatchLog;
 use sv_ports::{Ingest, Log, LogWriter, NoPeers, Peers, ShardSet, Store};
 use sv_postgres::PostgresSource;
@@ -40,6 +40,11 @@ impl Roles {
         Ok((roles.clone(), HealthCheck::start(roles, log, None, ingester, store)))
     }
 
+    /// Whether this process has an ingester, and another holds the replication slot.
+    pub fn waits_for_slot(&self) -> bool {
+        self.ingester.as_ref().is_some_and(|ingester| ingester.status() == Status::Standby)
+    }
+
     pub async fn stop(&self) {
         if let Some(store) = &self.store {
             store.shutdown().await;
@@ -62,6 +67,7 @@ pub fn start_ingest(arguments: &ServeArguments, log: Arc<dyn LogWriter>) -> Resu
             allows_shape_deletion: arguments.access.allow_shape_deletion,
         },
         retention: arguments.limits.retention,
+        has_private_log: arguments.is_single_process(),
         spill_directory,
         move_reads: source.move_connections,
         first_sync_reads: (source.read_connections - source.move_connections - source.scan_connections)

@@ -1,20 +1,25 @@
 //! `sharedview serve`: starts the roles, and listens until it is told to stop.
 
+use std::convert::Infallible;
+use std::io::ErrorKind;
 use std::net::ToSocketAddrs;
-use std::sync::Arc;
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use metrics_exporter_prometheus::PrometheusHandle;
-use sv_http::{Access, Keys, Server, Tls, Tokens};
+use parking_lot::Mutex;
+use sv_http::{Access, Health, Keys, Server, Tls, Tokens};
 use sv_ports::Ingest;
 use sv_serve::Serve;
 
 use crate::arguments::{AccessArguments, ServeArguments, check_secret_length};
 use crate::cluster::{self, Membership};
 use crate::health::HealthCheck;
+use crate::process::DirectoryLock;
 use crate::roles::Roles;
-use crate::{process, telemetry};
+use crate::{process, standby, telemetry};
 
 pub fn run(arguments: &ServeArguments) -> Result<()> {
     telemetry::start_logs(&arguments.log, arguments.log_format)?;
@@ -22,7 +27,6 @@ pub fn run(arguments: &ServeArguments) -> Result<()> {
     // The default is few threads, because delivering a batch wakes every one of them. See `journal/cpu.md`.
     let threads = arguments.threads.map_or(cores.min(arguments.cluster.role_count() + 1), usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-    let _lock = process::lock(&arguments.data_dir)?;
     let outcome = runtime.block_on(serve(arguments));
     runtime.shutdown_timeout(Duration::from_secs(1));
     outcome
@@ -31,6 +35,13 @@ pub fn run(arguments: &ServeArguments) -> Result<()> {
 async fn serve(arguments: &ServeArguments) -> Result<()> {
     let ServeArguments { listen, http, .. } = arguments;
     let access = access(&arguments.access)?;
+    let lock = DirectoryLock::open(&arguments.data_dir)?;
+    let is_standby = !lock.try_acquire()?;
+    ensure!(
+        !is_standby || arguments.is_single_process(),
+        "another sharedview is using {}: give each node its own --data-dir",
+        arguments.data_dir.display()
+    );
     ensure!(
         access.max_offset_age().is_none_or(|age| age >= 3 * http.heartbeat),
         "max_offset_age must be at least three times --heartbeat, or idle clients would keep refetching"
@@ -42,24 +53,41 @@ async fn serve(arguments: &ServeArguments) -> Result<()> {
     let config = http_config(arguments)?;
     let metrics = telemetry::start_metrics()?;
 
-    let (roles, health, membership) = match arguments.cluster.nats.nats {
-        None => Roles::start(arguments).await.map(|(roles, health)| (roles, health, None))?,
-        Some(_) => cluster::start(arguments).await.map(|(roles, health, it)| (roles, health, Some(it)))?,
+    let before_start = Mutex::new(Health::Waiting("starting".into()));
+    let node = Arc::new(Node { running: OnceLock::new(), before_start, metrics });
+    let mut start = pin!(node.start(arguments, is_standby.then_some(&lock)));
+    let bind = || sv_http::listen(address, http.lease).with_context(|| format!("cannot listen on {listen}"));
+    let listener = match is_standby.then(|| sv_http::listen(address, http.lease)) {
+        Some(Ok(listener)) => listener,
+        // The process that this one replaces has the port as well.
+        Some(Err(error)) if error.kind() == ErrorKind::AddrInUse => {
+            start.as_mut().await?;
+            standby::inherit(async || bind()).await?
+        }
+        Some(Err(_)) => bind()?,
+        None => {
+            start.as_mut().await?;
+            bind()?
+        }
     };
-    let node = Arc::new(Node { roles, health, membership, metrics });
-    let server = Server::bind(address, tls, config, access, node.clone());
-    let server = server.with_context(|| format!("cannot listen on {listen}"))?;
-    tracing::info!(address = %server.address()?, version = env!("CARGO_PKG_VERSION"), "listening");
+    tracing::info!(address = %listener.local_addr()?, version = env!("CARGO_PKG_VERSION"), "listening");
+    let server = Server::new(listener, tls, config, access, node.clone());
+    let failure = async {
+        if node.running.get().is_none() {
+            start.await?;
+        }
+        node.running.get().expect("the roles have started").supervise().await
+    };
     tokio::select! {
         () = server.run(process::stop_signal(http.drain_notice)?) => {}
-        // The log on NATS belongs to another database. The node exits, or its other roles would serve that
-        // database's rows.
-        Some(fix) = async { Some(node.roles.ingester.as_ref()?.misplaced().await) } => bail!(fix),
+        Err(error) = failure => return Err(error),
     }
-    if let Some(membership) = &node.membership {
-        membership.leave().await;
+    if let Some(Running { roles, membership, .. }) = node.running.get() {
+        if let Some(membership) = membership {
+            membership.leave().await;
+        }
+        roles.stop().await;
     }
-    node.roles.stop().await;
     Ok(())
 }
 
@@ -117,24 +145,75 @@ fn access(arguments: &AccessArguments) -> Result<Access> {
 }
 
 struct Node {
-    roles: Roles,
-    health: Arc<HealthCheck>,
-    membership: Option<Membership>,
+    /// It is empty while the process stands by for its data directory.
+    running: OnceLock<Running>,
+    before_start: Mutex<Health>,
     metrics: PrometheusHandle,
+}
+
+impl Node {
+    /// Starts the roles, after waiting for the lock if another process has it.
+    async fn start(&self, arguments: &ServeArguments, taken: Option<&DirectoryLock>) -> Result<()> {
+        let running = match taken {
+            Some(lock) => {
+                standby::wait_for_directory(lock, &arguments.source.config()?, &self.before_start).await?;
+                standby::inherit(async || Running::start(arguments).await).await?
+            }
+            None => Running::start(arguments).await?,
+        };
+        assert!(self.running.set(running).is_ok(), "the roles start once");
+        Ok(())
+    }
 }
 
 impl sv_http::Node for Node {
     fn serving(&self) -> Option<(Serve, Arc<dyn Ingest>)> {
-        self.roles.serve.clone()
+        self.running.get()?.roles.serve.clone()
     }
 
-    fn health(&self) -> Result<Vec<String>, String> {
-        self.health.verdict()
+    fn health(&self) -> Health {
+        self.running.get().map_or_else(|| self.before_start.lock().clone(), Running::health)
     }
 
     fn metrics(&self) -> String {
-        metrics::gauge!("sharedview_healthy").set(u8::from(self.health().is_ok()));
+        let health = self.health();
+        metrics::gauge!("sharedview_healthy").set(u8::from(matches!(health, Health::Active(_))));
+        metrics::gauge!("sharedview_standby").set(u8::from(matches!(health, Health::Standby(_))));
         metrics::gauge!("sharedview_memory_bytes").set(process::resident_bytes().unwrap_or_default() as f64);
         self.metrics.render()
+    }
+}
+
+struct Running {
+    roles: Roles,
+    health: Arc<HealthCheck>,
+    /// A single process has none.
+    membership: Option<Membership>,
+}
+
+impl Running {
+    async fn start(arguments: &ServeArguments) -> Result<Running> {
+        if arguments.is_single_process() {
+            let (roles, health) = Roles::start(arguments).await?;
+            return Ok(Running { roles, health, membership: None });
+        }
+        let (roles, health, membership) = cluster::start(arguments).await?;
+        Ok(Running { roles, health, membership: Some(membership) })
+    }
+
+    /// Returns only if the process must exit.
+    async fn supervise(&self) -> Result<Infallible> {
+        match (&self.membership, &self.roles.ingester) {
+            (None, _) => Ok(standby::watch_slot(&self.roles).await),
+            // The log on NATS belongs to another database. The node exits, or its other roles would serve that
+            // database's rows.
+            (Some(_), Some(ingester)) => bail!(ingester.misplaced().await),
+            (Some(_), None) => std::future::pending().await,
+        }
+    }
+
+    fn health(&self) -> Health {
+        let standby = standby::for_slot(&self.roles).filter(|_| self.membership.is_none());
+        standby.unwrap_or_else(|| self.health.verdict().map_or_else(Health::Waiting, Health::Active))
     }
 }

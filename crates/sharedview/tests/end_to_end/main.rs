@@ -17,3 +17,4 @@ mod random;
 mod restarts;
 mod scene;
 mod source;
+mod standby;

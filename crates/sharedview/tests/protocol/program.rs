@@ -29,7 +29,10 @@ async fn it_says_why_it_will_not_start() {
         (&["serve", "--insecure", "--shapes", "file", "--jwt-secret", "key"], "--shapes needs --secret"),
         (&["serve", "--secret", SECRET, "--shapes", "file", "--jwt-secret", "short"], "32 bytes"),
         (&["serve", "--secret", SECRET, "--shapes", "file", "--jwks-url", "http://example.com"], "https"),
-        (&["serve", "--insecure", "--data-dir", taken.to_str().unwrap()], "another sharedview"),
+        (
+            &["serve", "--insecure", "--nats", "nats://127.0.0.1:1", "--data-dir", taken.to_str().unwrap()],
+            "another sharedview",
+        ),
     ] {
         let (succeeded, said) = run(arguments);
         assert!(!succeeded && said.contains(advice), "{arguments:?}: {said}");

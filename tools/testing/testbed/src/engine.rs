@@ -73,6 +73,14 @@ impl Engine {
         Ok(engine)
     }
 
+    /// Starts another process with the very same command, port and data directory.
+    pub fn twin(&self) -> Result<Self> {
+        let options = EngineOptions { data_dir: Some(self.data_dir()), ..self.options.clone() };
+        let mut twin = Self { process: None, options, port: self.port, scratch: Scratch::new("engine")? };
+        twin.respawn()?;
+        Ok(twin)
+    }
+
     /// Kills it if it runs, and starts it without waiting for health.
     pub fn respawn(&mut self) -> Result<()> {
         self.kill();
