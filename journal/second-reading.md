@@ -63,7 +63,7 @@ The warning comes too late for someone who starts the engine without running `do
 - The log's stream deleted, purged, without its last message, with a stranger's message on top, without direct gets, with purges denied, and under a smaller `max_payload`. Each cost at most one refetch.
 - Twelve slow clients whose pages were dropped and read again 82 times, under writes and moves. All ended with Postgres's rows.
 - Twenty-one ways to restore into a running engine's database, or to do something to every table in it, ours included. Each ended with the right rows.
-- About 6,000 random transactions on Postgres 15 to 18 that mixed writes with migrations, in savepoints, `DO` blocks and prepared transactions, at every isolation level, with other transactions open
+- About 7,000 random transactions on Postgres 15 to 18 that mixed writes with migrations, in savepoints, `DO` blocks and prepared transactions, at every isolation level, with other transactions open
   and the engine killed in between. Fourteen shapes were compared with Postgres as it went, and none differed. That compared only the latest state.
 
 ## Left alone
@@ -75,6 +75,6 @@ The warning comes too late for someone who starts the engine without running `do
 - A response that takes longer than its token's whole lifetime is cut off each time. That takes a very large transaction, a slow client and short tokens together.
 - A role can set `sharedview.departed` in its own transaction, and so, by the code, hide from the gate a migration whose trigger it made fail. It must own the table, and can harm only that table's clients.
 - `pg_restore --data-only --disable-triggers` of a dump that includes the engine's schema reports a duplicate key there. `-N sharedview` avoids it.
-- A table with exactly 1,600 columns, which is Postgres's limit, can no longer be read. A fill needs one column more than the table has, and a function's result has the same limit.
+- A table with exactly 1,600 columns, which is Postgres's limit, can no longer be synced. It was a 503 for good, and is now refused with the reason. A fill needs one column more than the table has, and a function's result has the same limit.
 - If the engine's role cannot give tables their own readers, and has no `USAGE` on an enum's schema, a fill by that enum fails. Health names the missing right.
 - An event trigger of the application's that forbids all DDL would stop reads, which make a temporary function. That is from the code.

@@ -231,6 +231,9 @@ BEGIN
       WHEN c.oid = root AND (SELECT bool_or(@name@.is_reference(atttypid)) FROM pg_constraint, pg_attribute
           WHERE conrelid = root AND contype = 'p' AND attrelid = root AND attnum = ANY (conkey))
         THEN 'the primary key of %s prints the names of other objects, which can change unseen: make it text or oid'
+      -- A read returns one column more than the table has, and a function's result can have no more than 1,600.
+      WHEN c.oid = root AND relnatts = 1600 AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND attisdropped)
+        THEN '%s has 1,600 columns, and at most 1,599 can be synced'
       WHEN partial IS NOT NULL
         THEN 'the publication %4$I leaves out a column of %1$s, so logging whole rows would make its updates fail: '
           'remove the column list, or set publish_generated_columns = stored'

@@ -5,13 +5,14 @@ use sv_model::Catalog;
 use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, admit, start};
+use crate::follower::{Follower, admit, name, refusal, start};
 
 on_each_version!(
     databases_with_different_engines_may_have_tables_of_one_name,
     the_engine_may_log_in_as_one_role_and_work_as_another,
     a_read_never_runs_as_the_role_that_inherits_from_a_dropped_reader,
     a_read_that_meets_an_invalid_key_late_sends_no_row_twice,
+    the_widest_table_that_can_join_can_be_read,
 );
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)";
@@ -91,5 +92,16 @@ async fn a_read_that_meets_an_invalid_key_late_sends_no_row_twice(options: Postg
     for _ in 0..10 {
         assert_eq!(follower.read("t", &[1, 2], &["0|1", "9999999999|1"]).await?.rows.len(), 2999);
     }
+    Ok(())
+}
+
+async fn the_widest_table_that_can_join_can_be_read(options: PostgresOptions) -> Result<()> {
+    let columns: String = (1..1600).map(|number| format!(", c{number} bool")).collect();
+    let schema = format!("CREATE TABLE t (id int PRIMARY KEY{columns}); INSERT INTO t VALUES (1)");
+    let (postgres, mut follower) = start(options, &schema).await?;
+    assert!(refusal(follower.opened.session.join(name("t")).await).contains("1,599"));
+    postgres.execute("ALTER TABLE t DROP c1").await?;
+    follower.join("t").await?;
+    assert_eq!(follower.scan("t").await?.len(), 1);
     Ok(())
 }
