@@ -14,7 +14,7 @@ Each has a test that failed before its fix, except where the table says otherwis
 | | what happened | now |
 |---|---|---|
 | wrong answer | nginx speaks HTTP/1.0 to its upstream by default, and HTTP/1.0 has no chunks. The engine was killed during a page, and nginx **cached 723 KB of it as a complete 200** and served it again. | Until such a body is complete the socket has `SO_LINGER` 0, so even `kill -9` resets the connection. nginx then aborts and keeps nothing. |
-| wrong answer | A login trigger that sets the time zone outranks the startup message. Rows were printed in that zone, and a filter on a `timestamptz` found no row. | Every setting is set again after login. That came with [the work on health](health.md), and the test is there. |
+| wrong answer | A login trigger that sets the time zone outranks the startup message. Rows were printed in that zone, and a filter on a `timestamptz` found no row. | Every setting is set again after login. That came with [the work on health](health.md). |
 | wrong rows | A fill by two columns had a key that is out of range for its type. The code assumed that Postgres casts every key before it finds a row, and tried again without that key. With stale statistics it casts them row by row, and the fill gave **4,006 rows for 2,999**, from two snapshots. My first attempt had fresh statistics, and I had crossed this off. | Keys are typed arrays, which are checked as the query is parsed, and a fill that has sent a row never starts again. |
 | harm | Another publication had a column list on a table. The first client to ask for the table made the engine set `REPLICA IDENTITY FULL`, and **every `UPDATE` and `DELETE` of the application then failed**. On Postgres 18 a stored generated column and any ordinary publication did the same. | The table is refused, and `doctor` no longer advises that identity for it. If the conflict comes later, the table leaves and gets its default identity back. |
 | harm | After a new epoch, tables stay in the publication but are not followed, so the triggers ignored them. On Postgres 18, adding a generated column then made updates fail. | The triggers protect every table in the publication. |

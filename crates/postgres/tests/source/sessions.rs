@@ -8,10 +8,28 @@ use sv_testbed::{Postgres, PostgresOptions};
 use crate::follower::{Follower, LIMIT, start, until};
 
 on_each_version!(
+    a_login_trigger_does_not_change_how_values_print,
     a_statement_that_the_engine_gave_up_does_not_run_on,
     a_table_that_cannot_be_described_costs_only_itself,
     a_table_that_is_never_free_for_long_can_be_read,
 );
+
+async fn a_login_trigger_does_not_change_how_values_print(options: PostgresOptions) -> Result<()> {
+    if options.version < 17 {
+        return Ok(());
+    }
+    let schema = "CREATE TABLE t (z timestamptz PRIMARY KEY, y bytea);
+        CREATE FUNCTION welcome() RETURNS event_trigger LANGUAGE plpgsql AS $$
+          BEGIN SET TIME ZONE 'Asia/Tokyo'; SET bytea_output = escape; END $$;
+        CREATE EVENT TRIGGER welcome ON login EXECUTE FUNCTION welcome()";
+    let (postgres, mut follower) = start(options, schema).await?;
+    follower.join("t").await?;
+    postgres.execute("INSERT INTO t VALUES ('2020-01-02 03:04+00', 'a')").await?;
+    let row = r"2020-01-02 03:04:00+00|\x61";
+    assert_eq!(follower.news().await?, [format!("> {row}")]);
+    assert_eq!(follower.read("t", &[0], &["2020-01-02 03:04:00+00"]).await?.shown(), [row]);
+    Ok(())
+}
 
 /// It would keep its lock on the table, and each retry would add another such statement.
 async fn a_statement_that_the_engine_gave_up_does_not_run_on(options: PostgresOptions) -> Result<()> {
