@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, stream};
 use sv_engine::{Input, TICK};
 use sv_ports::LogEvent;
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -24,7 +24,14 @@ const SLICE_TURNS: usize = 256;
 const BACKLOG_SLICE: Duration = Duration::from_millis(20);
 
 pub(crate) async fn run(node: Arc<Node>) -> Infallible {
-    let (mut log, mut reads) = (node.log.follow(None), Reads::new(node.store.clone()));
+    let (mut events, mut reads) = (node.log.follow(None), Reads::new(node.store.clone()));
+    let mut log = stream::poll_fn(|context| {
+        let event = events.poll_next_unpin(context);
+        if event.is_pending() {
+            node.overload.note_log_drained();
+        }
+        event
+    });
     let (mut upkeep, mut ticks) = (Upkeep::new(node.clone()), interval(TICK));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut is_busy = false;

@@ -11,6 +11,7 @@ use tokio::time::timeout;
 
 use crate::config::Config;
 use crate::hearing::Hearing;
+use crate::overload::OverloadWatch;
 use crate::refusal::Refusal;
 use crate::state::State;
 
@@ -33,6 +34,7 @@ pub(crate) struct Node {
     /// How much of the log the engine has applied, for those who wait on it.
     pub progress: watch::Sender<Option<(Epoch, Mark)>>,
     pub hearing: Hearing,
+    pub overload: OverloadWatch,
     encoders: Arc<Semaphore>,
 }
 
@@ -47,6 +49,7 @@ impl Node {
             has_work: Notify::new(),
             progress: watch::Sender::new(None),
             hearing: Hearing::new(),
+            overload: OverloadWatch::new(),
             encoders: Arc::new(Semaphore::new(CONCURRENT_ENCODERS)),
         }
     }

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use crate::client::Client;
 use crate::config::Config;
 use crate::node::Node;
+use crate::overload::Overload;
 use crate::planner::Planner;
 use crate::refusal::Refusal;
 use crate::subscription::Subscription;
@@ -48,6 +49,12 @@ impl Serve {
     /// Fails with the reason while the node is starting or cut off from the log.
     pub fn health(&self) -> Result<(), Refusal> {
         self.node.health()
+    }
+
+    /// Says why, if live delivery on the node as a whole is far behind. Unlike [`Serve::health`] it refuses nobody,
+    /// since the other nodes may be just as busy.
+    pub fn overload(&self) -> Option<Overload> {
+        self.node.overload.verdict()
     }
 
     /// Sends the clients away, and takes no more until the log is heard again. It is for a process that knows that

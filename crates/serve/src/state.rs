@@ -48,6 +48,18 @@ struct Entry {
     name: Digest,
     shared: Arc<Shared>,
     idle_since: Option<Instant>,
+    last_delivery: Option<Instant>,
+    /// Whether live delivery has given up on it, and it has not caught up since.
+    has_fallen_behind: bool,
+}
+
+/// How a sample of the subscriptions is keeping up.
+#[derive(Default)]
+pub(crate) struct Punctuality {
+    pub sampled: usize,
+    pub late: usize,
+    /// Those that are not late, and have recently been given changes.
+    pub served: usize,
 }
 
 pub(crate) struct State {
@@ -160,7 +172,16 @@ impl State {
         }
         let shared =
             Arc::new(Shared::new(subscription, identity, self.engine.catalog().lineage.clone(), plan));
-        self.subscriptions.insert(subscription, Entry { name, shared: shared.clone(), idle_since: None });
+        self.subscriptions.insert(
+            subscription,
+            Entry {
+                name,
+                shared: shared.clone(),
+                idle_since: None,
+                last_delivery: None,
+                has_fallen_behind: false,
+            },
+        );
         self.by_name.insert(name, subscription);
         self.to_check.push_back(subscription);
         Ok(shared)
@@ -197,12 +218,14 @@ impl State {
         match effect {
             Effect::Subscribed { .. } => unreachable!("only `subscribe` causes it"),
             Effect::Live { subscription, since } => {
+                self.subscriptions[subscription].has_fallen_behind = false;
                 self.subscriptions[subscription].shared.tail.lock().restart(Some(since))
             }
             Effect::Deliver { subscription, through, events } => {
                 self.deliver(subscription, through, events, now)
             }
             Effect::FellBehind { subscription, cause } => {
+                self.subscriptions[subscription].has_fallen_behind = true;
                 let shared = &self.subscriptions[subscription].shared;
                 shared.tail.lock().restart(None);
                 shared.changed.notify_waiters();
@@ -257,6 +280,7 @@ impl State {
 
     fn deliver(&mut self, id: SubscriptionId, through: Position, events: Arc<[Event]>, now: Instant) {
         if let Some(first) = events.first() {
+            self.subscriptions[id].last_delivery = Some(now);
             self.delays.handed_over(first.candidate.position);
             self.subscriptions[id].shared.tail.lock().push(through, events.clone());
             self.woken += self.subscriptions[id].shared.clients.load(Relaxed) * (WRITE_COST + events.len());
@@ -304,6 +328,24 @@ impl State {
             }
             self.to_check.push_back(id);
         }
+    }
+
+    /// Looks at up to `limit` subscriptions. One is late if it has yet to reach `due`, or if its clients were left
+    /// to catch up.
+    pub fn sample_punctuality(&self, limit: usize, due: Position, recently: Instant) -> Punctuality {
+        let mut found = Punctuality::default();
+        for &id in self.to_check.iter().step_by(self.to_check.len().div_ceil(limit).max(1)) {
+            let Some(entry) = self.subscriptions.get(id) else { continue };
+            let is_late = match self.engine.position_of(id) {
+                Some(position) => position < due,
+                None if entry.has_fallen_behind && entry.shared.clients.load(Relaxed) > 0 => true,
+                None => continue,
+            };
+            found.sampled += 1;
+            found.late += usize::from(is_late);
+            found.served += usize::from(!is_late && entry.last_delivery.is_some_and(|at| at >= recently));
+        }
+        found
     }
 
     /// Idle clients wait on their own subscriptions alone, so that a delivery takes no lock that all of them share.

@@ -44,6 +44,7 @@ impl Upkeep {
         state.end_idle_subscriptions(TICKS_PER_SWEEP, linger);
         state.step(Input::Tick);
         self.renew(state, now);
+        node.overload.tick(state, now);
         state.delays.report(now);
         self.report(state, &statistics);
     }

@@ -128,7 +128,9 @@ impl HealthCheck {
         if let Some((serve, _)) = &self.roles.serve {
             let lacks_shards =
                 self.cluster.as_ref().is_some_and(|cluster| !cluster.roster.has_seen_every_shard());
-            let refusal = serve.health().err().map(|refusal| refusal.to_string());
+            // An overloaded node may also think that it is cut off, because it has no time to listen.
+            let overload = serve.overload().map(|overload| overload.to_string());
+            let refusal = overload.or_else(|| serve.health().err().map(|refusal| refusal.to_string()));
             return refusal.or(lacks_shards.then(|| "waiting for store nodes".into()));
         }
         match self.roles.ingester.as_ref().map(|ingester| ingester.status()) {

@@ -1,4 +1,5 @@
 mod outages;
+mod overload;
 #[path = "../../../../tools/testing/simulation/src/predicate.rs"]
 mod predicate;
 mod random;

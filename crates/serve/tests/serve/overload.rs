@@ -1,0 +1,88 @@
+//! When a node says that it is overloaded, and when it must not.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use sv_serve::{Config, Feed, Overload, Serve};
+use tokio::time::{advance, sleep};
+
+use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, live, pass_time, put, visible_to};
+use crate::world::World;
+
+/// Work takes no time on a paused clock. So this moves the clock between the driver's slices, as a slow processor
+/// would, and returns the verdict after each.
+async fn run_slowly(world: &World, serve: &Serve, slices: usize, each: Duration) -> Vec<Option<Overload>> {
+    let mut verdicts = Vec::new();
+    for _ in 0..slices {
+        world.commit([]);
+        advance(each).await;
+        verdicts.push(serve.overload());
+    }
+    verdicts
+}
+
+async fn followers(filters: impl Iterator<Item = String>) -> (Arc<World>, Serve, Vec<Feed>) {
+    let world = kestrel();
+    world.commit((0..100).map(|user| put(MEMBERS, user, 1, user)));
+    let serve = world.serve(Config::default()).await;
+    let mut feeds = Vec::new();
+    for filter in filters {
+        feeds.push(live(&serve, &filter).await);
+    }
+    (world, serve, feeds)
+}
+
+/// Each of these subscriptions is sent every task of project 1, and no two share the work.
+fn readers_of_project_1(count: i64) -> impl Iterator<Item = String> {
+    (0..count).map(|n| format!("project = 1 AND assignee <> {}", n + 1))
+}
+
+const SHORT_SLICE: Duration = Duration::from_millis(40);
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_deliveries_are_far_behind_says_so_until_it_has_caught_up() {
+    let (world, serve, _feeds) = followers(readers_of_project_1(1000)).await;
+    world.commit((0..10_000).map(|task| put(TASKS, task, 1, 0)));
+    let verdicts = run_slowly(&world, &serve, 150, SHORT_SLICE).await;
+    assert!(verdicts[..120].iter().all(Option::is_none), "it is too early to tell");
+    assert!(matches!(verdicts[149], Some(Overload::DeliveriesLate { .. })), "{:?}", verdicts[149]);
+    assert!(serve.health().is_ok(), "it hears the log, and refuses nobody");
+
+    pass_time(&world, 1).await;
+    assert_eq!(serve.overload(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_no_time_to_read_the_log_says_so() {
+    let (world, serve, _feeds) = followers(readers_of_project_1(1000)).await;
+    world.commit((0..2_000).map(|task| put(TASKS, task, 1, 0)));
+    let verdicts = run_slowly(&world, &serve, 4, Duration::from_secs(6)).await;
+    assert!(matches!(verdicts[3], Some(Overload::LogUnread(6..))), "{verdicts:?}");
+    pass_time(&world, 1).await;
+    assert_eq!(serve.overload(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_few_slow_subscriptions_do_not_make_the_node_unhealthy() {
+    let idle = (0..5000).map(|n| format!("project = {}", n + 2));
+    let (world, serve, mut feeds) = followers(readers_of_project_1(250).chain(idle)).await;
+    world.commit((0..20_000).map(|task| put(TASKS, task, 1, 0)));
+    let verdicts = run_slowly(&world, &serve, 150, SHORT_SLICE).await;
+    assert!(verdicts.iter().all(Option::is_none), "{verdicts:?}");
+    let is_waiting = |feed: &mut Feed| feed.next().now_or_never().is_none();
+    assert!(feeds[..250].iter_mut().map(is_waiting).filter(|it| *it).count() > 50, "the engine was not busy");
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_read_that_hangs_nor_a_silent_log_is_overload() {
+    let (world, serve, _feeds) = followers((0..100).map(visible_to)).await;
+    world.0.lock().delay = Some(Box::new(|| Duration::from_secs(3600)));
+    world.commit([put(TEAM_PROJECTS, 1, 1, 7)]);
+    for _ in 0..20 {
+        pass_time(&world, 1).await;
+        assert_eq!(serve.overload(), None);
+    }
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(serve.overload(), None);
+}
