@@ -52,6 +52,8 @@ pub struct Continuation {
     pub handle: Option<Handle>,
     pub expired_handle: Option<Handle>,
     pub mode: Mode,
+    /// The client did not ask for a first sync, so a refetch would not make up for changes that it missed.
+    pub wants_only_changes: bool,
     pub cursor: u64,
 }
 
@@ -168,6 +170,7 @@ impl<'a> Parameters<'a> {
             handle: self.handle.as_deref().and_then(handle::parse),
             expired_handle: self.expired_handle.as_deref().and_then(handle::parse),
             mode,
+            wants_only_changes: self.log.as_deref() == Some("changes_only"),
             cursor: self.cursor.as_deref().and_then(|cursor| cursor.parse().ok()).unwrap_or(0),
         })
     }

@@ -130,9 +130,7 @@ impl Shapes {
             user: grant.map(|grant| grant.user.clone()),
         };
         let (offset, up_to_date, body) = match &continuation.offset {
-            Offset::Through(after) => {
-                self.changes(subscription, *after, continuation.mode, grant.map(|grant| grant.expiry)).await?
-            }
+            Offset::Through(after) => self.changes(subscription, *after, continuation, grant).await?,
             Offset::Start => {
                 // A migration's catalog arrives before its rows. Waiting makes the schema header match the rows
                 // that are sent.
@@ -188,9 +186,10 @@ impl Shapes {
         &self,
         subscription: &Subscription,
         after: Position,
-        mode: Mode,
-        expiry: Option<Instant>,
+        &Continuation { mode, wants_only_changes, .. }: &Continuation,
+        grant: Option<&Grant>,
     ) -> Answer {
+        let expiry = grant.map(|grant| grant.expiry);
         let mut feed = subscription.follow(after);
         let mut draining = self.draining.subscribe();
         if mode == Mode::Events {
@@ -205,6 +204,12 @@ impl Shapes {
         let (now, wait) = (Instant::now(), jittered(self.heartbeat));
         let deadlines = [now + wait, now + 2 * wait].map(|at| expiry.map_or(at, |expiry| expiry.min(at)));
         let (chunk, end) = wait_for_changes(&mut feed, after, mode, deadlines, &mut draining).await?;
+        // Weighing the rows may read the source, which a metered request may do only under its meter.
+        let may_refetch =
+            mode == Mode::CatchUp && !wants_only_changes && grant.is_none_or(|grant| grant.metered.is_none());
+        if may_refetch && !chunk.current && Box::pin(subscription.is_refetch_cheaper(&chunk)).await {
+            return Err(Refusal::Refetch("too_far_behind"));
+        }
         // Some client libraries show their rows after every live response, and others only at an `up-to-date`.
         // Ending every long poll with one makes them all show the same states.
         let up_to_date = chunk.current || mode == Mode::LongPoll;

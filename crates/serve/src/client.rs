@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use sv_model::Position;
+use sv_model::{Cursor, Position};
 use tokio::sync::oneshot;
 
 use crate::node::Node;
 use crate::refusal::Refusal;
 use crate::shared::Shared;
+use crate::state::SyncPage;
 
 pub(crate) struct Client {
     pub node: Arc<Node>,
@@ -36,6 +37,11 @@ impl Client {
             return Err(Refusal::Refetch("schema"));
         }
         self.node.hearing.unless_let_go(self.node.pass(self.shared.identity.epoch, position)).await
+    }
+
+    pub async fn first_sync(&self, at: Position, after: Option<Cursor>) -> Result<SyncPage, Refusal> {
+        Box::pin(self.reach(at)).await?;
+        self.answer(&mut self.node.submit(|state| state.first_sync(&self.shared, at, after))?).await
     }
 
     /// Waits for the engine's answer to a request. It is cancel-safe.

@@ -22,6 +22,10 @@ pub struct Config {
     pub lease: Duration,
     /// How long the store keeps history. Arrangements in use are renewed well within it.
     pub retention: Duration,
+    /// A client that has been behind for less than this is always sent what it missed.
+    pub resume_grace: Duration,
+    /// So is one that missed less than this, plus several times its rows. Any other may be told to refetch.
+    pub resume_bytes: usize,
     /// After this long without a batch, the node takes itself to be cut off from the log. Its clients stay
     /// while the store hears nothing either, and this much longer.
     pub silence: Duration,
@@ -37,6 +41,8 @@ impl Default for Config {
             linger: Duration::from_secs(60),
             lease: Duration::from_secs(30),
             retention: Duration::from_secs(24 * 3600),
+            resume_grace: Duration::from_secs(30),
+            resume_bytes: 8 << 20,
             silence: Duration::from_secs(6),
         }
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
-use sv_engine::{Input, TICK};
+use sv_engine::{Input, ReadFailure, TICK};
 use sv_ports::LogEvent;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
@@ -68,7 +68,10 @@ pub(crate) async fn run(node: Arc<Node>) -> Infallible {
 fn hear(node: &Node, event: LogEvent) {
     let (mut state, is_batch) = (node.state.write(), matches!(event, LogEvent::Batch(_)));
     match event {
-        LogEvent::Start(checkpoint) => state.start(checkpoint),
+        LogEvent::Start(checkpoint) => {
+            node.recent.forget();
+            state.start(checkpoint);
+        }
         LogEvent::Batch(batch) => state.follow(batch),
     }
     node.progress.send_replace(Some((state.engine.epoch(), state.engine.mark())));
@@ -78,7 +81,12 @@ fn hear(node: &Node, event: LogEvent) {
 fn take_answer(node: &Node, Finished { read, asker, outcome }: Finished) {
     match outcome {
         Ok(page) => node.state.write().take_page(read, asker, page),
-        Err((failure, error)) => node.state.write().read_failed(read, failure, &error),
+        Err((failure, error)) => {
+            if !matches!(failure, ReadFailure::TooOld | ReadFailure::Invalid) {
+                node.recent.forget();
+            }
+            node.state.write().read_failed(read, failure, &error);
+        }
     }
 }
 

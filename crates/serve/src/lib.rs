@@ -25,6 +25,7 @@ mod overload;
 mod planner;
 mod reads;
 mod refusal;
+mod resume;
 mod serve;
 mod shared;
 mod snapshot;

@@ -13,6 +13,7 @@ use crate::config::Config;
 use crate::hearing::Hearing;
 use crate::overload::OverloadWatch;
 use crate::refusal::Refusal;
+use crate::resume::RecentFrontiers;
 use crate::state::State;
 
 /// How long a request waits for the log, or for its turn, before it is told to try again.
@@ -35,6 +36,7 @@ pub(crate) struct Node {
     pub progress: watch::Sender<Option<(Epoch, Mark)>>,
     pub hearing: Hearing,
     pub overload: OverloadWatch,
+    pub recent: RecentFrontiers,
     encoders: Arc<Semaphore>,
 }
 
@@ -42,6 +44,7 @@ impl Node {
     pub fn new(config: Config, log: Arc<dyn Log>, store: Arc<dyn Store>, ingest: Arc<dyn Ingest>) -> Node {
         Node {
             state: RwLock::new(State::new(&config)),
+            recent: RecentFrontiers::new(config.resume_grace),
             config,
             log,
             store,

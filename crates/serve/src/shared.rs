@@ -10,6 +10,7 @@ use sv_query::Plan;
 use tokio::sync::Notify;
 
 use crate::refusal::Refusal;
+use crate::resume::RowsWeight;
 use crate::tail::Tail;
 
 pub(crate) struct Shared {
@@ -29,12 +30,25 @@ pub(crate) struct Shared {
     pub was_used: AtomicBool,
     /// How much the source has read on its behalf, since that was last taken.
     pub source_bytes: AtomicU64,
+    pub rows_weight: Mutex<RowsWeight>,
 }
 
 impl Shared {
     pub fn new(id: SubscriptionId, identity: Identity, lineage: Arc<Lineage>, plan: Arc<Plan>) -> Shared {
-        let (tail, ended, changed, clients, was_used, source_bytes) = Default::default();
-        Shared { id, identity, lineage, plan, tail, ended, changed, clients, was_used, source_bytes }
+        let (tail, ended, changed, clients, was_used, source_bytes, rows_weight) = Default::default();
+        Shared {
+            id,
+            identity,
+            lineage,
+            plan,
+            tail,
+            ended,
+            changed,
+            clients,
+            was_used,
+            source_bytes,
+            rows_weight,
+        }
     }
 
     pub fn is_open(&self) -> Result<(), Refusal> {

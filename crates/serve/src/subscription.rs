@@ -10,8 +10,10 @@ use sv_query::Plan;
 use crate::client::Client;
 use crate::feed::Feed;
 use crate::refusal::Refusal;
+use crate::resume;
 use crate::snapshot::Snapshot;
 use crate::state::SyncPage;
+use crate::tail::Chunk;
 
 #[derive(Clone)]
 pub struct Subscription(Client);
@@ -63,14 +65,17 @@ impl Subscription {
     /// One page of the rows at a position. The order depends on the query alone, so any node can go on
     /// from `after`, which it treats as untrusted. A page may be empty and still have `more`.
     pub async fn first_sync(&self, at: Position, after: Option<Cursor>) -> Result<SyncPage, Refusal> {
-        let Client { node, shared } = &self.0;
-        Box::pin(self.0.reach(at)).await?;
-        self.0.answer(&mut node.submit(|state| state.first_sync(shared, at, after))?).await
+        self.0.first_sync(at, after).await
     }
 
     /// The changes after a position.
     pub fn follow(&self, after: Position) -> Feed {
         Feed::new(self.0.clone(), after)
+    }
+
+    /// Whether a client that has been away, and is about to be sent this chunk, should start again instead.
+    pub async fn is_refetch_cheaper(&self, next: &Chunk) -> bool {
+        resume::is_refetch_cheaper(&self.0, next).await
     }
 
     /// A pause between the slices of a long response, during which other clients' changes go first.

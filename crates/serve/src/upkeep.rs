@@ -45,6 +45,11 @@ impl Upkeep {
         state.step(Input::Tick);
         self.renew(state, now);
         node.overload.tick(state, now);
+        if node.hearing.hears().is_ok() && node.overload.verdict().is_none() {
+            node.recent.tick(state.engine.mark().frontier());
+        } else {
+            node.recent.forget();
+        }
         state.delays.report(now);
         self.report(state, &statistics);
     }

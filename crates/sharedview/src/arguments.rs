@@ -261,6 +261,13 @@ pub struct LimitArguments {
     /// How long a subscription outlives its last client.
     #[arg(long, env = "SHAREDVIEW_LINGER", value_name = "TIME", default_value = "60s", value_parser = period)]
     pub linger: Duration,
+    /// A client that has been behind for less than this is always sent what it missed.
+    #[arg(long, env = "SHAREDVIEW_RESUME_GRACE", value_name = "TIME", default_value = "30s", value_parser = period)]
+    pub resume_grace: Duration,
+    /// A client that was away for longer is told to refetch if it missed more than this plus 8 times its rows.
+    #[arg(long, env = "SHAREDVIEW_RESUME_BYTES", value_name = "SIZE", default_value = "8MiB")]
+    #[arg(value_parser = size)]
+    pub resume_bytes: usize,
 }
 
 fn period(text: &str) -> Result<Duration, String> {

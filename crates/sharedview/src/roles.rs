@@ -110,6 +110,8 @@ pub fn start_serve(
         buffer_bytes: limits.buffer_bytes,
         max_subscriptions: limits.max_subscriptions,
         linger: limits.linger,
+        resume_grace: limits.resume_grace,
+        resume_bytes: limits.resume_bytes,
         // This is longer than the HTTP lease, so that a stalled client is disconnected before its views are
         // trimmed.
         lease: http.lease * 3 / 2,

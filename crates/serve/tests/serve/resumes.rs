@@ -1,14 +1,16 @@
 //! Clients that come back after a long time must cost those who stayed nothing.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::poll;
-use sv_serve::{Config, Feed};
+use sv_model::Position;
+use sv_serve::{Config, Feed, Serve};
 use tokio::time::{sleep, timeout};
 
 use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, live, pass_time, put, visible_to};
-use crate::world::shape;
+use crate::world::{World, shape};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -95,4 +97,92 @@ async fn a_resume_with_rows_of_its_own_reads_no_more_for_having_missed_many_move
     assert_eq!(events_until_current(&mut feed).await, 50 + 49);
     // Two views are each loaded and extended. Then come its changes, and its rows at the end.
     assert_eq!(world.0.lock().reads, 6);
+}
+
+const HOT: &str = "assignee = 1";
+
+/// A client with `rows` rows leaves, and then one of them changes `changes` times. Returns the client's offset.
+async fn hot_row(rows: i64, changes: i64) -> (Arc<World>, Serve, Position) {
+    let world = kestrel();
+    let left_at = world.commit((0..rows).map(|id| put(TASKS, id, 0, 1)));
+    let config = Config { page_bytes: 4 << 10, resume_bytes: 64 << 10, ..Config::default() };
+    let serve = world.serve(config).await;
+    (1..=changes).for_each(|version| _ = world.commit([put(TASKS, 0, version, 1)]));
+    (world, serve, left_at)
+}
+
+/// Resumes a page at a time, as requests do. Returns how many changes came, or `None` for a refetch.
+async fn resume(serve: &Serve, mut offset: Position) -> Option<usize> {
+    let (subscription, mut events) = (serve.subscribe(&shape("tasks", HOT)).await.unwrap(), 0);
+    loop {
+        let mut feed = subscription.follow(offset);
+        let mut chunk = feed.next().await.unwrap();
+        if subscription.is_refetch_cheaper(&chunk).await {
+            return None;
+        }
+        events += chunk.events.len();
+        while chunk.through.is_none() {
+            chunk = feed.next().await.unwrap();
+            events += chunk.events.len();
+        }
+        offset = chunk.through.unwrap();
+        if chunk.current {
+            return Some(events);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refetch_needs_a_history_that_is_both_large_and_many_times_the_rows() {
+    for (rows, changes, outcome) in
+        [(10, 2000, None), (10, 300, Some(300)), (300, 2000, Some(2000)), (300, 4000, None)]
+    {
+        let (world, serve, left_at) = hot_row(rows, changes).await;
+        pass_time(&world, 40).await;
+        assert_eq!(resume(&serve, left_at).await, outcome, "{rows} rows and {changes} changes");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_that_only_looks_like_the_start_of_a_long_history_is_sent() {
+    let (world, serve, left_at) = hot_row(10, 300).await;
+    (0..3000).for_each(|version| _ = world.commit([put(TASKS, 99, version, 2)]));
+    pass_time(&world, 40).await;
+    assert_eq!(resume(&serve, left_at).await, Some(300));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_was_briefly_away_is_sent_a_history_of_any_size() {
+    let (world, serve, left_at) = hot_row(10, 0).await;
+    pass_time(&world, 60).await;
+    (1..=2000).for_each(|version| _ = world.commit([put(TASKS, 0, version, 1)]));
+    pass_time(&world, 25).await;
+    assert_eq!(resume(&serve, left_at).await, Some(2000));
+    pass_time(&world, 10).await;
+    assert_eq!(resume(&serve, left_at).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_does_not_count_as_an_absence() {
+    let (world, serve, left_at) = hot_row(10, 2000).await;
+    world.0.lock().store_is_away = true;
+    let subscription = serve.subscribe(&shape("tasks", HOT)).await.unwrap();
+    let kept_waiting = tokio::spawn(async move {
+        while subscription.follow(left_at).next().await.is_err() {
+            sleep(SECOND).await;
+        }
+    });
+    pass_time(&world, 40).await;
+    world.0.lock().store_is_away = false;
+    kept_waiting.abort();
+    assert_eq!(resume(&serve, left_at).await, Some(2000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resume_waits_only_once_for_rows_that_do_not_come() {
+    let (world, serve, left_at) = hot_row(10, 2000).await;
+    pass_time(&world, 40).await;
+    let mut delays = [Duration::ZERO, 60 * SECOND].into_iter();
+    world.0.lock().delay = Some(Box::new(move || delays.next().unwrap_or_default()));
+    assert_eq!(timeout(2 * SECOND, resume(&serve, left_at)).await, Ok(Some(2000)));
 }

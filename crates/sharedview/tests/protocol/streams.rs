@@ -183,3 +183,34 @@ async fn deleting_by_handle_definition_or_table() {
     }
     assert_eq!((delete("table=missing").await, delete("handle=nonsense").await), (404, 404));
 }
+
+#[tokio::test]
+async fn only_a_client_that_was_away_is_told_to_refetch_instead_of_replaying_a_hot_row() {
+    let flags = ["--page-bytes", "4KiB", "--resume-bytes", "64KiB", "--resume-grace", "200ms"];
+    let world = World::new(TASKS, &flags).await;
+    let left = world.shape(&format!("{SHAPE}&offset=-1")).await;
+    let edit = "UPDATE tasks SET title = n WHERE id = 1; COMMIT";
+    world.sql(&format!("DO $$ BEGIN FOR n IN 1..1000 LOOP {edit}; END LOOP; END $$")).await;
+    let resume = format!("{PATH}&{}", left.place());
+    let refused = async {
+        loop {
+            let page = world.client.get(&resume).await;
+            if page.status != 200 {
+                return page;
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    let refusal = tokio::time::timeout(std::time::Duration::from_secs(60), refused).await.unwrap();
+    assert_eq!(refusal.status, 409);
+    assert_eq!(refusal.header("sharedview-refetch-reason"), "too_far_behind");
+    for exempt in ["live=true", "log=changes_only"] {
+        let page = world.client.get(&format!("{resume}&{exempt}")).await;
+        assert_eq!(page.messages()[0]["value"]["title"], "1");
+    }
+
+    let handle = refusal.header("electric-handle");
+    let again = world.shape(&format!("{SHAPE}&offset=-1&handle={handle}")).await;
+    assert_eq!(again.messages()[0]["value"]["title"], "1000");
+    assert!(up_to_date(&world.shape(&format!("{SHAPE}&{}", again.place())).await.messages()).is_some());
+}

@@ -1,0 +1,147 @@
+//! Whether a client that has been away should start again instead of being sent all that it missed.
+//!
+//! Transactions are never merged or skipped, so one row that changes often gives a small result a history of any
+//! size. The client is told to refetch only if all of these hold:
+//!
+//! - It has been behind for [`Config::resume_grace`], and this node could have served it throughout.
+//! - The changes that it missed weigh more than [`Config::resume_bytes`] plus [`ROWS_FACTOR`] times its rows.
+//! - Both weights were counted. An estimate only decides whether counting is worth the trouble.
+//!
+//! Nothing is remembered about the client. A refetch gives it a new position, so it cannot cause another at once.
+//!
+//! [`Config::resume_grace`]: crate::Config::resume_grace
+//! [`Config::resume_bytes`]: crate::Config::resume_bytes
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sv_engine::{Event, TICK};
+use sv_model::{Position, Row};
+use tokio::time::timeout;
+
+use crate::client::Client;
+use crate::feed::Feed;
+use crate::tail::Chunk;
+
+/// A client is sent up to this many times its rows in changes, on top of the fixed allowance.
+const ROWS_FACTOR: u64 = 8;
+/// About what the protocol adds to a row to make a message of it.
+const MESSAGE_BYTES: u64 = 200;
+/// Rows may have to come from Postgres, which a resume does not otherwise need. It waits only this long for a page.
+const PAGE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The node's frontier at each recent tick. It counts ticks and not time, so a pause of the node ages nothing.
+pub(crate) struct RecentFrontiers {
+    ticks_of_grace: usize,
+    frontiers: Mutex<VecDeque<Position>>,
+}
+
+impl RecentFrontiers {
+    pub fn new(grace: Duration) -> RecentFrontiers {
+        let ticks_of_grace = grace.as_nanos().div_ceil(TICK.as_nanos()) as usize;
+        RecentFrontiers { ticks_of_grace, frontiers: Mutex::default() }
+    }
+
+    pub fn tick(&self, frontier: Position) {
+        let mut frontiers = self.frontiers.lock();
+        if frontiers.len() > self.ticks_of_grace {
+            frontiers.pop_front();
+        }
+        frontiers.push_back(frontier);
+    }
+
+    /// Starts the grace period again for everybody, because clients may have fallen behind through a fault.
+    pub fn forget(&self) {
+        self.frontiers.lock().clear();
+    }
+
+    /// Whether the node had reached the position a whole grace period ago.
+    fn is_old(&self, position: Position) -> bool {
+        let frontiers = self.frontiers.lock();
+        frontiers.len() > self.ticks_of_grace && position <= frontiers[0]
+    }
+}
+
+/// A lower bound on the weight of a subscription's rows at a position. It saves counting them for every page of a
+/// long resume, and can only prevent a refetch.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RowsWeight {
+    at: Position,
+    at_least: u64,
+}
+
+/// `page` is the next part of the client's stream. Any failure gives `false`, since resuming is always right.
+pub(crate) async fn is_refetch_cheaper(client: &Client, page: &Chunk) -> bool {
+    let Client { node, shared } = client;
+    let Some(first_missed) = page.events.first().map(|event| event.candidate.position) else { return false };
+    if page.current || !node.recent.is_old(first_missed) {
+        return false;
+    }
+    let (head, allowance) = (client.head(), node.config.resume_bytes as u64);
+    let known = Some(*shared.rows_weight.lock()).filter(|known| !node.recent.is_old(known.at));
+    // The refetch is cheaper only if the rows weigh less than this.
+    let break_even = estimate(page, head).saturating_sub(allowance) / ROWS_FACTOR;
+    if known.map_or(0, |known| known.at_least) >= break_even {
+        return false;
+    }
+    // Rows that cannot be read are taken to be too many, so that the later pages do not wait for them again.
+    let rows = weigh_rows(client, head, break_even).await.unwrap_or(u64::MAX);
+    *shared.rows_weight.lock() = RowsWeight { at: head, at_least: rows };
+    rows < break_even
+        && changes_outweigh(client, page, allowance + ROWS_FACTOR * rows).await == Some(true)
+        && node.recent.is_old(first_missed)
+}
+
+fn weight_of_row(row: &Row) -> u64 {
+    MESSAGE_BYTES + row.encoded().len() as u64
+}
+
+fn weight_of(events: &[Event]) -> u64 {
+    let rows = events.iter().filter_map(|it| it.candidate.after.as_ref().or(it.candidate.before.as_ref()));
+    rows.map(weight_of_row).sum()
+}
+
+/// The weight of the page and of all that follows it, if changes go on as densely as in the page's later half.
+fn estimate(page: &Chunk, head: Position) -> u64 {
+    let later = &page.events[page.events.len() / 2..];
+    let [start, last] = [0, later.len() - 1].map(|index| later[index].candidate.position);
+    let end = page.through.unwrap_or(last);
+    let rest = weight_of(later).saturating_mul(head.0.saturating_sub(end.0) + 1) / (end.0 - start.0 + 1);
+    // A page that ends inside a transaction says nothing about the size of the rest of it.
+    if page.through.is_none() && start == last {
+        u64::MAX
+    } else {
+        rest.saturating_add(weight_of(&page.events))
+    }
+}
+
+/// Stops counting at `limit`.
+async fn weigh_rows(client: &Client, at: Position, limit: u64) -> Option<u64> {
+    let (mut weight, mut after) = (0, None);
+    loop {
+        let page = timeout(PAGE_PATIENCE, client.first_sync(at, after)).await.ok()?.ok()?;
+        weight += page.rows.iter().map(weight_of_row).sum::<u64>();
+        after = page.more;
+        if after.is_none() || weight >= limit {
+            return Some(weight);
+        }
+    }
+}
+
+/// Whether the page and the changes after it weigh more than `limit`. It reads no further than it must.
+async fn changes_outweigh(client: &Client, page: &Chunk, limit: u64) -> Option<bool> {
+    let (mut weight, after) = match page.through {
+        Some(through) => (weight_of(&page.events), through),
+        None => (0, page.events[0].candidate.position.before()),
+    };
+    let mut feed = Feed::new(client.clone(), after);
+    while weight <= limit {
+        let chunk = feed.next().await.ok()?;
+        weight += weight_of(&chunk.events);
+        if chunk.current {
+            break;
+        }
+    }
+    Some(weight > limit)
+}
