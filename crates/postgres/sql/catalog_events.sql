@@ -20,9 +20,8 @@ DO $$ BEGIN
     CREATE PUBLICATION @name@_facts FOR TABLE @name@.facts WITH (publish = 'insert');
   END IF;
 END $$;
--- Versions 1 to 4 kept other evidence, so their history must end.
-UPDATE @name@.settings SET channel = CASE WHEN version NOT BETWEEN 1 AND 4 THEN coalesce(channel, @name@.channel()) END;
 UPDATE @name@.judged SET versions = NULL;
+-- Early builds read the version here, and would otherwise install their own scripts again.
 UPDATE @name@.settings SET version = @version@;
 
 -- With no history, the message counts in any. A scan would make SERIALIZABLE transactions conflict.

@@ -212,7 +212,8 @@ fn examine_installation(server: &Server, found: &Condition, target: &Target, fin
         findings
             .error(format!("the schema {name} belongs to a role with fewer rights than {role}"), script());
     } else if found.schema != SchemaState::Current && !may_install {
-        findings.error(format!("the role {role} may not install the schema {name}"), script());
+        let verb = if found.schema == SchemaState::Outdated { "upgrade" } else { "install" };
+        findings.error(format!("the role {role} may not {verb} the schema {name}"), script());
     } else if !found.has_event_triggers && !server.is_superuser {
         findings.warning(
             "without event triggers, a migration can make every client refetch, and partitioned tables are refused",

@@ -35,7 +35,10 @@ pub async fn doctor(DoctorArguments { source, nats }: &DoctorArguments) -> Resul
         println!("-- {severity:?}: {}\n{fix}\n", problem.replace(['\n', '\r'], "\n-- "));
     }
     ensure!(findings.iter().all(|finding| finding.severity != Severity::Error), "this database is not ready");
-    println!("-- This database is ready.");
+    match findings.iter().any(|finding| finding.severity == Severity::Warning) {
+        true => println!("-- The engine can start on this database, but read the warnings above."),
+        false => println!("-- This database is ready."),
+    }
     Ok(())
 }
 

@@ -108,11 +108,14 @@ async fn a_clean_restore_under_a_running_engine_succeeds(options: PostgresOption
 async fn a_schema_that_is_incomplete_or_old_is_installed_again(options: PostgresOptions) -> Result<()> {
     let (postgres, follower) = start(options, SCHEMA).await?;
     drop(follower);
-    // Early versions left no comment, had none of these functions, and let a restore add rows.
+    // Early versions left no comment, had none of these functions, wrote other events, and let a restore add rows.
     let old = "COMMENT ON SCHEMA sharedview IS NULL;
+        INSERT INTO sharedview.facts SELECT secret, '\"in an old format\"' FROM sharedview.settings;
         DROP FUNCTION sharedview.repair, sharedview.damage, sharedview.skip_row CASCADE";
+    let previous = "COMMENT ON SCHEMA sharedview IS 'version 13, checksum 0'";
     let doubled = format!("{old}; INSERT INTO sharedview.settings TABLE sharedview.settings");
     for (sql, problem) in [
+        (previous, ""),
         (old, ""),
         (&doubled, "a dump was restored"),
         ("DROP TABLE sharedview.followed", "incomplete"),
@@ -123,7 +126,7 @@ async fn a_schema_that_is_incomplete_or_old_is_installed_again(options: Postgres
         postgres.execute(sql).await?;
         assert!(diagnosis(&postgres.url()).await?.contains(problem), "{sql}");
         let follower = follow(&postgres, &postgres.url()).await?;
-        assert_eq!(follower.opened.identity == identity, problem.is_empty(), "{sql}");
+        assert_eq!(follower.opened.identity == identity, sql == previous, "{sql}");
         assert_eq!(diagnosis(&postgres.url()).await?, "");
     }
     Ok(())
