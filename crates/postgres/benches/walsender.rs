@@ -3,7 +3,8 @@
 //! `cargo bench -p sv-postgres`. Each argument after `--` is added to the URL for a run of its own, as in
 //! `-- sslmode=disable sslmode=require`. CPU times need Linux.
 //!
-//! `TABLES` is how many tables are followed, `RATE` the live commits a second, `LIVE` the seconds that they
+//! `TABLES` is how many tables are followed, `PARTITIONS` how many one more of them has,
+//! `RATE` the live commits a second, `LIVE` the seconds that they
 //! last, and `ROUNDS` the runs of each.
 //! `DATABASE_URL` names an empty database on this machine to use,
 //! such as one in another network namespace.
@@ -51,7 +52,8 @@ async fn main() -> Result<()> {
         Err(_) => Postgres::start_with(options).await.map(|own| (own.url(), Some(own)))?,
     };
     execute(&url, SCHEMA).await?;
-    let catalog = join(&url, std::env::var("TABLES").map_or(Ok(1), |count| count.parse())?).await?;
+    let count = |name, default| std::env::var(name).map_or(Ok(default), |count| count.parse());
+    let catalog = join(&url, count("TABLES", 1)?, count("PARTITIONS", 0)?).await?;
 
     let rate: u32 = std::env::var("RATE").map_or(Ok(25_000), |rate| rate.parse())?;
     let seconds: u32 = std::env::var("LIVE").map_or(Ok(8), |seconds| seconds.parse())?;
@@ -91,12 +93,30 @@ async fn execute(url: &str, sql: &str) -> Result<()> {
     Ok(connect(url).await?.batch_execute(sql).await?)
 }
 
-async fn join(url: &str, tables: usize) -> Result<Arc<Catalog>> {
+async fn join(url: &str, tables: usize, partitions: usize) -> Result<Arc<Catalog>> {
+    let client = connect(url).await?;
+    let mut names = vec!["tasks".to_owned()];
+    for index in 1..tables {
+        client.batch_execute(&format!("CREATE TABLE idle_{index} (LIKE tasks INCLUDING ALL)")).await?;
+        names.push(format!("idle_{index}"));
+    }
+    if partitions > 0 {
+        client.batch_execute("CREATE TABLE parted (LIKE tasks INCLUDING ALL) PARTITION BY LIST (id)").await?;
+        names.push("parted".into());
+    }
+    for index in 0..partitions {
+        client
+            .batch_execute(&format!("CREATE TABLE part_{index} PARTITION OF parted FOR VALUES IN ({index})"))
+            .await?;
+    }
     let mut opened = open(url, "", &Arc::default()).await?;
-    let mut catalog = Catalog::default();
-    for name in std::iter::once("tasks".to_owned()).chain((1..tables).map(|index| format!("idle_{index}"))) {
-        execute(url, &format!("CREATE TABLE IF NOT EXISTS {name} (LIKE tasks INCLUDING ALL)")).await?;
-        opened.session.join(TableName { schema: "public".into(), name }).await?;
+    let (mut catalog, started) = (Catalog::default(), Instant::now());
+    for name in names {
+        let name = TableName { schema: "public".into(), name };
+        eventually("a join", Duration::from_secs(600), async || {
+            Ok(opened.session.join(name.clone()).await?)
+        })
+        .await?;
         let before = catalog.tables.len();
         while catalog.tables.len() == before {
             for event in opened.events.next().await.context("the stream ended")?? {
@@ -104,6 +124,13 @@ async fn join(url: &str, tables: usize) -> Result<Arc<Catalog>> {
                     catalog.tables.insert(table.id, Arc::new(table));
                 }
             }
+        }
+        if catalog.tables.len() >= tables {
+            println!(
+                "joined {} tables, one after another, in {:.1?}",
+                catalog.tables.len(),
+                started.elapsed()
+            );
         }
     }
     Ok(Arc::new(catalog))

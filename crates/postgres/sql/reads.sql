@@ -101,7 +101,7 @@ BEGIN
   IF @name@.reader_preparations(root, reader) <> '{}' THEN
     -- Of two commands that write one catalog row at once, one fails. So wait for migrations, and for our other sessions.
     EXECUTE format('LOCK ONLY %s IN ACCESS SHARE MODE', root::regclass);
-    PERFORM pg_advisory_xact_lock(hashtextextended(secret, 0)) FROM @name@.settings;
+    LOCK @name@.withdrawn IN SHARE UPDATE EXCLUSIVE MODE;
     PERFORM @name@.quietly(@name@.reader_preparations(root, reader));
     -- A role that may not grant a right gets only a warning.
     IF @name@.reader_preparations(root, reader) <> '{}' THEN RAISE insufficient_privilege; END IF;

@@ -58,7 +58,10 @@ BEGIN
     EXECUTE format('REVOKE ALL ON FUNCTION @name@.repair FROM %s CASCADE', grantee);
   END LOOP;
   -- Without the comment, the schema is new or from an early version, whose catalog events this one cannot read.
-  IF obj_description('@name@'::regnamespace, 'pg_namespace') IS NULL THEN PERFORM @name@.start_over(); END IF;
+  IF obj_description('@name@'::regnamespace, 'pg_namespace') IS NULL
+      OR EXISTS (SELECT FROM @name@.settings WHERE channel IS DISTINCT FROM @name@.channel()) THEN
+    PERFORM @name@.start_over();
+  END IF;
   PERFORM @name@.repair();
   -- inventory.sql reads this. It is not in a table, since rows can be restored apart from the functions.
   EXECUTE format('COMMENT ON SCHEMA @name@ IS %L', 'Installed by sharedview: version @version@, checksum ' || (

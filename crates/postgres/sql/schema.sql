@@ -28,6 +28,7 @@ CREATE TABLE IF NOT EXISTS @name@.lapses (leaving oid, kept oid[], misled text);
 
 -- One row, for look.sql.
 CREATE TABLE IF NOT EXISTS @name@.judged (relations oid[], types oid[], schemas oid[], has_parents bool, versions xid[]);
+ALTER TABLE @name@.judged ADD IF NOT EXISTS objects oid[];
 INSERT INTO @name@.judged (has_parents) SELECT false WHERE NOT EXISTS (SELECT FROM @name@.judged);
 
 -- The tables that the triggers have taken out of the publication, and that may therefore be put back. The engine's
@@ -43,6 +44,8 @@ ALTER TABLE @name@.judged REPLICA IDENTITY FULL;
 -- A table and all its partitions or children. Unlike pg_partition_tree, it takes no locks.
 CREATE OR REPLACE FUNCTION @name@.members(root oid) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
+  -- The query below can scan all of pg_inherits, however few of its rows are this table's.
+  IF NOT EXISTS (SELECT FROM pg_class WHERE oid = root AND relhassubclass) THEN RETURN ARRAY[root]; END IF;
   RETURN ARRAY(
     WITH RECURSIVE tree(member) AS (
       SELECT root UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = member
@@ -74,6 +77,7 @@ CREATE OR REPLACE FUNCTION @name@.type_versions(root oid) RETURNS text LANGUAGE 
 DECLARE
   types oid[] := @name@.custom_types(root);
 BEGIN
+  IF types = '{}' THEN RETURN NULL; END IF;
   RETURN (SELECT string_agg(concat(ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = t.oid ORDER BY oid),
       ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = typrelid ORDER BY attnum)), '' ORDER BY t.oid)
     FROM pg_type t WHERE t.oid = ANY (types));
@@ -193,6 +197,12 @@ CREATE OR REPLACE FUNCTION @name@.partial_publications(root oid) RETURNS name[] 
 DECLARE
   members oid[] := @name@.members(root);
 BEGIN
+  -- The monitor asks this of every table each second, and the query below can scan every publication's tables.
+  IF NOT EXISTS (SELECT FROM unnest(members) member, LATERAL (
+      SELECT FROM pg_publication_rel WHERE prrelid = member AND prattrs IS NOT NULL LIMIT 1) listed)
+    AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND attgenerated <> '') THEN
+    RETURN '{}';
+  END IF;
   RETURN ARRAY(SELECT pubname FROM pg_publication p WHERE (pubupdate OR pubdelete) AND (
     EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = ANY (members) AND prattrs IS NOT NULL)
     OR EXISTS (SELECT FROM pg_attribute

@@ -111,10 +111,10 @@ BEGIN
   END IF;
   -- Joins of one table take turns. Any role can take an advisory lock, so the key is one that it cannot guess.
   PERFORM pg_advisory_xact_lock(hashtextextended(secret, joining::int8)) FROM @name@.settings;
-  PERFORM @name@.keep_evidence();
+  members := @name@.members(joining);
+  PERFORM @name@.keep_evidence(ARRAY(SELECT DISTINCT root FROM @name@.followed WHERE member = ANY (members)));
   IF @name@.is_intact(joining) THEN RETURN json_build_array(joining::int8, '[]'::json); END IF;
 
-  members := @name@.members(joining);
   -- Whoever still follows it has missed something.
   PERFORM @name@.emit_fact('Left', to_json(joining::int8)) FROM @name@.followed WHERE member = joining;
   DELETE FROM @name@.followed WHERE root = joining OR member = ANY (members);
@@ -156,7 +156,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.announce(root oid, type_versions text) RETURNS bool LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM @name@.hold_still(root);
-  PERFORM @name@.keep_evidence();
+  PERFORM @name@.keep_evidence(ARRAY[root]);
   PERFORM @name@.forget_departed();
   IF NOT @name@.is_intact(root) OR @name@.has_departed(root) THEN RETURN false; END IF;
   IF concat(@name@.type_versions(root)) <> type_versions THEN RETURN false; END IF;
@@ -180,14 +180,15 @@ BEGIN
     ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = root ORDER BY attnum),
     ARRAY(SELECT oid FROM pg_constraint WHERE conrelid = root AND contype = 'p'),
     ARRAY(SELECT (i.xmin, relfilenode) FROM pg_inherits i JOIN pg_class c ON c.oid = inhrelid
-      WHERE inhparent IN (SELECT member FROM @name@.followed f WHERE f.root = fingerprint.root) ORDER BY inhrelid)));
+      WHERE (SELECT relhassubclass FROM pg_class WHERE oid = root)
+        AND inhparent IN (SELECT member FROM @name@.followed f WHERE f.root = fingerprint.root) ORDER BY inhrelid)));
 END $$;
 
 -- Puts the table's state in the log, where it is compared with what the log has said so far.
 CREATE OR REPLACE FUNCTION @name@.recheck(root oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM @name@.hold_still(root);
-  PERFORM @name@.keep_evidence();
+  PERFORM @name@.keep_evidence(ARRAY[root]);
   PERFORM @name@.keep_writable(root);
   -- A harmless change has given the table subjects that are not remembered.
   UPDATE @name@.followed SET stamp = stamp WHERE member = recheck.root AND premises <> @name@.premises(member);

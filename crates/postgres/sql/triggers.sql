@@ -156,6 +156,7 @@ BEGIN
     PERFORM set_config('@name@.depth', left(current_setting('@name@.depth', true), -1), true);
   END IF;
   BEGIN
+    IF @name@.is_quiet() THEN RETURN; END IF;
     IF TG_EVENT = 'sql_drop' THEN
       SELECT array_agg(CASE WHEN object_type IN ('trigger', 'table constraint')
             THEN to_regclass(format('%I.%I', address_names[1], address_names[2]))::oid ELSE objid END)
@@ -175,7 +176,7 @@ BEGIN
           WHEN command_tag = 'CREATE TABLE' THEN EXISTS (SELECT FROM pg_inherits WHERE inhrelid = objid)
           ELSE true END;
       -- These name no table, and can put a column's row back as it was, which would look like a migration undone.
-      IF TG_TAG IN ('REVOKE', 'DROP OWNED') AND @name@.is_misled() THEN
+      IF TG_TAG IN ('REVOKE', 'DROP OWNED') AND @name@.is_misled(@name@.changed_tables()) THEN
         relations := ARRAY(SELECT root FROM @name@.followed, @name@.novelties(root, premises) WHERE premises IS NOT NULL);
       END IF;
     END IF;
@@ -183,7 +184,6 @@ BEGIN
     relations := (SELECT array_agg(relation) FROM unnest(relations) relation WHERE relation IS NOT NULL
       AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND relpersistence = 't'));
     IF coalesce(relations, types, schemas) IS NULL AND publication IS NOT TRUE THEN RETURN; END IF;
-    IF @name@.is_quiet() THEN RETURN; END IF;
     PERFORM @name@.disown_hidden();
     PERFORM @name@.keep_all_writable(CASE WHEN publication THEN NULL ELSE coalesce(relations, '{}') END);
     PERFORM @name@.affected(coalesce(relations, '{}'), coalesce(types, '{}'), coalesce(schemas, '{}'), publication);
@@ -241,7 +241,7 @@ BEGIN
     IF TG_TAG = 'DROP INDEX' AND current_query() COLLATE "C" ~* '\mconcurrently\M' THEN RETURN; END IF;
     IF @name@.is_quiet() THEN RETURN; END IF;
     IF depth = '' THEN
-      PERFORM @name@.keep_evidence();
+      PERFORM @name@.keep_evidence(@name@.changed_tables());
       PERFORM set_config('@name@.excused', array_to_string(ARRAY(SELECT member FROM @name@.moved()), ' '), true);
     END IF;
     -- DETACH PARTITION CONCURRENTLY cannot run inside a function, so its text is the client's query.

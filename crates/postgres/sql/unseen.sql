@@ -118,13 +118,12 @@ BEGIN
   RETURN EXISTS (SELECT FROM @name@.lapses JOIN @name@.settings ON misled = secret);
 END $$;
 
--- Whether some table's values have changed at a place that the log does not show.
-CREATE OR REPLACE FUNCTION @name@.is_misled() RETURNS bool LANGUAGE plpgsql STABLE AS $$
+-- Whether the history is already in doubt, or the values of one of these tables have changed at a place that the log does not show.
+CREATE OR REPLACE FUNCTION @name@.is_misled(roots oid[]) RETURNS bool LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF (@name@.look() ->> 'is_judged')::bool THEN RETURN false; END IF;
   RETURN EXISTS (SELECT FROM @name@.settings WHERE channel IS DISTINCT FROM @name@.channel())
     OR @name@.has_evidence()
-    OR EXISTS (SELECT FROM @name@.followed WHERE CASE WHEN premises IS NULL THEN false
+    OR EXISTS (SELECT FROM @name@.followed WHERE member = ANY (roots) AND CASE WHEN premises IS NULL THEN false
       WHEN EXISTS (SELECT FROM @name@.novelties(root, premises)) OR @name@.was_rewritten(root)
         THEN NOT @name@.has_departed(root) END);
 END $$;
@@ -139,11 +138,11 @@ BEGIN
   DELETE FROM @name@.lives;
 END $$;
 
--- For whoever is about to replace what is remembered, which the gate may not have looked at yet.
-CREATE OR REPLACE FUNCTION @name@.keep_evidence() RETURNS void LANGUAGE plpgsql AS $$
+-- For whoever is about to replace what is remembered of these tables, which the gate may not have looked at yet.
+CREATE OR REPLACE FUNCTION @name@.keep_evidence(roots oid[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   INSERT INTO @name@.lapses (misled) SELECT secret FROM @name@.settings
-    WHERE @name@.is_misled() AND NOT @name@.has_evidence();
+    WHERE @name@.is_misled(roots) AND NOT @name@.has_evidence();
 END $$;
 
 -- Replaces a table's premises, whose row the caller has locked, and returns the novelties. The caller looked earlier,

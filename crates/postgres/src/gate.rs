@@ -7,65 +7,26 @@
 use std::convert::Infallible;
 use std::mem::take;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use serde::Deserialize;
-use sv_model::Xid;
 use sv_ports::{Pace, SourceEvent};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
-use crate::client::{Connection, answered};
+use crate::catalog_check::CatalogCheck;
 use crate::error::{Error, Result};
-use crate::session::{Shared, Tenure};
-use crate::visibility::Snapshot;
+use crate::session::Shared;
 
 /// Whatever is read during a look shares the next one, up to this much. Then the walsender waits.
 const HELD_BYTES: usize = 2 << 20;
-/// The time from one look to the next is at least this many times what a look costs the source, however many tables
-/// it covers.
-const INTERVAL_PER_COST: u32 = 4;
-const LONGEST_REST: Duration = Duration::from_millis(100);
 /// The least time between looks while nothing is committed.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
-/// While a commit that may be a migration is not visible yet.
-const RETRY: Duration = Duration::from_millis(2);
-const LOOK: &str = "SELECT @name@.pass($1, $2, $3)";
-
-/// Why events are held, as health reports it.
-const COMMIT_INVISIBLE: &str = "a commit that may be a migration is in the WAL but is not visible yet: \
-    check that the synchronous standbys are up";
-const CATALOG_LOCKED: &str = "a system catalog, or a table of the engine's own, is locked: see pg_locks";
 
 /// Events, and how much of the stream they came from.
 #[derive(Default)]
 pub struct Decoded {
     pub events: Vec<SourceEvent>,
     pub bytes: usize,
-}
-
-/// The answer of `look` in `sql/look.sql`.
-#[derive(Deserialize)]
-struct Look {
-    snapshot: Snapshot,
-    secret: String,
-    /// Whether the catalog is as it was when it was last found sound.
-    is_judged: bool,
-    /// A partition or a child can come without any row that is watched being replaced.
-    has_parents: bool,
-    /// Who has replaced such a row, out of the snapshot's sight.
-    changing: Vec<Xid>,
-}
-
-impl Look {
-    /// Whether the transaction may be a migration that the look missed. One that is neither visible nor among
-    /// the events does not matter yet, since no other can have seen it. A subtransaction has a later id.
-    fn may_have_missed(&self, xid: Xid) -> bool {
-        let may_be_its_own = |changing: &Xid| changing.wrapping_sub(xid) as i32 >= 0;
-        !self.snapshot.sees(xid)
-            && (!self.is_judged || self.has_parents || self.changing.iter().any(may_be_its_own))
-    }
 }
 
 pub fn spawn(unchecked: mpsc::Receiver<Decoded>, session: Arc<Shared>) -> mpsc::Receiver<Vec<SourceEvent>> {
@@ -85,8 +46,7 @@ async fn run(
     unchecked: mpsc::Receiver<Decoded>,
     checked: &mpsc::Sender<Vec<SourceEvent>>,
 ) -> Result<Infallible> {
-    let connection = Connection::open(&session.target.address).await?;
-    let mut looker = Looker { session, connection, cost: Duration::ZERO };
+    let mut catalog = CatalogCheck::open(session).await?;
     let mut queue =
         Queue { unchecked, held: Decoded::default(), urgency: Urgency::Progress, is_written: false };
     let [mut rested, mut last_pass] = [Instant::now(); 2];
@@ -101,7 +61,7 @@ async fn run(
         last_pass = Instant::now();
         pace.note_batch(last_pass, bytes);
         let pass = async {
-            let interval = looker.check(&events).await?;
+            let interval = catalog.check(&events).await?;
             let _ = checked.send(events).await;
             Ok::<_, Error>(interval)
         };
@@ -171,58 +131,5 @@ impl Queue {
             self.urgency = Urgency::Awaited;
         }
         Ok(())
-    }
-}
-
-struct Looker<'a> {
-    session: &'a Shared,
-    connection: Connection,
-    /// The time that the last look took the source.
-    cost: Duration,
-}
-
-impl Looker<'_> {
-    /// Returns the least time from the start of this check to the start of the next.
-    async fn check(&mut self, events: &[SourceEvent]) -> Result<Duration> {
-        loop {
-            let earlier_cost = self.cost;
-            match answered(self.look()).await {
-                Ok(look) => {
-                    // One slow look only shows that it had to wait for a core.
-                    let cost = self.cost.min(earlier_cost);
-                    let interval = (cost * INTERVAL_PER_COST).min(cost + LONGEST_REST);
-                    let is_doubtful =
-                        |event: &_| matches!(event, SourceEvent::Begin(it) if look.may_have_missed(it.xid));
-                    if !events.iter().any(is_doubtful) {
-                        self.session.symptoms.lock().gate = None;
-                        return Ok(interval);
-                    }
-                    self.session.symptoms.lock().gate = Some(COMMIT_INVISIBLE);
-                    sleep((interval - cost).max(RETRY)).await;
-                }
-                // Such as a `VACUUM FULL` of the catalog.
-                Err(error) if error.is_contention() => {
-                    self.session.symptoms.lock().gate = Some(CATALOG_LOCKED);
-                    sleep(RETRY).await;
-                }
-                Err(error) => return Err(error),
-            }
-        }
-    }
-
-    async fn look(&mut self) -> Result<Look> {
-        let Shared { target, tenure: Tenure { slot, walsender, installation, .. }, .. } = self.session;
-        let records_limit = if self.session.records_limit.load(Ordering::SeqCst) { "t" } else { "f" };
-        let look: Option<(Look, f64)> =
-            self.connection.json(&target.sql(LOOK), &[slot, walsender, records_limit]).await?;
-        let (mut look, seconds) = look.ok_or(Error::StreamEnded)?;
-        self.cost = Duration::try_from_secs_f64(seconds).unwrap_or_default();
-        if !look.is_judged {
-            look.secret = self.connection.json(&target.sql("SELECT @name@.judge()"), &[]).await?;
-        }
-        if look.secret != installation.secret {
-            return Err(Error::UnannouncedMigration);
-        }
-        Ok(look)
     }
 }

@@ -11,6 +11,7 @@
 //! - `locks` keeps a locked table from delaying the others, and `symptoms` collects what health reports.
 //! - `client` speaks the wire protocol.
 
+mod catalog_check;
 mod client;
 mod config;
 mod decoder;

@@ -11,6 +11,8 @@ use crate::follower::{Follower, LIMIT, name, until};
 
 on_each_version!(
     nothing_after_a_change_of_values_is_passed_on,
+    nothing_is_passed_on_in_a_large_schema_either,
+    a_large_schema_is_not_read_for_each_batch,
     a_later_command_does_not_hide_it,
     a_command_in_its_own_transaction_does_not_hide_it,
     a_command_that_waited_behind_it_does_not_hide_it,
@@ -34,11 +36,33 @@ const REWRITE: &str = "ALTER TABLE t ALTER a TYPE int USING 5";
 pub struct World {
     pub postgres: Postgres,
     version: u32,
+    /// Whether enough relations are followed for the gate to rely on Postgres's invalidations.
+    is_large: bool,
 }
 
 impl World {
     pub async fn start(options: PostgresOptions) -> Result<World> {
-        Ok(World { version: options.version, postgres: Postgres::start_with(options).await? })
+        Ok(World {
+            version: options.version,
+            is_large: false,
+            postgres: Postgres::start_with(options).await?,
+        })
+    }
+
+    async fn start_large(options: PostgresOptions) -> Result<World> {
+        let world = World::start(options.set("track_functions", "pl")).await?;
+        let many = "CREATE TABLE many (id int PRIMARY KEY) PARTITION BY LIST (id); DO $$ BEGIN FOR n IN 1..40 LOOP
+            EXECUTE format('CREATE TABLE many_%s PARTITION OF many FOR VALUES IN (%1$s)', n); END LOOP; END $$";
+        world.postgres.execute(many).await?;
+        Ok(World { is_large: true, ..world })
+    }
+
+    /// Lets the gate check the catalog often enough to have a digest that it trusts.
+    async fn settle(&self, follower: &mut Follower) -> Result<()> {
+        for _ in 0..if self.is_large { 4 } else { 1 } {
+            follower.news().await?;
+        }
+        Ok(())
     }
 
     pub async fn follow(&self) -> Result<Follower> {
@@ -46,6 +70,10 @@ impl World {
         self.postgres.execute(TABLES).await?;
         for table in ["s.t", "s.narrow", "s.parted", "s.witness"] {
             follower.join(table).await?;
+        }
+        if self.is_large {
+            follower.join("many").await?;
+            self.settle(&mut follower).await?;
         }
         follower.opened.session.acknowledge(follower.position);
         Ok(follower)
@@ -79,7 +107,32 @@ impl World {
 }
 
 async fn nothing_after_a_change_of_values_is_passed_on(options: PostgresOptions) -> Result<()> {
-    let world = World::start(options).await?;
+    each_change_of_values_ends_the_history(World::start(options).await?).await
+}
+
+async fn nothing_is_passed_on_in_a_large_schema_either(options: PostgresOptions) -> Result<()> {
+    each_change_of_values_ends_the_history(World::start_large(options.clone()).await?).await?;
+    invisible_migrations_are_waited_for(World::start_large(with_absent_standby(options)).await?).await
+}
+
+async fn a_large_schema_is_not_read_for_each_batch(options: PostgresOptions) -> Result<()> {
+    let world = World::start_large(options).await?;
+    let mut follower = world.follow().await?;
+    for _ in 0..100 {
+        // ANALYZE invalidates plans, and changes nothing that matters.
+        world.postgres.execute(&format!("{WITNESS}; ANALYZE s.t")).await?;
+        assert_eq!(follower.news().await?.len(), 1);
+    }
+    follower.stop(&world.postgres).await?;
+    let calls = |name| format!("(SELECT calls FROM pg_stat_user_functions WHERE funcname = '{name}')");
+    until(
+        &world.postgres,
+        &format!("SELECT coalesce({} >= 100 AND {} < 60, false)", calls("glance"), calls("look")),
+    )
+    .await
+}
+
+async fn each_change_of_values_ends_the_history(world: World) -> Result<()> {
     for sql in [
         REWRITE,
         "ALTER TABLE narrow ALTER a TYPE int USING 5",
@@ -92,6 +145,9 @@ async fn nothing_after_a_change_of_values_is_passed_on(options: PostgresOptions)
         "ALTER TABLE t DROP CONSTRAINT t_pkey",
         "ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'",
         "UPDATE pg_enum SET enumlabel = 'fine' WHERE enumtypid = 'mood'::regtype",
+        "UPDATE pg_attribute SET attname = 'b' WHERE attrelid = 't'::regclass AND attname = 'a'",
+        "WITH gone AS (DELETE FROM pg_publication_rel WHERE prrelid = 't'::regclass RETURNING oid)
+            DELETE FROM pg_depend WHERE objid IN (TABLE gone)",
         "ALTER TYPE pair ADD ATTRIBUTE y int",
         "ALTER SCHEMA s RENAME TO old; CREATE SCHEMA s; ALTER TABLE old.witness SET SCHEMA s",
         "DROP TABLE t",
@@ -168,14 +224,24 @@ async fn a_command_that_waited_behind_it_does_not_hide_it(options: PostgresOptio
     Ok(())
 }
 
+fn with_absent_standby(options: PostgresOptions) -> PostgresOptions {
+    options.set("synchronous_standby_names", "absent").set("synchronous_commit", "local")
+}
+
 async fn its_own_changes_wait_until_it_is_visible(options: PostgresOptions) -> Result<()> {
-    let options = options.set("synchronous_standby_names", "absent").set("synchronous_commit", "local");
-    let world = World::start(options).await?;
-    for (sql, is_parted) in [(REWRITE, false), ("ALTER TABLE parted ATTACH PARTITION loose DEFAULT", true)] {
+    invisible_migrations_are_waited_for(World::start(with_absent_standby(options)).await?).await
+}
+
+async fn invisible_migrations_are_waited_for(world: World) -> Result<()> {
+    for (sql, is_parted) in [
+        (REWRITE, false),
+        ("ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'", false),
+        ("ALTER TABLE parted ATTACH PARTITION loose DEFAULT", true),
+    ] {
         let mut follower = world.follow().await?;
         if !is_parted {
             world.postgres.execute("DROP TABLE s.parted").await?;
-            follower.news().await?;
+            world.settle(&mut follower).await?;
         }
         let migration = format!("SET synchronous_commit = on; {}; {WITNESS}", world.switched_off(sql));
         let release = async {
