@@ -8,6 +8,9 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Reading the slot](walsender.md): the socket rests between reads, so that a commit's three messages do not cost three wake-ups, and its window is kept just too narrow, so that they do not cost three packets.
 - [Migrations](migrations.md): event triggers write each new definition into the log, and the decoder never asks the live catalog.
 - [Trust](trust.md): facts are rows that only the engine can write, and every batch waits for a look at the catalog.
+- [Triggers that harm nobody](triggers.md): strangers' commands, SERIALIZABLE, restores and thousands of partitions.
+- [Readers](readers.md): each table is read by a role that may do nothing else, since planning runs its owner's functions.
+- [The catalog check](catalog-check.md): Postgres's plan cache says whether any followed table has changed.
 - [Writes that are open across a change to a type](open-writes.md): a change's own place in the log says that its text may be old, so nothing has to be locked.
 - [Migrations that are undone](names.md): each table remembers where its names last changed, and a plan remembers which it looked up, so it is never planned again.
 - [Which commits a read has seen](snapshots.md): a streamed commit is in doubt until a snapshot sees it, and the slot stays behind every doubt.
