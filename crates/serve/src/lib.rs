@@ -24,6 +24,7 @@ mod node;
 mod overload;
 mod planner;
 mod reads;
+mod recent;
 mod refusal;
 mod resume;
 mod serve;

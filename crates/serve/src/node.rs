@@ -12,8 +12,8 @@ use tokio::time::timeout;
 use crate::config::Config;
 use crate::hearing::Hearing;
 use crate::overload::OverloadWatch;
+use crate::recent::RecentFrontiers;
 use crate::refusal::Refusal;
-use crate::resume::RecentFrontiers;
 use crate::state::State;
 
 /// How long a request waits for the log, or for its turn, before it is told to try again.

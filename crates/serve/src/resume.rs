@@ -9,19 +9,18 @@
 //!
 //! Nothing is remembered about the client. A refetch gives it a new position, so it cannot cause another at once.
 //!
-//! [`Config::resume_grace`]: crate::Config::resume_grace
-//! [`Config::resume_bytes`]: crate::Config::resume_bytes
+//! [`Config::resume_grace`]: crate::config::Config::resume_grace
+//! [`Config::resume_bytes`]: crate::config::Config::resume_bytes
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use sv_engine::{Event, TICK};
+use sv_engine::Event;
 use sv_model::{Position, Row};
 use tokio::time::timeout;
 
 use crate::client::Client;
 use crate::feed::Feed;
+use crate::shared::RowsWeight;
 use crate::tail::Chunk;
 
 /// A client is sent up to this many times its rows in changes, on top of the fixed allowance.
@@ -30,46 +29,6 @@ const ROWS_FACTOR: u64 = 8;
 const MESSAGE_BYTES: u64 = 200;
 /// Rows may have to come from Postgres, which a resume does not otherwise need. It waits only this long for a page.
 const PAGE_PATIENCE: Duration = Duration::from_secs(1);
-
-/// The node's frontier at each recent tick. It counts ticks and not time, so a pause of the node ages nothing.
-pub(crate) struct RecentFrontiers {
-    ticks_of_grace: usize,
-    frontiers: Mutex<VecDeque<Position>>,
-}
-
-impl RecentFrontiers {
-    pub fn new(grace: Duration) -> RecentFrontiers {
-        let ticks_of_grace = grace.as_nanos().div_ceil(TICK.as_nanos()) as usize;
-        RecentFrontiers { ticks_of_grace, frontiers: Mutex::default() }
-    }
-
-    pub fn tick(&self, frontier: Position) {
-        let mut frontiers = self.frontiers.lock();
-        if frontiers.len() > self.ticks_of_grace {
-            frontiers.pop_front();
-        }
-        frontiers.push_back(frontier);
-    }
-
-    /// Starts the grace period again for everybody, because clients may have fallen behind through a fault.
-    pub fn forget(&self) {
-        self.frontiers.lock().clear();
-    }
-
-    /// Whether the node had reached the position a whole grace period ago.
-    fn is_old(&self, position: Position) -> bool {
-        let frontiers = self.frontiers.lock();
-        frontiers.len() > self.ticks_of_grace && position <= frontiers[0]
-    }
-}
-
-/// A lower bound on the weight of a subscription's rows at a position. It saves counting them for every page of a
-/// long resume, and can only prevent a refetch.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct RowsWeight {
-    at: Position,
-    at_least: u64,
-}
 
 /// `page` is the next part of the client's stream. Any failure gives `false`, since resuming is always right.
 pub(crate) async fn is_refetch_cheaper(client: &Client, page: &Chunk) -> bool {

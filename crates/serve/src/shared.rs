@@ -5,12 +5,11 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use sv_engine::{Identity, SubscriptionId};
-use sv_model::Lineage;
+use sv_model::{Lineage, Position};
 use sv_query::Plan;
 use tokio::sync::Notify;
 
 use crate::refusal::Refusal;
-use crate::resume::RowsWeight;
 use crate::tail::Tail;
 
 pub(crate) struct Shared {
@@ -31,6 +30,14 @@ pub(crate) struct Shared {
     /// How much the source has read on its behalf, since that was last taken.
     pub source_bytes: AtomicU64,
     pub rows_weight: Mutex<RowsWeight>,
+}
+
+/// A lower bound on the weight of a subscription's rows at a position. It saves counting them for every page of a
+/// long resume, and can only prevent a refetch.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RowsWeight {
+    pub at: Position,
+    pub at_least: u64,
 }
 
 impl Shared {

@@ -290,6 +290,15 @@ async fn time_reads(node: &StoreNode, seconds: u64) {
         .await;
     time(node, "first sync: 10 groups", 1000, |at| (groups(PROJECT, any(10, 10)), Want::Rows { at })).await;
     for back in [5, seconds] {
+        let earlier = |at: Position| Want::Rows { at: Position(at.0 - back * RATE) };
+        for (count, repeats) in [(1, 2000), (100, 100), (5000, 3)] {
+            let name = format!("rows of {back} s ago: {count} groups");
+            time(node, &name, repeats, |at| (groups(PROJECT, any(count, 10)), earlier(at))).await;
+        }
+        let name = format!("rows of {back} s ago: the hottest resident group");
+        time(node, &name, 20, |at| (groups(PROJECT, 10..11), earlier(at))).await;
+        let name = format!("catch-up over {back} s: the 20 hottest groups");
+        time(node, &name, 3, |at| (groups(PROJECT, 0..20), since(at, back))).await;
         for (count, repeats) in [(1, 5000), (100, 500), (50_000, 3)] {
             let name = |kind| format!("catch-up over {back} s: {count} {kind} groups");
             time(node, &name("quiet"), repeats, |at| (groups(PROJECT, quiet(count)), since(at, back))).await;
