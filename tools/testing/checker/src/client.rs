@@ -15,7 +15,7 @@ use crate::{Entry, Event, Micros, Position, Query, Recorder, now};
 
 /// Electric's client gives up on a silent connection after this long.
 const SILENCE: Duration = Duration::from_secs(45);
-const RECORDED_HEADERS: [&str; 8] = [
+const RECORDED_HEADERS: [&str; 9] = [
     "electric-handle",
     "electric-offset",
     "electric-cursor",
@@ -24,6 +24,7 @@ const RECORDED_HEADERS: [&str; 8] = [
     "content-encoding",
     "retry-after",
     "vary",
+    "sharedview-refetch-reason",
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -1,5 +1,6 @@
 //! Compares a record with the oracle's answers.
 
+mod far_behind;
 mod protocol;
 mod report;
 mod staleness;
@@ -97,6 +98,8 @@ struct Reading<'a> {
     received: Vec<(Micros, &'a Step)>,
     orders: Vec<(&'a Step, u64)>,
     live_since: Option<Micros>,
+    /// Whether it ended with a refetch that is allowed because the client was too far behind.
+    was_far_behind: bool,
 }
 
 impl<'a> Case<'a> {
@@ -118,7 +121,14 @@ impl<'a> Case<'a> {
                 let last_heard = session.iter().rfind(|(_, event)| matches!(event, Event::Messages(_)));
                 let heard_at = last_heard.unwrap_or(&session[0]).0;
                 let earliest = if is_slow { last_commit.unwrap_or(session[0].0) } else { heard_at };
-                let verdict = self.judge_refetch(earliest..=heard_at, *ended_at, is_last);
+                let is_explained =
+                    reading.was_far_behind || self.explains_refetch(earliest..=heard_at, *ended_at);
+                let verdict = match (is_explained, is_last) {
+                    (false, _) => Err((Kind::NeedlessRefetch, "nothing had lost its history".to_owned())),
+                    (true, true) => Err((Kind::NoRecovery, "it ended with a refetch".to_owned())),
+                    (true, false) => Ok(()),
+                };
+                report.far_behind += usize::from(reading.was_far_behind);
                 report.violations.extend(self.violation(verdict, session));
             }
         }
@@ -148,6 +158,10 @@ impl<'a> Case<'a> {
             }
         }
         (reading.report.states, reading.report.changes) = (stream.states, stream.changes);
+        if let [.., (_, Event::Response(refusal)), (at, Event::Refetch)] = session {
+            reading.was_far_behind =
+                far_behind::allows(steps, steps.len() - stream.ahead.len(), refusal, *at);
+        }
         reading.orders = stream.orders;
         reading
     }
@@ -171,8 +185,8 @@ impl<'a> Case<'a> {
         })
     }
 
-    /// The client was last served at some time in `served`.
-    fn judge_refetch(&self, served: RangeInclusive<Micros>, at: Micros, is_last: bool) -> Verdict {
+    /// Whether a disturbance explains a refetch of a client that was last served at some time in `served`.
+    fn explains_refetch(&self, served: RangeInclusive<Micros>, at: Micros) -> bool {
         let explains = |disturbance: &Disturbance| {
             let concerned = match &disturbance.refetches {
                 Refetches::None => false,
@@ -185,9 +199,7 @@ impl<'a> Case<'a> {
             };
             concerned && disturbance.from <= at && *served.start() <= disturbance.until
         };
-        require!(self.disturbances.iter().any(explains), NeedlessRefetch, "nothing had lost its history");
-        require!(!is_last, NoRecovery, "it ended with a refetch");
-        Ok(())
+        self.disturbances.iter().any(explains)
     }
 
     fn judge_latency(&self, reading: &Reading, session: &Events, report: &mut Report) {

@@ -63,6 +63,8 @@ pub struct Report {
     pub new_handles: usize,
     pub failed_requests: usize,
     pub refetches: usize,
+    /// The refetches that were allowed because the client was too far behind.
+    pub far_behind: usize,
     /// From commit to receipt, in order, of the transactions that met no disturbance on their way.
     #[serde(skip)]
     pub calm_latencies: Vec<Micros>,
@@ -82,6 +84,7 @@ impl Report {
         self.new_handles += other.new_handles;
         self.failed_requests += other.failed_requests;
         self.refetches += other.refetches;
+        self.far_behind += other.far_behind;
         self.calm_latencies.extend(other.calm_latencies);
         other.slowest_during.iter().for_each(|(what, latency)| self.note_latency_during(what, *latency));
     }
@@ -118,6 +121,7 @@ impl fmt::Display for Report {
         writeln!(f, "{transactions} transactions, {queries} queries, {clients} clients")?;
         writeln!(f, "{states} states and {changes} changes checked")?;
         writeln!(f, "{responses} responses, {failed_requests} failed requests, {refetches} refetches")?;
+        writeln!(f, "{} of the refetches were of clients that were too far behind", self.far_behind)?;
         writeln!(f, "{} responses were gzipped, and {} changed a handle", self.gzipped, self.new_handles)?;
         let [median, p99, slowest] = [0.5, 0.99, 1.0].map(|quantile| self.calm_latency(quantile) / 1000);
         let count = self.calm_latencies.len();

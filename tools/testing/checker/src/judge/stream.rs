@@ -53,7 +53,7 @@ impl Message {
 pub(super) struct Stream<'a> {
     query: &'a Query,
     /// The steps after `position`.
-    ahead: &'a [Step],
+    pub ahead: &'a [Step],
     /// The position of the client's rows, which is unknown during the first sync.
     position: Option<Position>,
     pub rows: BTreeMap<String, Values>,

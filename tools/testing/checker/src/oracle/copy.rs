@@ -30,6 +30,11 @@ impl Row {
         Self { key: key_of(table, key, &columns, &cells), columns, cells }
     }
 
+    /// What the row counts for in deciding whether a client is too far behind.
+    pub fn weight(&self) -> usize {
+        200 + self.cells.iter().map(|cell| 2 + cell.as_ref().map_or(0, String::len)).sum::<usize>()
+    }
+
     pub fn returned_by<'a>(
         &'a self,
         query: &'a Query,
