@@ -32,3 +32,11 @@ One process on Postgres 18, tables of eight columns, first syncs one after anoth
 
 **Joining is still quadratic**, with a small constant: after each join the gate reads every watched row about five times, for some 40 ms at 1,000 tables. The monitor also still fingerprints every table each second,
 and every command's first trigger reads all the watched rows once.
+
+Two rounds of 14 everyday operations ran with the glance always on. Neither had a wrong answer. Seed 3 failed with three late deliveries, of 2.7 to 3.2 s, behind the large transaction of `role_transaction_timeout`.
+The machine's load average was over 100 at that moment, which is the likely cause, but I did not show that.
+
+## What did not work
+
+Without event triggers, widening a `varchar` makes every client refetch, because the column's row is written again and says the same. Adding the type's modifier to what is remembered cured that on Postgres 15.
+On 18 the command also writes the rows of the later columns, and excusing those would hide a migration of them that had been undone. So it stays as it was.

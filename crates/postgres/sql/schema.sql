@@ -248,7 +248,7 @@ BEGIN
         THEN 'the publication %4$I leaves out a column of %1$s, so logging whole rows would make its updates fail: '
           'remove the column list, or set publish_generated_columns = stored'
       WHEN relkind = 'p' AND @name@.watchers() IS NULL
-        THEN '%s is partitioned, which needs event triggers: `sharedview doctor` prints the SQL for a superuser'
+        THEN '%s is partitioned, which needs event triggers: `sharedview doctor --install-sql` prints the SQL for a superuser'
       END, c.oid::regclass, pg_partition_root(c.oid), root::regclass, partial) AS problem
     WHERE c.oid = ANY (members) AND problem IS NOT NULL ORDER BY c.oid <> root LIMIT 1);
 END $$;

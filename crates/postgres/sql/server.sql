@@ -14,6 +14,8 @@ SELECT json_build_object(
         AND has_table_privilege(c.oid, 'SELECT') AND (relrowsecurity AND NOT rolbypassrls
           OR NOT has_table_privilege(installer.oid, c.oid, 'SELECT WITH GRANT OPTION')))
     FROM pg_roles installer WHERE oid = coalesce((SELECT nspowner FROM pg_namespace WHERE nspname = '@name@'), me.oid)),
+  'provider_role', (SELECT min(rolname::text) FROM pg_roles WHERE NOT me.rolsuper
+    AND rolname IN ('rds_superuser', 'cloudsqlsuperuser', 'azure_pg_admin', 'neon_superuser', 'supabase_admin')),
   'synchronous_standbys', current_setting('synchronous_standby_names'),
   'slot_wal_is_limited', current_setting('max_slot_wal_keep_size') <> '-1',
   'max_slots', current_setting('max_replication_slots')::int,
@@ -24,7 +26,8 @@ SELECT json_build_object(
   'all_tables_publication', (SELECT min(pubname::text) FROM pg_publication WHERE puballtables AND pubname NOT LIKE 'sharedview%'),
   'schema', (SELECT json_build_object(
       -- We run its functions, so its owner can do whatever we can.
-      'is_trusted', nspowner = me.oid OR owner.rolsuper OR NOT me.rolsuper AND nspowner = db.datdba,
+      -- A hosted database has no superuser. Its administrator owns it and can make roles, unlike an application's role.
+      'is_trusted', nspowner = me.oid OR owner.rolsuper OR NOT me.rolsuper AND nspowner = db.datdba AND owner.rolcreaterole,
       'is_ours', pg_has_role(nspowner, 'USAGE'),
       'is_usable', has_schema_privilege(n.oid, 'USAGE'))
     FROM pg_namespace n JOIN pg_roles owner ON owner.oid = nspowner WHERE nspname = '@name@'),

@@ -12,6 +12,9 @@ use crate::error::{Error, Result};
 use crate::installation::{Condition, SchemaState, administrator_script, publication_script};
 use crate::setup::Server;
 
+/// The script itself is long, and of no use to somebody who has no such role.
+const OPTIONAL_INSTALLATION: &str = "-- if you have a role that can make event triggers, have it run what `sharedview doctor --install-sql` prints";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub enum Severity {
     /// The engine will not start.
@@ -57,6 +60,28 @@ pub async fn doctor(config: &Config) -> Result<Vec<Finding>, IngestError> {
     }
     findings.sort_by_key(|finding| finding.severity);
     Ok(findings)
+}
+
+/// The SQL with which a superuser installs the schema and the event triggers for the engine's role.
+pub async fn install_sql(config: &Config) -> Result<String, IngestError> {
+    let target = config.validate()?;
+    let server = Server::inspect(&mut Connection::open(&target.address).await?, &target).await?;
+    Ok(administrator_script(&server, &target))
+}
+
+/// Rewrites a fix for a server on which nobody may run `ALTER SYSTEM`.
+fn fit_to_provider(finding: &mut Finding, provider_role: &str) {
+    let is_rds = provider_role == "rds_superuser";
+    if let Some(setting) = finding.fix.strip_prefix("ALTER SYSTEM SET ").and_then(|it| it.split(';').next()) {
+        let setting =
+            if is_rds && setting.starts_with("wal_level") { "rds.logical_replication = 1" } else { setting };
+        finding.fix = format!("-- in your provider's console, set {setting}");
+    } else if let Some(role) =
+        finding.fix.strip_prefix("ALTER ROLE ").and_then(|it| it.strip_suffix(" REPLICATION;"))
+        && is_rds
+    {
+        finding.fix = format!("GRANT rds_replication TO {role};");
+    }
 }
 
 fn unchecked(severity: Severity, what: &str, error: &Error) -> Finding {
@@ -122,6 +147,9 @@ pub fn examine(server: &Server, installation: &Condition, target: &Target) -> Ve
     examine_settings(server, &mut findings);
     examine_slot(server, &mut findings);
     examine_installation(server, installation, target, &mut findings);
+    if let Some(provider_role) = &server.provider_role {
+        findings.0.iter_mut().for_each(|finding| fit_to_provider(finding, provider_role));
+    }
     findings.0
 }
 
@@ -217,13 +245,13 @@ fn examine_installation(server: &Server, found: &Condition, target: &Target, fin
     } else if !found.has_event_triggers && !server.is_superuser {
         findings.warning(
             "without event triggers, a migration can make every client refetch, and partitioned tables are refused",
-            script(),
+            OPTIONAL_INSTALLATION,
         );
     }
     if !server.can_isolate_reads && (may_install || found.schema == SchemaState::Current) {
         findings.warning(
             format!("reads cannot be given a role of their own, so a table's owner can run code as {role}"),
-            script(),
+            format!("-- give {role} CREATEROLE, and the right to grant SELECT on the tables. Or:\n{OPTIONAL_INSTALLATION}"),
         );
     }
     if found.schema == SchemaState::Broken {

@@ -10,7 +10,7 @@ use crate::error::{Error, Result, code};
 use crate::setup::{Server, drop_slot};
 
 /// Raise it whenever a script changes, and they are run again.
-const VERSION: u32 = 19;
+const VERSION: u32 = 20;
 const SCRIPTS: &[&str] = &[
     include_str!("../sql/schema.sql"),
     include_str!("../sql/catalog_events.sql"),

@@ -40,6 +40,6 @@ mod visibility;
 
 pub use config::Config;
 pub use describe::describe;
-pub use doctor::{Finding, Severity, doctor};
+pub use doctor::{Finding, Severity, doctor, install_sql};
 pub use setup::uninstall;
 pub use source::PostgresSource;

@@ -22,6 +22,8 @@ pub struct Server {
     pub may_replicate: bool,
     pub may_create: bool,
     pub is_superuser: bool,
+    /// A role that shows the server to be hosted, so that no customer is a superuser.
+    pub provider_role: Option<String>,
     /// Whether the schema's owner can give each table a role of its own for reads. See `sql/reads.sql`.
     pub can_isolate_reads: bool,
     pub synchronous_standbys: String,

@@ -41,6 +41,9 @@ pub struct DoctorArguments {
     pub source: SourceArguments,
     #[command(flatten)]
     pub nats: NatsArguments,
+    /// Only print the SQL with which a superuser installs the engine's schema and event triggers.
+    #[arg(long)]
+    pub install_sql: bool,
 }
 
 /// The flags of `serve`. They do not implement `Debug`, so that no secret can be logged by accident.

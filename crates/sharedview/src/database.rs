@@ -26,7 +26,11 @@ impl SourceArguments {
 
 /// Prints each problem as an SQL comment followed by its fix, so that the output can be run.
 #[tokio::main(flavor = "current_thread")]
-pub async fn doctor(DoctorArguments { source, nats }: &DoctorArguments) -> Result<()> {
+pub async fn doctor(DoctorArguments { source, nats, install_sql }: &DoctorArguments) -> Result<()> {
+    if *install_sql {
+        println!("{}", sv_postgres::install_sql(&source.config()?).await?);
+        return Ok(());
+    }
     let mut findings = sv_postgres::doctor(&source.config()?).await?;
     if nats.nats.is_some() {
         findings.extend(examine_log(nats, &source.name).await);

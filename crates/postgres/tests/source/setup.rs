@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use sv_model::Catalog;
 use sv_ports::Source;
-use sv_postgres::{Config, PostgresSource, Severity, doctor, uninstall};
+use sv_postgres::{Config, PostgresSource, Severity, doctor, install_sql, uninstall};
 use sv_testbed::{Postgres, PostgresOptions, connect};
 
 use crate::follower::{Follower, admit, name, refusal, start, until, url_as};
@@ -17,6 +17,7 @@ on_each_version!(
     a_join_waits_for_writers_without_blocking_the_application,
     a_role_that_owns_nothing_works_after_the_doctors_sql,
     a_table_that_was_admitted_comes_back_after_any_migration,
+    an_owner_on_a_hosted_server_is_told_only_what_it_can_run,
     row_level_security_fails_a_read_rather_than_filter_it,
     uninstall_leaves_nothing,
 );
@@ -215,6 +216,27 @@ async fn a_table_that_was_admitted_comes_back_after_any_migration(options: Postg
     assert!(refusal(follower.opened.session.join(name("plain")).await).contains("may not publish"));
     assert!(format!("{:?}", doctor(&Config::new(url)).await?).contains("may not publish public.plain"));
     Ok(())
+}
+
+async fn an_owner_on_a_hosted_server_is_told_only_what_it_can_run(options: PostgresOptions) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let roles = "CREATE ROLE rds_superuser; CREATE ROLE app LOGIN REPLICATION PASSWORD 'password';
+        CREATE ROLE other LOGIN REPLICATION PASSWORD 'password'; ALTER DATABASE postgres OWNER TO app;
+        SET ROLE app; CREATE TABLE t (id int PRIMARY KEY)";
+    postgres.execute(roles).await?;
+    let config = Config::new(url_as(&postgres, "app"));
+    let fixes: Vec<_> = doctor(&config).await?.into_iter().map(|finding| finding.fix).collect();
+    assert!(fixes.join("\n").lines().count() < 10 && fixes.concat().contains("console"), "{fixes:?}");
+    connect(&config.url).await?.batch_execute(&fixes.join("\n")).await?;
+    Follower::open(&config.url, Catalog::default()).await?.stop(&postgres).await?;
+
+    // The owner of a database is often its application, which must not choose the code that another engine runs.
+    postgres.execute("GRANT USAGE ON SCHEMA sharedview TO other").await?;
+    assert!(refused_to_open(&url_as(&postgres, "other")).await.contains("fewer rights"));
+
+    postgres.execute(&install_sql(&config).await?).await?;
+    assert!(!format!("{:?}", doctor(&config).await?).contains("event triggers"));
+    Follower::open(&config.url, Catalog::default()).await?.join("t").await
 }
 
 async fn row_level_security_fails_a_read_rather_than_filter_it(options: PostgresOptions) -> Result<()> {
