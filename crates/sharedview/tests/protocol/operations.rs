@@ -8,10 +8,12 @@ use crate::client::{Client, PATIENCE};
 use crate::program::run;
 use crate::{TASKS, World, ids, options};
 
+/// Postgres keeps the empty temporary schemas of past sessions for reuse. A function in one would be counted.
 const LEFT_BEHIND: &str =
     "SELECT (SELECT count(*) FROM pg_replication_slots) + (SELECT count(*) FROM pg_publication)
     + (SELECT count(*) FROM pg_event_trigger) + (SELECT count(*) FROM pg_proc WHERE oid >= 16384)
-    + (SELECT count(*) FROM pg_namespace WHERE oid >= 16384)";
+    + (SELECT count(*) FROM pg_namespace WHERE oid >= 16384 AND nspname !~ '^pg_(toast_)?temp_')
+    + (SELECT count(*) FROM pg_roles WHERE rolname ~ '^sharedview')";
 
 async fn left_behind(postgres: &Postgres) -> i64 {
     postgres.connect().await.unwrap().query_one(LEFT_BEHIND, &[]).await.unwrap().get(0)

@@ -34,8 +34,13 @@ impl World {
         World { client: Client::new(engine.port()), engine, postgres }
     }
 
+    /// A first sync that races a migration's catalog event is told to start again, as any client would.
     async fn sync(&self, table: &str) -> Page {
-        let page = self.shape(&format!("table={table}&offset=-1")).await;
+        let request = format!("table={table}&offset=-1");
+        let mut page = self.shape(&request).await;
+        if page.status == 409 {
+            page = self.shape(&request).await;
+        }
         assert_eq!(page.status, 200, "{}", page.text());
         page
     }
