@@ -23,7 +23,7 @@ const ROWS: u64 = 1_000_000;
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
-    for rows_at_once in [1, 30, ROWS] {
+    for rows_at_once in [1, 30, 1000, 10_000, 100_000, ROWS] {
         let (directory, database) = (tempfile::tempdir().unwrap(), database::Database::default());
         let log = BatchLog::on_disk(directory.path(), sv_log::Config::default()).unwrap();
         let _ingester = Ingester::start(Config::default(), database.connection(0), log.clone());
