@@ -22,10 +22,12 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [A crash that cannot be located](unlocated-crash.md): a node that was ahead proves its own history, so the epoch goes on.
 - [Failover](ingest-failover.md): one slot that is handed over, and not a slot for each ingester.
 - [The log](log.md): broadcast first and save alongside, so that no reader waits for JetStream.
+- [Formats that can grow](formats.md): fields have names, except inside the long lists, and what cannot be read is never taken for lost.
 
 ## The store
 
 - [History](store-history.md): each change is stored once in indexed segments, and not once an arrangement in an LSM tree.
+- [Reads of many groups](many-groups.md): an empty group is answered from memory, a page pays only for the groups that it reaches, and polling replaces offers.
 - [Held rows](store-held-rows.md): they are written blindly, and a read rolls them back through the history.
 
 ## Serving

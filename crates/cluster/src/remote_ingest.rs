@@ -16,38 +16,36 @@ use crate::{Cluster, Replies, Unreachable};
 const FAILOVER: Duration = Duration::from_secs(6);
 const RETRY: Duration = Duration::from_millis(100);
 
-impl Cluster {
-    /// Returns the leader's first reply and a stream of the others. Every call is idempotent, so it is safe to send
-    /// to one ingester after another.
-    async fn ask_leader(&self, request: NodeRequest) -> Result<(NodeReply, Replies), IngestError> {
-        let deadline = Instant::now() + FAILOVER;
-        let mut reason = Outage::Peer("no ingest node is known".into());
-        while Instant::now() < deadline {
-            for member in self.roster.ingesters() {
-                let mut replies = self.call(&member, request.clone());
-                let first = tokio::select! {
-                    biased;
-                    first = replies.next() => first,
-                    () = self.roster.deposed(member.id) => break,
-                };
-                reason = match first {
-                    Some(Ok(NodeReply::IngestFailed(IngestError::NotLeader))) => Outage::NoLeader,
-                    Some(Ok(NodeReply::IngestFailed(error))) => return Err(error),
-                    Some(Ok(reply)) => return Ok((reply, replies)),
-                    Some(Err(Unreachable(reason))) => Outage::Peer(reason),
-                    None => return Err(misfit()),
-                };
-            }
-            sleep(RETRY).await;
+/// Returns the leader's first reply and a stream of the others. Every call is idempotent, so it is safe to send
+/// to one ingester after another.
+async fn ask_leader(cluster: &Cluster, request: NodeRequest) -> Result<(NodeReply, Replies), IngestError> {
+    let deadline = Instant::now() + FAILOVER;
+    let mut reason = Outage::Peer("no ingest node is known".into());
+    while Instant::now() < deadline {
+        for member in cluster.roster.ingesters() {
+            let mut replies = cluster.call(&member, request.clone());
+            let first = tokio::select! {
+                biased;
+                first = replies.next() => first,
+                () = cluster.roster.deposed(member.id) => break,
+            };
+            reason = match first {
+                Some(Ok(NodeReply::IngestFailed(IngestError::NotLeader))) => Outage::NoLeader,
+                Some(Ok(NodeReply::IngestFailed(error))) => return Err(error),
+                Some(Ok(reply)) => return Ok((reply, replies)),
+                Some(Err(Unreachable(reason))) => Outage::Peer(reason),
+                None => return Err(misfit()),
+            };
         }
-        Err(IngestError::Unavailable(reason))
+        sleep(RETRY).await;
     }
+    Err(IngestError::Unavailable(reason))
+}
 
-    async fn ask_position(&self, request: NodeRequest) -> Result<Position, IngestError> {
-        match self.ask_leader(request).await? {
-            (NodeReply::Position(position), _) => Ok(position),
-            _ => Err(misfit()),
-        }
+async fn ask_position(cluster: &Cluster, request: NodeRequest) -> Result<Position, IngestError> {
+    match ask_leader(cluster, request).await? {
+        (NodeReply::Position(position), _) => Ok(position),
+        _ => Err(misfit()),
     }
 }
 
@@ -58,23 +56,23 @@ fn misfit() -> IngestError {
 #[async_trait]
 impl Ingest for Cluster {
     async fn join(&self, table: TableName) -> Result<Position, IngestError> {
-        self.ask_position(NodeRequest::Join(table)).await
+        ask_position(self, NodeRequest::Join(table)).await
     }
 
     async fn arrange(&self, arrangements: Vec<Arrangement>) -> Result<Position, IngestError> {
-        self.ask_position(NodeRequest::Arrange(arrangements)).await
+        ask_position(self, NodeRequest::Arrange(arrangements)).await
     }
 
     async fn delete_shape(&self, table: TableId, query: Option<u64>) -> Result<Position, IngestError> {
-        self.ask_position(NodeRequest::DeleteShape(table, query)).await
+        ask_position(self, NodeRequest::DeleteShape(table, query)).await
     }
 
     async fn head(&self) -> Result<Position, IngestError> {
-        self.ask_position(NodeRequest::Head).await
+        ask_position(self, NodeRequest::Head).await
     }
 
     async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError> {
-        let (first, rest) = self.ask_leader(NodeRequest::Fill(request)).await?;
+        let (first, rest) = ask_leader(self, NodeRequest::Fill(request)).await?;
         let parts = stream::iter([Ok(first)]).chain(rest).map(|reply| match reply {
             Ok(NodeReply::Fill(part)) => Ok(part),
             Ok(NodeReply::IngestFailed(error)) => Err(error),

@@ -137,7 +137,7 @@ async fn take_turns(leadership: Arc<Leadership>, priority: Priority) {
 }
 
 /// A read whose rows have all been handed out.
-struct Read {
+struct FinishedRead {
     table: Arc<Table>,
     visible_through: Position,
     watermark: Position,
@@ -148,7 +148,7 @@ async fn read(
     arrangement: Arrangement,
     priority: Priority,
     readers: &mut Readers,
-) -> Result<Read, IngestError> {
+) -> Result<FinishedRead, IngestError> {
     let table = leadership.catalog().tables.get(&arrangement.table).cloned().ok_or(Outage::Stale)?;
     let keys: Vec<_> = readers.by_key.keys().cloned().collect();
     let mut parts = leadership.session.read(table.clone(), arrangement.clone(), keys, priority).await?;
@@ -156,7 +156,7 @@ async fn read(
         match part? {
             FillPart::Rows(rows) => readers.hand_out(&arrangement.by, rows).await?,
             FillPart::End { visible_through, watermark } => {
-                return Ok(Read { table, visible_through, watermark });
+                return Ok(FinishedRead { table, visible_through, watermark });
             }
         }
     }
@@ -167,10 +167,10 @@ async fn read(
 /// table's definition has not changed.
 async fn await_watermark(
     leadership: &Leadership,
-    read: Read,
+    read: FinishedRead,
     priority: Priority,
 ) -> Result<FillPart, IngestError> {
-    let Read { table, visible_through, watermark } = read;
+    let FinishedRead { table, visible_through, watermark } = read;
     // A first sync can wait for the next batch, and there are too many to wake every node for each.
     if priority == Priority::Move {
         leadership.request_flush(watermark);

@@ -42,7 +42,7 @@ enum RepairReason {
     Silence,
 }
 
-enum Continuation {
+enum NextBatches {
     Arrival(Arc<Arrival>),
     /// The leader sent these in reply to a request.
     Envelopes(Vec<Envelope>),
@@ -106,11 +106,11 @@ impl Follower {
     pub async fn next(&mut self) -> LogEvent {
         loop {
             let found = match self.repaired.pop_front() {
-                Some(envelope) => Continuation::Arrival(Arrival::new(envelope, None)),
+                Some(envelope) => NextBatches::Arrival(Arrival::new(envelope, None)),
                 None => self.find().await,
             };
             match found {
-                Continuation::Arrival(arrival) => match self.advance(&arrival).await {
+                NextBatches::Arrival(arrival) => match self.advance(&arrival).await {
                     Ok(Some(batch)) => return LogEvent::Batch(batch),
                     Ok(None) => {}
                     Err(reason) => {
@@ -121,16 +121,16 @@ impl Follower {
                         sleep(PAUSE_WHEN_STUCK).await;
                     }
                 },
-                Continuation::Start(checkpoint) => return self.start(checkpoint),
-                Continuation::Envelopes(envelopes) => {
+                NextBatches::Start(checkpoint) => return self.start(checkpoint),
+                NextBatches::Envelopes(envelopes) => {
                     counter!("sharedview_log_repairs_total", "from" => "leader").increment(1);
                     self.repaired = envelopes.into();
                 }
-                Continuation::Replayed(stretch) => {
+                NextBatches::Replayed(stretch) => {
                     counter!("sharedview_log_repairs_total", "from" => "replay").increment(1);
                     (self.repaired, self.replaying) = (stretch.envelopes.into(), Some(stretch.resume));
                 }
-                Continuation::Nothing => {}
+                NextBatches::Nothing => {}
             }
         }
     }
@@ -226,14 +226,14 @@ impl Follower {
     }
 
     /// Waits for the next broadcast that continues the reader's stream, or for an attempt at repair to end.
-    async fn find(&mut self) -> Continuation {
+    async fn find(&mut self) -> NextBatches {
         let lookup = self.heard.borrow_and_update().lookup(&mut self.seen, self.place, &self.lineage);
         self.reported.store(self.seen, Ordering::Relaxed);
         self.note_lookup(&lookup);
         let reason = match lookup {
             BroadcastLookup::Next(arrival) => {
                 self.replaying = None;
-                return Continuation::Arrival(arrival);
+                return NextBatches::Arrival(arrival);
             }
             BroadcastLookup::Gap => RepairReason::Gap,
             _ if self.must_check_epoch => RepairReason::Epoch,
@@ -252,10 +252,10 @@ impl Follower {
             lookup = next_broadcast(&mut self.heard, &mut self.seen, self.place, &self.lineage, reason), if reason != RepairReason::Gap => {
                 self.note_lookup(&lookup);
                 self.failures = 0;
-                return if let BroadcastLookup::Next(arrival) = lookup { Continuation::Arrival(arrival) } else { Continuation::Nothing };
+                return if let BroadcastLookup::Next(arrival) = lookup { NextBatches::Arrival(arrival) } else { NextBatches::Nothing };
             }
             envelope = self.shared.heard.until(repeated), if reason == RepairReason::Gap => {
-                return Continuation::Arrival(Arrival::new(envelope, None));
+                return NextBatches::Arrival(Arrival::new(envelope, None));
             }
             repair = attempt.run(reason) => repair,
         };
@@ -266,7 +266,7 @@ impl Follower {
                 tracing::warn!(%error, "cannot replay the log");
             }
             self.shared.report_outage(Outage::Log(error.to_string()));
-            Continuation::Nothing
+            NextBatches::Nothing
         })
     }
 }
@@ -298,12 +298,12 @@ struct RepairAttempt<'a> {
 }
 
 impl RepairAttempt<'_> {
-    async fn run(&self, reason: RepairReason) -> Result<Continuation, LogError> {
+    async fn run(&self, reason: RepairReason) -> Result<NextBatches, LogError> {
         let records = &*self.shared.records;
         if let (Some(sequence), Some(place)) = (self.replaying, self.place)
             && let Some(stretch) = replay::read_on(records, sequence, place, Freshness::Any).await?
         {
-            return Ok(Continuation::Replayed(stretch));
+            return Ok(NextBatches::Replayed(stretch));
         }
         if reason == RepairReason::Silence {
             sleep(SILENCE).await;
@@ -315,7 +315,7 @@ impl RepairAttempt<'_> {
             return self.replay(place, reason).await;
         };
         // If the leader keeps promising a broadcast that does not arrive, the follower turns to the saved log.
-        let is_of_use = |found: &Continuation| self.failures < 2 || !matches!(found, Continuation::Nothing);
+        let is_of_use = |found: &NextBatches| self.failures < 2 || !matches!(found, NextBatches::Nothing);
         let mut leader = pin!(async { ask_leader(network, place).await.filter(is_of_use) });
         match timeout(HEAD_START, &mut leader).await {
             Ok(Some(found)) => return Ok(found),
@@ -332,34 +332,34 @@ impl RepairAttempt<'_> {
                 None => replay.await,
             },
             replayed = &mut replay => match replayed {
-                Ok(Continuation::Nothing) | Err(_) => leader.await.map_or(replayed, Ok),
+                Ok(NextBatches::Nothing) | Err(_) => leader.await.map_or(replayed, Ok),
                 found => found,
             },
         }
     }
 
-    async fn replay(&self, place: (Epoch, Mark), reason: RepairReason) -> Result<Continuation, LogError> {
+    async fn replay(&self, place: (Epoch, Mark), reason: RepairReason) -> Result<NextBatches, LogError> {
         let records = &*self.shared.records;
         // Any replica can supply batches, but only the stream's leader can say that they are gone. Every fourth
         // attempt goes straight to it, in case the replica is stuck.
         if reason != RepairReason::Epoch && self.failures % 4 != 3 {
             match replay::after(records, place, Freshness::Any).await? {
-                Replay::Found(stretch) => return Ok(Continuation::Replayed(stretch)),
-                Replay::NotYet => return Ok(Continuation::Nothing),
+                Replay::Found(stretch) => return Ok(NextBatches::Replayed(stretch)),
+                Replay::NotYet => return Ok(NextBatches::Nothing),
                 Replay::Lost => {}
             }
         }
         match replay::after(records, place, Freshness::Latest).await? {
-            Replay::Found(stretch) => Ok(Continuation::Replayed(stretch)),
-            Replay::NotYet => Ok(Continuation::Nothing),
+            Replay::Found(stretch) => Ok(NextBatches::Replayed(stretch)),
+            Replay::NotYet => Ok(NextBatches::Nothing),
             Replay::Lost => self.start().await,
         }
     }
 
-    async fn start(&self) -> Result<Continuation, LogError> {
+    async fn start(&self) -> Result<NextBatches, LogError> {
         let records = &*self.shared.records;
         let (last, Some(mut summary)) = replay::end(records, Freshness::Latest).await? else {
-            return Ok(Continuation::Nothing);
+            return Ok(NextBatches::Nothing);
         };
         // A reader that was away when the epoch changed starts from the new epoch's beginning, because a store node
         // needs all of its history.
@@ -369,15 +369,15 @@ impl RepairAttempt<'_> {
         // If the reader is inside a transaction that is larger than the saved log, there is no later checkpoint yet.
         let start = Mark::whole(summary.tip.to.frontier());
         if self.place.is_some_and(|(epoch, mark)| epoch == summary.tip.epoch && start <= mark) {
-            return Ok(Continuation::Nothing);
+            return Ok(NextBatches::Nothing);
         }
         let lost =
             || Outage::Log("the saved log has lost its catalog, which the leader will write again".into());
-        Ok(Continuation::Start(replay::checkpoint(records, &summary).await?.ok_or_else(lost)?))
+        Ok(NextBatches::Start(replay::checkpoint(records, &summary).await?.ok_or_else(lost)?))
     }
 }
 
-async fn ask_leader(network: &dyn Network, (epoch, after): (Epoch, Mark)) -> Option<Continuation> {
+async fn ask_leader(network: &dyn Network, (epoch, after): (Epoch, Mark)) -> Option<NextBatches> {
     let mut assembler = Assembler::default();
     for index in 0..u32::MAX {
         let asked = network.ask(seal(&RepairRequest { epoch, after, index }));
@@ -387,12 +387,12 @@ async fn ask_leader(network: &dyn Network, (epoch, after): (Epoch, Mark)) -> Opt
             RepairReply::Broadcast => {
                 // The caller abandons this wait when the broadcast arrives. It runs out only if that is lost.
                 sleep(ROUND).await;
-                return Some(Continuation::Nothing);
+                return Some(NextBatches::Nothing);
             }
         };
         let envelopes = assembler.push(&part).ok()?;
         if part.last {
-            return envelopes.map(Continuation::Envelopes);
+            return envelopes.map(NextBatches::Envelopes);
         }
     }
     None

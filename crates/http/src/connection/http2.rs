@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use hyper::server::conn::http2::Builder;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tokio::time::sleep;
+use tokio_util::task::TaskTracker;
 
 use super::frames::FrameByFrame;
 use super::{BUFFER_BYTES, Transport, draining};
@@ -27,20 +28,19 @@ use crate::socket::stalled;
 const MAX_STREAMS: u32 = 128;
 
 pub async fn serve(api: &Arc<Api>, transport: impl Transport) {
-    let streams = Arc::new(());
+    let streams = TaskTracker::new();
     let caller = transport.socket().caller().clone();
     // This part runs on the connection's task, before it reads another frame.
     let service = service_fn(|request| {
         respond(api.clone(), Request::new(request, caller.clone()), caller.begin_routing())
     });
-    let connection =
-        Builder::new(StallTimeouts { lease: api.config.lease, streams: Arc::downgrade(&streams) })
-            .max_concurrent_streams(MAX_STREAMS)
-            .max_header_list_size(BUFFER_BYTES as u32)
-            // No request has a body worth buffering, so this is the protocol's least and not hyper's megabyte.
-            .initial_connection_window_size(65_535)
-            .max_send_buf_size(BUFFER_BYTES)
-            .serve_connection(TokioIo::new(FrameByFrame::new(transport)), service);
+    let connection = Builder::new(StallTimeouts { lease: api.config.lease, streams: streams.clone() })
+        .max_concurrent_streams(MAX_STREAMS)
+        .max_header_list_size(BUFFER_BYTES as u32)
+        // No request has a body worth buffering, so this is the protocol's least and not hyper's megabyte.
+        .initial_connection_window_size(65_535)
+        .max_send_buf_size(BUFFER_BYTES)
+        .serve_connection(TokioIo::new(FrameByFrame::new(transport)), service);
     let mut connection = pin!(connection);
     let idle = || async {
         // Two checks in a row must find no stream, so that the gap between two long polls is not mistaken for
@@ -48,7 +48,7 @@ pub async fn serve(api: &Arc<Api>, transport: impl Transport) {
         let mut idle_checks = 0;
         while idle_checks < 2 {
             sleep(api.config.request_timeout / 2).await;
-            idle_checks = if Arc::strong_count(&streams) == 1 { idle_checks + 1 } else { 0 };
+            idle_checks = if streams.is_empty() { idle_checks + 1 } else { 0 };
         }
     };
     tokio::select! {
@@ -123,12 +123,12 @@ fn noting_waits(mut pieces: Pieces) -> Pieces {
 struct StallTimeouts {
     lease: Duration,
     /// Each stream's task holds a strong reference, so the count says whether the connection is idle.
-    streams: Weak<()>,
+    streams: TaskTracker,
 }
 
 impl<F: Future + Send + 'static> hyper::rt::Executor<F> for StallTimeouts {
     fn execute(&self, stream: F) {
-        let (lease, counted) = (self.lease, self.streams.upgrade());
+        let (lease, counted) = (self.lease, self.streams.token());
         let (mut stream, mut blocked) = (Box::pin(stream), None);
         let timed = poll_fn(move |cx| {
             let _counted = &counted;
