@@ -33,19 +33,29 @@ impl Budget {
     }
 }
 
-/// Gets an answer in whichever of two ways is cheaper, without knowing beforehand which that is.
+/// Gets an answer in whichever of some ways is the cheapest, without knowing beforehand which that is.
 ///
 /// Each way is tried with a budget that doubles until one of them finishes. The total is a constant
-/// multiple of the cheaper way's cost, so there is no size at which the choice suddenly goes wrong.
-pub fn cheaper_of<T>(
-    mut units: usize,
-    mut first: impl FnMut(&mut Budget) -> Option<T>,
-    mut second: impl FnMut(&mut Budget) -> Option<T>,
+/// multiple of the cheapest way's cost, so there is no size at which the choice suddenly goes wrong.
+pub fn cheapest_of<T>(
+    ways: usize,
+    first_units: usize,
+    mut attempt: impl FnMut(usize, &mut Budget) -> Option<T>,
 ) -> T {
+    let mut units = if ways == 1 { usize::MAX } else { first_units };
     loop {
-        if let Some(answer) = first(&mut Budget::new(units)).or_else(|| second(&mut Budget::new(units))) {
+        if let Some(answer) = (0..ways).find_map(|way| attempt(way, &mut Budget::new(units))) {
             return answer;
         }
         units *= 2;
     }
+}
+
+/// [`cheapest_of`] two ways.
+pub fn cheaper_of<T>(
+    first_units: usize,
+    mut first: impl FnMut(&mut Budget) -> Option<T>,
+    mut second: impl FnMut(&mut Budget) -> Option<T>,
+) -> T {
+    cheapest_of(2, first_units, |way, budget| if way == 0 { first(budget) } else { second(budget) })
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use smallvec::SmallVec;
-use sv_model::Group;
+use sv_model::Key;
 
 use crate::event::Candidate;
 
@@ -33,21 +33,24 @@ impl Drop for Charge {
 }
 
 pub enum Bundle {
-    /// Candidates of one group, in the order of the stream. There is at least one.
+    /// Candidates with one routing key, in the order of the stream. There is at least one.
     Rows { rows: SmallVec<[Arc<Candidate>; 1]>, _charge: Charge },
     /// The union of other bundles.
     Union { parts: Vec<Arc<Bundle>>, rows: usize },
 }
 
 impl Bundle {
-    /// Makes one bundle for each group, in the order of the groups.
-    pub fn by_group(mut candidates: Vec<Arc<Candidate>>, meter: &Meter) -> Vec<Arc<Bundle>> {
-        candidates.sort_unstable_by(|a, b| (&a.group, a.order()).cmp(&(&b.group, b.order())));
-        let bundle = |rows: &[Arc<Candidate>]| {
-            let charge = meter.charge(rows.iter().map(|row| row.bytes()).sum());
-            Arc::new(Bundle::Rows { rows: rows.into(), _charge: charge })
+    /// Makes one bundle for each key, in the order of the keys.
+    pub fn by_key(mut keyed: Vec<(Key, &Arc<Candidate>)>, meter: &Meter) -> Vec<(Key, Arc<Bundle>)> {
+        keyed.sort_unstable_by(|(a, first), (b, second)| {
+            a.cmp(b).then_with(|| first.order().cmp(&second.order()))
+        });
+        let bundle = |same: &[(Key, &Arc<Candidate>)]| {
+            let charge = meter.charge(same.iter().map(|(_, row)| row.bytes()).sum());
+            let rows = same.iter().map(|(_, row)| Arc::clone(row)).collect();
+            (same[0].0.clone(), Arc::new(Bundle::Rows { rows, _charge: charge }))
         };
-        candidates.chunk_by(|a, b| a.group == b.group).map(bundle).collect()
+        keyed.chunk_by(|a, b| a.0 == b.0).map(bundle).collect()
     }
 
     /// The parts may overlap, so the caller says how many different rows they can have at most.
@@ -70,11 +73,5 @@ impl Bundle {
             Bundle::Rows { rows, .. } => rows.len(),
             Bundle::Union { rows, .. } => *rows,
         }
-    }
-
-    /// The group of a bundle that [`Bundle::by_group`] made.
-    pub fn group(&self) -> &Group {
-        let Bundle::Rows { rows, .. } = self else { panic!("a union has no single group") };
-        &rows[0].group
     }
 }

@@ -311,10 +311,8 @@ impl Cohort {
         let (router, meter) =
             (router(context, self.task, &reading.subscribers, &reading.reach), Meter::default());
         let mut routed = BTreeMap::<_, Vec<_>>::new();
-        for (id, bundle) in router
-            .route_changed(&Bundle::by_group(changes, &meter))
-            .into_iter()
-            .chain(moved.route(router, &meter))
+        for (id, bundle) in
+            router.route(&changes, None, &meter).into_iter().chain(moved.route(router, &meter))
         {
             budget.charge(2);
             routed.entry(id).or_default().push(bundle);

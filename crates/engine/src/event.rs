@@ -3,9 +3,8 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use sv_model::{Change, Cursor, Group, Key, Position, Row, Xid};
+use sv_model::{Cursor, Group, Key, Position, Row, Xid};
 
-use crate::plan::SharedPlan;
 use crate::progress::{Order, Progress};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,19 +69,8 @@ impl Candidate {
         Candidate { is_moved: true, ..Candidate::changed(at, xid, Some(row.clone()), Some(row.clone())) }
     }
 
-    /// The candidates for one change in the log. They copy its rows, which would keep the whole batch in memory.
-    pub(crate) fn of_change(
-        plan: &SharedPlan,
-        position: Position,
-        xid: Xid,
-        change: &Change,
-    ) -> impl Iterator<Item = Arc<Candidate>> + use<> {
-        let [old, new] = [&change.old, &change.new].map(|row| row.as_ref().map(Row::detached));
-        let primary_key = plan.plan.table.primary_key_of(change.rows().next().expect("a change has a row"));
-        plan.access_groups(change.rows()).into_iter().map(move |group| {
-            let at = Cursor { position, group, primary_key: primary_key.clone() };
-            Arc::new(Candidate::changed(at, xid, old.clone(), new.clone()))
-        })
+    pub(crate) fn rows(&self) -> impl Iterator<Item = &Row> {
+        self.before.iter().filter(|_| !self.is_moved).chain(&self.after)
     }
 
     pub(crate) fn order(&self) -> Order<'_> {

@@ -8,10 +8,9 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use sv_model::{Cursor, Group, Key, Page, Position, Row, Xid};
-use sv_query::Plan;
 
 use crate::budget::Budget;
-use crate::bundle::{Bundle, Meter};
+use crate::bundle::Meter;
 use crate::event::Candidate;
 use crate::ids::Map;
 use crate::moves::{Located, Need, trace};
@@ -124,9 +123,8 @@ impl MovedRows {
     pub fn route(mut self, router: Router<'_>, meter: &Meter) -> Posts {
         self.found.sort_by_key(|(_, cause)| *cause);
         let route = |found: &[(Arc<Candidate>, Cause)]| {
-            let bundles =
-                Bundle::by_group(found.iter().map(|(candidate, _)| candidate.clone()).collect(), meter);
-            router.route_moved(&self.views[found[0].1], &bundles)
+            let candidates = Vec::from_iter(found.iter().map(|(candidate, _)| candidate.clone()));
+            router.route(&candidates, Some(&self.views[found[0].1]), meter)
         };
         self.found.chunk_by(|a, b| a.1 == b.1).flat_map(route).collect()
     }
@@ -145,7 +143,7 @@ impl MovedRows {
     fn consider(&mut self, router: Router<'_>, group: &Group, row: &Row, replaced: Option<Position>) {
         let (plan, span) = (router.plan, Span { after: self.start.complete(), through: self.end.begun() });
         let needs = &self.needs[Self::needs_of(&self.needs, group)];
-        if needs.is_empty() || !plan.outer().admits(row) {
+        if needs.is_empty() || !plan.outer().admits(row) || !router.sifts_in(row) {
             return;
         }
         let mut moves = SmallVec::<[(Position, Xid, bool, Cause); 2]>::new();
@@ -164,9 +162,9 @@ impl MovedRows {
         moves.dedup();
         for same in moves.chunk_by(|a, b| (a.0, a.2) == (b.0, b.2)) {
             let (position, xid, is_access_group, _) = same[0];
-            for own in plan.access_groups([row].into_iter()) {
+            for own in router.access_groups([row].into_iter()) {
                 let order = (position, &own, &primary_key);
-                let is_wanted = (!is_access_group || own == *group) && Self::is_reached(router, &own);
+                let is_wanted = !is_access_group || own == *group;
                 if is_wanted && !self.start.includes(order) && self.end.includes(order) {
                     let at = Cursor { position, group: own, primary_key: primary_key.clone() };
                     let candidate = Arc::new(Candidate::moved(at, xid, &row.detached()));
@@ -178,12 +176,6 @@ impl MovedRows {
         if self.bytes > self.limit_bytes {
             self.keep_first_half();
         }
-    }
-
-    fn is_reached(router: Router<'_>, group: &Group) -> bool {
-        let paths = router.plan.paths_of(Plan::OUTER);
-        let mut paths = paths.filter(|path| router.plan.path(*path).index.arrangement == group.arrangement);
-        paths.any(|path| router.may_concern(path, group.key.encoded()))
     }
 
     fn keep_first_half(&mut self) {

@@ -54,8 +54,7 @@ impl Pipelines {
             batch.transactions.iter().flat_map(|it| it.changes.iter().map(move |change| (it, change)));
         let (of, changes): (Vec<_>, Vec<_>) = changes.unzip();
         for (plan, at) in context.plans.sift(&context.views, &changes) {
-            let candidates =
-                Candidate::of_change(context.plans.get(plan), of[at].position, of[at].xid, changes[at]);
+            let candidates = context.router(plan).candidates(of[at], changes[at]);
             concerned.entry(plan).or_default().0.extend(candidates);
         }
         for (plan, _) in self.0.iter().filter(|(_, pipeline)| pipeline.is_waiting()) {

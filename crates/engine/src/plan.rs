@@ -12,16 +12,18 @@ use crate::ids::{FamilyId, PathId};
 /// All subscriptions whose queries differ only in their constants share one of these.
 pub struct SharedPlan {
     pub plan: Arc<Plan>,
-    /// By [`PathId`].
+    /// By [`PathId`]: the access paths of every select, and then the paths of routes that are not among those.
     paths: Vec<PathEntry>,
-    /// By select, the numbers of its paths.
+    /// By select, the numbers of its access paths.
     ranges: Vec<Range<usize>>,
+    routes: Vec<Vec<PathId>>,
     /// The work of deciding one narrow row.
     row_cost: usize,
 }
 
 struct PathEntry {
     select: SelectId,
+    path: AccessPath,
     /// The outer query has no family, since its rows stay in the store.
     family: Option<FamilyId>,
 }
@@ -32,15 +34,43 @@ impl SharedPlan {
         let (mut paths, mut ranges) = (Vec::new(), Vec::new());
         for (select, Select { paths: own, .. }) in plan.selects.iter().enumerate() {
             ranges.push(paths.len()..paths.len() + own.len());
-            for place in 0..own.len() {
+            for (place, path) in own.iter().cloned().enumerate() {
                 paths.push(PathEntry {
                     select,
+                    path,
                     family: (select != Plan::OUTER).then(|| family_of(select, place)),
                 });
             }
         }
+        let mut number = |path: &AccessPath| {
+            let is_same = |it: &PathEntry| {
+                it.select == Plan::OUTER && (&it.path.index, it.path.keys) == (&path.index, path.keys)
+            };
+            PathId(paths.iter().position(is_same).unwrap_or_else(|| {
+                paths.push(PathEntry { select: Plan::OUTER, path: path.clone(), family: None });
+                paths.len() - 1
+            }))
+        };
+        let routes = plan.selects[Plan::OUTER]
+            .routes
+            .iter()
+            .map(|route| route.iter().map(&mut number).collect())
+            .collect();
         let row_cost = 1 + plan.selects.iter().map(Select::size).sum::<usize>() / 8;
-        SharedPlan { plan, paths, ranges, row_cost }
+        SharedPlan { plan, paths, ranges, routes, row_cost }
+    }
+
+    /// Each of these is a complete way to route a row. The first is also used to sift the log.
+    pub fn routes(&self) -> &[Vec<PathId>] {
+        &self.routes
+    }
+
+    /// Whether subscriptions are indexed by their keys for this path. An access path's keys are needed only if a row
+    /// has many, to tell which of them concern anybody.
+    pub fn is_indexed(&self, path: PathId) -> bool {
+        self.select_of(path) != Plan::OUTER
+            || self.path(path).index.by.is_multivalued()
+            || self.routes.iter().flatten().any(|it| *it == path)
     }
 
     pub fn outer(&self) -> &Select {
@@ -56,7 +86,7 @@ impl SharedPlan {
     }
 
     pub fn subquery_paths(&self) -> impl Iterator<Item = PathId> + use<> {
-        (self.ranges[Plan::OUTER].end..self.paths.len()).map(PathId)
+        (self.ranges[Plan::OUTER].end..self.ranges[self.ranges.len() - 1].end).map(PathId)
     }
 
     pub fn select_of(&self, path: PathId) -> SelectId {
@@ -64,8 +94,7 @@ impl SharedPlan {
     }
 
     pub fn path(&self, path: PathId) -> &AccessPath {
-        let select = self.select_of(path);
-        &self.plan.selects[select].paths[path.0 - self.ranges[select].start]
+        &self.paths[path.0].path
     }
 
     pub fn family(&self, path: PathId) -> FamilyId {
@@ -98,34 +127,39 @@ impl SharedPlan {
         Some((select, term.index.as_ref()?))
     }
 
-    /// The outer query's index, if it has a single access path.
+    /// The outer query's index, if every row is in just one of the groups that the query may read.
     pub fn only_index(&self) -> Option<&Index> {
-        if let [path] = &self.outer().paths[..] { Some(&path.index) } else { None }
+        let [path] = &self.outer().paths[..] else { return None };
+        Some(&path.index).filter(|index| !index.by.is_multivalued())
     }
 
     /// Whether each subscription's rows lie in groups that its constants name, as with `assignee_id = $1 AND …`.
     pub fn has_own_groups(&self) -> bool {
-        let is_own =
-            |path: &AccessPath| matches!(path.keys, Keys::Constant(_)) && !path.index.by.is_whole_table();
-        self.outer().paths.iter().all(is_own)
+        self.paths_of(Plan::OUTER).all(|path| self.has_own_keys(path))
     }
 
-    /// Whether the views decide which subscriptions a row is routed to.
-    pub fn routes_through_views(&self) -> bool {
-        self.outer().paths.iter().any(|path| matches!(path.keys, Keys::Values(_)))
+    /// Whether the log can be sifted for it by the keys that its subscriptions' constants name.
+    pub fn sifts_by_own_keys(&self) -> bool {
+        self.routes[0].iter().all(|path| self.has_own_keys(*path))
     }
 
-    /// The distinct groups through which a subscription can reach any of the rows.
-    pub fn access_groups<'r>(&self, rows: impl Iterator<Item = &'r Row>) -> SmallVec<[Group; 2]> {
-        groups_in(self.outer().paths.iter().map(|path| &path.index), rows)
+    fn has_own_keys(&self, path: PathId) -> bool {
+        matches!(self.path(path).keys, Keys::Constant(_)) && !self.path(path).is_scan()
+    }
+
+    /// Whether the views decide which of the log's changes are kept for it.
+    pub fn sifts_through_views(&self) -> bool {
+        self.routes[0].iter().any(|path| matches!(self.path(*path).keys, Keys::Values(_)))
     }
 
     /// The row's groups in every arrangement that a move may read.
     pub fn movable_groups(&self, row: &Row) -> SmallVec<[Group; 2]> {
         let terms = self.children(Plan::OUTER).filter_map(|child| self.term(child).index.as_ref());
-        let indexes: SmallVec<[&Index; 4]> =
-            self.outer().paths.iter().map(|path| &path.index).chain(terms).collect();
-        groups_in(indexes.into_iter(), [row].into_iter())
+        let indexes = self.outer().paths.iter().map(|path| &path.index).chain(terms);
+        let mut groups: SmallVec<[Group; 2]> = indexes.flat_map(|index| groups_in(index, row)).collect();
+        groups.sort_unstable();
+        groups.dedup();
+        groups
     }
 
     /// The work of deciding so many rows, with so many bytes in all. A filter can read every byte of a row.
@@ -134,19 +168,7 @@ impl SharedPlan {
     }
 }
 
-fn groups_in<'i, 'r>(
-    indexes: impl Iterator<Item = &'i Index> + Clone,
-    rows: impl Iterator<Item = &'r Row>,
-) -> SmallVec<[Group; 2]> {
-    let mut groups = SmallVec::new();
-    for row in rows {
-        for Index { arrangement, by } in indexes.clone() {
-            let group = Group { arrangement: *arrangement, key: by.key(row) };
-            // A NULL equals nothing in SQL, so a key that has one names no group.
-            if !group.key.has_null() && !groups.contains(&group) {
-                groups.push(group);
-            }
-        }
-    }
-    groups
+pub fn groups_in(index: &Index, row: &Row) -> impl Iterator<Item = Group> + use<> {
+    let arrangement = index.arrangement;
+    index.by.keys(row).into_iter().map(move |key| Group { arrangement, key })
 }

@@ -26,9 +26,9 @@ struct Entry {
 pub struct Plans {
     entries: SlotMap<PlanId, Entry>,
     by_digest: Map<Digest, PlanId>,
-    /// Plans whose subscriptions have groups of their own, by those groups' keys. An application that builds
+    /// Plans that are routed by their subscriptions' constants, by the keys of those. An application that builds
     /// its filters as it goes may have thousands of them.
-    by_group: Map<TableId, BTreeMap<KeySpec, Index<PlanId>>>,
+    by_key: Map<TableId, BTreeMap<KeySpec, Index<PlanId>>>,
     /// The other plans, on which every change to their table is tried.
     by_table: Map<TableId, Vec<PlanId>>,
     by_family: Map<FamilyId, Vec<(PlanId, PathId)>>,
@@ -66,7 +66,7 @@ impl Plans {
         *self.by_digest.entry(plan.digest).or_insert_with(|| {
             let plan = views.attach(Arc::new(plan));
             self.entries.insert_with_key(|id| {
-                if !plan.has_own_groups() {
+                if !plan.sifts_by_own_keys() {
                     self.by_table.entry(plan.plan.table.id).or_default().push(id);
                 }
                 for path in plan.subquery_paths() {
@@ -79,7 +79,7 @@ impl Plans {
 
     /// Returns whether the subscription is the plan's first.
     pub fn add(&mut self, id: PlanId, subscription: SubscriptionId, params: &Params) -> bool {
-        self.each_unshared_group(id, params, |plans, key| plans.insert(key, id));
+        self.each_unshared_key(id, params, |plans, key| plans.insert(key, id));
         let Entry { plan, subscribers, count } = &mut self.entries[id];
         subscribers.add(plan, subscription, params);
         *count += 1;
@@ -99,11 +99,11 @@ impl Plans {
         subscribers.remove(plan, subscription, params);
         *count -= 1;
         let was_last = *count == 0;
-        self.each_unshared_group(id, params, |plans, key| plans.remove(key, id));
+        self.each_unshared_key(id, params, |plans, key| plans.remove(key, id));
         if was_last {
             let plan = self.entries.remove(id).expect("the plan was just seen").plan;
-            self.by_group.values_mut().for_each(|groups| groups.retain(|_, plans| !plans.is_empty()));
-            self.by_group.retain(|_, groups| !groups.is_empty());
+            self.by_key.values_mut().for_each(|groups| groups.retain(|_, plans| !plans.is_empty()));
+            self.by_key.retain(|_, groups| !groups.is_empty());
             self.by_digest.remove(&plan.plan.digest);
             forget(&mut self.by_table, plan.plan.table.id, |other| *other == id);
             for path in plan.subquery_paths() {
@@ -114,11 +114,11 @@ impl Plans {
         was_last
     }
 
-    /// Visits those of a subscription's own groups that no subscription in the plan's index has.
-    fn each_unshared_group(&mut self, id: PlanId, params: &Params, act: impl Fn(&mut Index<PlanId>, &Key)) {
+    /// Visits those of a subscription's routing keys that no subscription in the plan's index has.
+    fn each_unshared_key(&mut self, id: PlanId, params: &Params, act: impl Fn(&mut Index<PlanId>, &Key)) {
         let Entry { plan, subscribers, .. } = &self.entries[id];
-        for path in plan.paths_of(Plan::OUTER).filter(|_| plan.has_own_groups()) {
-            let groups = self.by_group.entry(plan.plan.table.id).or_default();
+        for &path in plan.routes()[0].iter().filter(|_| plan.sifts_by_own_keys()) {
+            let groups = self.by_key.entry(plan.plan.table.id).or_default();
             let plans = groups.entry(plan.path(path).index.by.clone()).or_default();
             let unshared = constants(plan, path, params).iter().filter(|key| !subscribers.has(path, key));
             unshared.for_each(|key| act(plans, key));
@@ -132,7 +132,7 @@ impl Plans {
         tables.dedup();
         let mut found = Vec::new();
         for table in tables {
-            for (by, plans) in self.by_group.get(&table).into_iter().flatten() {
+            for (by, plans) in self.by_key.get(&table).into_iter().flatten() {
                 for (number, key) in keys_of(changes, table, by) {
                     found.extend(plans.get(&key).map(|plan| (plan, number)));
                 }
@@ -149,7 +149,7 @@ impl Plans {
     /// The numbers of the changes that may concern one plan, in order.
     pub fn sift_for(&self, views: &Views, id: PlanId, changes: &[&Change]) -> Vec<usize> {
         let (router, mut found) = (self.router(views, id), Vec::new());
-        for path in router.plan.paths_of(Plan::OUTER) {
+        for &path in &router.plan.routes()[0] {
             let keys = keys_of(changes, router.plan.plan.table.id, &router.plan.path(path).index.by);
             found.extend(
                 keys.into_iter().filter(|(_, key)| router.may_concern(path, key)).map(|(number, _)| number),

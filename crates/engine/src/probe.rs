@@ -9,7 +9,7 @@ use sv_model::{Group, Key, Position, Row};
 use sv_query::{EvalError, Keys, Params, Plan, SelectId, Subqueries};
 
 use crate::ids::{Map, PathId, Set};
-use crate::plan::SharedPlan;
+use crate::plan::{SharedPlan, groups_in};
 use crate::views::{Supports, View, Views};
 
 /// The second check, behind hydration: a view was read at a position for which it cannot answer. Giving up
@@ -89,19 +89,19 @@ impl<'a> Probe<'a> {
         Ok(self.before().contains(select, value)? != self.contains(select, value)?)
     }
 
-    /// Whether an included row is sent under this group. Under `OR` several access paths can reach one row,
-    /// and it is sent under the first of their groups. That rule needs no memory of what has been sent, so it
+    /// Whether an included row is sent under this group. An `OR` or an array can put one row in several groups,
+    /// and it is sent under the first of them. That rule needs no memory of what has been sent, so it
     /// holds across pages and across nodes.
     pub fn sends_under(&self, group: &Group, row: &Row) -> Result<bool, EvalError> {
         if let Some(index) = self.reader.plan.only_index() {
-            return Ok(*index.by.encoded_key(row) == *group.key.encoded());
+            return Ok(index.by.has_key(row, &group.key));
         }
         let mut first = None;
         for path in &self.reader.plan.outer().paths {
-            let own = Group { arrangement: path.index.arrangement, key: path.index.by.key(row) };
-            let is_earlier = first.as_ref().is_none_or(|first| own < *first);
-            if is_earlier && !own.key.has_null() && self.reaches(path.keys, &own.key)? {
-                first = Some(own);
+            for own in groups_in(&path.index, row) {
+                if first.as_ref().is_none_or(|first| own < *first) && self.reaches(path.keys, &own.key)? {
+                    first = Some(own);
+                }
             }
         }
         Ok(first.as_ref() == Some(group))

@@ -4,17 +4,20 @@
 //! against it. It ignores positions and filters, so it may find a subscription that the row does not concern,
 //! but it never misses one whose views are hydrated.
 
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use sv_model::Key;
+use sv_model::{Change, Cursor, Group, Key, Row, Transaction};
 use sv_query::{Keys, Params, Plan};
 
-use crate::budget::{Budget, cheaper_of};
-use crate::bundle::Bundle;
+use crate::budget::{Budget, cheapest_of};
+use crate::bundle::{Bundle, Meter};
+use crate::event::Candidate;
 use crate::ids::{Map, PathId, Set, SubscriptionId, ViewId};
 use crate::index::Index;
-use crate::plan::SharedPlan;
+use crate::plan::{SharedPlan, groups_in};
 use crate::reach::{Reach, ViewKey, constants};
 use crate::views::{View, Views};
 
@@ -30,13 +33,13 @@ impl Subscribers {
     }
 
     pub fn add(&mut self, plan: &SharedPlan, id: SubscriptionId, params: &Params) {
-        for path in plan.all_paths() {
+        for path in plan.all_paths().filter(|path| plan.is_indexed(*path)) {
             constants(plan, path, params).iter().for_each(|key| self.by_key[path.0].insert(key, id));
         }
     }
 
     pub fn remove(&mut self, plan: &SharedPlan, id: SubscriptionId, params: &Params) {
-        for path in plan.all_paths() {
+        for path in plan.all_paths().filter(|path| plan.is_indexed(*path)) {
             constants(plan, path, params).iter().for_each(|key| self.by_key[path.0].remove(key, id));
         }
     }
@@ -129,32 +132,108 @@ impl<'a> Router<'a> {
         self.readers(views, 0, &mut Budget::unlimited()).expect("the budget is unlimited")
     }
 
-    /// Routes rows that were changed. Each bundle is of one group.
-    pub fn route_changed(self, bundles: &[Arc<Bundle>]) -> Posts {
-        self.route(bundles, &mut Budget::unlimited()).expect("the budget is unlimited")
-    }
-
-    /// Routes rows that a change to a view may have moved. They concern only subscriptions that both read the
-    /// view and reach the row, and either of those sets can be the small one. A user who joins a team of
-    /// 40,000 is the only reader of the changed view. A project that is given to that team has a hundred
-    /// assignees.
-    pub fn route_moved(self, views: &[ViewKey], bundles: &[Arc<Bundle>]) -> Posts {
-        let all = Bundle::union(bundles.into(), usize::MAX);
-        let to_readers = |budget: &mut Budget| {
-            Some(self.readers(views, all.rows(), budget)?.into_iter().map(|id| (id, all.clone())).collect())
+    /// Whether a change to the row would be kept when the log is sifted.
+    pub fn sifts_in(self, row: &Row) -> bool {
+        let concerns = |path: &PathId| {
+            self.plan.path(*path).index.by.keys(row).iter().any(|key| self.may_concern(*path, key.encoded()))
         };
-        cheaper_of(2 * all.rows() + 16, to_readers, |budget| self.route(bundles, budget))
+        self.plan.routes()[0].iter().any(concerns)
     }
 
-    fn route(self, bundles: &[Arc<Bundle>], budget: &mut Budget) -> Option<Posts> {
-        let mut posts = Posts::new();
-        for path in self.plan.paths_of(Plan::OUTER) {
-            let arrangement = self.plan.path(path).index.arrangement;
-            let own = bundles.iter().filter(|bundle| bundle.group().arrangement == arrangement);
-            let keyed = own.map(|bundle| (&bundle.group().key, bundle.clone())).collect();
-            self.join(path, (keyed, usize::MAX), budget, &mut posts)?;
+    /// The distinct groups under which a subscription may be sent any of the rows.
+    pub fn access_groups<'r>(self, rows: impl Iterator<Item = &'r Row>) -> SmallVec<[Group; 2]> {
+        let mut groups = SmallVec::<[Group; 2]>::new();
+        for row in rows {
+            for path in self.plan.paths_of(Plan::OUTER) {
+                let index = &self.plan.path(path).index;
+                // Of a row's hundred tags, only those that somebody follows matter.
+                let matters =
+                    |group: &Group| !index.by.is_multivalued() || self.may_concern(path, group.key.encoded());
+                groups.extend(groups_in(index, row).filter(matters));
+            }
         }
-        Some(posts)
+        groups.sort_unstable();
+        groups.dedup();
+        groups
+    }
+
+    /// The candidates for one change in the log. They copy its rows, which would keep the whole batch in memory.
+    pub fn candidates(
+        self,
+        of: &Transaction,
+        change: &Change,
+    ) -> impl Iterator<Item = Arc<Candidate>> + use<> {
+        let (position, xid) = (of.position, of.xid);
+        let [old, new] = [&change.old, &change.new].map(|row| row.as_ref().map(Row::detached));
+        let primary_key =
+            self.plan.plan.table.primary_key_of(change.rows().next().expect("a change has a row"));
+        self.access_groups(change.rows()).into_iter().map(move |group| {
+            let at = Cursor { position, group, primary_key: primary_key.clone() };
+            Arc::new(Candidate::changed(at, xid, old.clone(), new.clone()))
+        })
+    }
+
+    /// Routes rows by whichever of the plan's routes turns out to be the cheapest for them.
+    ///
+    /// Rows that a change to a view may have moved concern only subscriptions that read that view, and those can be
+    /// fewer still. A user who joins a team of 40,000 is the only reader of the view that changed.
+    pub fn route(self, candidates: &[Arc<Candidate>], moved_by: Option<&[ViewKey]>, meter: &Meter) -> Posts {
+        let routes = self.plan.routes();
+        // Most batches are routed by the first route, so the bundles for another are made only when it is tried.
+        let bundles = Vec::from_iter(routes.iter().map(|_| OnceCell::new()));
+        let bundles_of = |route: usize| -> &Vec<Vec<(Key, Arc<Bundle>)>> {
+            bundles[route].get_or_init(|| self.bundle(&routes[route], candidates, meter))
+        };
+        let attempt = |way: usize, budget: &mut Budget| {
+            let Some(route) = routes.get(way) else {
+                let all = Bundle::union(
+                    bundles_of(0).iter().flatten().map(|(_, bundle)| bundle.clone()).collect(),
+                    usize::MAX,
+                );
+                let readers = self.readers(
+                    moved_by.expect("there is one way more for moved rows"),
+                    all.rows(),
+                    budget,
+                )?;
+                return Some(readers.into_iter().map(|id| (id, all.clone())).collect());
+            };
+            let mut posts = Posts::new();
+            for (path, bundles) in route.iter().zip(bundles_of(way)) {
+                self.join(
+                    *path,
+                    (bundles.iter().map(|(key, it)| (key, it.clone())).collect(), usize::MAX),
+                    budget,
+                    &mut posts,
+                )?;
+            }
+            Some(posts)
+        };
+        cheapest_of(routes.len() + usize::from(moved_by.is_some()), 4 * candidates.len() + 16, attempt)
+    }
+
+    /// For each path of a route, bundles the candidates by their keys in it.
+    fn bundle(
+        self,
+        route: &[PathId],
+        candidates: &[Arc<Candidate>],
+        meter: &Meter,
+    ) -> Vec<Vec<(Key, Arc<Bundle>)>> {
+        // A candidate can only be sent under its own group, so if the route is the access paths it has no other key.
+        let is_access = self.plan.paths_of(Plan::OUTER).eq(route.iter().copied());
+        let bundle = |path: &PathId| {
+            let (index, mut keyed) = (&self.plan.path(*path).index, Vec::with_capacity(candidates.len()));
+            for candidate in candidates {
+                if !is_access {
+                    let keys = BTreeSet::from_iter(candidate.rows().flat_map(|row| index.by.keys(row)));
+                    keyed.extend(keys.into_iter().map(|key| (key, candidate)));
+                } else if candidate.group.arrangement == index.arrangement {
+                    keyed.push((candidate.group.key.clone(), candidate));
+                }
+            }
+            keyed.retain(|(key, _)| self.may_concern(*path, key.encoded()));
+            Bundle::by_key(keyed, meter)
+        };
+        route.iter().map(bundle).collect()
     }
 
     /// Goes a level at a time and unites the bundles that meet in a view, so that a team's members are listed

@@ -208,8 +208,8 @@ impl Readers {
             shares.fill(rows);
         } else {
             for row in rows {
-                let readers = self.by_key.get(&by.key(&row)).into_iter().flatten();
-                readers.for_each(|index| shares[*index].push(row.clone()));
+                let readers = by.keys(&row).into_iter().filter_map(|key| self.by_key.get(&key)).flatten();
+                BTreeSet::from_iter(readers).into_iter().for_each(|index| shares[*index].push(row.clone()));
             }
         }
         join_all(self.waiting.iter_mut().zip(shares).map(send_share)).await;

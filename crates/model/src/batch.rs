@@ -24,13 +24,20 @@ impl Change {
         self.old.iter().chain(&self.new)
     }
 
-    /// Returns the [encoded](KeySpec::encoded_key) keys of the old and the new row, and only one if they are
-    /// equal.
+    /// The distinct keys of the old and the new row, encoded. One that has a NULL may or may not be among them.
     #[inline]
     pub fn keys(&self, by: &KeySpec) -> impl Iterator<Item = Cow<'_, [u8]>> + use<'_> {
-        let old = self.old.as_ref().map(|row| by.encoded_key(row));
-        let new = self.new.as_ref().map(|row| by.encoded_key(row));
-        old.filter(|old| Some(old) != new.as_ref()).into_iter().chain(new)
+        let old = self.old.as_ref().and_then(|row| by.borrowed_key(row));
+        let new = self.new.as_ref().and_then(|row| by.borrowed_key(row));
+        let mut others = Vec::new();
+        if old.is_none() && new.is_none() {
+            others.extend(
+                self.rows().flat_map(|row| by.keys(row)).map(|key| Cow::from(key.encoded().to_vec())),
+            );
+            others.sort_unstable();
+            others.dedup();
+        }
+        old.filter(|old| Some(old) != new.as_ref()).into_iter().chain(new).chain(others)
     }
 
     /// Roughly the memory that it takes.

@@ -89,6 +89,7 @@ impl Table {
             };
             (column.schema_version, column.altered_at) = (earlier.schema_version, earlier.altered_at);
             (column.indexed, column.distinct) = (earlier.indexed, earlier.distinct);
+            column.hints.clone_from(&earlier.hints);
         }
     }
 
@@ -128,8 +129,21 @@ pub struct Column {
     pub indexed: bool,
     /// Postgres's estimate of the number of distinct values, when the column joined.
     pub distinct: Option<u64>,
+    #[serde(default)]
+    pub hints: Hints,
     #[serde(flatten)]
     pub unknown: UnknownFields,
+}
+
+/// More of what the planner knows about a column. Like [`Column::indexed`], it affects cost and never an answer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Hints {
+    /// The operators for which an index has the column as any of its keys, such as `=` or `@>`.
+    pub operators: Vec<String>,
+    /// The expressions of the source's indexes that read the column, as Postgres prints them.
+    pub expressions: Vec<String>,
+    /// Estimates of the least and the greatest value, for numbers and instants.
+    pub bounds: Option<[String; 2]>,
 }
 
 impl Column {

@@ -8,7 +8,9 @@
 mod batch;
 mod catalog;
 pub mod format;
+mod grid;
 mod key;
+mod key_spec;
 mod lineage;
 mod names;
 mod position;
@@ -18,10 +20,12 @@ pub mod value;
 
 pub use batch::{Batch, Change, Checkpoint, Transaction};
 pub use catalog::{
-    Arrangement, ArrangementId, Catalog, Collation, Column, Table, TableId, TableName, Type, TypeKind,
+    Arrangement, ArrangementId, Catalog, Collation, Column, Hints, Table, TableId, TableName, Type, TypeKind,
 };
 pub use format::{DecodeError, UnknownFields};
-pub use key::{Group, Key, KeyForm, KeySpec};
+pub use grid::{Axis, Grid};
+pub use key::{Group, Key};
+pub use key_spec::{JsonStep, KeyForm, KeySpec};
 pub use lineage::{Incarnation, Lineage, SourceHistory};
 pub use names::NameChanges;
 pub use position::{Epoch, Mark, Position, Xid};

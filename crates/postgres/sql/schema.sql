@@ -184,6 +184,19 @@ BEGIN
           THEN 'generated columns are not streamed before Postgres 18' END,
         'indexed', EXISTS (SELECT FROM pg_index
           WHERE indrelid = root AND indkey[0] = attnum AND indisvalid AND indpred IS NULL),
+        'hints', json_build_object(
+          'operators', ARRAY(SELECT DISTINCT oprname FROM pg_index, generate_series(0, indnkeyatts - 1) k(place), pg_opclass class,
+              pg_amop, pg_operator operator
+            WHERE indrelid = root AND indkey[place] = attnum AND indisvalid AND indpred IS NULL AND class.oid = indclass[place]
+              AND amopfamily = opcfamily AND operator.oid = amopopr AND oprname IN ('=', '>=', '~>=~', '~~', '@>', '?') ORDER BY 1),
+          'expressions', ARRAY(SELECT pg_get_expr(indexprs, root) FROM pg_index i
+            WHERE indrelid = root AND indexprs IS NOT NULL AND indisvalid AND indpred IS NULL AND EXISTS (SELECT FROM pg_depend
+              WHERE classid = 'pg_class'::regclass AND objid = i.indexrelid AND refobjid = root AND refobjsubid = attnum) ORDER BY 1),
+          'bounds', (SELECT ARRAY[bounds[1], bounds[cardinality(bounds)]]
+            FROM pg_stats s, LATERAL (SELECT histogram_bounds::text::text[]) h(bounds)
+            WHERE schemaname = nspname AND tablename = relname AND s.attname = a.attname AND histogram_bounds IS NOT NULL
+              AND atttypid = ANY ('{int2,int4,int8,numeric,float4,float8,date,timestamp,timestamptz}'::regtype[])
+            ORDER BY inherited DESC LIMIT 1)),
         'distinct', (SELECT max(CASE WHEN n_distinct > 0 THEN least(n_distinct, 1e18)
             WHEN reltuples > 0 AND n_distinct < 0 THEN -n_distinct * reltuples END)::int8
           FROM pg_stats s WHERE schemaname = nspname AND tablename = relname AND s.attname = a.attname))

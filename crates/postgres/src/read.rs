@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::HashSet;
 use futures::StreamExt;
 use serde::Deserialize;
-use sv_model::{Column, Key, KeySpec, Position, Row, Table, TypeKind};
+use sv_model::{Column, Key, KeyForm, KeySpec, Position, Row, Table, TypeKind};
 use sv_ports::{Fill, FillPart, IngestError, Priority};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, timeout};
@@ -18,7 +18,7 @@ use crate::error::{Error, Result, code};
 use crate::locks::QUEUEING_LOCK_TIMEOUT;
 use crate::pgoutput::Tuple;
 use crate::pool::{Lane, Lease};
-use crate::read_sql;
+use crate::read_sql::{self, KeyPart};
 use crate::session::Shared;
 use crate::visibility::Snapshot;
 
@@ -52,7 +52,7 @@ pub async fn start(
     let lane = match priority {
         _ if columns.is_empty() => Lane::Scan,
         Priority::Move => Lane::Urgent,
-        _ if columns.iter().any(|column| column.indexed) => Lane::Ordinary,
+        _ if columns.iter().zip(&by.0).any(|(column, (_, form))| form.is_indexed(column)) => Lane::Ordinary,
         _ => Lane::Scan,
     };
     if !session.locked.lock().admit(table.id, Instant::now()) {
@@ -108,10 +108,10 @@ struct Read {
 
 impl Read {
     async fn run(&mut self, mut connection: Lease) -> Result<FillPart> {
-        let types = self.key_types(&mut connection).await?;
+        let key_parts = self.key_parts(&mut connection).await?;
         // Doubts that are settled after this may have been settled by a later snapshot than ours.
         let mut doubts = self.session.doubts.lock().clone();
-        let receipt = self.select_with_retries(&mut connection, &types).await?;
+        let receipt = self.select_with_retries(&mut connection, &key_parts).await?;
         drop((connection, self.queueing.take()));
 
         if receipt.walsender.as_ref() != Some(&self.session.tenure.walsender) {
@@ -136,11 +136,11 @@ impl Read {
     async fn select_with_retries(
         &mut self,
         connection: &mut Connection,
-        types: &[String],
+        key_parts: &[KeyPart],
     ) -> Result<Receipt> {
         let mut is_reader_renewed = false;
         loop {
-            let error = match self.select(connection, types).await {
+            let error = match self.select(connection, key_parts).await {
                 Ok(receipt) => return Ok(receipt),
                 Err(error) if self.has_sent_rows => return Err(error),
                 Err(error) => error,
@@ -158,17 +158,17 @@ impl Read {
         }
     }
 
-    /// Without modifiers, which would round or cut a key until it matched.
-    async fn key_types(&self, connection: &mut Connection) -> Result<Vec<String>> {
-        let mut types = Vec::new();
-        for Column { ty, .. } in &self.columns {
+    async fn key_parts(&self, connection: &mut Connection) -> Result<Vec<KeyPart>> {
+        let mut parts = Vec::new();
+        for (column @ Column { ty, .. }, (_, form)) in self.columns.iter().zip(&self.by.0) {
             let name = match ty.kind {
                 TypeKind::Builtin => quote(&ty.name),
                 _ => connection.json("SELECT to_json(format_type($1, -1))", &[&ty.oid.to_string()]).await?,
             };
-            types.push(if ty.dimensions == 0 { name } else { name + "[]" });
+            let type_name = if ty.dimensions == 0 { name } else { name + "[]" };
+            parts.push(KeyPart { column: column.clone(), form: form.clone(), type_name });
         }
-        Ok(types)
+        Ok(parts)
     }
 
     fn key_column(&self, index: usize) -> impl Iterator<Item = &[u8]> {
@@ -180,14 +180,17 @@ impl Read {
         let hex = |cell: &[u8]| cell.iter().fold("\\x".to_owned(), |hex, byte| hex + &format!("{byte:02x}"));
         let sql = self.session.target.sql("SELECT @name@.invalid_keys($1, $2, $3)");
         let mut invalid = HashSet::<usize>::default();
-        for (index, Column { ty, .. }) in self.columns.iter().enumerate() {
+        for (index, (Column { ty, .. }, (_, form))) in self.columns.iter().zip(&self.by.0).enumerate() {
+            let is_array = match form {
+                _ if form.is_plain() => ty.dimensions > 0,
+                KeyForm::Elements(_) | KeyForm::JsonLeaves => false,
+                // Any text will do as the key.
+                _ => continue,
+            };
             let cells = array(self.key_column(index).map(hex));
             invalid.extend(
                 connection
-                    .json::<Vec<usize>>(
-                        &sql,
-                        &[&cells, &ty.oid.to_string(), &(ty.dimensions > 0).to_string()],
-                    )
+                    .json::<Vec<usize>>(&sql, &[&cells, &ty.oid.to_string(), &is_array.to_string()])
                     .await?,
             );
         }
@@ -216,16 +219,12 @@ impl Read {
         Ok(call)
     }
 
-    async fn select(&mut self, connection: &mut Connection, types: &[String]) -> Result<Receipt> {
-        let condition = match &self.columns[..] {
-            [] => (!self.keys.is_empty()).to_string(),
-            columns => read_sql::condition(columns, types),
-        };
+    async fn select(&mut self, connection: &mut Connection, key_parts: &[KeyPart]) -> Result<Receipt> {
+        let (condition, arrays) = read_sql::condition(key_parts, &Vec::from_iter(&self.keys));
         let reader = self.reader(connection).await?;
         let sql = read_sql::statement(&self.session.target.name, &self.table, &condition, &reader);
         let mut parameters = vec![self.table.name.to_string(), self.session.tenure.slot.clone()];
-        parameters
-            .extend((0..types.len()).map(|index| array(self.key_column(index).map(String::from_utf8_lossy))));
+        parameters.extend(arrays);
 
         metrics::counter!("sharedview_source_reads_total").increment(1);
         if self.queueing.is_some() {
@@ -263,7 +262,7 @@ impl Read {
             }
             let row = layout.row(&(0..count).map(|_| cells.cell()).collect::<Result<Tuple>>()?);
             // Postgres also takes `07` for 7, but that is another group's key.
-            if self.keys.contains(&self.by.key(&row)) {
+            if self.by.keys(&row).iter().any(|key| self.keys.contains(key)) {
                 bytes += size_of::<Row>() + row.encoded().len();
                 rows.push(row);
             }

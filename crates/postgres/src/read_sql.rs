@@ -2,26 +2,34 @@
 //!
 //! The query for the rows is a string inside the statement, because it is planned and run by a function that has
 //! the rights of the table's reader. Keys are still bound as parameters, and Postgres quotes them into that string.
-//! `$1` is the table's name, `$2` is the slot's, and from `$3` on there is an array of keys for each key column.
+//! `$1` is the table's name, `$2` is the slot's, and the keys are in arrays from `$3` on.
 
-use sv_model::{Column, Table, TypeKind};
+use sv_model::{Column, JsonStep, Key, KeyForm, Table, TypeKind};
 
-use crate::client::quote;
+use crate::client::{array, quote};
 use crate::decoder::available;
 
 const FIRST_KEY_PARAMETER: usize = 3;
 
-/// Stands in the query for one of the statement's parameters. No name in Postgres can contain a zero byte.
-fn parameter(number: usize) -> String {
-    format!("\0${number}\0")
+/// Stands in the query for the text that an expression of the statement gives. No name in Postgres can contain a zero
+/// byte.
+fn computed(expression: &str) -> String {
+    format!("\0{expression}\0")
 }
 
-/// The SQL expression whose value is the query, with its parameters filled in.
+/// Stands in the query for one of the statement's parameters.
+fn parameter(number: usize) -> String {
+    computed(&format!("quote_literal(${number}::text)"))
+}
+
+fn literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+/// The SQL expression whose value is the query, with its computed parts filled in.
 fn as_string(query: &str) -> String {
-    let piece = |(index, piece): (usize, &str)| match index % 2 {
-        0 => format!("'{}'", piece.replace('\'', "''")),
-        _ => format!("quote_literal({piece}::text)"),
-    };
+    let piece =
+        |(index, piece): (usize, &str)| if index % 2 == 0 { literal(piece) } else { piece.to_owned() };
     query.split('\0').enumerate().map(piece).collect::<Vec<_>>().join(" || ")
 }
 
@@ -29,23 +37,96 @@ fn is_plain(column: &Column) -> bool {
     column.ty.kind == TypeKind::Builtin && column.ty.dimensions == 0
 }
 
-/// Selects the rows whose values in `columns`, of which there is at least one, are among the keys.
-pub fn condition(columns: &[Column], types: &[String]) -> String {
-    // The cast is free, and lets a domain over an enum be compared.
-    let left = |(column, name): (&Column, &String)| match is_plain(column) {
-        true => format!("t.{}", quote(&column.name)),
-        false => format!("t.{}::{name}", quote(&column.name)),
+/// One part of an arrangement's key.
+pub struct KeyPart {
+    pub column: Column,
+    pub form: KeyForm,
+    /// The column's type without modifiers, which would round or cut a key until it matched.
+    pub type_name: String,
+}
+
+impl KeyPart {
+    fn operand(&self) -> String {
+        // The cast is free, and lets a domain over an enum be compared.
+        let cast = if is_plain(&self.column) { String::new() } else { format!("::{}", self.type_name) };
+        format!("t.{}{cast}", quote(&self.column.name))
+    }
+
+    /// A test that is true of every row that has the key, spelled so that an index can serve it. `constant` takes
+    /// each text that it needs, and says how to write it. The form of the test does not depend on the key.
+    fn test(&self, key: &str, mut constant: impl FnMut(&str) -> String) -> String {
+        let (column, type_name) = (self.operand().replace('%', "%%"), self.type_name.replace('%', "%%"));
+        match &self.form {
+            KeyForm::Verbatim | KeyForm::Numeric | KeyForm::Float | KeyForm::Padded => {
+                format!("{column} = {}::{type_name}", constant(key))
+            }
+            KeyForm::Elements(_) => format!("{column} @> ARRAY[{}]::{type_name}", constant(key)),
+            KeyForm::JsonLeaves => format!("{column} @> {}::jsonb", constant(key)),
+            KeyForm::JsonNames => format!("{column} ? {}", constant(key)),
+            KeyForm::JsonText(steps) => {
+                format!("{} = {}", JsonStep::spell(&column, steps, &mut constant), constant(key))
+            }
+            KeyForm::Lower(_) => format!("lower({column}) = {}", constant(key)),
+            KeyForm::Upper(_) => format!("upper({column}) = {}", constant(key)),
+            KeyForm::Prefix(_) => {
+                let escaped = key.replace('\\', "\\\\").replace('%', "\\%").replace('_', "\\_");
+                format!("{column} LIKE {}", constant(&(escaped + "%")))
+            }
+            KeyForm::Bucket(grid) => {
+                // A key that is no number is no bucket's, and the rows that are read for it are dropped.
+                let ([low, high], ty) = (grid.bounds(key.parse().unwrap_or(0)), grid.axis.bound_type());
+                format!("{column} BETWEEN {}::{ty} AND {}::{ty}", constant(&low), constant(&high))
+            }
+        }
+    }
+}
+
+/// The condition that selects the rows of the keys and perhaps a few more, and the arrays that it needs as parameters.
+pub fn condition(parts: &[KeyPart], keys: &[&Key]) -> (String, Vec<String>) {
+    let text = |key: &Key, index| {
+        String::from_utf8_lossy(key.cells().nth(index).flatten().unwrap_or_default()).into_owned()
     };
-    let left = list(columns.iter().zip(types).map(left));
+    if parts.is_empty() || keys.is_empty() {
+        return ((!keys.is_empty()).to_string(), Vec::new());
+    } else if parts.iter().all(|part| part.form.is_plain()) {
+        let arrays = (0..parts.len()).map(|index| array(keys.iter().map(|key| text(key, index))));
+        return (among_keys(parts), arrays.collect());
+    }
+    // Postgres has no operator that looks up a list of ranges or prefixes, so each key gets a test of its own.
+    let (mut template, mut arrays) = (String::new(), Vec::<Vec<String>>::new());
+    for key in keys {
+        let mut used = 0;
+        let mut constant = |text: &str| {
+            used += 1;
+            arrays.resize(arrays.len().max(used), Vec::new());
+            arrays[used - 1].push(text.to_owned());
+            "%L".to_owned()
+        };
+        let tests = parts.iter().enumerate().map(|(index, part)| part.test(&text(key, index), &mut constant));
+        template = tests.collect::<Vec<_>>().join(" AND ");
+    }
+    let names = list((0..arrays.len()).map(|index| format!("k{index}")));
+    let parameters = list((0..arrays.len()).map(|index| format!("${}::text[]", FIRST_KEY_PARAMETER + index)));
+    let tests = format!(
+        "(SELECT string_agg(format({}, {names}), ' OR ') FROM unnest({parameters}) k({names}))",
+        literal(&template)
+    );
+    (computed(&tests), arrays.into_iter().map(array).collect())
+}
+
+/// Selects the rows whose values are among plain keys.
+fn among_keys(parts: &[KeyPart]) -> String {
+    let (left, types) =
+        (list(parts.iter().map(KeyPart::operand)), Vec::from_iter(parts.iter().map(|part| &part.type_name)));
     let keys = |index| parameter(FIRST_KEY_PARAMETER + index);
-    match columns {
-        [column] if column.ty.dimensions == 0 => format!("{left} = ANY ({}::{}[])", keys(0), types[0]),
+    match parts {
+        [part] if part.column.ty.dimensions == 0 => format!("{left} = ANY ({}::{}[])", keys(0), types[0]),
         _ => {
             let right = list(types.iter().enumerate().map(|(index, name)| format!("k{index}::{name}")));
             // A typed array is checked as the query is parsed, so an invalid key fails the read before any row is
             // sent. Postgres has no arrays of arrays, so keys that are arrays stay text.
             let element =
-                |index: usize| if columns[index].ty.dimensions == 0 { &*types[index] } else { "text" };
+                |index: usize| if parts[index].column.ty.dimensions == 0 { types[index] } else { "text" };
             let arrays = list((0..types.len()).map(|index| format!("{}::{}[]", keys(index), element(index))));
             let names = list((0..types.len()).map(|index| format!("k{index}")));
             format!("({left}) IN (SELECT {right} FROM unnest({arrays}) k({names}))")

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use sv_model::{KeySpec, Table};
+use sv_model::{JsonStep, KeyForm, KeySpec, Slot, Table};
 
 use crate::{AccessPath, Keys, Params, Plan, SelectId};
 
@@ -27,19 +27,23 @@ impl Plan {
         lines.join("\n") + "\n"
     }
 
-    /// Returns a `CREATE INDEX` statement for each key that groups are read by, and that had no index when
-    /// its table joined.
+    /// `CREATE INDEX` for each key that the query could be read by, and for which the planner knows of no index.
     pub fn missing_indexes(&self) -> Vec<String> {
         let mut statements = BTreeSet::new();
         for (select, table) in self.selects.iter().zip(&self.tables) {
-            for AccessPath { index, .. } in &select.paths {
+            // An access path on a derived key is chosen only if it has an index. Without one the key is just a route.
+            let is_scan = select.paths.iter().any(AccessPath::is_scan);
+            let routes = select.routes.iter().flatten().filter(|_| is_scan);
+            for AccessPath { index, .. } in
+                select.paths.iter().filter(|path| path.index.by.is_plain()).chain(routes)
+            {
                 let mut columns = index.by.0.iter().filter_map(|(slot, _)| table.column(*slot));
-                if !index.by.is_whole_table() && !columns.any(|column| column.indexed) {
-                    statements.insert(format!(
-                        "CREATE INDEX CONCURRENTLY ON {} {};",
-                        table.name,
-                        names(table, &index.by)
-                    ));
+                if !index.by.is_whole_table() && (is_scan || !columns.any(|column| column.indexed)) {
+                    let gin = index.by.0.iter().find(|(_, form)| form.is_multivalued());
+                    let keys = gin.map_or(names(table, &index.by), |part| {
+                        format!("USING gin {}", names(table, &KeySpec(vec![part.clone()])))
+                    });
+                    statements.insert(format!("CREATE INDEX CONCURRENTLY ON {} {keys};", table.name));
                 }
             }
         }
@@ -70,6 +74,13 @@ impl Plan {
                 lines.push(format!("    through view {}, stored once for each key", short(&path.view)));
             }
         }
+        for paths in &select.routes {
+            let same = |(a, b): (&AccessPath, &AccessPath)| (&a.index, a.keys) == (&b.index, b.keys);
+            if paths.len() != select.paths.len() || !paths.iter().zip(&select.paths).all(same) {
+                let ways = Vec::from_iter(paths.iter().map(|path| route(table, path, params)));
+                lines.push(format!("  changes can find their subscriptions {}", ways.join(", or ")));
+            }
+        }
         if !select.keyed {
             lines.push("  then the rest of the filter is tested on each row, for each subscription".into());
         }
@@ -78,13 +89,18 @@ impl Plan {
 
 fn route(table: &Table, path: &AccessPath, params: &Params) -> String {
     let by = names(table, &path.index.by);
+    let is_range = path.index.by.0.iter().any(|(_, form)| matches!(form, KeyForm::Bucket(_)));
     match path.keys {
+        Keys::Values(select) if path.index.by.is_whole_table() => {
+            format!("by the whole table, only while subquery {select} has a row")
+        }
         Keys::Values(select) => format!("by {by} in the values of subquery {select}"),
         Keys::Constant(constant) => match params.keys(constant) {
             [] => "by nothing: no row can match".into(),
             _ if path.index.by.is_whole_table() => {
-                "by a scan of the whole table: no equality narrows it".into()
+                "by a scan of the whole table: no indexed condition narrows it".into()
             }
+            keys if is_range => format!("by {by} in {} stretches of values", keys.len()),
             keys => {
                 let cells = keys.iter().take(SHOWN_KEYS).flat_map(|key| key.cells().flatten());
                 let shown: Vec<_> = cells.map(String::from_utf8_lossy).collect();
@@ -93,16 +109,30 @@ fn route(table: &Table, path: &AccessPath, params: &Params) -> String {
                 } else {
                     String::new()
                 };
-                format!("by {by} = {}{more}", shown.join(", "))
+                format!(
+                    "by {by} {} {}{more}",
+                    if path.index.by.is_multivalued() { "having" } else { "=" },
+                    shown.join(", ")
+                )
             }
         },
     }
 }
 
+/// The key as an index on it would be written.
 fn names(table: &Table, spec: &KeySpec) -> String {
-    let columns = spec.0.iter().filter_map(|(slot, _)| table.column(*slot));
-    let quoted: Vec<_> = columns.map(|column| format!("\"{}\"", column.name.replace('"', "\"\""))).collect();
-    format!("({})", quoted.join(", "))
+    let literal = |text: &str| format!("'{}'", text.replace('\'', "''"));
+    let part = |(slot, form): &(Slot, KeyForm)| {
+        let name = format!("\"{}\"", table.column(*slot)?.name.replace('"', "\"\""));
+        Some(match form {
+            KeyForm::Lower(_) => format!("lower({name})"),
+            KeyForm::Upper(_) => format!("upper({name})"),
+            KeyForm::Prefix(_) => format!("{name} text_pattern_ops"),
+            KeyForm::JsonText(steps) => format!("({})", JsonStep::spell(&name, steps, literal)),
+            _ => name,
+        })
+    };
+    format!("({})", Vec::from_iter(spec.0.iter().filter_map(part)).join(", "))
 }
 
 fn short(digest: &crate::Digest) -> String {

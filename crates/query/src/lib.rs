@@ -11,6 +11,7 @@ mod eval;
 mod explain;
 mod expr;
 mod function;
+mod lookups;
 mod params;
 mod parse;
 mod paths;

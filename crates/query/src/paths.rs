@@ -1,41 +1,44 @@
-//! Chooses the access paths of a filter, as a database's planner chooses indexes.
+//! Chooses how to find a filter's rows, and how to find the subscriptions that a changed row concerns.
 //!
-//! The choice never depends on a constant's value or on anything that can change, so every node makes the
-//! same one for every subscriber.
+//! These are two questions. An *access path* finds rows. It becomes an arrangement in the store and a query to
+//! Postgres, so it uses only what Postgres has an index for. A *route* finds subscriptions. It is a hash table in one
+//! node's memory, so it can use every condition that has a key.
+//!
+//! Both affect cost and never content. They depend only on the query and the catalog, so every node chooses alike.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use sv_model::{Column, Key, KeySpec, Table, TypeKind};
+use sv_model::{Column, Key, KeyForm, KeySpec, Slot, Table, TypeKind};
 
 use crate::expr::{Expr, Op};
+use crate::lookups::{Lookup, Recognizer};
 use crate::{Keys, Origin, Select, SelectId};
 
 /// An `OR` that would need more access paths than this is served by a scan.
 const MAX_PATHS: usize = 16;
-/// A column with at most this many distinct values counts as unselective.
+/// A column with no more values than this leaves most of the work to the rest of the filter.
 const FEW_VALUES: u64 = 8;
-/// Listing more of a subquery's values than this, as each page of a first sync does, would delay other
-/// clients.
+/// Listing more of a subquery's values than this, as each page does, is long enough to delay others.
 const MANY_VALUES: u64 = 100_000;
+/// A key with no more rows than this gains nothing from more columns.
+const FEW_ROWS: u64 = 16;
+/// A subquery is wide if it is expected to admit more rows than this, or more than a twentieth of the table.
+const MANY_ROWS: u64 = 10_000;
+/// Lists are multiplied together into a composite key up to this many keys.
+const MAX_COMBINATIONS: usize = 64;
 
-/// A candidate: some lookups that together reach every row that a condition accepts.
-struct Candidate {
-    lookups: Vec<(KeySpec, KeySource)>,
-    /// The cost of the worst lookup.
-    cost: Cost,
-    /// Whether the lookups reach only rows that the condition accepts.
-    is_exact: bool,
-    origin: Origin,
-}
+/// One path: the columns of its key, and the keys.
+pub type Way = (KeySpec, Keys);
 
-impl Candidate {
-    /// Lower is better. A claim comes before any cost: if the client chose the keys, it could make the source
-    /// read other users' rows, and learn from the time that this takes what they hold.
-    fn rank(&self) -> (bool, Cost) {
-        (!self.origin.is_claim(), self.cost)
-    }
+pub struct Choice {
+    /// Every row that matches is found by at least one of these.
+    pub paths: Vec<Way>,
+    /// Whether the paths leave nothing of the varying conditions to test.
+    pub keyed: bool,
+    /// Alternative sets of paths, each of which finds every row that matches. Only the outer query has any.
+    pub routes: Vec<Vec<Way>>,
 }
 
 /// Who decides the keys in each list of constants, and the values of each subquery.
@@ -45,79 +48,151 @@ pub struct Origins {
     pub selects: BTreeMap<SelectId, Origin>,
 }
 
-enum KeySource {
-    Keys(Keys),
-    /// The constant true or false, as the key of a boolean column.
-    Truth(bool),
+/// Ways to find at least the rows that a condition accepts.
+#[derive(Clone)]
+struct Access {
+    ways: Vec<(KeySpec, Source)>,
+    /// That of its worst way.
+    cost: Cost,
+    /// The places of the conditions that accept every row that it finds.
+    replaces: BTreeSet<usize>,
+    origin: Origin,
 }
 
-/// An estimate of how many rows a lookup reads. Lower is better, and the fields are compared in this order.
+impl Access {
+    /// Lower is better. A claim comes before any cost: if the client chose the keys, it could make the source
+    /// read other users' rows, and learn from the time that this takes what they hold.
+    fn rank(&self) -> (bool, Cost) {
+        (!self.origin.is_claim(), self.cost)
+    }
+
+    fn has_only_constants(&self) -> bool {
+        !self.ways.iter().any(|(_, source)| matches!(source, Source::Keys(Keys::Values(_))))
+    }
+}
+
+#[derive(Clone, PartialEq)]
+enum Source {
+    Keys(Keys),
+    /// Keys that are not yet among the subscription's constants.
+    Computed(Vec<Key>),
+}
+
+/// The fields are in order of importance.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Cost {
     is_unselective: bool,
     is_unindexed: bool,
-    /// A subquery may have any number of values, and is taken to have many.
-    is_subquery: bool,
+    kind: Kind,
     distinct: Reverse<Option<u64>>,
+}
+
+/// From the kind that is expected to find the fewest rows.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Equality,
+    Subquery,
+    /// A range, an element or an expression. Nothing is known of how many rows it has, and it could be most.
+    Derived,
+    WideSubquery,
+    OpenRange,
+}
+
+/// Which lookups may be used.
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Access,
+    /// The access path of an `EXISTS` with no correlation. Its view is shared by key alone, so it must have every
+    /// equality in its key. Otherwise every user with any role would be routed the rows that only admins see.
+    Guard,
+    Routing,
 }
 
 pub struct AccessPathChooser<'a> {
     pub table: &'a Table,
-    /// The selects that have been planned so far, which include this filter's own subqueries.
+    /// Those planned so far, which include the filter's own subqueries.
     pub selects: &'a [Select],
-    /// The table of each of those selects.
+    /// The table of each.
     pub tables: &'a [Arc<Table>],
-    /// The plan's lists of constants. An access path may add a list of its own.
+    /// A path may add one.
     pub constants: &'a mut Vec<Vec<Key>>,
-    /// Who chose each constant. If this is `None`, cost alone decides. A select whose path comes from a claim
-    /// is added.
+    /// Without them, cost alone decides. A select whose path comes from a claim is added.
     pub origins: Option<&'a mut Origins>,
 }
 
 impl AccessPathChooser<'_> {
-    /// Returns the access paths for a filter with these conjuncts, and whether they make testing `varying`
-    /// needless.
-    pub fn choose(
-        &mut self,
-        select: SelectId,
-        fixed: &[Expr],
-        varying: &[Expr],
-    ) -> (Vec<(KeySpec, Keys)>, bool) {
-        let is_false = |term: &Expr| matches!(term.op, Op::Literal(..));
-        let candidate = varying
-            .iter()
-            .chain(fixed)
-            .enumerate()
-            .filter_map(|(place, term)| Some((place, self.candidate(term)?)));
-        let Some((place, candidate)) = candidate.min_by_key(|(_, candidate)| candidate.rank()) else {
-            let keys = if fixed.iter().any(is_false) { Vec::new() } else { vec![Key::default()] };
-            return (vec![(KeySpec::default(), self.constant(keys))], varying.is_empty());
+    /// The paths and routes for a filter whose conjuncts are these.
+    pub fn choose(&mut self, select: SelectId, fixed: &[Expr], varying: &[Expr]) -> Choice {
+        let conditions = Vec::from_iter(varying.iter().chain(fixed));
+        let is_outer = self.selects[select].term.is_none();
+        let is_guard = !is_outer && self.selects[select].output.is_whole_table();
+        let access = self.best(&conditions, if is_guard { Purpose::Guard } else { Purpose::Access });
+        if let Some((origins, access)) =
+            self.origins.as_mut().zip(access.as_ref().filter(|it| it.origin.is_claim()))
+        {
+            origins.selects.insert(select, access.origin);
+        }
+        let keyed =
+            (0..varying.len()).all(|place| access.as_ref().is_some_and(|it| it.replaces.contains(&place)));
+        let is_false = fixed.iter().any(|term| matches!(term.op, Op::Literal(..)));
+        let paths = match &access {
+            Some(access) => self.ways(access),
+            None => vec![(
+                KeySpec::default(),
+                self.constant(if is_false { Vec::new() } else { vec![Key::default()] }),
+            )],
         };
-        if let Some(origins) = self.origins.as_mut().filter(|_| candidate.origin.is_claim()) {
-            origins.selects.insert(select, candidate.origin);
-        }
-        let keyed = varying.is_empty() || (varying.len() == 1 && place == 0 && candidate.is_exact);
-        let mut paths: Vec<(KeySpec, Keys)> = Vec::new();
-        let mut constants: Vec<(KeySpec, Vec<KeySource>)> = Vec::new();
-        for (by, source) in candidate.lookups {
-            match (source, constants.iter_mut().find(|(other, _)| *other == by)) {
-                (KeySource::Keys(keys @ Keys::Values(_)), _) => paths.push((by, keys)),
-                (source, Some((_, sources))) => sources.push(source),
-                (source, None) => constants.push((by, vec![source])),
-            }
-        }
-        let merged: Vec<_> = constants.into_iter().map(|(by, sources)| (by, self.merge(&sources))).collect();
-        (merged.into_iter().chain(paths).collect(), keyed)
+        let routes = match is_outer {
+            true if !keyed && !is_false => self.routes(&conditions, access.as_ref(), &paths),
+            true => vec![paths.clone()],
+            false => Vec::new(),
+        };
+        Choice { paths, keyed, routes }
     }
 
-    fn merge(&mut self, sources: &[KeySource]) -> Keys {
-        if let [KeySource::Keys(keys)] = sources {
+    /// A route by constants, if there are any with a key, and one through subqueries. Which is the more selective
+    /// depends on the row and on who has subscribed, so the engine tries both.
+    fn routes(&mut self, conditions: &[&Expr], access: Option<&Access>, paths: &[Way]) -> Vec<Vec<Way>> {
+        let (by_constants, by_subqueries): (Vec<_>, Vec<_>) =
+            self.alternatives(conditions, Purpose::Routing).into_iter().partition(Access::has_only_constants);
+        let mut best = [by_constants, by_subqueries].map(|all| all.into_iter().min_by_key(|it| it.cost));
+        if let [constants, Some(_)] = &mut best {
+            // The first route sifts the log, which is of no use if most rows pass.
+            constants.take_if(|it| it.cost.is_unselective);
+        }
+        let route = |route: Access| match access {
+            Some(access) if access.ways == route.ways => paths.to_vec(),
+            _ => self.ways(&route),
+        };
+        let routes: Vec<_> = best.into_iter().flatten().map(route).collect();
+        if routes.is_empty() { vec![paths.to_vec()] } else { routes }
+    }
+
+    /// Ways with the same columns and constant keys become one.
+    fn ways(&mut self, access: &Access) -> Vec<Way> {
+        let (mut by_values, mut by_constants) = (Vec::new(), Vec::<(&KeySpec, Vec<&Source>)>::new());
+        for (by, source) in &access.ways {
+            match (source, by_constants.iter_mut().find(|(other, _)| *other == by)) {
+                (Source::Keys(keys @ Keys::Values(_)), _) => by_values.push((by.clone(), *keys)),
+                (source, Some((_, sources))) => sources.push(source),
+                (source, None) => by_constants.push((by, vec![source])),
+            }
+        }
+        by_constants
+            .into_iter()
+            .map(|(by, sources)| (by.clone(), self.merge(&sources)))
+            .chain(by_values)
+            .collect()
+    }
+
+    fn merge(&mut self, sources: &[&Source]) -> Keys {
+        if let [Source::Keys(keys)] = sources {
             return *keys;
         }
         let keys = sources.iter().flat_map(|source| match source {
-            KeySource::Keys(Keys::Constant(constant)) => self.constants[*constant].clone(),
-            KeySource::Keys(Keys::Values(_)) => Vec::new(),
-            KeySource::Truth(truth) => vec![Key::new([Some(if *truth { &b"t"[..] } else { b"f" })])],
+            Source::Keys(Keys::Constant(constant)) => self.constants[*constant].clone(),
+            Source::Keys(Keys::Values(_)) => unreachable!("a subquery's values are not merged"),
+            Source::Computed(keys) => keys.clone(),
         });
         let keys = keys.collect();
         self.constant(keys)
@@ -128,85 +203,235 @@ impl AccessPathChooser<'_> {
         Keys::Constant(self.constants.len() - 1)
     }
 
-    fn candidate(&self, condition: &Expr) -> Option<Candidate> {
-        let column = |expr: &Expr| Some(KeySpec(vec![expr.key_column()?]));
-        let (by, source) = match &condition.op {
-            Op::Column { .. } => (column(condition)?, KeySource::Truth(true)),
-            Op::Not => (column(&condition.arguments[0])?, KeySource::Truth(false)),
-            Op::Member(_, constant) => {
-                (column(&condition.arguments[0])?, KeySource::Keys(Keys::Constant(*constant)))
+    fn best(&self, conditions: &[&Expr], purpose: Purpose) -> Option<Access> {
+        self.alternatives(conditions, purpose).into_iter().min_by_key(Access::rank)
+    }
+
+    /// All the lookups of a conjunction as one key, and each of its other conditions that has a path of its own.
+    fn alternatives(&self, conditions: &[&Expr], purpose: Purpose) -> Vec<Access> {
+        let lookups = Recognizer { table: self.table, constants: self.constants }.lookups(conditions);
+        let others = conditions.iter().enumerate().filter_map(|(place, it)| self.access(place, it, purpose));
+        self.composite(lookups, purpose).into_iter().chain(others).collect()
+    }
+
+    fn access(&self, place: usize, condition: &Expr, purpose: Purpose) -> Option<Access> {
+        let truth = |column: &Expr, text: &[u8]| {
+            Some((
+                KeySpec(vec![column.key_column()?]),
+                Source::Computed(vec![Key::new([Some(text)])]),
+                Kind::Equality,
+            ))
+        };
+        let (by, source, kind) = match &condition.op {
+            Op::Column { .. } => truth(condition, b"t")?,
+            Op::Not => truth(&condition.arguments[0], b"f")?,
+            Op::In { select, .. } if !self.is_vast(*select) => {
+                let by = self.selects[*select].term.as_ref()?.index.as_ref()?.by.clone();
+                let kind = if self.is_wide(*select, &by) { Kind::WideSubquery } else { Kind::Subquery };
+                (by, Source::Keys(Keys::Values(*select)), kind)
             }
-            Op::In { select, .. } if !self.scans_a_large_table(*select) => {
-                let index = self.selects[*select].term.as_ref()?.index.as_ref()?;
-                (index.by.clone(), KeySource::Keys(Keys::Values(*select)))
-            }
-            Op::And => {
-                let best = condition
-                    .arguments
-                    .iter()
-                    .filter_map(|term| self.candidate(term))
-                    .min_by_key(Candidate::rank)?;
-                return Some(Candidate { is_exact: false, ..best });
-            }
-            Op::Or => return self.union(&condition.arguments),
+            Op::Or => return self.union(place, &condition.arguments, purpose),
             _ => return None,
         };
-        let cost = self.cost(&by, matches!(source, KeySource::Keys(Keys::Values(_))));
-        let origin = self.origins.as_ref().and_then(|origins| match &source {
-            KeySource::Keys(Keys::Constant(constant)) => origins.constants.get(constant).copied(),
-            KeySource::Keys(Keys::Values(select)) => origins.selects.get(select).copied(),
-            KeySource::Truth(_) => None,
+        let columns = || by.0.iter().filter_map(|(slot, _)| self.table.column(*slot));
+        let cost = Cost {
+            is_unselective: columns()
+                .all(|column| distinct(self.table, column).is_some_and(|count| count <= FEW_VALUES)),
+            is_unindexed: purpose != Purpose::Routing && !columns().any(|column| column.indexed),
+            kind,
+            distinct: Reverse(columns().filter_map(|column| distinct(self.table, column)).max()),
+        };
+        let origin = if kind == Kind::Equality { Origin::Author } else { self.origin_of(&source) };
+        Some(Access { ways: vec![(by, source)], cost, replaces: [place].into(), origin })
+    }
+
+    fn origin_of(&self, source: &Source) -> Origin {
+        let origin = self.origins.as_ref().and_then(|origins| match source {
+            Source::Keys(Keys::Constant(constant)) => origins.constants.get(constant).copied(),
+            Source::Keys(Keys::Values(select)) => origins.selects.get(select).copied(),
+            // Where a client has chosen any constant, it may have chosen this one.
+            Source::Computed(_) => Some(Origin::Client),
         });
-        Some(Candidate {
-            lookups: vec![(by, source)],
-            cost,
-            is_exact: true,
-            origin: origin.unwrap_or_default(),
+        origin.unwrap_or_default()
+    }
+
+    /// The best of the lookups, together with the others that make it more selective.
+    fn composite(&self, lookups: Vec<Lookup>, purpose: Purpose) -> Option<Access> {
+        let column = |lookup: &Lookup| self.table.column(lookup.slot).expect("the filter reads it");
+        let mut parts: Vec<_> =
+            lookups.into_iter().map(|it| (self.alone(&it, column(&it), purpose), it)).collect();
+        parts.sort_by_key(
+            |(access, _)| if purpose == Purpose::Routing { (false, access.cost) } else { access.rank() },
+        );
+        // A derived key with no index would cost Postgres a scan for each key, where the engine can share one scan.
+        let first = parts.iter().position(|(access, it)| it.form.is_plain() || !access.cost.is_unindexed)?;
+        let (mut whole, first) = parts.remove(first);
+        let rows_per_key = rows(self.table).zip(whole.cost.distinct.0).map(|(rows, keys)| rows / keys.max(1));
+        let is_unique = whole.cost.distinct.0 == Some(u64::MAX);
+        let is_enough =
+            purpose == Purpose::Access && (is_unique || rows_per_key.is_some_and(|rows| rows <= FEW_ROWS));
+        let mut chosen = vec![first];
+        for (access, lookup) in parts.into_iter().filter(|_| !is_enough) {
+            let is_cheap = match purpose {
+                Purpose::Routing => true,
+                _ if whole.origin.is_claim() && access.origin == Origin::Client
+                    || access.cost.kind == Kind::OpenRange =>
+                {
+                    false
+                }
+                _ if lookup.form.is_plain() && (purpose == Purpose::Guard || whole.cost.is_unindexed) => true,
+                _ => lookup.form.is_in_index(column(&lookup)),
+            };
+            let count = |test: fn(&KeyForm) -> bool| {
+                chosen.iter().chain([&lookup]).filter(|it| test(&it.form)).count()
+            };
+            let combinations =
+                chosen.iter().map(|it| it.keys.len()).fold(lookup.keys.len(), usize::saturating_mul);
+            let longest = chosen.iter().map(|it| it.keys.len()).max().unwrap_or(0);
+            if is_cheap
+                && combinations <= MAX_COMBINATIONS.max(longest)
+                && count(KeyForm::is_multivalued) <= 1
+                && count(|form| matches!(form, KeyForm::Bucket(_))) <= 2
+                && !chosen.iter().any(|it| (it.slot, &it.form) == (lookup.slot, &lookup.form))
+            {
+                whole.cost = whole.cost.together_with(access.cost);
+                whole.replaces.extend(access.replaces);
+                chosen.push(lookup);
+            }
+        }
+        if chosen.len() > 1 {
+            // The order of the conditions in the query must not make another arrangement.
+            chosen.sort_by(|a, b| (a.slot, &a.form).cmp(&(b.slot, &b.form)));
+            let longer = |keys: Vec<Key>, lookup: &Lookup| {
+                let with_each = |key: &Key| {
+                    Vec::from_iter(lookup.keys.iter().map(|part| Key::new(key.cells().chain(part.cells()))))
+                };
+                keys.iter().flat_map(with_each).collect()
+            };
+            let keys = chosen.iter().fold(vec![Key::default()], longer);
+            whole.ways = vec![(
+                KeySpec(chosen.into_iter().map(|it| (it.slot, it.form)).collect()),
+                Source::Computed(keys),
+            )];
+        }
+        Some(whole)
+    }
+
+    fn alone(&self, lookup: &Lookup, column: &Column, purpose: Purpose) -> Access {
+        let kind = match &lookup.form {
+            KeyForm::Bucket(grid) if grid.has_open_end() => Kind::OpenRange,
+            form if form.is_plain() => Kind::Equality,
+            _ => Kind::Derived,
+        };
+        let distinct = distinct(self.table, column).filter(|_| kind == Kind::Equality);
+        let cost = Cost {
+            is_unselective: kind == Kind::OpenRange || distinct.is_some_and(|count| count <= FEW_VALUES),
+            is_unindexed: purpose != Purpose::Routing && !lookup.form.is_indexed(column),
+            kind,
+            distinct: Reverse(distinct),
+        };
+        let source = lookup
+            .constant
+            .map_or_else(|| Source::Computed(lookup.keys.clone()), |it| Source::Keys(Keys::Constant(it)));
+        let (by, origin) = (KeySpec(vec![(lookup.slot, lookup.form.clone())]), self.origin_of(&source));
+        Access { ways: vec![(by, source)], cost, replaces: lookup.replaces.into_iter().collect(), origin }
+    }
+
+    fn union(&self, place: usize, sides: &[Expr], purpose: Purpose) -> Option<Access> {
+        let (mut ways, mut worst, mut origin, mut is_exact) = (Vec::new(), None, Origin::default(), true);
+        // A side that is a constant false or NULL, as query builders write for an empty list, adds no rows.
+        for side in
+            sides.iter().filter(|side| !matches!(side.op, Op::Literal(..)) || **side == Expr::boolean(true))
+        {
+            let conditions = if side.op == Op::And { side.arguments.iter().collect() } else { vec![side] };
+            if let Some(access) = self.best(&conditions, purpose) {
+                is_exact &= access.replaces.len() == conditions.len();
+                (worst, origin) = (worst.max(Some(access.cost)), origin.max(access.origin));
+                ways.extend(access.ways);
+                continue;
+            }
+            // An `EXISTS` with no correlation has one value while it is true, the empty key, and that names the whole
+            // table. It costs nothing for those to whom it is false.
+            let guard = conditions.iter().find_map(|condition| match condition.op {
+                Op::In { select, .. } if condition.arguments.is_empty() => Some(select),
+                _ => None,
+            });
+            ways.push((KeySpec::default(), Source::Keys(Keys::Values(guard?))));
+            is_exact &= conditions.len() == 1;
+        }
+        let path = |(by, source): &(KeySpec, Source)| match source {
+            Source::Keys(Keys::Values(select)) => (by.clone(), Some(*select)),
+            _ => (by.clone(), None),
+        };
+        let (paths, replaces) = (BTreeSet::from_iter(ways.iter().map(path)).len(), is_exact.then_some(place));
+        (paths <= MAX_PATHS).then_some(Access {
+            ways,
+            cost: worst?,
+            replaces: replaces.into_iter().collect(),
+            origin,
         })
     }
 
-    /// Whether a subquery reads the whole of a large table. It is then less work to scan this table and look
-    /// each row up in the subquery's view, than to look each of the subquery's values up in this table.
-    fn scans_a_large_table(&self, select: SelectId) -> bool {
+    /// Whether a subquery reads the whole of a table with so many values that it is less work to scan this
+    /// one, and look each row up in the view.
+    fn is_vast(&self, select: SelectId) -> bool {
         let (Select { paths, output, .. }, inner) = (&self.selects[select], &self.tables[select]);
         let values = output.0.iter().filter_map(|(slot, _)| inner.column(*slot)?.distinct).max().unwrap_or(0);
-        let key = self.table.primary_key.iter().filter_map(|slot| self.table.column(*slot)?.distinct);
-        let rows = key.fold(1, u64::saturating_mul);
-        paths.iter().any(|path| path.index.by.is_whole_table()) && values > MANY_VALUES && values >= rows / 2
+        let is_whole = paths.iter().any(|path| path.is_scan());
+        is_whole && values > MANY_VALUES && values >= rows(self.table).unwrap_or(1) / 2
     }
 
-    /// Combines the sides of an `OR`. Every side needs a lookup of its own.
-    fn union(&self, sides: &[Expr]) -> Option<Candidate> {
-        // A side that is a constant false or NULL, as query builders write for an empty list, adds no rows.
-        let sides =
-            sides.iter().filter(|side| !matches!(side.op, Op::Literal(..)) || **side == Expr::boolean(true));
-        let sides = sides.map(|side| self.candidate(side)).collect::<Option<Vec<_>>>()?;
-        let (cost, is_exact) =
-            (sides.iter().map(|side| side.cost).max()?, sides.iter().all(|side| side.is_exact));
-        let origin = sides.iter().map(|side| side.origin).max()?;
-        let lookups: Vec<_> = sides.into_iter().flat_map(|side| side.lookups).collect();
-        let path = |(by, source): &(KeySpec, KeySource)| match source {
-            KeySource::Keys(Keys::Values(select)) => (by.clone(), Some(*select)),
-            _ => (by.clone(), None),
-        };
-        let paths = lookups.iter().map(path).collect::<std::collections::BTreeSet<_>>().len();
-        (paths <= MAX_PATHS).then_some(Candidate { lookups, cost, is_exact, origin })
+    fn is_wide(&self, select: SelectId, by: &KeySpec) -> bool {
+        let admitted = self.expected_values(select).saturating_mul(rows_per_key(self.table, by));
+        admitted > MANY_ROWS
+            || rows(self.table).is_some_and(|rows| admitted > FEW_ROWS && admitted > rows / 20)
     }
 
-    fn cost(&self, by: &KeySpec, is_subquery: bool) -> Cost {
-        let columns = || by.0.iter().filter_map(|(slot, _)| self.table.column(*slot));
-        let distinct = |column: &Column| match column.ty.kind {
-            _ if self.table.primary_key == [column.slot] => Some(u64::MAX),
-            // The number of labels would be a better guess, but it can change, and the plan must not.
-            TypeKind::Enum(_) => column.distinct.or(Some(FEW_VALUES)),
-            TypeKind::Builtin if column.ty.name == "bool" => Some(0),
-            _ => column.distinct,
+    /// How many values a subquery has for the average subscriber, with one key in each list.
+    fn expected_values(&self, select: SelectId) -> u64 {
+        let of_path = |path: &crate::AccessPath| {
+            let keys = if let Keys::Values(inner) = path.keys { self.expected_values(inner) } else { 1 };
+            keys.saturating_mul(rows_per_key(&self.tables[select], &path.index.by))
         };
-        Cost {
-            is_unselective: columns().all(|column| distinct(column).is_some_and(|count| count <= FEW_VALUES)),
-            is_unindexed: !columns().any(|column| column.indexed),
-            is_subquery,
-            distinct: Reverse(columns().filter_map(distinct).max()),
-        }
+        self.selects[select].paths.iter().map(of_path).fold(0, u64::saturating_add)
     }
+}
+
+impl Cost {
+    /// The cost of a key that has the parts of both. `self` is the better of the two.
+    fn together_with(self, other: Cost) -> Cost {
+        let distinct = match (self.distinct.0, other.distinct.0) {
+            (Some(a), Some(b)) => Some(a.saturating_mul(b)),
+            (a, b) => a.or(b).filter(|count| *count > FEW_VALUES),
+        };
+        let is_unselective =
+            self.is_unselective && other.is_unselective && distinct.is_none_or(|count| count <= FEW_VALUES);
+        let kind = if self.is_unselective && !other.is_unselective { other.kind } else { self.kind };
+        Cost { is_unselective, kind, distinct: Reverse(distinct), ..self }
+    }
+}
+
+fn distinct(table: &Table, column: &Column) -> Option<u64> {
+    match column.ty.kind {
+        _ if table.primary_key == [column.slot] => Some(u64::MAX),
+        // Not the number of labels, which can change.
+        TypeKind::Enum(_) => column.distinct.or(Some(FEW_VALUES)),
+        TypeKind::Builtin if column.ty.name == "bool" => Some(2),
+        _ => column.distinct,
+    }
+}
+
+/// An estimate from the columns of the primary key, if they have statistics.
+fn rows(table: &Table) -> Option<u64> {
+    let distinct = |slot: &Slot| table.column(*slot)?.distinct;
+    table.primary_key.iter().filter_map(distinct).reduce(u64::saturating_mul)
+}
+
+/// It is 1 if there are no statistics.
+fn rows_per_key(table: &Table, by: &KeySpec) -> u64 {
+    let keys =
+        by.0.iter()
+            .map(|(slot, _)| table.column(*slot)?.distinct)
+            .try_fold(1, |all: u64, own| Some(all.saturating_mul(own?)));
+    rows(table).zip(keys).map_or(1, |(rows, keys)| rows.div_ceil(keys.max(1)))
 }

@@ -86,6 +86,9 @@ pub struct Select {
     pub table: TableId,
     /// The access paths, of which there is at least one. Together they reach every row that matches.
     pub paths: Vec<AccessPath>,
+    /// Ways to find the subscriptions that a row of the outer table may concern. Each route is complete by itself, and
+    /// may use keys that have no arrangement. One by constants alone comes first. A subquery has none.
+    pub routes: Vec<Vec<AccessPath>>,
     /// Whether every row that an access path reaches and [`Select::admits`] accepts is a match. If not, each
     /// must also be tested with [`Select::matches`].
     pub keyed: bool,
@@ -140,7 +143,7 @@ impl Index {
 }
 
 /// A way to reach rows: an arrangement, and the keys to look up in it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct AccessPath {
     pub index: Index,
     pub keys: Keys,
@@ -148,6 +151,13 @@ pub struct AccessPath {
     /// view, even in different plans. The digest covers the table, the index, the output, the fixed part of
     /// the filter, `reads` unless the select is `keyed`, and the schema versions of all these.
     pub view: Digest,
+}
+
+impl AccessPath {
+    /// Whether it reads the whole table for every subscriber.
+    pub fn is_scan(&self) -> bool {
+        self.index.by.is_whole_table() && matches!(self.keys, Keys::Constant(_))
+    }
 }
 
 /// Where an access path gets its keys from.

@@ -10,9 +10,9 @@ use crate::dependencies::{Dependencies, description};
 use crate::expr::{Expr, Op};
 use crate::function::Function;
 use crate::parse::Checked;
-use crate::paths::{AccessPathChooser, Origins};
+use crate::paths::{AccessPathChooser, Choice, Origins};
 use crate::value::Ty;
-use crate::{AccessPath, Index, Params, Plan, Query, ReplicaMode, Select, SelectId, Term, digest};
+use crate::{AccessPath, Index, Keys, Params, Plan, Query, ReplicaMode, Select, SelectId, Term, digest};
 
 /// The parser allows fewer subqueries than this, but `BETWEEN` and `IN` repeat their operand with any that it
 /// has.
@@ -51,7 +51,12 @@ pub fn plan(
             .iter()
             .map(|(_, schema_version, _)| *schema_version)
             .fold(since.max(table.schema_version), Position::max);
-        let paths: Vec<_> = select.paths.iter().map(|path| (&path.index.by, path.keys)).collect();
+        let paths: Vec<_> = select
+            .paths
+            .iter()
+            .chain(select.routes.iter().flatten())
+            .map(|path| (&path.index.by, path.keys))
+            .collect();
         parts.push((versions, &select.fixed, &select.varying, &select.output, paths));
     }
     let schema: Vec<_> = returned.into_iter().map(description).collect();
@@ -121,6 +126,7 @@ impl Planner {
         self.selects.push(Select {
             table: table.id,
             paths: Vec::new(),
+            routes: Vec::new(),
             keyed: false,
             reads: reads.into_iter().collect(),
             output,
@@ -133,12 +139,22 @@ impl Planner {
         let (fixed, varying): (Vec<_>, Vec<_>) =
             Expr::all([filter]).split(&Op::And).into_iter().partition(is_fixed);
         let Planner { selects, tables, constants, origins, .. } = self;
-        let (paths, keyed) =
+        let Choice { paths, keyed, routes } =
             AccessPathChooser { table, selects, tables, constants, origins: origins.as_mut() }
                 .choose(id, &fixed, &varying);
 
+        for (by, keys) in paths.iter().filter(|(by, _)| by.is_whole_table()) {
+            // A guard's one value names the whole table. Only as a path is that worth an arrangement.
+            if let Keys::Values(guard) = keys {
+                let term = self.selects[*guard].term.as_mut().expect("a subquery has a term");
+                term.index = Some(Index::new(table.id, by.clone()));
+            }
+        }
         let select = &mut self.selects[id];
         select.constants.end = self.constants.len();
+        let route =
+            |(by, keys)| AccessPath { index: Index::new(table.id, by), keys, view: Default::default() };
+        select.routes = routes.into_iter().map(|ways| ways.into_iter().map(route).collect()).collect();
         (select.keyed, select.fixed, select.varying) = (keyed, Expr::all(fixed), Expr::all(varying));
         for (by, keys) in paths {
             let kept = (!keyed).then_some(&select.reads);

@@ -22,7 +22,7 @@ use sv_model::{Batch, Position, Priority};
 
 pub use self::deliveries::Deliveries;
 use crate::budget::Budget;
-use crate::bundle::{Bundle, Meter};
+use crate::bundle::Meter;
 use crate::context::Context;
 use crate::event::Candidate;
 use crate::ids::{MoveId, PlanId};
@@ -135,7 +135,7 @@ impl Pipeline {
     ) {
         let span = Span { after: batch.from.frontier(), through: batch.to.frontier() };
         let (changes, views) = self.commit(context, span, changes, views);
-        self.route_changed(context, span, changes.clone());
+        self.route_changed(context, span, &changes);
         if self.unlocated.is_empty() && views.is_empty() {
             return;
         }
@@ -151,7 +151,7 @@ impl Pipeline {
         if is_first {
             self.locate(context, &mut Budget::unlimited());
         }
-        if !self.unlocated.is_empty() && context.plans.get(self.plan).routes_through_views() {
+        if !self.unlocated.is_empty() && context.plans.get(self.plan).sifts_through_views() {
             self.batches.push_back((batch.clone(), batch.bytes()));
         }
     }
@@ -184,8 +184,8 @@ impl Pipeline {
         (whole.changes, whole.views.into_iter().filter(is_read).collect())
     }
 
-    fn route_changed(&mut self, context: &mut Context, span: Span, changes: Vec<Arc<Candidate>>) {
-        let posts = context.router(self.plan).route_changed(&Bundle::by_group(changes, &self.meter));
+    fn route_changed(&mut self, context: &mut Context, span: Span, changes: &[Arc<Candidate>]) {
+        let posts = context.router(self.plan).route(changes, None, &self.meter);
         self.deliveries.post(context, span, posts, false);
     }
 
@@ -273,12 +273,10 @@ impl Pipeline {
         let (of, changes): (Vec<_>, Vec<_>) =
             transactions.flat_map(|it| it.changes.iter().map(move |change| (it, change))).unzip();
         let sifted = context.plans.sift_for(&context.views, self.plan, &changes).into_iter();
-        let sifted: Vec<_> = sifted
-            .flat_map(|at| Candidate::of_change(plan, of[at].position, of[at].xid, changes[at]))
-            .collect();
-        first.changes.extend(sifted.iter().cloned());
-        // The rows that were kept from a large transaction's first parts are not in the batches.
-        self.route_changed(context, first.span, first.changes.clone());
+        let sifted: Vec<_> =
+            sifted.flat_map(|at| context.router(self.plan).candidates(of[at], changes[at])).collect();
+        first.changes.extend(sifted);
+        self.route_changed(context, first.span, &first.changes);
     }
 
     fn start_moves(
@@ -387,7 +385,9 @@ impl Pipeline {
         if self.uncommitted.bytes > quarter {
             let changes = std::mem::take(&mut self.uncommitted.changes);
             self.uncommitted.bytes = 0;
-            let posts = context.router(self.plan).route_changed(&Bundle::by_group(changes, &self.meter));
+            // Routing can miss those who are waiting for views.
+            self.abandon_unlocated(context, CAUSE);
+            let posts = context.router(self.plan).route(&changes, None, &self.meter);
             posts.into_iter().for_each(|(id, _)| self.deliveries.fall_behind(context, id, CAUSE));
         } else if let Some((_, id)) = largest.filter(|(bytes, _)| *bytes > quarter) {
             self.abandon_move(context, id, CAUSE);

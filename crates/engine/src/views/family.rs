@@ -73,7 +73,7 @@ impl Family {
     /// What the view of `key` keeps of the row, if anything.
     pub fn support(&self, key: &Key, row: Option<&Row>) -> Option<Support> {
         let select = self.select();
-        let row = row.filter(|row| self.path().index.by.key(row) == *key && select.admits(row))?;
+        let row = row.filter(|row| self.path().index.by.has_key(row, key) && select.admits(row))?;
         Some(Support {
             value: select.output.key(row),
             rest: (!select.keyed).then(|| row.keep(&select.reads)),

@@ -53,6 +53,7 @@ fn table(id: u32, name: &str, columns: &[&str]) -> Table {
         collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
         schema_version: Position(1),
         altered_at: Position::default(),
+        hints: Hints { bounds: Some(["0".into(), "9".into()]), ..Hints::default() },
         unavailable: None,
         indexed: true,
         distinct: None,
@@ -188,7 +189,7 @@ impl Database {
         let last: BTreeMap<Key, &Change> =
             history.filter(|(position, _)| *position <= at).map(|(_, it)| (key(it), it)).collect();
         let is_in_group =
-            |change: &Change| change.new.as_ref().is_some_and(|row| arrangement.by.key(row) == group.key);
+            |change: &Change| change.new.as_ref().is_some_and(|row| arrangement.by.has_key(row, &group.key));
         last.into_iter()
             .filter(|(_, it)| is_in_group(it))
             .map(|(key, it)| (at, key, None, it.new.clone()))
@@ -208,7 +209,8 @@ pub fn append(batch: &mut Batch, next: Batch) -> Option<Batch> {
 
 fn file(groups: &mut HashMap<Group, Vec<Logged>>, arrangement: &Arrangement, logged: &Logged) {
     let rows = logged.1.rows().filter(|_| logged.1.table == arrangement.table);
-    let mut keys: Vec<Key> = rows.map(|row| arrangement.by.key(row)).collect();
+    let mut keys: Vec<Key> = rows.flat_map(|row| arrangement.by.keys(row)).collect();
+    keys.sort();
     keys.dedup();
     for key in keys {
         groups.entry(Group { arrangement: arrangement.id(), key }).or_default().push(logged.clone());

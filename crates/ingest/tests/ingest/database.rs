@@ -38,6 +38,7 @@ pub fn column(slot: Slot) -> Column {
         collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
         schema_version: Position(0),
         altered_at: Position::default(),
+        hints: Default::default(),
         unavailable: None,
         indexed: false,
         distinct: None,

@@ -104,6 +104,10 @@ impl<'a> Value<'a> {
         Key::new([self.print(ty).as_ref().map(|text| form.canonical(text.as_bytes()))])
     }
 
+    pub fn into_text(self) -> Option<String> {
+        if let Value::Text(text) = self { Some(text.into_owned()) } else { None }
+    }
+
     pub fn is_null(&self) -> bool {
         matches!(self, Value::Null)
     }

@@ -1,7 +1,7 @@
 //! Ordering text, changing its case, and `LIKE`.
 
 use crate::Collation;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::Evaluated;
 use crate::EvalError;
@@ -34,7 +34,7 @@ pub fn orders_by_bytes(collation: &Collation) -> bool {
 }
 
 /// The rules by which `lower` and `upper` change letters.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Casing {
     Ascii,
     /// Unicode's one-to-one mapping, as libc has it.
@@ -58,6 +58,12 @@ impl Casing {
             'i' if !["lt", "el", "hy"].contains(&language) => Some(Casing::Full),
             _ => None,
         }
+    }
+
+    /// Whether no text on which [`Casing::lower`] or [`Casing::upper`] fails could have this one as its result.
+    pub fn is_settled(text: &str) -> bool {
+        let other_cases = |letter: char| letter.to_lowercase().chain(letter.to_uppercase());
+        !text.chars().any(|letter| is_recent(letter) || other_cases(letter).any(is_recent))
     }
 
     pub fn lower(self, text: &str) -> Evaluated<String> {

@@ -53,7 +53,7 @@ async fn keys_of_every_kind(options: PostgresOptions) -> Result<()> {
         let keys =
             [Some(key.as_bytes()), Some(b"1e999999"), Some(b"\xff"), None].map(|cell| Key::new([cell]));
         let filled =
-            follower.read_keys(follower.table("t"), KeySpec(vec![(slot, form)]), keys.into()).await?;
+            follower.read_keys(follower.table("t"), KeySpec(vec![(slot, form.clone())]), keys.into()).await?;
         assert_eq!(filled.rows.len(), 1, "{form:?}");
     }
     Ok(())

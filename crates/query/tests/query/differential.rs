@@ -288,7 +288,11 @@ impl<'a> Round<'a> {
         for (id, by, keys) in lookups {
             let table = &self.catalog.tables[&id];
             for ((slot, form), text) in keys.iter().flat_map(|key| by.0.iter().zip(key.cells().flatten())) {
-                if !self.checked_keys.insert((id, *slot, Key::new([Some(text)]))) {
+                // The end-to-end tests check the statements that read derived keys.
+                if !form.is_plain() {
+                    self.findings.count("derived keys");
+                    continue;
+                } else if !self.checked_keys.insert((id, *slot, Key::new([Some(text)]))) {
                     continue;
                 }
                 let has_key = |row: &Row| row.cell(*slot).is_some_and(|cell| form.canonical(cell) == text);

@@ -51,9 +51,14 @@ impl<'a> Model<'a> {
             "it reads more than it says"
         );
         if self.values.values().all(Result::is_ok) {
-            let is_reached =
-                select.paths.iter().any(|path| self.keys(id, path).contains(&path.index.by.key(row)));
-            let is_candidate = is_reached && select.admits(row);
+            let reaches = |paths: &[AccessPath]| {
+                paths.iter().any(|path| self.keys(id, path).iter().any(|key| path.index.by.has_key(row, key)))
+            };
+            let is_candidate = reaches(&select.paths) && select.admits(row);
+            assert!(
+                select.routes.iter().all(|route| reaches(route)) || answer == Ok(false),
+                "a route of select {id} misses {row:?}"
+            );
             // An error counts too, or a row would fail a query only when it happened to be looked at.
             assert!(is_candidate || answer == Ok(false), "select {id} misses {row:?}");
             assert!(!select.keyed || answer == Ok(is_candidate), "select {id} is not keyed for {row:?}");

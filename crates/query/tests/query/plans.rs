@@ -104,6 +104,49 @@ fn hints_turn_a_filter_away_from_a_poor_column() {
 }
 
 #[test]
+fn a_filter_that_postgres_has_an_index_for_is_not_a_scan() {
+    let columns = [
+        "id int4",
+        "tenant int4",
+        "owner int4",
+        "x float8",
+        "y float8",
+        "name text",
+        "tags int4[]",
+        "doc jsonb",
+    ];
+    let plain =
+        schema::catalog([schema::table(1, "tasks", &columns), schema::table(2, "admins", &["id int4"])]);
+    let indexed = altered(&plain, 1, |tasks| {
+        for column in &mut tasks.columns {
+            column.indexed = true;
+            column.hints.operators = ["=", ">=", "~>=~", "@>", "?"].map(String::from).into();
+            column.hints.expressions = vec!["lower(name)".into(), "(doc ->> 'owner'::text)".into()];
+        }
+    });
+    for (filter, with_indexes, without) in [
+        ("owner = $1 AND tenant = $2", "tenant,owner=8, 7!", "tenant,owner=8, 7!"),
+        ("x BETWEEN 100 AND 120", "x=12, 13, 14, 15", "="),
+        ("x BETWEEN 0 AND 7 AND y > 8 AND y < 15", "x,y=0, 1", "="),
+        ("name LIKE 'ab_d%'", "name=ab", "="),
+        ("lower(name) = 'ann'", "name=ann!", "="),
+        ("upper(name) = 'ANN'", "=", "="),
+        ("$1 = ANY (tags)", "tags=7!", "="),
+        ("tags && '{1,2}' AND tenant = 3", "tenant,tags=3, 1, 3, 2!", "tenant=3"),
+        ("doc ? 'a'", "doc=a!", "="),
+        ("doc ->> 'owner' = $1", "doc=7!", "="),
+        ("doc ->> 'other' = $1", "=", "="),
+        (
+            "owner = $1 OR EXISTS (SELECT FROM admins WHERE id = $1)",
+            "owner=7 | =#1!; id=7!",
+            "owner=7 | =#1!; id=7!",
+        ),
+    ] {
+        assert_eq!([routes(&indexed, filter), routes(&plain, filter)], [with_indexes, without], "{filter}");
+    }
+}
+
+#[test]
 fn a_table_is_scanned_rather_than_reached_through_a_scan_of_a_vast_one() {
     let filter = "project_id IN (SELECT id FROM tasks WHERE title LIKE 'a%')";
     let with_rows = |rows| altered(&kestrel(), 1, |tasks| tasks.columns[0].distinct = Some(rows));
@@ -174,7 +217,7 @@ fn digests_are_the_same_in_every_build() {
     let digests = [plan.digest, plan.selects[1].paths[0].view].map(u128::from_be_bytes);
     assert_eq!(
         format!("{hash:x} {digests:x?}"),
-        "6ca10f2e41cbdc3e [b695272f2a8f9e37888a53e112f5a527, 78f63ae4907fd079ad548938923775cd]"
+        "6ca10f2e41cbdc3e [24de8061425859b1b1062973fd012569, 78f63ae4907fd079ad548938923775cd]"
     );
 }
 

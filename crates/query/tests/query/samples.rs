@@ -110,6 +110,10 @@ pub fn catalog(hints: u64) -> Catalog {
         let mut table = schema::table(id, name, &columns.iter().map(String::as_str).collect::<Vec<_>>());
         for column in &mut table.columns {
             column.indexed = hints >> column.slot & 1 == 1;
+            if column.indexed {
+                column.hints.operators = ["=", ">=", "~>=~", "@>", "?"].map(String::from).into();
+                column.hints.expressions = vec!["lower( upper( ->> 'a' 'b' 0 1 a b".into()];
+            }
             column.distinct = (hints >> (32 + column.slot) & 1 == 1).then_some(u64::from(column.slot));
             match &*column.name {
                 "tc" => column.collation = libc("C"),

@@ -36,6 +36,7 @@ pub fn table(id: u32, name: &str, columns: &[&str]) -> Table {
             collation: libc("C.UTF-8"),
             schema_version: Position(1),
             altered_at: Position::default(),
+            hints: Default::default(),
             unavailable: None,
             indexed: false,
             distinct: None,

@@ -4,6 +4,7 @@ mod bad_input;
 mod cluster;
 mod deep;
 mod electric_client;
+mod filters;
 mod health;
 mod large;
 mod migrations;

@@ -155,7 +155,7 @@ impl<'a> MergedChanges<'a> {
         let (HistoryQuery { catalog, groups, after, cursor, .. }, index) = (self.query, reached.1);
         let (group, (arrangement, _)) = (&groups[index], &catalog.arrangements[&groups[index].arrangement]);
         for record in records.iter().filter(|r| r.position > after && r.change.table == arrangement.table) {
-            if !record.change.rows().any(|row| arrangement.by.key(row) == group.key) {
+            if !record.change.rows().any(|row| arrangement.by.has_key(row, &group.key)) {
                 continue;
             }
             let (position, _, key) = record.order(catalog);

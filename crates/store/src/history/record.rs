@@ -56,17 +56,13 @@ impl ChangeRecord {
 pub fn each_group(catalog: &Catalog, change: &Change, mut visit: impl FnMut(Group, [Option<&Row>; 2])) {
     let (old, new) = (change.old.as_ref(), change.new.as_ref());
     for (id, (arrangement, _)) in catalog.arrangements.iter().filter(|(_, (a, _))| a.table == change.table) {
-        let mut visit = |key: Option<Key>, rows| {
-            if let Some(key) = key.filter(|key| !key.has_null()) {
-                visit(Group { arrangement: *id, key }, rows);
-            }
-        };
-        let [from, to] = [old, new].map(|row| row.map(|row| arrangement.by.key(row)));
-        if from == to {
-            visit(to, [old, new]);
-        } else {
-            visit(from, [old, None]);
-            visit(to, [None, new]);
+        let [from, to] = [old, new].map(|row| row.map(|row| arrangement.by.keys(row)).unwrap_or_default());
+        let group = |key: &Key| Group { arrangement: *id, key: key.clone() };
+        for key in from.iter().filter(|key| to.binary_search(key).is_err()) {
+            visit(group(key), [old, None]);
+        }
+        for key in &to {
+            visit(group(key), [old.filter(|_| from.binary_search(key).is_ok()), new]);
         }
     }
 }

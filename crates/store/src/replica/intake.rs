@@ -7,6 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use sv_model::{Arrangement, ArrangementId, Group, Position, Row, Table};
 use sv_ports::{Outage, StoreError};
 
@@ -82,9 +83,9 @@ impl Intake {
         self.accepted_bytes -= self.sizes[group];
     }
 
-    fn group_of(&self, row: &Row) -> Option<usize> {
-        let key = self.arrangement.by.encoded_key(row);
-        self.groups.binary_search_by(|group| group.key.encoded().cmp(&key)).ok()
+    fn groups_of(&self, row: &Row) -> SmallVec<[usize; 1]> {
+        let keys = self.arrangement.by.keys(row).into_iter();
+        keys.filter_map(|key| self.groups.binary_search_by(|group| group.key.cmp(&key)).ok()).collect()
     }
 
     /// Writes the row to the group's space, or deletes it there. The group grows by `bytes`.
@@ -111,8 +112,9 @@ impl Intake {
     pub fn take_rows(&mut self, replica: &Replica, rows: &[Row]) -> Result<(), ReplicaError> {
         let limit = replica.config.max_group_bytes.min(replica.config.max_resident_bytes);
         let mut writes = ChunkedWrites::new(&*replica.volume, WRITE_BYTES);
-        for row in rows {
-            let Some(group) = self.group_of(row) else { continue };
+        let placed =
+            rows.iter().flat_map(|row| self.groups_of(row).into_iter().map(move |group| (row, group)));
+        for (row, group) in Vec::from_iter(placed) {
             self.put(group, row, true, stored_bytes(Some(row)), &mut writes)?;
             if self.sizes[group] > limit && self.refusals[group].is_none() {
                 let why = format!(
@@ -194,7 +196,8 @@ impl Intake {
         for change in replica.history.changes(query) {
             let (item, _) = change?;
             let group = first + item.group as usize;
-            let inside = item.new.as_ref().filter(|row| self.group_of(row) == Some(group));
+            let inside =
+                item.new.as_ref().filter(|row| self.arrangement.by.has_key(row, &self.groups[group].key));
             if let Some(row) = inside.or(item.old.as_ref()) {
                 self.put(group, row, inside.is_some(), 0, &mut writes)?;
             }

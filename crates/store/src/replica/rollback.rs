@@ -139,7 +139,7 @@ impl Rollback<'_> {
         let query = HistoryQuery { catalog, groups, after, through: Position(u64::MAX), cursor: None };
         replica.history.changes(query).map(move |change| {
             let (item, key) = change?;
-            let row = item.old.filter(|old| by.key(old) == group.key);
+            let row = item.old.filter(|old| by.has_key(old, &group.key));
             Ok((key, item.position, row))
         })
     }

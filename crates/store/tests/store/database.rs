@@ -71,6 +71,7 @@ fn table(id: TableId) -> Arc<Table> {
         collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
         schema_version: START,
         altered_at: Position::default(),
+        hints: Default::default(),
         unavailable: None,
         indexed: true,
         distinct: None,

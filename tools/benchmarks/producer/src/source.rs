@@ -108,7 +108,9 @@ impl SourceSession for Generated {
         let (world, keys) = (&self.0.load.world, keys.into_iter().collect::<HashSet<_>>());
         let parts = stream::iter(records).chunks(ROWS_PER_PART).map(move |records| {
             let rows = records.into_iter().map(|record| record.row(world));
-            FillPart::Rows(rows.filter(|row| keys.contains(&arrangement.by.key(row))).collect())
+            FillPart::Rows(
+                rows.filter(|row| arrangement.by.keys(row).iter().any(|key| keys.contains(key))).collect(),
+            )
         });
         Ok(parts
             .chain(stream::iter([FillPart::End { visible_through: watermark, watermark }]))

@@ -120,6 +120,7 @@ pub fn describe(world: &World, name: &TableName) -> Option<Table> {
             collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
             schema_version: Position(0),
             altered_at: Position::default(),
+            hints: Default::default(),
             unavailable: None,
             indexed: name.ends_with("id"),
             distinct: Some(distinct.into()),

@@ -296,6 +296,7 @@ pub fn describe(table: usize, state: &State) -> Table {
         collation,
         schema_version,
         altered_at: schema_version,
+        hints: Default::default(),
         unavailable,
         indexed: true,
         distinct,

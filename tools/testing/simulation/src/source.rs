@@ -207,7 +207,7 @@ impl SourceSession for Session {
         keys: Vec<Key>,
         _: Priority,
     ) -> Result<Fill, IngestError> {
-        let wanted = |row: &Row| keys.contains(&of.by.key(row));
+        let wanted = |row: &Row| of.by.keys(row).iter().any(|key| keys.contains(key));
         let begin = |database: &mut Database| {
             let delay = database.read_delay.mul_f64(database.random.random());
             (database.snapshot(table.id), delay)

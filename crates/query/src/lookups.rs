@@ -1,0 +1,249 @@
+//! Recognizes the conditions of a filter that can be served by looking rows up by key.
+//!
+//! A lookup may find more rows than its condition accepts, since the whole filter is tested on each row afterwards.
+//! It must never find fewer.
+
+use std::collections::BTreeMap;
+
+use sv_model::{Axis, Grid, JsonStep, Key, KeyForm, Slot, Table};
+
+use crate::expr::{Comparison, Expr, Op};
+use crate::function::Function;
+use crate::value::text::Casing;
+use crate::value::{Ty, Value, json};
+
+/// Prefixes are cut to one of these lengths, since every length that is in use is an arrangement.
+const PREFIX_LENGTHS: [u8; 10] = [1, 2, 3, 4, 6, 8, 12, 16, 24, 32];
+
+/// One part of a key, with the values that the filter allows for it.
+#[derive(Clone)]
+pub struct Lookup {
+    pub slot: Slot,
+    pub form: KeyForm,
+    pub keys: Vec<Key>,
+    /// The number of the constant that lists exactly these keys, if there is one.
+    pub constant: Option<usize>,
+    /// The place among the conditions of the one that accepts exactly the rows that this finds, if there is one.
+    pub replaces: Option<usize>,
+}
+
+pub struct Recognizer<'a> {
+    pub table: &'a Table,
+    pub constants: &'a [Vec<Key>],
+}
+
+impl Recognizer<'_> {
+    /// The lookups for conditions that are joined by AND.
+    pub fn lookups(&self, conditions: &[&Expr]) -> Vec<Lookup> {
+        let single =
+            conditions.iter().enumerate().filter_map(|(place, condition)| self.lookup(place, condition));
+        single.chain(self.ranges(conditions)).collect()
+    }
+
+    fn lookup(&self, place: usize, condition: &Expr) -> Option<Lookup> {
+        let (slot, form, texts, is_exact) = match (&condition.op, &condition.arguments[..]) {
+            (Op::Member(_, constant), [operand]) => {
+                let keys =
+                    Vec::from_iter(self.constants[*constant].iter().filter(|key| !key.has_null()).cloned());
+                let (slot, form) = operand.key_column().or_else(|| self.computed_text(operand, &keys))?;
+                return Some(Lookup { slot, form, keys, constant: Some(*constant), replaces: Some(place) });
+            }
+            (Op::Quantified { comparison: Comparison::Equal, all: false }, [item, array]) => {
+                let (ty, item) = self.value(item)?;
+                let (slot, form) = elements(array, ty)?;
+                (slot, form, vec![key_text(&item, ty)?], true)
+            }
+            (Op::Call(function), [left, right]) => self.operator(function, left, right).or_else(|| {
+                self.operator(&Function::Overlaps, right, left).filter(|_| *function == Function::Overlaps)
+            })?,
+            _ => return None,
+        };
+        let keys = texts.iter().map(|text| Key::new([Some(text.as_bytes())])).collect();
+        Some(Lookup { slot, form, keys, constant: None, replaces: is_exact.then_some(place) })
+    }
+
+    /// A column on the left and a constant on the right. The last part of the result says whether it is exact.
+    fn operator(
+        &self,
+        function: &Function,
+        left: &Expr,
+        right: &Expr,
+    ) -> Option<(Slot, KeyForm, Vec<String>, bool)> {
+        let (ty, value) = self.value(right)?;
+        let items = |array: &[Value<'_>]| {
+            Vec::from_iter(array.iter().filter_map(|item| key_text(item, ty.element())))
+        };
+        let (slot, form, texts, needs_all) = match (function, &value) {
+            (Function::Overlaps | Function::Contains, Value::Array(array)) => {
+                let (slot, form) = elements(left, ty.element())?;
+                (slot, form, items(&array.items), *function == Function::Contains)
+            }
+            (Function::JsonHas { all }, Value::Array(array)) => {
+                (jsonb(left)?, KeyForm::JsonNames, items(&array.items), *all)
+            }
+            (Function::JsonHas { .. }, Value::Text(name)) => {
+                return Some((jsonb(left)?, KeyForm::JsonNames, vec![name.to_string()], true));
+            }
+            (Function::JsonContains, Value::Text(document)) => {
+                (jsonb(left)?, KeyForm::JsonLeaves, json::leaves(document), true)
+            }
+            (Function::StartsWith, Value::Text(prefix)) => return prefix_of(text_column(left)?, prefix),
+            (Function::Like { escape }, Value::Text(pattern)) => {
+                let end = pattern.find(|next| next == '%' || next == '_' || Some(next) == *escape);
+                return prefix_of(text_column(left)?, &pattern[..end.unwrap_or(pattern.len())]);
+            }
+            _ => return None,
+        };
+        // If a row must have all of them, any one will do as the key.
+        Some(if needs_all { (slot, form, vec![rarest(texts)?], false) } else { (slot, form, texts, true) })
+    }
+
+    /// An expression of one column that gives text, and that is compared with the keys.
+    fn computed_text(&self, operand: &Expr, keys: &[Key]) -> Option<(Slot, KeyForm)> {
+        let (Op::Call(function), [argument]) = (&operand.op, &operand.arguments[..]) else { return None };
+        let (casing, form) = match function {
+            Function::JsonToText => {
+                return self.json_steps(argument).map(|(slot, steps)| (slot, KeyForm::JsonText(steps)));
+            }
+            Function::Lower(casing) => (casing, KeyForm::Lower(*casing)),
+            Function::Upper(casing) => (casing, KeyForm::Upper(*casing)),
+            _ => return None,
+        };
+        let slot = text_column(argument)?;
+        let is_settled = |text: &[u8]| str::from_utf8(text).is_ok_and(Casing::is_settled);
+        // A fill applies the function under the column's own collation.
+        let is_own = Casing::of(&self.table.column(slot)?.collation) == Some(*casing);
+        (is_own && keys.iter().flat_map(Key::cells).flatten().all(is_settled)).then_some((slot, form))
+    }
+
+    /// A column followed by at least one `->` or `#>`.
+    fn json_steps(&self, expr: &Expr) -> Option<(Slot, Vec<JsonStep>)> {
+        let (Op::Call(Function::JsonGet), [document, place]) = (&expr.op, &expr.arguments[..]) else {
+            return None;
+        };
+        let (slot, mut steps) =
+            jsonb(document).map(|slot| (slot, Vec::new())).or_else(|| self.json_steps(document))?;
+        steps.push(match self.value(place)?.1 {
+            Value::Int(place) => JsonStep::Item(place.try_into().ok()?),
+            Value::Array(path) => {
+                JsonStep::Path(path.items.into_iter().map(Value::into_text).collect::<Option<_>>()?)
+            }
+            name => JsonStep::Field(name.into_text()?),
+        });
+        Some((slot, steps))
+    }
+
+    /// One lookup for each column that is compared with constants, which has the buckets between its tightest bounds.
+    fn ranges(&self, conditions: &[&Expr]) -> Vec<Lookup> {
+        let mut ranges = BTreeMap::<Slot, [f64; 2]>::new();
+        for (slot, is_lower, place) in conditions.iter().filter_map(|condition| self.bound(condition)) {
+            let [low, high] = ranges.entry(slot).or_insert([f64::NEG_INFINITY, f64::INFINITY]);
+            if is_lower { *low = low.max(place) } else { *high = high.min(place) }
+        }
+        let lookup = |(slot, range): (Slot, [f64; 2])| {
+            let column = self.table.column(slot)?;
+            let ty = Ty::of(&column.ty);
+            let extent = column
+                .hints
+                .bounds
+                .as_ref()
+                .and_then(|[low, high]| Some([Axis::place(&ty, low)?, Axis::place(&ty, high)?]));
+            let (grid, buckets) = Grid::for_range(Axis::of(&ty)?, range, extent)?;
+            let keys = buckets.map(|bucket| Key::new([Some(bucket.to_string().as_bytes())])).collect();
+            Some(Lookup { slot, form: KeyForm::Bucket(grid), keys, constant: None, replaces: None })
+        };
+        ranges.into_iter().filter_map(lookup).collect()
+    }
+
+    /// The column that a comparison bounds, whether it is from below, and where.
+    fn bound(&self, condition: &Expr) -> Option<(Slot, bool, f64)> {
+        let (Op::Compare(comparison), [left, right]) = (&condition.op, &condition.arguments[..]) else {
+            return None;
+        };
+        let is_greater = matches!(comparison, Comparison::Greater | Comparison::GreaterOrEqual);
+        // A cast to a wider type leaves a value where it is on the grid. One to `real` would round it.
+        let keeps_place = |from: &Ty, to: &Ty| {
+            Axis::of(from).is_some() && from.common(to).as_ref() == Some(to) && *to != Ty::Float4
+        };
+        [(left, right, is_greater), (right, left, !is_greater)].into_iter().find_map(
+            |(column, constant, is_lower)| {
+                let ((slot, _), (ty, text)) = (column_under(column, keeps_place)?, self.constant(constant)?);
+                Some((
+                    slot,
+                    is_lower,
+                    Axis::place(ty, text).filter(|_| comparison.orders() && Axis::of(ty).is_some())?,
+                ))
+            },
+        )
+    }
+
+    fn constant<'e>(&self, expr: &'e Expr) -> Option<(&'e Ty, &str)> {
+        let Op::Constant(ty, constant) = &expr.op else { return None };
+        Some((ty, str::from_utf8(self.constants[*constant][0].cells().next()??).ok()?))
+    }
+
+    fn value<'e>(&self, expr: &'e Expr) -> Option<(&'e Ty, Value<'_>)> {
+        let (ty, text) = self.constant(expr)?;
+        Some((ty, Value::read(ty, text).ok()?))
+    }
+}
+
+/// A column, perhaps under casts that pass the test.
+fn column_under(expr: &Expr, is_harmless: impl Fn(&Ty, &Ty) -> bool) -> Option<(Slot, &Ty)> {
+    match &expr.op {
+        Op::Column { slot, ty, .. } => Some((*slot, ty)),
+        Op::Call(Function::Cast { from, to }) if is_harmless(from, to) => {
+            column_under(&expr.arguments[0], is_harmless)
+        }
+        _ => None,
+    }
+}
+
+fn is_varying_text(ty: &Ty) -> bool {
+    matches!(ty, Ty::Text | Ty::Varchar)
+}
+
+fn text_column(expr: &Expr) -> Option<Slot> {
+    let (slot, ty) = column_under(expr, |from, to| is_varying_text(from) && is_varying_text(to))?;
+    is_varying_text(ty).then_some(slot)
+}
+
+fn jsonb(expr: &Expr) -> Option<Slot> {
+    column_under(expr, |_, _| false).filter(|(_, ty)| **ty == Ty::Jsonb).map(|(slot, _)| slot)
+}
+
+/// An array column whose elements print as those of the constant that it is compared with.
+fn elements(expr: &Expr, compared_as: &Ty) -> Option<(Slot, KeyForm)> {
+    let prints_alike = |from: &Ty, to: &Ty| {
+        from == to
+            || from.is_exact() && to.is_exact() && from < to
+            || is_varying_text(from) && is_varying_text(to)
+    };
+    let (slot, Ty::Array(element)) =
+        column_under(expr, |from, to| prints_alike(from.element(), to.element()))?
+    else {
+        return None;
+    };
+    let form =
+        element.key_form().filter(|_| element.prints_exactly() && prints_alike(element, compared_as))?;
+    Some((slot, KeyForm::Elements(form.into())))
+}
+
+fn key_text(value: &Value<'_>, ty: &Ty) -> Option<String> {
+    String::from_utf8(value.key(ty).cells().next()??.to_vec()).ok()
+}
+
+fn prefix_of(slot: Slot, prefix: &str) -> Option<(Slot, KeyForm, Vec<String>, bool)> {
+    let length = PREFIX_LENGTHS.into_iter().rfind(|length| usize::from(*length) <= prefix.chars().count())?;
+    Some((slot, KeyForm::Prefix(length), KeyForm::Prefix(length).derive(prefix), false))
+}
+
+/// A guess at which of them the fewest rows have: an id is rarer than a word, and a word than `true`.
+fn rarest(texts: Vec<String>) -> Option<String> {
+    let is_constant = |text: &str| {
+        ["true", "false", "null"].iter().any(|word| text.trim_end_matches([']', '}']).ends_with(word))
+    };
+    texts
+        .into_iter()
+        .max_by_key(|text| (!is_constant(text), text.bytes().filter(u8::is_ascii_digit).count(), text.len()))
+}
