@@ -35,7 +35,9 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Filters](filters.md): evaluated exactly as in Postgres, on rows that stay text, or else refused.
 - [Spellings](spellings.md): our own lexer follows Postgres's rules, and a test enumerates what can be written.
 - [Views](views.md): one for each key with its versions, and no stored result for any subscriber.
-- [Catch-up and moves](catch-up.md): any stretch of a stream can be pulled from the store, and live delivery is a short cut.
+- [Catch-up and moves](catch-up.md): any stretch of a stream can be pulled from the store, and live delivery is a short cut. The next entry replaces it.
+- [One evaluator](evaluator.md): a batch's work is done once for each plan, waiting is by view, and every join works from its smaller side.
+- [Derived keys](derived-keys.md): ranges, prefixes, arrays and jsonb are all equality lookups, and a route is chosen apart from the access path.
 - [Sleepers](sleepers.md): a resume from long ago has its own lane, turn and connection, so that a wave of them delays nobody who stayed.
 - [The protocol](protocol.md): a handle and an offset say all that any node needs.
 - [Fan-out](fan-out.md): a live response is written on the bare socket, so that an idle client keeps none of hyper's buffers.

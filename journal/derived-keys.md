@@ -1,0 +1,60 @@
+# Derived keys: every filter is an equality lookup
+
+## The problem
+
+At `6afde86` a filter was read and routed by one column's equality, and anything else scanned its table. Of 86 filters taken from open-source
+applications, 12 scanned. An indexed range took 33.5 s for a first sync of 100 rows among 10 million, and `$1 = ANY(user_ids)` got a 400 on a 2.8 GB
+table. `tenant = $1 AND assignee = $2` was keyed by the tenant alone, and took 15.5 s where Postgres takes 3 ms.
+
+## Options
+
+These were weighed on paper. Only the last was built, so there are no figures for the others.
+
+1. **A structure for each kind of condition.** An ordered arrangement for ranges, with an interval tree for routing, and an inverted index for arrays.
+   An ordered arrangement reads exactly the range. But everything in the store is in terms of a group: sharding by hash, a fill, eviction, the history's
+   index, the order of a stream and the cursor in an offset. Each would need a second form for intervals that split and merge, and each is a place where
+   answers were once wrong.
+2. **Send the filter to Postgres for each subscription.** The source's load would grow with subscribers.
+3. **Derive keys from the column,** so that the condition becomes a lookup of a few keys and then a test. The store needs one change: a row may be in
+   several groups of an arrangement.
+
+We built the third. The store's change came to a few lines, and the engine's evaluation did not change at all.
+
+## How each condition gets its keys
+
+- A **range** uses a grid of buckets whose width is a power of eight. It takes the grid in which it spans at most five buckets, so it reads at most four
+  times its width. A box uses two grids. Each width in use is an arrangement, which is the price: a table whose clients ask for ranges of very different
+  widths has its history indexed once for each. An open range has no width, so it takes one from the bounds of Postgres's histogram, and its last bucket
+  has everything beyond them.
+- Values are placed by their nearest `f64`. That never reverses an order, which is all that is needed, and it handles `numeric`, `int8` and timestamps alike.
+- A **prefix** is cut to one of ten lengths. An **array** has a key for each element, and **jsonb** one for each path to a scalar. If a row must have
+  several of them, as with `@>`, the one that looks rarest is the key.
+- A **guard** such as `OR EXISTS (the user is an admin)` needed nothing new. The subquery has one value while it is true, the empty key, and the empty
+  key names the whole table. Becoming an admin is then an ordinary move.
+
+## A route is not an access path
+
+An access path costs the source a query and the store an arrangement, so it may use only what Postgres has an index for. A derived key with no index
+would cost a scan for each key, which is worse than one shared scan. A route is a hash table in one node's memory, so it uses every condition.
+
+A filter with both constants and a subquery has two routes, and which is the more selective depends on the row. A task in a 40,000-member team's project
+is best routed by its assignee, and a row of the largest tenant by its project. The engine tries both with a budget that doubles, as it does for
+[its other joins](evaluator.md).
+
+## The fill
+
+Postgres has no operator that looks up a list of ranges or prefixes, so a fill of derived keys is an `OR` with a test for each key, which Postgres
+plans as a `BitmapOr`. It assembles that text itself, with `format('%L')`, from arrays that are bound as parameters. A semi-join against `unnest` was
+rejected because Postgres can put the keys on the outside of such a join only for an equality, and a lateral join because it returns a row once for
+each of its keys.
+
+## Wrong guesses
+
+- We first took "the column leads an index" to mean that any derived key was indexed. A B-tree in `en_US` does not serve `LIKE 'a%'`, and a B-tree on
+  jsonb does not serve `@>`. The catalog now lists the operators that each column's indexes support.
+- A composite key at first took in every equality, even beside the primary key, which made an arrangement for nothing.
+
+## What is left
+
+Ranges of text, range types, other expressions and partial indexes are not used. A bucket's width follows the range's width and not its rows, so a range
+that ends just beside a dense cluster of values reads the cluster too.
