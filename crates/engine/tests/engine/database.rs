@@ -53,7 +53,11 @@ fn table(id: u32, name: &str, columns: &[&str]) -> Table {
         collation: Collation { provider: 'c', order: "C".into(), case: "C".into(), deterministic: true },
         schema_version: Position(1),
         altered_at: Position::default(),
-        hints: Hints { bounds: Some(["0".into(), "9".into()]), ..Hints::default() },
+        hints: Hints {
+            operators: vec![">=".into()],
+            bounds: Some(["0".into(), "9".into()]),
+            ..Hints::default()
+        },
         unavailable: None,
         indexed: true,
         distinct: None,

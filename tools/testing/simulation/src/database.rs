@@ -296,7 +296,11 @@ pub fn describe(table: usize, state: &State) -> Table {
         collation,
         schema_version,
         altered_at: schema_version,
-        hints: Default::default(),
+        hints: Hints {
+            operators: vec![">=".into()],
+            bounds: Some(["0".into(), DOMAIN.to_string()]),
+            ..Hints::default()
+        },
         unavailable,
         indexed: true,
         distinct,
