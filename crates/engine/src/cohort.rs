@@ -34,6 +34,11 @@ const MOST_PAGES: usize = 4;
 /// A candidate takes about this many times the memory of its row.
 const CANDIDATE_OVERHEAD: usize = 4;
 
+/// A view delta takes about this much of a page, as the key of a group that is read.
+const DELTA_BYTES: usize = 32;
+/// Locating this many deltas costs less than the reads that another page would need.
+const FEWEST_DELTAS: usize = 256;
+
 /// One client's request.
 pub struct Member {
     pub request: RequestId,
@@ -169,6 +174,7 @@ impl Cohort {
         if self.start.cursor().is_some() {
             reach.span = span;
         }
+        reach.span = self.affordable(context, &reach);
         let plan = context.plans.get(self.task.plan);
         let mut subscribers = Subscribers::new(plan);
         for id in ids {
@@ -176,6 +182,22 @@ impl Cohort {
         }
         let end = Progress::Through(reach.span.through);
         Some(Reading { held_at: context.tick, reach, subscribers, end, stage: Stage::ChangedRows })
+    }
+
+    /// The first part of the span, with about as many view deltas as a page has room for. A page may fill long before
+    /// its span ends, so locating the moves of a whole backlog for each page would take quadratic time.
+    fn affordable(&self, context: &Context, reach: &Reach) -> Span {
+        let (plan, span) = (context.plans.get(self.task.plan), reach.span);
+        let most = FEWEST_DELTAS.max(self.pages * context.limits.page_bytes / DELTA_BYTES);
+        let views = reach
+            .changed_in(&context.views, span)
+            .filter_map(|(path, key)| context.views.find(plan.family(path), &key));
+        let mut positions =
+            Vec::from_iter(views.flat_map(|view| view.deltas_in(span).take(most + 1)).map(|it| it.position));
+        if positions.len() <= most {
+            return span;
+        }
+        Span { through: *positions.select_nth_unstable(most).1, ..span }
     }
 
     fn advance(
