@@ -1,3 +1,4 @@
+use std::path::PathBuf;
 use std::time::Duration;
 
 use crate::client::Address;
@@ -19,6 +20,10 @@ pub struct Config {
     pub scan_connections: usize,
     /// The time between batches at full load. It is shorter in proportion at a lighter load.
     pub batch_interval: Duration,
+    /// Where large transactions wait for their commits. It must exist.
+    pub spool_directory: PathBuf,
+    /// The most that they may take together. Beyond it, Postgres keeps them instead, until the next connection.
+    pub spool_bytes: u64,
 }
 
 impl Config {
@@ -30,6 +35,8 @@ impl Config {
             move_connections: 3,
             scan_connections: 2,
             batch_interval: Duration::from_millis(10),
+            spool_directory: std::env::temp_dir(),
+            spool_bytes: 16 << 30,
         }
     }
 

@@ -11,7 +11,7 @@ use sv_ports::{Anchor, CatalogEvent, SourceEvent};
 
 use crate::error::Result;
 use crate::message::{Channel, Message};
-use crate::pgoutput::{Output, RawChange};
+use crate::pgoutput::{Announcement, Output, RawChange};
 
 pub struct Decoder {
     channel: Channel,
@@ -99,17 +99,24 @@ impl Decoder {
         self.transaction
     }
 
+    pub fn begin(&mut self, anchor: Anchor, events: &mut Vec<SourceEvent>) {
+        self.transaction = Some(anchor);
+        events.push(SourceEvent::Begin(anchor));
+    }
+
+    /// Notes that the change for which the last tables were announced is not coming.
+    pub fn skip_change(&mut self) {
+        self.is_unprepared = false;
+    }
+
     /// `lsn` is the place in the log of the record that the message came from.
     pub fn decode(&mut self, output: Output<'_>, lsn: Position, events: &mut Vec<SourceEvent>) -> Result<()> {
-        if matches!(output, Output::Other) {
+        if matches!(output, Output::Message | Output::Other) {
             return Ok(());
         }
         let is_unprepared = std::mem::take(&mut self.is_unprepared);
         match output {
-            Output::Begin(anchor) => {
-                self.transaction = Some(anchor);
-                events.push(SourceEvent::Begin(anchor));
-            }
+            Output::Begin(anchor) => self.begin(anchor, events),
             Output::Commit => {
                 while let Some((table, _)) = self.rewriting.pop_first() {
                     self.state(CatalogEvent::Left(table), events);
@@ -118,8 +125,8 @@ impl Decoder {
                 self.unreadable.clear();
                 events.push(SourceEvent::Commit);
             }
-            Output::Relation(table, columns, is_full) => {
-                self.is_unprepared = is_unprepared || !is_full;
+            Output::Relation(Announcement { table, columns, has_whole_old_rows }) => {
+                self.is_unprepared = is_unprepared || !has_whole_old_rows;
                 let relation = self.relations.entry(table).or_default();
                 relation.streamed = columns;
                 relation.compare();
@@ -131,7 +138,7 @@ impl Decoder {
             Output::Truncate(tables) => {
                 tables.into_iter().for_each(|table| self.state(CatalogEvent::Truncated(table), events));
             }
-            Output::Other => {}
+            Output::Message | Output::Other => {}
         }
         Ok(())
     }

@@ -71,6 +71,8 @@ pub enum Error {
     /// An earlier failure, which is passed on without another attempt.
     #[error(transparent)]
     Outage(Outage),
+    #[error("cannot keep the transactions that are in progress, so Postgres will be asked to: {0}")]
+    Spool(std::io::Error),
     #[error("another ingester has the slot")]
     SlotTaken,
 }

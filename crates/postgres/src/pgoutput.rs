@@ -1,7 +1,8 @@
-//! The messages of `pgoutput`, protocol version 1, which sends each transaction whole and in commit order.
+//! The messages of `pgoutput`, protocol version 2. It sends a transaction whole at its commit, unless the
+//! transaction is large. That one comes in blocks while it is in progress, between other transactions.
 
 use smallvec::SmallVec;
-use sv_model::{Cell, Position, TableId};
+use sv_model::{Cell, Position, TableId, Xid};
 use sv_ports::Anchor;
 
 use crate::client::Reader;
@@ -15,13 +16,64 @@ pub type Tuple<'a> = SmallVec<[Cell<'a>; 24]>;
 pub enum Output<'a> {
     Begin(Anchor),
     Commit,
-    /// The names and types of the columns in this table's changes, from here on, and whether it logs whole old rows.
     /// A partition's follows its root's, just before the change that it is sent for.
-    Relation(TableId, Vec<(Vec<u8>, u32)>, bool),
+    Relation(Announcement),
     Change(TableId, RawChange<'a>),
     Truncate(Vec<TableId>),
-    /// Such as a message, which any role can write. Ours only make a transaction that would be empty appear.
+    /// Any role can write one, so it is never read. Ours only make a transaction that would be empty appear.
+    Message,
     Other,
+}
+
+/// What the walsender sends: a part of a whole transaction, or news of one that it streams in blocks.
+pub enum Frame<'a> {
+    Whole(Output<'a>),
+    BlockStart(Xid),
+    /// A message in a block. Without the id of the (sub)transaction that wrote it, it is an [`Output`].
+    InBlock {
+        writer: Xid,
+        kind: u8,
+        rest: &'a [u8],
+    },
+    BlockEnd,
+    StreamCommit(Anchor),
+    StreamAbort(Xid),
+}
+
+impl Frame<'_> {
+    pub fn parse(message: Reader<'_>, is_in_block: bool) -> Result<Frame<'_>> {
+        let mut reader = message;
+        Ok(match (reader.u8()?, is_in_block) {
+            (b'S', false) => Frame::BlockStart(reader.u32()?),
+            (b'E', true) => Frame::BlockEnd,
+            (kind @ (b'R' | b'I' | b'U' | b'D' | b'T' | b'M'), true) => {
+                Frame::InBlock { writer: reader.u32()?, kind, rest: reader.0 }
+            }
+            // A type's name, or a replication origin.
+            (b'Y' | b'O', _) => Frame::Whole(Output::Other),
+            (kind, true) => return Err(Error::Protocol(format!("a message of kind {kind} inside a block"))),
+            (b'c', false) => {
+                let (xid, _flags, position, _end) =
+                    (reader.u32()?, reader.u8()?, reader.u64()?, reader.u64()?);
+                Frame::StreamCommit(Anchor {
+                    position: Position(position),
+                    committed_at: time(&mut reader)?,
+                    xid,
+                })
+            }
+            // `savepoints.rs` says why the abort of a subtransaction is ignored.
+            (b'A', false) => match (reader.u32()?, reader.u32()?) {
+                (xid, aborted) if xid == aborted => Frame::StreamAbort(xid),
+                _ => Frame::Whole(Output::Other),
+            },
+            (_, false) => Frame::Whole(Output::parse(message)?),
+        })
+    }
+}
+
+/// In microseconds since 1970.
+fn time(reader: &mut Reader<'_>) -> Result<i64> {
+    Ok((reader.u64()? as i64).saturating_add(POSTGRES_EPOCH_MICROS))
 }
 
 impl Output<'_> {
@@ -29,26 +81,44 @@ impl Output<'_> {
         Ok(match reader.u8()? {
             b'B' => Output::Begin(Anchor {
                 position: Position(reader.u64()?),
-                committed_at: (reader.u64()? as i64).saturating_add(POSTGRES_EPOCH_MICROS),
+                committed_at: time(&mut reader)?,
                 xid: reader.u32()?,
             }),
             b'C' => Output::Commit,
-            b'R' => {
-                let table = TableId(reader.u32()?);
-                let (_schema, _name, identity) = (reader.string()?, reader.string()?, reader.u8()?);
-                let columns = (0..reader.u16()?).map(|_| {
-                    let (_flags, name) = (reader.u8()?, reader.string()?);
-                    let (type_oid, _modifier) = (reader.u32()?, reader.u32()?);
-                    Ok((name.to_vec(), type_oid))
-                });
-                Output::Relation(table, columns.collect::<Result<_>>()?, identity == b'f')
-            }
+            b'R' => Output::Relation(Announcement::parse(reader)?),
             kind @ (b'I' | b'U' | b'D') => Output::Change(TableId(reader.u32()?), RawChange { kind, reader }),
             b'T' => {
                 let (count, _options) = (reader.u32()?, reader.u8()?);
                 Output::Truncate((0..count).map(|_| reader.u32().map(TableId)).collect::<Result<_>>()?)
             }
+            b'M' => Output::Message,
             _ => Output::Other,
+        })
+    }
+}
+
+/// What a table's changes look like from here on.
+#[derive(Clone)]
+pub struct Announcement {
+    pub table: TableId,
+    /// Their names and types.
+    pub columns: Vec<(Vec<u8>, u32)>,
+    pub has_whole_old_rows: bool,
+}
+
+impl Announcement {
+    pub fn parse(mut reader: Reader<'_>) -> Result<Announcement> {
+        let table = TableId(reader.u32()?);
+        let (_schema, _name, identity) = (reader.string()?, reader.string()?, reader.u8()?);
+        let columns = (0..reader.u16()?).map(|_| {
+            let (_flags, name) = (reader.u8()?, reader.string()?);
+            let (type_oid, _modifier) = (reader.u32()?, reader.u32()?);
+            Ok((name.to_vec(), type_oid))
+        });
+        Ok(Announcement {
+            table,
+            columns: columns.collect::<Result<_>>()?,
+            has_whole_old_rows: identity == b'f',
         })
     }
 }

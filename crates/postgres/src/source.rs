@@ -1,5 +1,6 @@
 //! Taking the slot.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
@@ -17,8 +18,14 @@ use crate::monitor;
 use crate::pool::Pool;
 use crate::session::{Session, Shared, Tenure};
 use crate::setup::{self, Server, Slot};
+use crate::spool::Spools;
 use crate::stream;
 use crate::stuck::Stuck;
+
+/// The walsender sends a block when it holds this much, and no commit passes while it does. The default of 64 MB takes
+/// about a second. A smaller setting is left as it is.
+const SMALL_BLOCKS: &str = "SELECT set_config('logical_decoding_work_mem', \
+    least(pg_size_bytes(current_setting('logical_decoding_work_mem')) / 1024, 4096)::text, false)";
 
 pub struct PostgresSource {
     config: Config,
@@ -27,6 +34,9 @@ pub struct PostgresSource {
     waiting: Mutex<Option<Connection>>,
     held_slot_start: Mutex<Option<Position>>,
     stuck: Stuck,
+    /// Whether the last session ended because it could not keep the transactions in progress. The next one has
+    /// Postgres keep them, which is slower but gets past them.
+    has_spool_failed: Arc<AtomicBool>,
     stage: Mutex<Stage>,
 }
 
@@ -49,6 +59,7 @@ impl PostgresSource {
             waiting: Mutex::default(),
             held_slot_start: Mutex::default(),
             stuck: Stuck::default(),
+            has_spool_failed: Arc::default(),
             stage: Mutex::default(),
         })
     }
@@ -84,7 +95,14 @@ impl PostgresSource {
         let (identity, start) = (tenure.identity.clone(), tenure.start);
         let session =
             Arc::new(Shared::new(self.target.clone(), Pool::new(self.target.clone(), &self.config), tenure));
-        let events = stream::spawn(replication, session.clone(), self.stuck.clone());
+        let spools = Spools::new(self.config.spool_directory.clone(), self.config.spool_bytes);
+        let events = stream::spawn(
+            replication,
+            session.clone(),
+            self.stuck.clone(),
+            spools,
+            self.has_spool_failed.clone(),
+        );
         monitor::spawn(control, session.clone());
         let probed = session.clone();
         tokio::spawn(async move { probed.during(probed.pool.probe()).await });
@@ -129,8 +147,13 @@ impl PostgresSource {
         let [money] = first_row(&mut replication, &format!("SELECT {}", money::LOCALE)).await?;
         let money: MoneyLocale =
             serde_json::from_str(&money).map_err(|error| Error::Protocol(error.to_string()))?;
-        let options =
-            self.target.sql("proto_version '1', publication_names '@name@,@name@_facts', messages 'true'");
+        let streaming = !self.has_spool_failed.load(Ordering::Relaxed);
+        if streaming {
+            let [_] = first_row(&mut replication, SMALL_BLOCKS).await?;
+        }
+        let options = self.target.sql(&format!(
+            "proto_version '2', streaming '{streaming}', publication_names '@name@,@name@_facts', messages 'true'"
+        ));
         replication
             .send_command(&format!("START_REPLICATION SLOT \"{slot}\" LOGICAL 0/0 ({options})"))
             .await?;

@@ -1,23 +1,28 @@
 //! The replication connection: reads the log, and tells Postgres how far it may forget.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
+use foldhash::HashMap;
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use sv_model::{Position, Xid};
-use sv_ports::{IngestError, SourceEvent};
+use metrics::counter;
+use sv_model::{Position, TableId, Xid};
+use sv_ports::{Anchor, IngestError, SourceEvent};
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
-use crate::client::Connection;
+use crate::client::{Connection, Reader};
 use crate::decoder::Decoder;
 use crate::error::{Error, Result};
 use crate::gate::{self, Decoded};
 use crate::message::Channel;
-use crate::pgoutput::{Output, POSTGRES_EPOCH_MICROS};
+use crate::pgoutput::{Announcement, Frame, Output, POSTGRES_EPOCH_MICROS};
+use crate::savepoints::Savepoints;
 use crate::session::Shared;
+use crate::spool::{Record, Spools};
 use crate::stuck::Stuck;
 
 /// Each status asks for a reply, which is how an idle source shows that it is alive.
@@ -26,6 +31,8 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_UNANSWERED: u32 = 25;
 /// Each is one read of the socket. When they are all waiting, the walsender waits too.
 const QUEUED_READS: usize = 16;
+/// A transaction that came in blocks is handed on this much at a time, which is about one read.
+const REPLAY_BYTES: usize = 128 << 10;
 /// 16 MB. It is reached only if the monitor is not answered, and reading then stops until it is.
 const MAX_DOUBTS: usize = 1 << 20;
 
@@ -33,19 +40,32 @@ pub fn spawn(
     connection: Connection,
     session: Arc<Shared>,
     stuck: Stuck,
+    spools: Spools,
+    has_spool_failed: Arc<AtomicBool>,
 ) -> BoxStream<'static, Result<Vec<SourceEvent>, IngestError>> {
     let (sender, unchecked) = mpsc::channel(QUEUED_READS);
     let shared = session.clone();
     tokio::spawn(async move {
         let mut status = interval(STATUS_INTERVAL);
         status.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut stream =
-            Stream { connection, session: &shared, status, position: shared.tenure.start, sent_micros: None };
+        let mut stream = Stream {
+            connection,
+            session: &shared,
+            sender: &sender,
+            status,
+            position: shared.tenure.start,
+            sent_micros: None,
+            spools,
+            announced: HashMap::default(),
+            decoded: Decoded::default(),
+            commits: Vec::new(),
+        };
         let error = tokio::select! {
-            Err(error) = shared.during(stream.run(&sender)) => error,
+            Err(error) = shared.during(stream.run()) => error,
             () = sender.closed() => Error::SlotTaken,
         };
         stuck.note(&error, stream.position);
+        has_spool_failed.store(matches!(error, Error::Spool(_)), Ordering::Relaxed);
         shared.end(error);
     });
     let mut receiver = gate::spawn(unchecked, session.clone());
@@ -56,48 +76,58 @@ pub fn spawn(
 struct Stream<'a> {
     connection: Connection,
     session: &'a Shared,
+    sender: &'a mpsc::Sender<Decoded>,
     status: Interval,
     /// Everything up to here has been decoded.
     position: Position,
     /// When the newest message was sent, by the source's clock.
     sent_micros: Option<i64>,
+    spools: Spools,
+    /// The last announcement of each table to arrive, in a block or not. It is the one that Postgres thinks we have.
+    announced: HashMap<TableId, Announcement>,
+    /// What has been decoded and not yet handed on, and the commits in it.
+    decoded: Decoded,
+    commits: Vec<(Position, Xid)>,
 }
 
 impl Stream<'_> {
-    async fn run(&mut self, sender: &mpsc::Sender<Decoded>) -> Result<std::convert::Infallible> {
+    async fn run(&mut self) -> Result<std::convert::Infallible> {
         let session = self.session;
         let mut catalog = session.catalog.subscribe();
         self.keeping_alive(async { catalog.wait_for(Option::is_some).await.is_ok() }).await?;
         let installation = &session.tenure.installation;
         let channel = Channel { table: installation.catalog_events, history: installation.secret.clone() };
         let mut decoder = Decoder::new(channel, session.first_catalog.get().expect("it has been followed"));
-        let mut commits = Vec::new();
-        let (mut bytes, mut last_read) = (0, 0);
+        let mut last_read = 0;
         loop {
-            let events = self.decode(&mut decoder, &mut commits)?;
+            let streamed_commit = self.decode(&mut decoder)?;
             self.sent_micros.into_iter().for_each(|sent| self.connection.note_read(last_read, sent));
-            session.doubts.lock().advance(self.position, commits.drain(..));
-            session.decoded.send_replace(self.position);
-            if !events.is_empty() {
-                let _ = self
-                    .keeping_alive(sender.send(Decoded { events, bytes: std::mem::take(&mut bytes) }))
-                    .await?;
-            }
-            while session.doubts.lock().len() > MAX_DOUBTS {
-                self.keeping_alive(tokio::time::sleep(STATUS_INTERVAL)).await?;
-            }
-            last_read = self.read().await?;
-            bytes += last_read;
+            self.hand_on().await?;
+            last_read = match streamed_commit {
+                Some(anchor) => self.replay(anchor, &mut decoder).await.map(|()| 0)?,
+                None => self.read().await?,
+            };
+            self.decoded.bytes += last_read;
         }
     }
 
-    /// Decodes all that has arrived.
-    fn decode(
-        &mut self,
-        decoder: &mut Decoder,
-        commits: &mut Vec<(Position, Xid)>,
-    ) -> Result<Vec<SourceEvent>> {
-        let mut events = Vec::new();
+    async fn hand_on(&mut self) -> Result<()> {
+        let (session, sender) = (self.session, self.sender);
+        session.doubts.lock().advance(self.position, self.commits.drain(..));
+        session.decoded.send_replace(self.position);
+        if !self.decoded.events.is_empty() {
+            let decoded = std::mem::take(&mut self.decoded);
+            let _ = self.keeping_alive(sender.send(decoded)).await?;
+        }
+        while session.doubts.lock().len() > MAX_DOUBTS {
+            self.keeping_alive(tokio::time::sleep(STATUS_INTERVAL)).await?;
+        }
+        Ok(())
+    }
+
+    /// Decodes all that has arrived, but stops at the commit of a transaction that came in blocks, and returns it.
+    fn decode(&mut self, decoder: &mut Decoder) -> Result<Option<Anchor>> {
+        let events = &mut self.decoded.events;
         while let Some((tag, mut body)) = self.connection.buffered() {
             match tag {
                 b'd' => {}
@@ -109,12 +139,28 @@ impl Stream<'_> {
                 b'w' => {
                     let (lsn, _end_of_log) = (Position(body.u64()?), body.u64()?);
                     self.sent_micros = Some(body.u64()? as i64);
-                    let output = Output::parse(body)?;
-                    if let (Output::Commit, Some(begun)) = (&output, decoder.transaction()) {
-                        commits.push((begun.position, begun.xid));
-                        self.position = begun.position;
+                    match Frame::parse(body, self.spools.is_in_block())? {
+                        Frame::Whole(output) => {
+                            if let (Output::Commit, Some(begun)) = (&output, decoder.transaction()) {
+                                self.commits.push((begun.position, begun.xid));
+                                self.position = begun.position;
+                            } else if let Output::Relation(announcement) = &output {
+                                self.announced.insert(announcement.table, announcement.clone());
+                            }
+                            decoder.decode(output, lsn, events)?;
+                        }
+                        Frame::BlockStart(xid) => self.spools.start_block(xid),
+                        Frame::InBlock { writer, kind, rest } => {
+                            if kind == b'R' {
+                                let announcement = Announcement::parse(Reader(rest))?;
+                                self.announced.insert(announcement.table, announcement);
+                            }
+                            self.spools.push(lsn, writer, kind, rest)?;
+                        }
+                        Frame::BlockEnd => self.spools.end_block()?,
+                        Frame::StreamAbort(xid) => drop(self.spools.take(xid)?),
+                        Frame::StreamCommit(anchor) => return Ok(Some(anchor)),
                     }
-                    decoder.decode(output, lsn, &mut events)?;
                 }
                 b'k' => {
                     // It names where the next record starts, and that record may be a commit.
@@ -128,7 +174,53 @@ impl Stream<'_> {
                 _ => {}
             }
         }
-        Ok(events)
+        Ok(None)
+    }
+
+    /// Makes the events that this transaction would have made if Postgres had sent it whole. One that has nothing left
+    /// but what was rolled back would not have been sent at all.
+    async fn replay(&mut self, anchor: Anchor, decoder: &mut Decoder) -> Result<()> {
+        let Some(mut replay) = self.spools.take(anchor.xid)? else { return Ok(()) };
+        counter!("sharedview_postgres_streamed_transactions_total").increment(1);
+        let (mut savepoints, mut tables) = (Savepoints::default(), BTreeSet::new());
+        while let Some(part) = replay.next_part()? {
+            let (records, session) = (part.records()?, self.session);
+            let subtransactions = records.iter().map(|record| record.writer).filter(|xid| *xid != anchor.xid);
+            self.keeping_alive(savepoints.look_up(session, subtransactions.collect())).await??;
+            for Record { lsn, writer, message } in records {
+                let output = Output::parse(message)?;
+                if let Output::Relation(announcement) = &output {
+                    tables.insert(announcement.table);
+                } else if writer != anchor.xid && savepoints.is_rolled_back(writer) {
+                    decoder.skip_change();
+                    continue;
+                } else if decoder.transaction().is_none() {
+                    decoder.begin(anchor, &mut self.decoded.events);
+                }
+                decoder.decode(output, lsn, &mut self.decoded.events)?;
+                self.decoded.bytes += message.0.len();
+                if self.decoded.bytes >= REPLAY_BYTES && !self.decoded.events.is_empty() {
+                    self.hand_on().await?;
+                }
+            }
+            // The queue may never be full, and Postgres must still hear from us.
+            self.keeping_alive(tokio::task::yield_now()).await?;
+        }
+        // A rolled-back write gives up its lock, so the table may have been altered and announced again since.
+        for table in tables {
+            decoder.decode(
+                Output::Relation(self.announced[&table].clone()),
+                anchor.position,
+                &mut Vec::new(),
+            )?;
+        }
+        decoder.skip_change();
+        if decoder.transaction().is_some() {
+            decoder.decode(Output::Commit, anchor.position, &mut self.decoded.events)?;
+            self.commits.push((anchor.position, anchor.xid));
+            self.position = anchor.position;
+        }
+        Ok(())
     }
 
     async fn read(&mut self) -> Result<usize> {

@@ -57,10 +57,13 @@ pub fn log_config(ServeArguments { limits, .. }: &ServeArguments) -> sv_log::Con
 }
 
 pub fn start_ingest(arguments: &ServeArguments, log: Arc<dyn LogWriter>) -> Result<Arc<Ingester>> {
-    let source =
-        sv_postgres::Config { batch_interval: arguments.limits.batch_interval, ..arguments.source.config()? };
     let spill_directory = arguments.data_dir.join("spill");
     std::fs::create_dir_all(&spill_directory).context("cannot write to --data-dir")?;
+    let source = sv_postgres::Config {
+        batch_interval: arguments.limits.batch_interval,
+        spool_directory: spill_directory.clone(),
+        ..arguments.source.config()?
+    };
     let config = sv_ingest::Config {
         policy: sv_ingest::Policy {
             tables: arguments.access.allowed_tables()?,

@@ -31,5 +31,6 @@ mod rows;
 mod sessions;
 mod setup;
 mod slot;
+mod streamed;
 mod switched_off;
 mod unseen;

@@ -1,0 +1,276 @@
+//! Large transactions, which Postgres sends while they are in progress. Each history is read twice, once in blocks and
+//! once whole, and the two must give the same events.
+
+use anyhow::{Result, ensure};
+use futures::StreamExt;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use sv_model::{Catalog, Position};
+use sv_ports::SourceEvent;
+use sv_postgres::{Config, PostgresSource};
+use sv_testbed::{Postgres, PostgresOptions};
+
+use crate::follower::{Follower, show, until};
+
+on_each_version!(
+    aborts_savepoints_and_prepared_transactions,
+    migrations_inside_and_beside,
+    a_reconnect_in_the_middle,
+    a_commit_that_is_not_visible_yet,
+    random_interleavings,
+    postgres_keeps_what_the_spool_cannot
+);
+
+const SCHEMA: &str = "CREATE TYPE mood AS ENUM ('sad', 'ok');
+    CREATE TABLE t (id int PRIMARY KEY, a text); ALTER TABLE t ALTER a SET STORAGE EXTERNAL;
+    CREATE TABLE u (id int PRIMARY KEY, m mood); CREATE TABLE unsynced (id int)";
+/// Enough to have everything that its transaction has written so far sent in blocks.
+const PADDING: &str = "INSERT INTO unsynced SELECT generate_series(1, 2000)";
+
+fn insert(from: i32, to: i32) -> String {
+    format!("INSERT INTO t SELECT n, 'x' FROM generate_series({from}, {to}) n")
+}
+
+fn inserted(ids: impl IntoIterator<Item = i32>) -> Vec<String> {
+    ids.into_iter().map(|id| format!("> {id}|x")).collect()
+}
+
+async fn start(mut options: PostgresOptions) -> Result<(Postgres, Follower)> {
+    options.settings.push(("max_prepared_transactions".into(), "8".into()));
+    options.settings.push(("logical_decoding_work_mem".into(), "64kB".into()));
+    let (postgres, mut follower) = crate::follower::start(options, SCHEMA).await?;
+    follower.join("t").await?;
+    follower.join("u").await?;
+    Ok((postgres, follower))
+}
+
+/// A source that has found that it has no room for blocks, and so asks for whole transactions.
+async fn source_without_room(postgres: &Postgres) -> Result<PostgresSource> {
+    let source = PostgresSource::new(Config { spool_bytes: 1000, ..Config::new(postgres.url()) })?;
+    let error = Follower::take(&source, Catalog::default()).await?.end().await?;
+    ensure!(error.contains("cannot keep the transactions"), "{error}");
+    Ok(source)
+}
+
+/// Every event but progress, from the slot's start up to the first commit at or after `end`.
+async fn events(source: &PostgresSource, end: Position) -> Result<Vec<String>> {
+    let mut opened = Follower::take(source, Catalog::default()).await?.opened;
+    let (mut seen, mut position) = (Vec::new(), Position::default());
+    loop {
+        for event in opened.events.next().await.unwrap()? {
+            match &event {
+                SourceEvent::Progress(_) => continue,
+                SourceEvent::Begin(anchor) => position = anchor.position,
+                SourceEvent::Commit if position >= end => return Ok(seen),
+                _ => {}
+            }
+            seen.push(format!("{event:?}"));
+        }
+    }
+}
+
+/// Reads the whole history again in both ways. It fails if nothing in it is sent in blocks.
+async fn compare(postgres: &Postgres, follower: Follower) -> Result<()> {
+    let end = follower.opened.session.head().await?;
+    follower.opened.session.emit(None).await?;
+    follower.stop(postgres).await?;
+    let in_blocks = events(&PostgresSource::new(Config::new(postgres.url()))?, end).await?;
+    let whole = events(&source_without_room(postgres).await?, end).await?;
+    let difference = in_blocks.iter().zip(&whole).find(|(in_blocks, whole)| in_blocks != whole);
+    assert_eq!((difference, in_blocks.len()), (None, whole.len()));
+    Ok(())
+}
+
+async fn aborts_savepoints_and_prepared_transactions(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start(options).await?;
+    let (writer, [a, b, c]) = (postgres.connect().await?, [0, 1000, 2000].map(|n| insert(n + 1, n + 1000)));
+    let each_in_a_savepoint = "DO $$ BEGIN FOR n IN 1..3000 LOOP BEGIN
+        INSERT INTO t VALUES (n, 'x'); PERFORM 1 / (n % 3); EXCEPTION WHEN division_by_zero THEN END; END LOOP; END $$";
+    // Each step is streamed before the next is written.
+    for (steps, news) in [
+        (vec![&*a, "COMMIT"], inserted(1..=1000)),
+        (vec![&a, "ROLLBACK"], vec![]),
+        (vec![PADDING, "COMMIT"], vec![]),
+        (vec!["SAVEPOINT s", &a, "ROLLBACK TO s", "COMMIT"], vec![]),
+        (vec![&a, "SAVEPOINT s", &c, "ROLLBACK TO s", &b, "COMMIT"], inserted(1..=2000)),
+        (
+            vec!["SAVEPOINT s; SAVEPOINT z", &b, "RELEASE z", &c, "ROLLBACK TO s", &a, "RELEASE s", "COMMIT"],
+            inserted(1..=1000),
+        ),
+        (vec![each_in_a_savepoint, "COMMIT"], inserted((1..=3000).filter(|n| n % 3 != 0))),
+        (vec![&a, "PREPARE TRANSACTION 'p'", "ROLLBACK PREPARED 'p'"], vec![]),
+        (
+            vec![&a, "SAVEPOINT s", &b, "ROLLBACK TO s; PREPARE TRANSACTION 'p'", "COMMIT PREPARED 'p'"],
+            inserted(1..=1000),
+        ),
+    ] {
+        writer.batch_execute("BEGIN").await?;
+        for step in &steps {
+            assert_eq!(follower.news().await?, [""; 0], "before {step}");
+            writer.batch_execute(step).await?;
+        }
+        assert!(follower.news().await? == news, "{steps:?}");
+        postgres.execute("TRUNCATE t").await?;
+        follower.news().await?;
+    }
+    compare(&postgres, follower).await
+}
+
+async fn migrations_inside_and_beside(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start(options).await?;
+    let (large, small) = (postgres.connect().await?, postgres.connect().await?);
+    for (writer, sql, news) in [
+        // A migration that is rolled back.
+        (&large, "BEGIN; ALTER TABLE t ADD b int; INSERT INTO t VALUES (1, 'x', 1)", vec![]),
+        (&large, PADDING, vec![]),
+        (&large, "ROLLBACK", vec![]),
+        (&small, "INSERT INTO t VALUES (1, 'x')", vec!["> 1|x"]),
+        // One that is rolled back to a savepoint, and one that commits.
+        (&large, "BEGIN; SAVEPOINT s; ALTER TABLE t DROP a; INSERT INTO t VALUES (2)", vec![]),
+        (&large, PADDING, vec![]),
+        (&large, "ROLLBACK TO s; INSERT INTO t VALUES (2, 'x'); ALTER TABLE t ADD b int", vec![]),
+        (&large, "INSERT INTO t VALUES (3, 'x', 3)", vec![]),
+        (&large, PADDING, vec![]),
+        (&large, "COMMIT", vec!["> 2|x", "Columns([])", "> 3|x|3"]),
+        (&small, "INSERT INTO t VALUES (4, 'x', 4)", vec!["> 4|x|4"]),
+        // The table is altered after a block has announced it.
+        (&large, "BEGIN; INSERT INTO u VALUES (1); SAVEPOINT s; INSERT INTO t VALUES (5)", vec![]),
+        (&large, PADDING, vec![]),
+        (&large, "ROLLBACK TO s", vec![]),
+        (&small, "ALTER TABLE t ADD c int", vec!["Columns([])"]),
+        (&small, "INSERT INTO t VALUES (5, 'x', 5, 5)", vec!["> 5|x|5|5"]),
+        (&large, "COMMIT", vec!["> 1|~"]),
+        (&small, "INSERT INTO t VALUES (6, 'x', 6, 6)", vec!["> 6|x|6|6"]),
+        // A block is printed with the labels of its own time, and must not leave them in the walsender's cache.
+        (&large, "BEGIN; INSERT INTO u VALUES (2, 'sad')", vec![]),
+        (&small, "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'", vec!["Columns([1])"]),
+        (&large, PADDING, vec![]),
+        (&small, "INSERT INTO u VALUES (3, 'blue')", vec!["> 3|blue"]),
+        (&large, "ROLLBACK", vec![]),
+        (
+            &large,
+            "BEGIN; ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'; INSERT INTO u VALUES (4, 'fine')",
+            vec![],
+        ),
+        (&large, PADDING, vec![]),
+        (&small, "INSERT INTO u VALUES (5, 'ok')", vec!["> 5|ok"]),
+        (&large, "ROLLBACK", vec![]),
+        (&large, "BEGIN; SAVEPOINT s; TRUNCATE t", vec![]),
+        (&large, PADDING, vec![]),
+        (&large, "ROLLBACK TO s; DELETE FROM t WHERE id = 6; COMMIT", vec!["6|x|6|6 >"]),
+    ] {
+        writer.batch_execute(sql).await?;
+        assert_eq!(follower.news().await?, news, "{sql}");
+    }
+    compare(&postgres, follower).await
+}
+
+/// The new walsender spills what was written before the acknowledged position, and streams it only later. It then
+/// sends no abort for the inner savepoint.
+async fn a_reconnect_in_the_middle(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start(options).await?;
+    let writer = postgres.connect().await?;
+    let [kept, inner, outer] = [insert(1, 1000), insert(10_001, 20_000), insert(20_001, 22_000)];
+    writer.batch_execute(&format!("BEGIN; {kept}; SAVEPOINT s; SAVEPOINT z; {inner}; RELEASE z")).await?;
+    assert_eq!(follower.news().await?, [""; 0]);
+    follower.acknowledge(&postgres, follower.position).await?;
+    let catalog = follower.catalog.clone();
+    follower.stop(&postgres).await?;
+
+    let mut follower = Follower::open(&postgres.url(), catalog).await?;
+    writer.batch_execute(&outer).await?;
+    assert_eq!(follower.news().await?, [""; 0]);
+    writer.batch_execute(&format!("ROLLBACK TO s; {}; COMMIT", insert(1001, 1002))).await?;
+    let news = follower.news().await?;
+    assert!(news == inserted(1..=1002), "{} changes", news.len());
+    compare(&postgres, follower).await
+}
+
+/// While a commit waits for a synchronous standby, its savepoints are still in progress in the commit log. There are
+/// more of them than Postgres keeps in shared memory.
+async fn a_commit_that_is_not_visible_yet(mut options: PostgresOptions) -> Result<()> {
+    options.settings.push(("synchronous_standby_names".into(), "absent".into()));
+    options.settings.push(("synchronous_commit".into(), "local".into()));
+    let (postgres, mut follower) = start(options).await?;
+    let writer = postgres.connect().await?;
+    let savepoint = |n: i32| {
+        let ending = if n % 2 == 0 { "" } else { "ROLLBACK TO s;" };
+        format!("SAVEPOINT s; {}; {ending} RELEASE s;", insert(n, n))
+    };
+    let savepoints: String = (1..=200).map(savepoint).collect();
+    writer.batch_execute(&format!("SET synchronous_commit = on; BEGIN; {savepoints} {PADDING}")).await?;
+    let commit = tokio::spawn(async move { writer.batch_execute("COMMIT").await });
+    until(&postgres, "SELECT count(*) = 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'").await?;
+    assert_eq!(follower.news().await?, inserted((1..=100).map(|n| 2 * n)));
+    assert!(!commit.is_finished());
+    Ok(())
+}
+
+async fn random_interleavings(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start(options).await?;
+    let mut writers = Vec::new();
+    for _ in 0..4 {
+        writers.push(postgres.connect().await?);
+        writers[writers.len() - 1].batch_execute("BEGIN; SAVEPOINT s").await?;
+    }
+    let mut generator = StdRng::seed_from_u64(1);
+    for step in 0..400 {
+        let random = generator.random::<u64>();
+        let (index, rows) = (random % 4, 1 << (random / 4 % 11));
+        let (first, own) = (step * 10_000 + index, format!("id % 4 = {index} AND id % 7 = {}", step % 7));
+        let insert = |value: &str, rows: u64| {
+            format!("INSERT INTO t SELECT {first} + 4 * n, {value} FROM generate_series(1, {rows}) n")
+        };
+        let sql = match random / 44 % 12 {
+            0 | 1 => insert("'x'", rows),
+            // Postgres cannot stream a transaction in the middle of either of these, and spills it instead.
+            2 => insert("repeat('y', 30000)", rows.min(4)),
+            3 => insert("'z'", rows) + " ON CONFLICT (id) DO NOTHING",
+            4 => format!("UPDATE t SET a = '{step}' WHERE {own}"),
+            5 => format!("DELETE FROM t WHERE {own}"),
+            6 => "SAVEPOINT s".into(),
+            7 => "ROLLBACK TO s".into(),
+            8 => "RELEASE s; SAVEPOINT s".into(),
+            9 => PADDING.into(),
+            10 => "COMMIT; BEGIN; SAVEPOINT s".into(),
+            _ => format!("{}; BEGIN; SAVEPOINT s", if step % 2 == 0 { "COMMIT" } else { "ROLLBACK" }),
+        };
+        writers[index as usize].batch_execute(&sql).await?;
+        if step % 4 == 0 {
+            follower.news().await?;
+        }
+    }
+    drop(writers);
+    follower.news().await?;
+    let mut rows = std::collections::BTreeSet::new();
+    for (_, change) in &follower.changes {
+        assert!(change.old.iter().all(|old| rows.remove(&show(old))));
+        assert!(change.new.iter().all(|new| rows.insert(show(new))));
+    }
+    assert!(rows.len() > 1000 && Vec::from_iter(rows) == follower.scan("t").await?);
+    compare(&postgres, follower).await
+}
+
+async fn postgres_keeps_what_the_spool_cannot(options: PostgresOptions) -> Result<()> {
+    let (postgres, follower) = start(options).await?;
+    let catalog = follower.catalog.clone();
+    follower.acknowledge(&postgres, follower.position).await?;
+    follower.stop(&postgres).await?;
+
+    // Ten of these do not fit together, so this shows that a commit and an abort both give their room back.
+    let source = PostgresSource::new(Config { spool_bytes: 100_000, ..Config::new(postgres.url()) })?;
+    let (mut follower, writer) = (Follower::take(&source, catalog.clone()).await?, postgres.connect().await?);
+    for ending in ["ROLLBACK", "TRUNCATE t; COMMIT"].repeat(10) {
+        writer.batch_execute(&format!("BEGIN; {}", insert(1, 1000))).await?;
+        follower.news().await?;
+        writer.batch_execute(ending).await?;
+    }
+    follower.news().await?;
+    follower.acknowledge(&postgres, follower.position).await?;
+
+    postgres.execute(&insert(1, 10_000)).await?;
+    assert!(follower.end().await?.contains("over 100000 bytes"));
+    drop(follower);
+    assert!(Follower::take(&source, catalog).await?.news().await? == inserted(1..=10_000));
+    Ok(())
+}
