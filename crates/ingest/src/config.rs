@@ -35,7 +35,7 @@ impl Default for Config {
             policy: Policy::ALLOW_ALL,
             retention: Duration::from_secs(24 * 3600),
             batch_bytes: 1 << 20,
-            transaction_memory_bytes: 32 << 20,
+            transaction_memory_bytes: 16 << 20,
             spill_directory: std::env::temp_dir(),
             backlog_bytes: 128 << 20,
             evict_after: Duration::from_millis(2500),

@@ -116,13 +116,15 @@ impl Netting {
             return Ok(());
         }
         self.only.take().into_iter().chain([change]).for_each(|change| self.push(change));
-        if self.resident_bytes > self.memory_bytes {
-            metrics::counter!("sharedview_ingest_spilled_bytes_total").increment(self.resident_bytes as u64);
-            self.steps.sort_by(|a, b| a.order().cmp(&b.order()));
-            self.spill.write_run(&self.spill_directory, &self.steps)?;
-            self.steps.clear();
-            self.resident_bytes = 0;
-        }
+        if self.resident_bytes > self.memory_bytes { self.spill_steps() } else { Ok(()) }
+    }
+
+    fn spill_steps(&mut self) -> io::Result<()> {
+        metrics::counter!("sharedview_ingest_spilled_bytes_total").increment(self.resident_bytes as u64);
+        self.steps.sort_by(|a, b| a.order().cmp(&b.order()));
+        self.spill.write_run(&self.spill_directory, &self.steps)?;
+        self.steps.clear();
+        self.resident_bytes = 0;
         Ok(())
     }
 
@@ -154,14 +156,17 @@ impl Netting {
             };
             return Ok(Netted { catalog, changes: Changes::One(self.only.take().filter(differs)) });
         }
+        let steps: Items<Step> = if self.spill.is_empty() {
+            let mut steps = std::mem::take(&mut self.steps);
+            steps.sort_by(|a, b| a.order().cmp(&b.order()));
+            Box::new(steps.into_iter().map(Ok))
+        } else {
+            // The last run goes to disk too, since the transaction's readers are about to need the memory.
+            self.spill_steps()?;
+            self.steps = Vec::new();
+            Box::new(Merge::new(std::mem::take(&mut self.spill).into_runs().collect())?)
+        };
         (self.resident_bytes, self.total_bytes) = (0, 0);
-        let mut steps = std::mem::take(&mut self.steps);
-        steps.sort_by(|a, b| a.order().cmp(&b.order()));
-        let mut steps: Items<Step> = Box::new(steps.into_iter().map(Ok));
-        if !self.spill.is_empty() {
-            steps =
-                Box::new(Merge::new(std::mem::take(&mut self.spill).into_runs().chain([steps]).collect())?);
-        }
         let sorted =
             Sorted { steps: steps.peekable(), catalog: self.catalog.clone(), position: self.position };
         Ok(Netted { catalog, changes: Changes::Many(Box::new(sorted)) })

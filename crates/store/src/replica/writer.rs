@@ -17,8 +17,9 @@ use crate::disk::{DiskError, WriteBatch};
 use crate::history::{ChangeRecord, IndexedRecord, RecordOrigin, each_group};
 
 /// Each sorted run of a transaction becomes a segment of history. To keep those few, the parts of a large
-/// transaction are gathered up to this many chunks before they are applied.
-const GATHERED_CHUNKS: usize = 16;
+/// transaction are gathered up to this many chunks before they are applied. Applying them takes about six times
+/// their size in memory.
+const GATHERED_CHUNKS: usize = 8;
 
 /// How far the log has been received. That is ahead of the replica's mark by the transaction that is being gathered.
 pub struct LogProgress {
