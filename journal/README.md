@@ -17,6 +17,8 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 
 ## Ingest and the log
 
+- [Batching in proportion to load](pacing.md): a lone commit waits for nothing, and only the source gathers commits.
+- [Transactions in progress](streaming.md): their blocks wait in a file, and the commit log says which savepoints were rolled back, because the stream does not always.
 - [Netting](netting.md): a transaction becomes one change a key, matched by content and sorted on disk when it is large.
 - [Continuity](continuity.md): a source proves that it is the same history by streaming the last broadcast transaction again, and a handle names the life that its offset belongs to, which ends where Postgres says that it was broadcast to.
 - [A crash that cannot be located](unlocated-crash.md): a node that was ahead proves its own history, so the epoch goes on.

@@ -116,7 +116,7 @@ impl Spools {
 
     fn set_bytes(&mut self, bytes: u64) {
         self.bytes = bytes;
-        gauge!("sharedview_postgres_spooled_bytes").set(bytes as f64);
+        gauge!("sharedview_source_spooled_bytes").set(bytes as f64);
     }
 }
 

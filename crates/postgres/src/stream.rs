@@ -181,7 +181,7 @@ impl Stream<'_> {
     /// but what was rolled back would not have been sent at all.
     async fn replay(&mut self, anchor: Anchor, decoder: &mut Decoder) -> Result<()> {
         let Some(mut replay) = self.spools.take(anchor.xid)? else { return Ok(()) };
-        counter!("sharedview_postgres_streamed_transactions_total").increment(1);
+        counter!("sharedview_source_streamed_transactions_total").increment(1);
         let (mut savepoints, mut tables) = (Savepoints::default(), BTreeSet::new());
         while let Some(part) = replay.next_part()? {
             let (records, session) = (part.records()?, self.session);

@@ -1,0 +1,39 @@
+# Batching in proportion to load
+
+**The problem.** At 1,000 commits/s the median delivery took 9 to 12 ms, where a bare reader of the slot takes 0.2. Almost all of that was waiting for company that was not coming.
+
+**The waits.** We followed one commit from the walsender to the socket, and found four. The log, the serve node's driver and the HTTP server have none.
+
+| where | before | now |
+|---|---|---|
+| The replication socket | It rested after every read, for 1 ms that the timer made about 2. A lone commit is three packets, so it could wait between its own `BEGIN` and `COMMIT`. | The rest follows the rate. |
+| The gate | It gathered commits for `--batch-interval`, 10 ms. | The pause follows the rate. |
+| The gate, after a look | It rested for three times the look's cost, which is under 1 ms, and the timer again made that about 2. | The same share of the source's time, but exact on average. |
+| The leader | It kept its own 10 ms between batches. That was meant to have passed already, but did not when a quick look followed a slow one. | None. Only the source gathers. |
+
+**The mechanism** is one type, [`Pace`](../crates/ports/src/pace.rs). The pause after a batch is its limit times the stream's rate over the last 100 ms, divided by 24 MB/s. The limit is
+`--batch-interval` at the gate, and 3 ms at the socket.
+
+Most such pauses are shorter than the runtime's timer can make. Skipping those would be a threshold, with a step of 2 ms behind it. So each pause counts from when the last one was *due* to
+end, if that was under 2 ms ago. Short pauses add up until they are worth a timer, and a late timer is paid back by the next pause.
+
+| option | |
+|---|---|
+| A fixed 2 ms | Not built again. An earlier trial halved the median with it. It still makes a quiet stream wait, and at full load it would wake every node five times as often. |
+| No pause: a batch is whatever came during the last look | Not built. The look's cost says nothing of what a batch costs 120 serve nodes. |
+| A pause for each commit in the last batch | Not built. With a cost *c* a commit, the period is the look's time divided by 1 − *c* × rate. That stays near nothing and then jumps to the limit. |
+| **In proportion to the recent rate** | Chosen. |
+
+**Measured** with Kestrel on a shared machine of 32 cores, one run each. The load average was 35 to 40 for the first pair and 64 for the second.
+
+| | p50, ms | p99 | engine's cores | Postgres's, with the walsender |
+|---|--:|--:|--:|--:|
+| `smoke` at 1,000 commits/s, one process: before | 11.5 | 27 | 0.15 | 0.39 |
+| after | **3.4** | 14 | 0.38 | 0.60 |
+| 25,000 commits/s, 14,000 clients, a cluster, side by side: before | 102 | 868 | 0.93 | 3.42 |
+| after | 89 | 1,081 | 1.04 | 3.40 |
+
+The second pair's latencies are the machine's and show nothing. Neither does a third pair, in one process, with medians of 459 ms before and 25 after.
+
+**The price.** A batch costs about the same however little it holds. At 1,000 commits/s there are now several hundred batches a second where there were 90, for a quarter of a core in the engine and
+a fifth in Postgres. The looks never take more than a quarter of one core there. A longer `--batch-interval` gives the CPU back.

@@ -1,0 +1,71 @@
+# Transactions in progress
+
+**The problem.** The walsender decoded a transaction only at its commit, and sent nothing else meanwhile. Ten million rows in a table that nobody syncs delayed every client by 14 s.
+
+Postgres can instead send a transaction in blocks while it is written. Which transactions it sends that way depends on the walsender's memory and on when it connected, so two ingesters
+see different messages for one history. They must still make the same log.
+
+| option | |
+|---|---|
+| **Keep the blocks as they came, and decode them at the commit** | Chosen. One decoder sees one sequence of messages either way, so migrations, catalog events and netting needed no change. |
+| Decode and sort each block as it comes | Not built. It would take about half of what is left off the commit. But a row's layout and key depend on catalog events that commit while the transaction is open, or that it makes itself and may roll back. |
+| Broadcast blocks, so that nodes too have only the commit left | Not built. Every reader of the log would have to undo savepoints and survive a change of leader in the middle. |
+
+## Postgres does not report every rolled-back savepoint
+
+The protocol has a message for the abort of a subtransaction, and our first design trusted it. But Postgres sends it only for a subtransaction that it has marked as streamed, and it marks only
+one that still has changes in memory at the end of a block. One that was spilled to disk, and is read back in more than one piece of 4,096 changes, has none.
+A walsender spills an open transaction whenever it reconnects, so **a failover in the middle of a backfill would have delivered rows that were rolled back.**
+
+`streamed::a_reconnect_in_the_middle` shows it. With the messages trusted, it gets 11,002 rows in place of 1,002, on each of 15.18, 16.16, 17.12 and 18.7.
+
+So the engine ignores those messages. At the commit it asks `pg_xact_status` about the subtransactions in each megabyte, on the server that holds its slot. That also needs no memory for
+each subtransaction, of which a loop with an `EXCEPTION` clause makes millions. A transaction without savepoints costs no query. The price is that rolled-back rows stay on our disk until their transaction ends.
+
+## Other differences from a whole transaction
+
+- **An empty transaction.** Postgres leaves one out when it sends it whole, but not when it streams it. It would become an anchor that the next leader cannot find, so the replay leaves it out too.
+  One case remains: a logical message carries the id of its top transaction. A large transaction whose only published content is a message in a rolled-back savepoint therefore appears only when it is streamed.
+  If a leader changes just then, a new epoch begins. No row is wrong.
+- **Announcements of tables** are repeated for each streamed transaction, and one from a rolled-back savepoint can be out of date by the commit. After a replay the decoder goes back to the last that arrived.
+  The test for this passes without that step, probably because current releases announce the table again. We kept it for older ones, on which it is untested.
+- **The walsender's cache of enum labels** now sees old snapshots, and uncommitted renames, of transactions that later abort. We feared that it would keep their labels. The tests show that it does not.
+
+Every test reads its history both ways, and compares the events, their positions included.
+
+## Bounds
+
+Memory is a few megabytes, whatever the size and number of the transactions. The files hold 16 GiB together. If they would hold more, the disk fails, or the commit log cannot be asked,
+the session ends and the next one does without streaming. Postgres then keeps the transactions as it did before. That lasts until the session after.
+
+The engine lowers `logical_decoding_work_mem` to 4 MB for its own walsender, since no commit passes during a block, and an earlier trial had 64 MB take about a second.
+
+## Measured
+
+The slowest of 50 small commits a second to reach a client, around one large statement. *Bare* is `pg_recvlogical` with streaming and 4 MB, on a second slot in the same run.
+Postgres 18 and one engine process shared 32 cores with a load average of 28 to 47. Each figure is one run.
+
+| | before | after | bare |
+|---|--:|--:|--:|
+| 10 million rows that nobody syncs | 14.1 s | **0.19** | 0.15, 0.58 |
+| an update of 100,000 synced rows of 50 bytes | | 0.21 | 0.06 |
+| 300,000 | | 0.56 | 0.08 |
+| 1 million | 3.96 | **1.85, 1.73** | 0.17, 0.14, 0.13 |
+
+The aim was a second more than bare. It is met up to about 600,000 synced rows, and **missed at a million.** What is left is the engine's own: it decodes, sorts, broadcasts and applies the rows after the commit, at
+about 1.7 µs each. On a machine where Postgres writes faster than one walsender decodes, the walsender's backlog comes on top.
+
+## Memory for a million rows
+
+The end-to-end test of a 430 MB transaction peaked at 326 to 444 MiB, against its limit of 400. A heap profile had 249 MB live at the peak, and the rest was memory that the allocator had yet to give back.
+
+| live at the peak | MB |
+|---|--:|
+| the store, which gathered 16 MiB of the transaction and then held it decoded, as records, as rows and in its tree | about 115 |
+| the serve role's rows in hand, under `--buffer-bytes` | about 50 |
+| the newest batches of the log | about 35 |
+
+The store now gathers 8 MiB, which doubles the files that such a transaction makes. Ingest sorts in runs of 16 MiB, not 32, and no longer keeps the last one in memory. Side by side, the test
+peaked at 420, 422 and 440 MiB before, and **346, 330 and 355** after.
+
+Our first guess was the allocator. Having it give memory back after 25 ms, not a second, saved about 50 MiB. At once, it saved about 100, and the run took nearly twice as long. Either needs an `unsafe` call, so we left it.
