@@ -9,7 +9,7 @@
 | The replication socket | It rested after every read, for 1 ms that the timer made about 2. A lone commit is three packets, so it could wait between its own `BEGIN` and `COMMIT`. | The rest follows the rate. |
 | The gate | It gathered commits for `--batch-interval`, 10 ms. | The pause follows the rate. |
 | The gate, after a look | It rested for three times the look's cost, which is under 1 ms, and the timer again made that about 2. | The same share of the source's time, but exact on average. |
-| The leader | It kept its own 10 ms between batches. That was meant to have passed already, but did not when a quick look followed a slow one. | None. Only the source gathers. |
+| The leader | It kept its own 10 ms between batches. They had nearly always passed at the gate already, but would have become the wait once that was gone. | None. Only the source gathers. |
 
 **The mechanism** is one type, [`Pace`](../crates/ports/src/pace.rs). The pause after a batch is its limit times the stream's rate over the last 100 ms, divided by 24 MB/s. The limit is
 `--batch-interval` at the gate, and 3 ms at the socket.

@@ -52,7 +52,7 @@ Postgres 18 and one engine process shared 32 cores with a load average of 28 to 
 | 300,000 | | 0.56 | 0.08 |
 | 1 million | 3.96 | **1.85, 1.73** | 0.17, 0.14, 0.13 |
 
-The aim was a second more than bare. It is met up to about 600,000 synced rows, and **missed at a million.** What is left is the engine's own: it decodes, sorts, broadcasts and applies the rows after the commit, at
+The aim was a second more than bare. It is met at 300,000 synced rows, by interpolation up to about 600,000, and **missed at a million.** What is left is the engine's own: it decodes, sorts, broadcasts and applies the rows after the commit, at
 about 1.7 µs each. On a machine where Postgres writes faster than one walsender decodes, the walsender's backlog comes on top.
 
 ## Memory for a million rows
@@ -68,4 +68,4 @@ The end-to-end test of a 430 MB transaction peaked at 326 to 444 MiB, against it
 The store now gathers 8 MiB, which doubles the files that such a transaction makes. Ingest sorts in runs of 16 MiB, not 32, and no longer keeps the last one in memory. Side by side, the test
 peaked at 420, 422 and 440 MiB before, and **346, 330 and 355** after.
 
-Our first guess was the allocator. Having it give memory back after 25 ms, not a second, saved about 50 MiB. At once, it saved about 100, and the run took nearly twice as long. Either needs an `unsafe` call, so we left it.
+Our first guess was the allocator. Having it give memory back after 25 ms, not a second, saved about 50 MiB. At once, it saved about 100, but that run was much slower. Either needs an `unsafe` call, so we left it.
