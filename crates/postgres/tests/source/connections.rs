@@ -50,13 +50,18 @@ async fn no_setting_of_the_role_breaks_a_session(options: PostgresOptions) -> Re
     assert_eq!(follower.read("t", &[1], &["{NULL}"]).await?.shown(), ["1|{NULL}|a"]);
 
     // The walsender decodes a transaction inside one of its own, which lasts for as long as it is not read.
-    postgres
-        .execute("INSERT INTO t SELECT n, NULL, repeat('x', 1000) FROM generate_series(2, 40001) n")
-        .await?;
+    // The engine reads an open transaction ahead, so it takes a committed one in front to stop it.
+    for ids in ["2, 40001", "40002, 80001"] {
+        postgres
+            .execute(&format!(
+                "INSERT INTO t SELECT n, NULL, repeat('x', 1000) FROM generate_series({ids}) n"
+            ))
+            .await?;
+    }
     sleep(Duration::from_millis(1000)).await;
     let findings = format!("{:?}", doctor(&Config::new(url_as(&postgres, "sync"))).await?);
     assert!(findings.contains("held up") && findings.contains("idle_session_timeout=300"), "{findings}");
-    assert_eq!(follower.news().await?.len(), 40_000);
+    assert_eq!(follower.news().await?.len(), 80_000);
     assert!(!postgres.log().contains("terminating connection"), "{}", postgres.log());
     Ok(())
 }
