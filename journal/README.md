@@ -58,6 +58,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [Recovering from an outage](recovery.md): clients stay while nobody hears the log, and a stall leaves only shared work.
 - [Replacing one process](standby.md): a standby on the same directory takes over as in a restart, and a replaced process no longer takes the slot back.
 - [Overload](overload.md): a node that hears the log but is too busy to deliver it fails its health check, and refuses nobody.
+- [Seeing and refusing scans](scans.md): the cost is measured time by table, and the refusal goes by name and not by size.
 - [Health](health.md): the leader judges whether it delivers and every node asks it. Errors say who is to blame, and a locked table holds up nobody else.
 - [Hot groups](hot-groups.md): each serve node keeps a copy of what it reads most, current from the log. They have since been removed.
 - [What earned its place](optional-mechanisms.md): on the rough mix the steered TCP window is needed, and hot groups gain nothing.

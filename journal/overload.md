@@ -32,3 +32,5 @@ already there would add a wave of resumes to it.
 - If the engine is busy with something else for 5 s while a locked table holds up most subscriptions, it blames the load.
 
 The tests move a paused clock between the driver's slices, so they do not depend on the machine's speed.
+One trial by hand, on a real process: 600 live `LIKE` scans met an insert of 100,000 rows. Health said 200 five seconds after the commit and 503 after six,
+with 185 of 200 sampled subscriptions late, and stayed so for the 22 s that it was watched.

@@ -97,6 +97,11 @@ impl Engine {
         self.context.scheduler.has_work()
     }
 
+    /// The plan that the next [`Input::Work`] is for, so that the driver can charge the time to it.
+    pub fn next_plan(&self) -> Option<&Arc<Plan>> {
+        Some(&self.context.plans.find(self.context.scheduler.next_plan()?)?.plan)
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.context.epoch
     }

@@ -39,6 +39,11 @@ impl Plans {
         &self.entries[id].plan
     }
 
+    /// It is `None` if the plan's last subscription has ended.
+    pub fn find(&self, id: PlanId) -> Option<&SharedPlan> {
+        self.entries.get(id).map(|entry| &entry.plan)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (PlanId, &SharedPlan)> {
         self.entries.iter().map(|(id, entry)| (id, &entry.plan))
     }

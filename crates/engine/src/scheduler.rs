@@ -94,6 +94,11 @@ impl Scheduler {
         })
     }
 
+    /// The plan whose turn is next.
+    pub fn next_plan(&self) -> Option<PlanId> {
+        self.due.first().map(|(_, Lane(_, plan))| *plan)
+    }
+
     pub fn begin_turn(&mut self) -> Option<Lane> {
         let lane;
         (self.now, lane) = self.due.pop_first()?;

@@ -19,6 +19,10 @@ impl Plan {
             lines.push(String::new());
             self.explain_select(id, params, &mut lines);
         }
+        for table in BTreeSet::from_iter(self.tables_scanned_for(params)) {
+            lines.push(format!("\nthis query scans {table}, which --refuse-scans would not allow:"));
+            lines.push("  the engine copies the whole table, and reads all of it for a first sync".into());
+        }
         let missing = self.missing_indexes();
         if !missing.is_empty() {
             lines.push("\nthe first read of a group scans the source's table, unless you add:".into());

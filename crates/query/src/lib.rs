@@ -18,6 +18,7 @@ mod paths;
 mod plan;
 mod planner;
 mod query;
+mod scans;
 mod strings;
 
 pub use params::Params;

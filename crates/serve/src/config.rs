@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use sv_engine::Limits;
 
+use crate::scans::ScanPolicy;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The rows in one page of a first sync or a catch-up.
@@ -15,6 +17,7 @@ pub struct Config {
     /// catch up from the store instead.
     pub buffer_bytes: usize,
     pub max_subscriptions: usize,
+    pub scans: ScanPolicy,
     /// How long a subscription outlives its last client.
     pub linger: Duration,
     /// How long views keep their history, and how long a hold may keep them from trimming it. A live
@@ -38,6 +41,7 @@ impl Default for Config {
             view_bytes: 2 << 30,
             buffer_bytes: 128 << 20,
             max_subscriptions: 1_000_000,
+            scans: ScanPolicy::AllowAll,
             linger: Duration::from_secs(60),
             lease: Duration::from_secs(30),
             retention: Duration::from_secs(24 * 3600),

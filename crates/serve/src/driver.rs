@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
-use sv_engine::{Input, ReadFailure, TICK};
+use sv_engine::{ReadFailure, TICK};
 use sv_ports::LogEvent;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
@@ -98,7 +98,7 @@ fn work(node: &Node, reads: &mut Reads) -> bool {
         if !state.engine.has_work() || state.woken >= SLICE_ROWS || began.elapsed() > SLICE_TIME {
             break;
         }
-        state.step(Input::Work);
+        state.work();
     }
     state.trim_tails(node.config.buffer_bytes);
     state.orders.drain(..).for_each(|order| reads.carry_out(order, &state.engine));

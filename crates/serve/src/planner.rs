@@ -64,11 +64,13 @@ impl Planner {
             return self.node.pass(epoch, joined.into_iter().max().unwrap_or_default()).await.map(|()| None);
         }
         let (to_plan, against) = (query.clone(), catalog.clone());
-        let (plan, params) = match self.compute(filter_bytes, move || to_plan.plan(&against)).await? {
-            Ok(planned) => planned,
-            Err(_) if self.catalog_moves_on(catalog).await => return Ok(None),
-            Err(error) => return Err(error.into()),
-        };
+        let planned = self.compute(filter_bytes, move || to_plan.plan(&against)).await?;
+        let (plan, params) =
+            match planned.and_then(|it| self.node.config.scans.check(&it.0, &it.1).map(|()| it)) {
+                Ok(planned) => planned,
+                Err(_) if self.catalog_moves_on(catalog).await => return Ok(None),
+                Err(error) => return Err(error.into()),
+            };
         let arrangements = plan.arrangements();
         if arrangements.iter().any(|arrangement| !catalog.arrangements.contains_key(&arrangement.id())) {
             let begun = self.node.ingest.arrange(arrangements).await?;

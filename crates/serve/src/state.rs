@@ -9,7 +9,7 @@ use slotmap::SecondaryMap;
 use sv_engine::{
     Effect, Engine, Event, Input, Map, Progress, ReadFailure, ReadId, Reason, RequestId, SubscriptionId,
 };
-use sv_model::{Arrangement, Batch, Checkpoint, Cursor, Page, Position, Row};
+use sv_model::{Arrangement, Batch, Checkpoint, Cursor, Page, Position, Row, TableName};
 use sv_ports::StoreError;
 use sv_query::{Digest, Params, Plan};
 use tokio::sync::oneshot;
@@ -19,6 +19,7 @@ use crate::config::Config;
 use crate::delays::Delays;
 use crate::reads::Order;
 use crate::refusal::Refusal;
+use crate::scans::ScanCosts;
 use crate::shared::Shared;
 use crate::snapshot::Committed;
 
@@ -51,6 +52,7 @@ struct Entry {
     last_delivery: Option<Instant>,
     /// Whether live delivery has given up on it, and it has not caught up since.
     has_fallen_behind: bool,
+    scanned_tables: Box<[TableName]>,
 }
 
 /// How a sample of the subscriptions is keeping up.
@@ -79,6 +81,7 @@ pub(crate) struct State {
     last_events: Arc<[Event]>,
     pub committed: Committed,
     pub delays: Delays,
+    pub scans: ScanCosts,
     /// Reads that the driver has yet to start or cancel.
     pub orders: Vec<Order>,
     /// Arrangements of new plans, which ingest has yet to hear are in use.
@@ -106,6 +109,7 @@ impl State {
             last_events,
             committed,
             delays,
+            scans: ScanCosts::default(),
             orders,
             to_renew,
             woken,
@@ -117,6 +121,16 @@ impl State {
         let now = Instant::now();
         for effect in self.engine.step(now - self.started, input) {
             self.carry_out(effect, now, None);
+        }
+    }
+
+    /// Gives the engine one turn of work.
+    pub fn work(&mut self) {
+        let scan = self.engine.next_plan().filter(|plan| plan.scanned_tables().next().is_some());
+        let scan = scan.map(|plan| (plan.clone(), Instant::now()));
+        self.step(Input::Work);
+        if let Some((plan, began)) = scan {
+            self.scans.charge(&plan, began.elapsed());
         }
     }
 
@@ -161,10 +175,12 @@ impl State {
         if let Some(shared) = self.find(name) {
             return Ok(shared);
         }
+        let scanned_tables = self.scans.add(&plan, &params);
         let mut effects = self
             .engine
             .step(self.started.elapsed(), Input::Subscribe { query, plan: Box::new(plan), params });
         let Some(Effect::Subscribed { subscription, identity, plan, is_new_plan }) = effects.pop() else {
+            self.scans.remove(&scanned_tables);
             return Err(Refusal::unavailable("this node has too many subscriptions"));
         };
         if is_new_plan {
@@ -180,6 +196,7 @@ impl State {
                 idle_since: None,
                 last_delivery: None,
                 has_fallen_behind: false,
+                scanned_tables,
             },
         );
         self.by_name.insert(name, subscription);
@@ -232,9 +249,10 @@ impl State {
                 metrics::counter!("sharedview_pulls_forced_total", "reason" => cause).increment(1);
             }
             Effect::Ended { subscription, ending } => {
-                let Entry { name, shared, .. } =
+                let Entry { name, shared, scanned_tables, .. } =
                     self.subscriptions.remove(subscription).expect("it ends once");
                 self.by_name.remove(&name);
+                self.scans.remove(&scanned_tables);
                 shared.ended.get_or_init(|| Box::new(ending.into()));
                 shared.tail.lock().restart(None);
                 shared.changed.notify_waiters();

@@ -51,6 +51,7 @@ impl Upkeep {
             node.recent.forget();
         }
         state.delays.report(now);
+        state.scans.report();
         self.report(state, &statistics);
     }
 

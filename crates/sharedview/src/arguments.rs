@@ -10,6 +10,7 @@ use clap::{Args, Parser, Subcommand, ValueEnum};
 use humantime::parse_duration;
 use sv_model::TableName;
 use sv_query::{Query, Shape};
+use sv_serve::ScanPolicy;
 
 use crate::cluster::{ClusterArguments, NatsArguments, StatusArguments};
 
@@ -133,6 +134,13 @@ pub struct AccessArguments {
     /// Refuse every table but these, in subqueries too. Give it to ingest nodes as well as serve nodes.
     #[arg(long, env = "SHAREDVIEW_ALLOW_TABLE", value_name = "TABLE,...", value_delimiter = ',')]
     pub allow_table: Vec<String>,
+    /// Refuse a shape that would read a whole table, or whose subquery would. One with no filter does.
+    #[arg(long, env = "SHAREDVIEW_REFUSE_SCANS", value_parser = BoolishValueParser::new())]
+    pub refuse_scans: bool,
+    /// The tables that may be scanned in spite of --refuse-scans.
+    #[arg(long, env = "SHAREDVIEW_ALLOW_SCAN", value_name = "TABLE,...", value_delimiter = ',')]
+    #[arg(requires = "refuse_scans")]
+    pub allow_scan: Vec<String>,
     /// Answer DELETE /v1/shape, which makes a shape's clients refetch. Ingest nodes need it too.
     #[arg(long, env = "SHAREDVIEW_ALLOW_SHAPE_DELETION", value_parser = BoolishValueParser::new())]
     pub allow_shape_deletion: bool,
@@ -158,15 +166,25 @@ pub struct AccessArguments {
 }
 
 impl AccessArguments {
-    /// The tables in `--allow-table`, read just as a request's table is, or `None` if all are allowed.
+    /// The tables in `--allow-table`, or `None` if all are allowed.
     pub fn allowed_tables(&self) -> anyhow::Result<Option<BTreeSet<TableName>>> {
-        let mut tables = BTreeSet::new();
-        for name in &self.allow_table {
-            let query = Query::parse(&Shape { table: name.clone(), ..Shape::default() });
-            tables.extend(query.with_context(|| format!("cannot read --allow-table {name}"))?.tables());
-        }
-        Ok(Some(tables).filter(|tables| !tables.is_empty()))
+        Ok(Some(table_names("--allow-table", &self.allow_table)?).filter(|tables| !tables.is_empty()))
     }
+
+    pub fn scan_policy(&self) -> anyhow::Result<ScanPolicy> {
+        let allowed = table_names("--allow-scan", &self.allow_scan)?;
+        Ok(if self.refuse_scans { ScanPolicy::Only(allowed) } else { ScanPolicy::AllowAll })
+    }
+}
+
+/// Reads each name just as a request's table is read.
+fn table_names(flag: &str, names: &[String]) -> anyhow::Result<BTreeSet<TableName>> {
+    let mut tables = BTreeSet::new();
+    for name in names {
+        let query = Query::parse(&Shape { table: name.clone(), ..Shape::default() });
+        tables.extend(query.with_context(|| format!("cannot read {flag} {name}"))?.tables());
+    }
+    Ok(tables)
 }
 
 /// Refuses a secret that is short enough to guess. Clap does not do this, since its errors quote the value.

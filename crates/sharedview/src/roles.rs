@@ -31,7 +31,7 @@ impl Roles {
         let ingester = start_ingest(arguments, log.clone())?;
         let shards = Some(ShardSet::ALL);
         let store = start_store(arguments, shards, log.clone(), ingester.clone(), Arc::new(NoPeers)).await?;
-        let serve = start_serve(arguments, log.clone(), store.clone(), ingester.clone());
+        let serve = start_serve(arguments, log.clone(), store.clone(), ingester.clone())?;
         let roles = Roles {
             serve: Some((serve, ingester.clone())),
             ingester: Some(ingester.clone()),
@@ -102,16 +102,17 @@ pub async fn start_store(
 }
 
 pub fn start_serve(
-    ServeArguments { limits, http, .. }: &ServeArguments,
+    ServeArguments { limits, http, access, .. }: &ServeArguments,
     log: Arc<dyn Log>,
     store: Arc<dyn Store>,
     ingest: Arc<dyn Ingest>,
-) -> Serve {
+) -> Result<Serve> {
     let config = sv_serve::Config {
         page_bytes: limits.page_bytes,
         view_bytes: limits.view_bytes,
         buffer_bytes: limits.buffer_bytes,
         max_subscriptions: limits.max_subscriptions,
+        scans: access.scan_policy()?,
         linger: limits.linger,
         resume_grace: limits.resume_grace,
         resume_bytes: limits.resume_bytes,
@@ -121,5 +122,5 @@ pub fn start_serve(
         retention: limits.retention,
         ..sv_serve::Config::default()
     };
-    Serve::start(config, log, store, ingest)
+    Ok(Serve::start(config, log, store, ingest))
 }

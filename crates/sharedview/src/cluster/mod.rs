@@ -69,7 +69,7 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
     }
     if flags.has(Role::Serve) {
         roles.serve = Some((
-            start_serve(arguments, log.clone(), cluster.clone(), cluster.clone()),
+            start_serve(arguments, log.clone(), cluster.clone(), cluster.clone())?,
             cluster.clone() as Arc<dyn Ingest>,
         ));
     }

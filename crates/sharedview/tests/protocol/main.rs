@@ -6,6 +6,7 @@ mod connections;
 mod messages;
 mod operations;
 mod program;
+mod scans;
 mod streams;
 
 use serde_json::Value;
