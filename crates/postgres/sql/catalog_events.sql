@@ -1,21 +1,23 @@
--- How catalog events reach the log. Any role can write a message there and some can read every secret, so a catalog event is a
--- row of a table that only the engine can write.
+-- How catalog events reach the log. Any role can write a logical message, and some can read every secret that could
+-- sign one. So an event is a row of the table `facts`, which only the engine can write. The row is inserted and
+-- deleted at once, and the stream carries the insert.
 
 CREATE TABLE IF NOT EXISTS @name@.facts (history text, message json NOT NULL);
--- In case a publication FOR ALL TABLES takes it in.
+-- If a publication FOR ALL TABLES takes this table in, deleting from it needs a replica identity.
 ALTER TABLE @name@.facts REPLICA IDENTITY FULL;
 
--- Names the publication of catalog events as it stands, or is NULL unless it carries all of them.
-CREATE OR REPLACE FUNCTION @name@.channel() RETURNS text LANGUAGE plpgsql STABLE AS $$
+-- A value that changes whenever the publication of catalog events is altered. It is NULL unless that carries them
+-- all.
+CREATE OR REPLACE FUNCTION @name@.events_publication_version() RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT concat_ws(' ', p.xmin, r.oid) FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
     WHERE pubname = '@name@_facts' AND pubinsert AND prrelid = '@name@.facts'::regclass
       AND prqual IS NULL AND prattrs IS NULL);
 END $$;
 
--- It is apart from the tables' own, so that catalog events can still tell of damage to that one.
+-- Events have a publication of their own, so that they can still report damage to the publication of the tables.
 DO $$ BEGIN
-  IF @name@.channel() IS NULL THEN
+  IF @name@.events_publication_version() IS NULL THEN
     DROP PUBLICATION IF EXISTS @name@_facts;
     CREATE PUBLICATION @name@_facts FOR TABLE @name@.facts WITH (publish = 'insert');
   END IF;
@@ -24,7 +26,8 @@ UPDATE @name@.judged SET versions = NULL;
 -- Early builds read the version here, and would otherwise install their own scripts again.
 UPDATE @name@.settings SET version = @version@;
 
--- With no history, the message counts in any. A scan would make SERIALIZABLE transactions conflict.
+-- Writes a `message::Message` to the log. The decoder ignores it unless `history` is the current secret, or NULL.
+-- Deleting the row by a sequential scan would make SERIALIZABLE transactions conflict.
 CREATE OR REPLACE FUNCTION @name@.emit_in(history text, message json) RETURNS void LANGUAGE plpgsql
 SET enable_seqscan = off AS $$
 DECLARE
@@ -38,12 +41,12 @@ CREATE OR REPLACE FUNCTION @name@.emit(message json) RETURNS void LANGUAGE sql A
   SELECT @name@.emit_in((SELECT secret FROM @name@.settings), message)
 $$;
 
-CREATE OR REPLACE FUNCTION @name@.emit_fact(kind text, detail json) RETURNS void LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION @name@.emit_event(kind text, detail json) RETURNS void LANGUAGE sql AS $$
   SELECT @name@.emit(json_build_object('Fact', json_build_object(kind, detail)))
 $$;
 
--- Makes a table leave, or else all but some. It needs no lock and no current snapshot.
-CREATE OR REPLACE FUNCTION @name@.depart(leaving oid, kept oid[] DEFAULT NULL) RETURNS void LANGUAGE plpgsql AS $$
+-- Makes the table `leaving` leave, or else every table but those `kept`. It needs no lock and no current snapshot.
+CREATE OR REPLACE FUNCTION @name@.record_departure(leaving oid, kept oid[] DEFAULT NULL) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   INSERT INTO @name@.lapses VALUES (leaving, kept);
   PERFORM set_config('@name@.departed', concat_ws(' ', current_setting('@name@.departed', true), leaving), true);

@@ -22,7 +22,7 @@ WITH objects AS (
 SELECT 'a dump was restored into the schema @name@, or its tables were emptied, so every client must refetch' AS problem,
     'DELETE FROM @name@.settings; DELETE FROM @name@.judged; DELETE FROM @name@.followed; '
     'DELETE FROM @name@.lapses; DELETE FROM @name@.lives; INSERT INTO @name@.judged (has_parents) VALUES (false); '
-    'INSERT INTO @name@.settings VALUES (gen_random_uuid()::text || gen_random_uuid(), @version@, @name@.channel());' AS remedy
+    'INSERT INTO @name@.settings VALUES (gen_random_uuid()::text || gen_random_uuid(), @version@, @name@.events_publication_version());' AS remedy
   WHERE (SELECT count(*) FROM @name@.settings) <> 1 OR (SELECT count(*) FROM @name@.judged) <> 1
 
 -- Postgres 15 can leave an unlogged sequence without its one row on a standby that it promotes.

@@ -10,17 +10,18 @@ BEGIN
   IF @name@.partial_publications(root) = '{}' THEN RETURN; END IF;
   statements := ARRAY(SELECT format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', oid::regclass)
     FROM pg_class WHERE oid = ANY (@name@.members(root)) AND relreplident = 'f' ORDER BY oid <> root, oid);
-  PERFORM @name@.leave(root);
+  PERFORM @name@.stop_following(root);
   IF statements = '{}' OR @name@.partial_publications(root) = '{}' THEN RETURN; END IF;
-  PERFORM @name@.quietly(statements);
+  PERFORM @name@.run_without_triggers(statements);
   RAISE WARNING '@name@ has stopped syncing %, and has set its replica identity to DEFAULT', root::regclass
     USING DETAIL = 'A publication leaves out one of its columns, so with REPLICA IDENTITY FULL it could not be updated.';
 EXCEPTION WHEN insufficient_privilege THEN
   NULL;
 END $$;
 
--- For the event trigger. NULL stands for every table. Those in our publication count even if they are not followed,
--- since a table stays there after a history has ended, and an administrator may have put it there in advance.
+-- Applies `keep_writable` to the tables of these relations, or with NULL to every table. Those in our publication
+-- count even if they are not followed, since a table stays there after a history has ended, and an administrator may
+-- have put it there in advance.
 CREATE OR REPLACE FUNCTION @name@.keep_all_writable(relations oid[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   roots oid[] := ARRAY(SELECT coalesce(pg_partition_root(relation)::oid, relation) FROM unnest(relations) relation);

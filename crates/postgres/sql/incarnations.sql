@@ -1,25 +1,27 @@
--- Where a history can have forked. A restore takes all of this back with everything else, so it says only
--- what is true of the history that Postgres has now.
+-- What a new leader needs in order to tell whether a restore has undone commits that were broadcast. A restore takes
+-- these objects back with everything else, so they always describe the history that Postgres has now.
 
 -- Each `sv_ports::IncarnationStart` that the slot has yet to pass, and how far the WAL had come when it was noted.
 CREATE TABLE IF NOT EXISTS @name@.lives (after int8 PRIMARY KEY, life int8 NOT NULL, epoch text NOT NULL, noted int8 NOT NULL);
 
--- How far a leader may have broadcast, and in which run of Postgres. Setting them writes no WAL and waits for no
--- disk, so it can be done before every batch. They outlive a leader and a clean stop, and any recovery unsets them.
+-- `vouched` is the broadcast limit, which is how far a leader may have broadcast, and `vouched_run` is the start time
+-- of the server on which it was set. Setting an unlogged sequence writes no WAL and waits for no disk, so it can be
+-- done before every batch. The values outlive a leader and a clean shutdown, and any crash recovery resets them.
 CREATE UNLOGGED SEQUENCE IF NOT EXISTS @name@.vouched;
 CREATE UNLOGGED SEQUENCE IF NOT EXISTS @name@.vouched_run;
 
-CREATE OR REPLACE FUNCTION @name@.run() RETURNS int8 LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION @name@.server_start_time() RETURNS int8 LANGUAGE sql AS $$
   SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::int8
 $$;
 
--- The next record starts where the WAL ends, and it may be a commit.
+-- The last position that is complete. It is one before the end of the flushed WAL, where the next record will start,
+-- since that record may be a commit.
 CREATE OR REPLACE FUNCTION @name@.head() RETURNS int8 LANGUAGE sql AS $$
   SELECT (pg_current_wal_flush_lsn() - '0/0')::int8 - 1
 $$;
 
--- `incarnations::Notes`. The lock waits for an incarnation that the last leader was still beginning.
-CREATE OR REPLACE FUNCTION @name@.past(wanted text) RETURNS json LANGUAGE plpgsql AS $$
+-- Returns `incarnations::Notes`. The lock waits for an incarnation that the previous leader was still beginning.
+CREATE OR REPLACE FUNCTION @name@.restart_record(wanted text) RETURNS json LANGUAGE plpgsql AS $$
 BEGIN
   LOCK @name@.lives IN SHARE MODE;
   RETURN json_build_object(
@@ -27,12 +29,12 @@ BEGIN
     'noted', (SELECT coalesce(max(noted), 0) FROM @name@.lives),
     -- A value beyond the WAL's end was set by restoring another server's dump.
     'broadcast_limit', (SELECT last_value FROM @name@.vouched WHERE is_called AND last_value <= @name@.head()),
-    'is_same_run', (SELECT last_value = @name@.run() FROM @name@.vouched_run));
+    'is_same_run', (SELECT last_value = @name@.server_start_time() FROM @name@.vouched_run));
 END $$;
 
 -- Returns the incarnation's name, or NULL if the slot has been lost. The clock is in the name only because a machine
 -- that is put back with its memory may draw the same random numbers again.
-CREATE OR REPLACE FUNCTION @name@.begin_life(slot text, walsender int, of_epoch text, follows int8) RETURNS int8
+CREATE OR REPLACE FUNCTION @name@.begin_incarnation(slot text, walsender int, of_epoch text, follows int8) RETURNS int8
 LANGUAGE plpgsql AS $$
 DECLARE
   name int8 := hashtextextended(gen_random_uuid() || clock_timestamp()::text, 0) & 9223372036854775807;

@@ -11,7 +11,7 @@ SELECT json_build_object(
     WHERE refclassid = 'pg_namespace'::regclass AND refobjid = n.oid
       AND (NOT pg_has_role(coalesce(proowner, relowner), nspowner, 'USAGE')
         OR EXISTS (SELECT FROM pg_trigger JOIN pg_proc f ON f.oid = tgfoid WHERE tgrelid = c.oid AND f.pronamespace <> n.oid))),
-  -- As `channel` in catalog_events.sql.
+  -- As `events_publication_version` in catalog_events.sql.
   'publishes_events', EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
     JOIN pg_class c ON c.oid = prrelid WHERE pubname = '@name@_facts' AND pubinsert AND relnamespace = n.oid
       AND relname = 'facts' AND prqual IS NULL AND prattrs IS NULL))

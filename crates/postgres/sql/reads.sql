@@ -24,7 +24,7 @@ END $$;
 -- Raises an error unless the engine's own role may still read the table.
 CREATE OR REPLACE FUNCTION @name@.check_readable(root oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  problem text := @name@.unreadable(root);
+  problem text := @name@.why_unreadable(root);
 BEGIN
   IF problem IS NOT NULL THEN RAISE USING ERRCODE = 'SV002', MESSAGE = problem; END IF;
 END $$;
@@ -102,7 +102,7 @@ BEGIN
     -- Of two commands that write one catalog row at once, one fails. So wait for migrations, and for our other sessions.
     EXECUTE format('LOCK ONLY %s IN ACCESS SHARE MODE', root::regclass);
     LOCK @name@.withdrawn IN SHARE UPDATE EXCLUSIVE MODE;
-    PERFORM @name@.quietly(@name@.reader_preparations(root, reader));
+    PERFORM @name@.run_without_triggers(@name@.reader_preparations(root, reader));
     -- A role that may not grant a right gets only a warning.
     IF @name@.reader_preparations(root, reader) <> '{}' THEN RAISE insufficient_privilege; END IF;
   END IF;
@@ -128,7 +128,7 @@ BEGIN
   BEGIN
     reader := @name@.prepare_reader(root);
     -- REASSIGN OWNED can give the copy to any role, so it checks whom it runs as.
-    PERFORM @name@.quietly(ARRAY[
+    PERFORM @name@.run_without_triggers(ARRAY[
       format('CREATE OR REPLACE FUNCTION %s(query text, settings json) RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER AS %L',
         copy, format('BEGIN IF current_user <> %L THEN RAISE insufficient_privilege; END IF; %s; END',
           reader, (SELECT prosrc FROM pg_proc WHERE oid = '@name@.read_part'::regproc))),
@@ -156,7 +156,6 @@ END $$;
 
 -- The places, counted from 0, of the keys that are not values of a type, or of its array type. It calls the input
 -- function, which is not the owner's as a cast can be. It skips types that can contain a domain, whose checks are.
-DROP FUNCTION IF EXISTS @name@.invalid_keys(bytea[], regtype);
 CREATE OR REPLACE FUNCTION @name@.invalid_keys(keys bytea[], type_oid oid, is_array bool) RETURNS json LANGUAGE plpgsql AS $$
 DECLARE
   invalid int[] := '{}';

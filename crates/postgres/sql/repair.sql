@@ -36,7 +36,7 @@ BEGIN
     LOCK @name@.judged IN SHARE UPDATE EXCLUSIVE MODE;
     FOR damage IN SELECT * FROM @name@.damage() LOOP
       BEGIN
-        PERFORM @name@.quietly(ARRAY[damage.remedy]);
+        PERFORM @name@.run_without_triggers(ARRAY[damage.remedy]);
         repaired := repaired || damage.problem;
       EXCEPTION WHEN lock_not_available THEN
         NULL;
@@ -51,7 +51,13 @@ END $$;
 DO $$
 DECLARE
   grantee regrole;
+  obsolete regprocedure;
 BEGIN
+  -- The scripts have just written every function that this version has.
+  FOR obsolete IN SELECT oid FROM pg_proc WHERE pronamespace = '@name@'::regnamespace
+      AND @name@.transaction_status(xmin) <> 'in progress' LOOP
+    EXECUTE format('DROP FUNCTION %s', obsolete);
+  END LOOP;
   -- The right to run `repair` marks an engine's role, so nobody may have it by default.
   FOR grantee IN SELECT acl.grantee FROM pg_proc, aclexplode(proacl) acl
       WHERE oid = '@name@.repair()'::regprocedure AND acl.grantee NOT IN (0, proowner) LOOP
@@ -59,8 +65,8 @@ BEGIN
   END LOOP;
   -- Without the comment, the schema is new or from an early version, whose catalog events this one cannot read.
   IF obj_description('@name@'::regnamespace, 'pg_namespace') IS NULL
-      OR EXISTS (SELECT FROM @name@.settings WHERE channel IS DISTINCT FROM @name@.channel()) THEN
-    PERFORM @name@.start_over();
+      OR EXISTS (SELECT FROM @name@.settings WHERE channel IS DISTINCT FROM @name@.events_publication_version()) THEN
+    PERFORM @name@.begin_new_history();
   END IF;
   PERFORM @name@.repair();
   -- inventory.sql reads this. It is not in a table, since rows can be restored apart from the functions.

@@ -1,5 +1,9 @@
--- The engine's own schema, and the functions that describe a table. `@name@` stands for the name of the
--- schema and of the publication. Every script here can be run again.
+-- The engine's own tables, and the functions that describe one of the application's. `@name@` stands for the name of
+-- the schema and of the publication. Every script can be run again over its earlier self.
+--
+-- A table is *followed* once it has *joined*: its changes are then streamed, and its migrations are announced in the
+-- log. It *leaves*, or *departs*, when the engine may have missed something about it. Its clients then refetch, and
+-- it joins again on next use. A partitioned table is the *root* of its *members*, and is one of them.
 SET LOCAL search_path = pg_catalog, pg_temp;
 SET LOCAL client_min_messages = warning;
 
@@ -7,26 +11,31 @@ DO $$ BEGIN
   IF to_regnamespace('@name@') IS NULL THEN CREATE SCHEMA @name@; END IF;
 END $$;
 
--- One row. The secret names the history, and reading it gives no power.
+-- This table has one row. `secret` is a random name for the database's history, and is part of the source's identity,
+-- so a new one makes every client refetch. Despite its name, reading it gives no power.
 CREATE TABLE IF NOT EXISTS @name@.settings (secret text NOT NULL, version int NOT NULL);
 INSERT INTO @name@.settings SELECT gen_random_uuid()::text || gen_random_uuid(), 0
   WHERE NOT EXISTS (SELECT FROM @name@.settings);
--- The event triggers ignore the rest of this transaction, in which their functions are half replaced. See `quietly`.
+-- The event triggers ignore the rest of this transaction, in which their functions are half replaced. See `run_without_triggers`.
 DO $$ BEGIN PERFORM set_config('@name@.quiet', md5(secret || pg_current_xact_id()), true) FROM @name@.settings; END $$;
--- What the publication of catalog events was when the history began.
+-- `channel` is the value that `events_publication_version` had when the history began.
 ALTER TABLE @name@.settings ADD IF NOT EXISTS channel text;
 
--- The tables that have joined, and each of their partitions. Only a root has a stamp.
+-- One row for each member of each followed table. Only a root has a `stamp`, which is the value that
+-- `continuity_stamp` had when it joined.
 CREATE TABLE IF NOT EXISTS @name@.followed (member oid PRIMARY KEY, root oid NOT NULL, stamp text);
--- For unseen.sql.
+-- What unannounced.sql compares with the catalog: the last known `rewrite_signs`, and in `premises` a root's
+-- baseline.
 ALTER TABLE @name@.followed ADD IF NOT EXISTS storage oid, ADD IF NOT EXISTS columns text[], ADD IF NOT EXISTS premises text[];
 CREATE INDEX IF NOT EXISTS followed_root ON @name@.followed (root);
 
--- What the triggers could not put in `followed`: that a table has left, that all but some have, or that they
--- found the history of some secret misled. They only ever insert, which waits for nobody and works from any snapshot.
+-- Notes from the triggers to the engine. Each says one of three things: the table `leaving` has left, all tables but
+-- those `kept` have left, or the history whose secret is `misled` had an unannounced migration. The triggers only
+-- insert here, which waits for no lock and works from any snapshot, unlike an update of `followed`.
 CREATE TABLE IF NOT EXISTS @name@.lapses (leaving oid, kept oid[], misled text);
 
--- One row, for look.sql.
+-- This table has one row: the objects that catalog_check.sql watches, and the versions of their catalog rows when
+-- they were last verified.
 CREATE TABLE IF NOT EXISTS @name@.judged (relations oid[], types oid[], schemas oid[], has_parents bool, versions xid[]);
 ALTER TABLE @name@.judged ADD IF NOT EXISTS objects oid[];
 INSERT INTO @name@.judged (has_parents) SELECT false WHERE NOT EXISTS (SELECT FROM @name@.judged);
@@ -35,7 +44,7 @@ INSERT INTO @name@.judged (has_parents) SELECT false WHERE NOT EXISTS (SELECT FR
 -- role cannot write here, unless it owns the schema.
 CREATE TABLE IF NOT EXISTS @name@.withdrawn (root regclass NOT NULL);
 
--- In case a publication FOR ALL TABLES takes them in.
+-- If a publication FOR ALL TABLES takes these tables in, updating them needs a replica identity.
 ALTER TABLE @name@.withdrawn REPLICA IDENTITY FULL;
 ALTER TABLE @name@.settings REPLICA IDENTITY FULL;
 ALTER TABLE @name@.lapses REPLICA IDENTITY FULL;
@@ -52,8 +61,8 @@ BEGIN
     ) SELECT member FROM tree ORDER BY member);
 END $$;
 
--- Names the event triggers as they stand, or is NULL unless all of them fire.
-CREATE OR REPLACE FUNCTION @name@.watchers() RETURNS text LANGUAGE plpgsql STABLE AS $$
+-- A value that changes whenever one of our event triggers is altered. It is NULL unless all of them fire.
+CREATE OR REPLACE FUNCTION @name@.event_trigger_versions() RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT string_agg(xmin::text, ',' ORDER BY evtname) FROM pg_event_trigger
     WHERE evtname IN ('@name@_altered', '@name@_dropped', '@name@_rewriting', '@name@_starting')
@@ -72,7 +81,7 @@ BEGIN
     ) SELECT type_oid FROM used);
 END $$;
 
--- Changes with the insides of those.
+-- A value that changes whenever a label or an attribute of one of the table's `custom_types` does.
 CREATE OR REPLACE FUNCTION @name@.type_versions(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
   types oid[] := @name@.custom_types(root);
@@ -83,19 +92,19 @@ BEGIN
     FROM pg_type t WHERE t.oid = ANY (types));
 END $$;
 
--- Changes with the publication, and with the table's place in it.
-CREATE OR REPLACE FUNCTION @name@.membership(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+-- A value that changes whenever the publication is altered, or the table is added to it or dropped from it.
+CREATE OR REPLACE FUNCTION @name@.publication_version(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT concat_ws(' ', p.xmin, r.oid) FROM pg_publication p
     LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = root WHERE pubname = '@name@');
 END $$;
 
--- Changes whenever the log may have missed something about the table, even if that was undone since.
--- Without event triggers, that is any change to any of its columns or their types.
-CREATE OR REPLACE FUNCTION @name@.stamp(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+-- A value that changes whenever the log may have missed something about the table, even if the cause was undone
+-- since. Without event triggers, any change to one of its columns or their types counts.
+CREATE OR REPLACE FUNCTION @name@.continuity_stamp(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN concat_ws(' ', @name@.membership(root),
-    coalesce(@name@.watchers(), md5(concat(@name@.type_versions(root),
+  RETURN concat_ws(' ', @name@.publication_version(root),
+    coalesce(@name@.event_trigger_versions(), md5(concat(@name@.type_versions(root),
       ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = root AND attnum > 0 ORDER BY attnum)))));
 END $$;
 
@@ -227,8 +236,8 @@ BEGIN
   ) ORDER BY pubname);
 END $$;
 
--- Why the table cannot be followed, whatever the engine does to it.
-CREATE OR REPLACE FUNCTION @name@.unfit(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+-- Why the table cannot be followed however it is prepared, with the fix. It is NULL if the table can be.
+CREATE OR REPLACE FUNCTION @name@.why_unsupported(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
   members oid[] := @name@.members(root);
   partial name := (array_remove(@name@.partial_publications(root), '@name@'))[1];
@@ -260,14 +269,14 @@ BEGIN
       WHEN partial IS NOT NULL
         THEN 'the publication %4$I leaves out a column of %1$s, so logging whole rows would make its updates fail: '
           'remove the column list, or set publish_generated_columns = stored'
-      WHEN relkind = 'p' AND @name@.watchers() IS NULL
+      WHEN relkind = 'p' AND @name@.event_trigger_versions() IS NULL
         THEN '%s is partitioned, which needs event triggers: `sharedview doctor --install-sql` prints the SQL for a superuser'
       END, c.oid::regclass, pg_partition_root(c.oid), root::regclass, partial) AS problem
     WHERE c.oid = ANY (members) AND problem IS NOT NULL ORDER BY c.oid <> root LIMIT 1);
 END $$;
 
--- Why this role's reads would not give the rows that the stream does.
-CREATE OR REPLACE FUNCTION @name@.unreadable(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+-- Why this role's reads would not return the rows that the stream carries, with the fix. It is NULL if they would.
+CREATE OR REPLACE FUNCTION @name@.why_unreadable(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT format(CASE
     WHEN NOT has_schema_privilege(relnamespace, 'USAGE') OR NOT has_table_privilege(root, 'SELECT')

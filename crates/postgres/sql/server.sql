@@ -1,4 +1,4 @@
--- `setup::Server`: what can be learnt before anything of ours exists.
+-- Returns `setup::Server`. It must work before the engine has installed anything.
 SELECT json_build_object(
   'version', current_setting('server_version_num')::int,
   'role', quote_ident(current_user),

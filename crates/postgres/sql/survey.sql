@@ -1,4 +1,4 @@
--- `monitor::Survey`. $1 is the slot, $2 our walsender's pid, and $3 the followed tables.
+-- Returns `monitor::Survey`. $1 is the slot, $2 our walsender's pid, and $3 the followed tables.
 SELECT json_build_object(
   'snapshot', pg_current_snapshot()::text,
   'installation', (@installation@),

@@ -16,10 +16,11 @@ BEGIN
   IF EXISTS (SELECT FROM @name@.followed WHERE @name@.is_replaced(xmax)) THEN RAISE serialization_failure; END IF;
 END $$;
 
--- Stops following a table. Left in the publication, it could make the application's updates fail.
-CREATE OR REPLACE FUNCTION @name@.leave(leaving oid) RETURNS void LANGUAGE plpgsql AS $$
+-- Makes a table leave, and takes it out of the publication, where it could make the application's updates fail. Only
+-- the first step must succeed.
+CREATE OR REPLACE FUNCTION @name@.stop_following(leaving oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM @name@.depart(leaving);
+  PERFORM @name@.record_departure(leaving);
   BEGIN
     PERFORM @name@.claim_followed();
     DELETE FROM @name@.followed WHERE member IN (
@@ -30,21 +31,21 @@ BEGIN
   BEGIN
     INSERT INTO @name@.withdrawn SELECT leaving FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
       WHERE pubname = '@name@' AND prrelid = leaving AND prqual IS NULL AND prattrs IS NULL;
-    PERFORM @name@.quietly(ARRAY(SELECT format('ALTER PUBLICATION @name@ DROP TABLE %s', leaving::regclass)
+    PERFORM @name@.run_without_triggers(ARRAY(SELECT format('ALTER PUBLICATION @name@ DROP TABLE %s', leaving::regclass)
       FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = '@name@' AND prrelid = leaving));
   EXCEPTION WHEN OTHERS THEN
     NULL;
   END;
 END $$;
 
--- Takes in new partitions and forgets old ones. True if rows came or went with them.
-CREATE OR REPLACE FUNCTION @name@.repartition(parent oid) RETURNS bool LANGUAGE plpgsql AS $$
+-- Prepares the table's new partitions and forgets those that have gone. Returns whether rows came or went with them.
+CREATE OR REPLACE FUNCTION @name@.update_partitions(parent oid) RETURNS bool LANGUAGE plpgsql AS $$
 DECLARE
   members oid[] := @name@.members(parent);
   added oid[] := ARRAY(SELECT unnest(members) EXCEPT SELECT member FROM @name@.followed WHERE root = parent);
 BEGIN
   IF added <> '{}' THEN
-    PERFORM @name@.quietly(ARRAY(SELECT statement FROM @name@.relation_preparations(added)));
+    PERFORM @name@.run_without_triggers(ARRAY(SELECT statement FROM @name@.relation_preparations(added)));
     INSERT INTO @name@.followed SELECT relation, parent, NULL, storage, columns FROM @name@.rewrite_signs() WHERE relation = ANY (added)
       ON CONFLICT (member) DO UPDATE SET root = parent, stamp = NULL, storage = excluded.storage, columns = excluded.columns;
   END IF;
@@ -52,24 +53,25 @@ BEGIN
   RETURN FOUND OR EXISTS (SELECT FROM unnest(added) member WHERE pg_relation_size(member) > 0);
 END $$;
 
--- Puts a table's new definition in the log. `types` are the types that have just changed.
-CREATE OR REPLACE FUNCTION @name@.migrated(root oid, types oid[]) RETURNS void LANGUAGE plpgsql
+-- Writes a table's new definition to the log, or makes the table leave if that cannot be done exactly. `types` are
+-- the types that the command has changed.
+CREATE OR REPLACE FUNCTION @name@.announce_migration(root oid, types oid[]) RETURNS void LANGUAGE plpgsql
 SET lock_timeout = '500ms' AS $$
 DECLARE
   repartitioned bool;
   novelties text[];
 BEGIN
   PERFORM @name@.claim_followed();
-  -- Migrations of a table and of its types share no other lock, and each would describe it without the other.
-  -- The write is also how an older snapshot learns that it is stale.
-  UPDATE @name@.followed SET stamp = stamp WHERE member = migrated.root;
-  PERFORM @name@.keep_evidence_of_rewrite(root);
+  -- This row lock orders a migration of the table and one of its types, which share no other lock and would each
+  -- describe the table without the other's change. The write also tells an older snapshot that it is stale.
+  UPDATE @name@.followed SET stamp = stamp WHERE member = announce_migration.root;
+  PERFORM @name@.record_unannounced_rewrite(root);
   PERFORM @name@.remember_storage(root);
-  IF @name@.unfit(root) IS NULL THEN repartitioned := @name@.repartition(root); END IF;
-  novelties := @name@.remember_premises(root, true);
-  -- A partition's trigger is put right only after it was off.
+  IF @name@.why_unsupported(root) IS NULL THEN repartitioned := @name@.update_partitions(root); END IF;
+  novelties := @name@.update_baseline(root, true);
+  -- If a partition's TRUNCATE trigger has changed, it may have been disabled, and so have missed a truncation.
   IF NOT @name@.is_intact(root) OR EXISTS (SELECT FROM unnest(novelties) subject WHERE subject LIKE 'trigger %') THEN
-    PERFORM @name@.leave(root);
+    PERFORM @name@.stop_following(root);
     RETURN;
   END IF;
   PERFORM @name@.emit(json_build_object('Migrated', json_build_object(
@@ -81,11 +83,11 @@ BEGIN
     'defaulted', ARRAY(SELECT attnum - 1 FROM pg_attribute WHERE attrelid = root AND attname IN (
       SELECT attname FROM pg_attribute WHERE attrelid = ANY (@name@.members(root)) AND atthasmissing)))));
 EXCEPTION WHEN OTHERS THEN
-  PERFORM @name@.leave(root);
+  PERFORM @name@.stop_following(root);
 END $$;
 
 -- These types, and every array, domain, range and composite that is made from them.
-CREATE OR REPLACE FUNCTION @name@.containing(types oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION @name@.containing_types(types oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN ARRAY(WITH RECURSIVE containing(type_oid) AS (
     SELECT unnest(types)
@@ -95,34 +97,34 @@ BEGIN
   ) SELECT type_oid FROM containing WHERE type_oid <> 0);
 END $$;
 
--- Finds the followed tables that a command may have changed. It describes no others: the command holds
--- no lock on them, so their definitions could be stale by the time it commits.
-CREATE OR REPLACE FUNCTION @name@.affected(relations oid[], types oid[], schemas oid[], publication bool)
+-- Announces each followed table that the command may have changed. It describes no others: the command holds no lock
+-- on them, so their definitions could be stale by the time it commits.
+CREATE OR REPLACE FUNCTION @name@.announce_affected_tables(relations oid[], types oid[], schemas oid[], publication bool)
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   affected oid;
 BEGIN
   IF types <> '{}' OR schemas <> '{}' THEN
-    -- See hold_still.
+    -- See `block_migrations`.
     LOCK @name@.settings IN ROW EXCLUSIVE MODE;
   END IF;
   -- A change to a parent reaches its children.
   relations := ARRAY(SELECT unnest(@name@.members(relation)) FROM unnest(relations) relation);
-  types := @name@.containing(types || ARRAY(SELECT reltype FROM pg_class WHERE oid = ANY (relations)));
+  types := @name@.containing_types(types || ARRAY(SELECT reltype FROM pg_class WHERE oid = ANY (relations)));
   relations := relations
     || ARRAY(SELECT inhparent FROM pg_inherits WHERE inhrelid = ANY (relations))
     || ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types));
   IF schemas <> '{}' THEN
     -- A definition names the schema of the table, and those of its enums.
     relations := relations || ARRAY(SELECT oid FROM pg_class WHERE relnamespace = ANY (schemas))
-      || ARRAY(SELECT typrelid FROM pg_type WHERE oid IN (SELECT unnest(@name@.containing(
+      || ARRAY(SELECT typrelid FROM pg_type WHERE oid IN (SELECT unnest(@name@.containing_types(
         ARRAY(SELECT oid FROM pg_type WHERE typnamespace = ANY (schemas) AND typtype = 'e')))));
   END IF;
   IF publication THEN
-    relations := relations || ARRAY(SELECT root FROM @name@.followed WHERE member = root AND stamp <> @name@.stamp(root));
+    relations := relations || ARRAY(SELECT root FROM @name@.followed WHERE member = root AND stamp <> @name@.continuity_stamp(root));
   END IF;
   FOR affected IN SELECT DISTINCT root FROM @name@.followed WHERE member = ANY (relations) ORDER BY root LOOP
-    PERFORM @name@.migrated(affected, types);
+    PERFORM @name@.announce_migration(affected, types);
   END LOOP;
 END $$;
 
@@ -156,7 +158,7 @@ BEGIN
     PERFORM set_config('@name@.depth', left(current_setting('@name@.depth', true), -1), true);
   END IF;
   BEGIN
-    IF @name@.is_quiet() THEN RETURN; END IF;
+    IF @name@.are_triggers_suppressed() THEN RETURN; END IF;
     IF TG_EVENT = 'sql_drop' THEN
       SELECT array_agg(CASE WHEN object_type IN ('trigger', 'table constraint')
             THEN to_regclass(format('%I.%I', address_names[1], address_names[2]))::oid ELSE objid END)
@@ -175,25 +177,26 @@ BEGIN
           -- A new table matters only as a partition or a child.
           WHEN command_tag = 'CREATE TABLE' THEN EXISTS (SELECT FROM pg_inherits WHERE inhrelid = objid)
           ELSE true END;
-      -- These name no table, and can put a column's row back as it was, which would look like a migration undone.
-      IF TG_TAG IN ('REVOKE', 'DROP OWNED') AND @name@.is_misled(@name@.changed_tables()) THEN
-        relations := ARRAY(SELECT root FROM @name@.followed, @name@.novelties(root, premises) WHERE premises IS NOT NULL);
+      -- These commands report no table, yet can put a column's catalog row back as it was. That would look like an
+      -- unannounced migration that was undone, so announce the tables that deviate.
+      IF TG_TAG IN ('REVOKE', 'DROP OWNED') AND @name@.has_unannounced_migration(@name@.changed_tables()) THEN
+        relations := ARRAY(SELECT root FROM @name@.followed, @name@.deviations(root, premises) WHERE premises IS NOT NULL);
       END IF;
     END IF;
     -- A trigger on a temporary table is not reported as temporary.
     relations := (SELECT array_agg(relation) FROM unnest(relations) relation WHERE relation IS NOT NULL
       AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND relpersistence = 't'));
     IF coalesce(relations, types, schemas) IS NULL AND publication IS NOT TRUE THEN RETURN; END IF;
-    PERFORM @name@.disown_hidden();
+    PERFORM @name@.depart_tables_hidden_by_snapshot();
     PERFORM @name@.keep_all_writable(CASE WHEN publication THEN NULL ELSE coalesce(relations, '{}') END);
-    PERFORM @name@.affected(coalesce(relations, '{}'), coalesce(types, '{}'), coalesce(schemas, '{}'), publication);
+    PERFORM @name@.announce_affected_tables(coalesce(relations, '{}'), coalesce(types, '{}'), coalesce(schemas, '{}'), publication);
   EXCEPTION WHEN OTHERS THEN
     PERFORM @name@.give_up(NULL, SQLERRM);
   END;
 END $$;
 
--- False only if the ALTER TABLE that is running certainly does not use the name. `context` is the call stack
--- of the trigger, which quotes the statement if a function ran it.
+-- Whether the running ALTER TABLE may mention the name. It is false only if it certainly does not. `context` is the
+-- trigger's call stack, which quotes the statement if a function ran it.
 CREATE OR REPLACE FUNCTION @name@.may_name(wanted text, context text) RETURNS bool LANGUAGE sql AS $$
   SELECT CASE WHEN statement ~* 'alter\s+table' AND statement !~* 'u&|extension' AND plain ~ '^[A-Za-z0-9_]{1,59}$'
     THEN statement ~* ('\m' || plain || '\M') ELSE true END
@@ -214,7 +217,7 @@ DECLARE
 BEGIN
   GET DIAGNOSTICS context = PG_CONTEXT;
   IF is_current AND NOT EXISTS (SELECT FROM @name@.followed WHERE member = top) THEN RETURN; END IF;
-  PERFORM @name@.keep_evidence_of_rewrite(top);
+  PERFORM @name@.record_unannounced_rewrite(top);
   PERFORM set_config('@name@.excused', concat_ws(' ', current_setting('@name@.excused', true), rewritten), true);
   PERFORM @name@.emit(json_build_object('Rewriting', json_build_array(top::int8, ARRAY(
     SELECT whole.attnum - 1 FROM pg_attribute part JOIN pg_attribute whole USING (attname),
@@ -227,22 +230,23 @@ EXCEPTION WHEN OTHERS THEN
   PERFORM @name@.give_up(top, SQLERRM);
 END $$;
 
--- Runs before a command, and is not told what it will touch.
+-- Runs before a command, and is not told what the command will touch.
 CREATE OR REPLACE FUNCTION @name@.on_start() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on
 SET lock_timeout = '1s' SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
-  -- A dot for each command that this one is inside. Their work has yet to be announced, and would look unseen.
+  -- The setting has a dot for each command that this one is nested in. Their work has yet to be announced, so a
+  -- nested command must not check for unannounced migrations.
   depth text := coalesce(current_setting('@name@.depth', true), '');
 BEGIN
   PERFORM set_config('@name@.depth', depth || '.', true);
   BEGIN
     -- This command fails if its transaction has written anything, and it changes no table's values.
     IF TG_TAG = 'DROP INDEX' AND current_query() COLLATE "C" ~* '\mconcurrently\M' THEN RETURN; END IF;
-    IF @name@.is_quiet() THEN RETURN; END IF;
+    IF @name@.are_triggers_suppressed() THEN RETURN; END IF;
     IF depth = '' THEN
-      PERFORM @name@.keep_evidence(@name@.changed_tables());
-      PERFORM set_config('@name@.excused', array_to_string(ARRAY(SELECT member FROM @name@.moved()), ' '), true);
+      PERFORM @name@.record_unannounced_migration(@name@.changed_tables());
+      PERFORM set_config('@name@.excused', array_to_string(ARRAY(SELECT member FROM @name@.replaced_storage()), ' '), true);
     END IF;
     -- DETACH PARTITION CONCURRENTLY cannot run inside a function, so its text is the client's query.
     IF TG_TAG = 'ALTER TABLE' AND current_query() COLLATE "C" ~* '\mdetach\M.*\mconcurrently\M' THEN
@@ -266,6 +270,7 @@ BEGIN
   DELETE FROM @name@.detaching WHERE ctid = place;
 END $$;
 
+-- Runs at commit, and makes the table leave if this transaction has begun to detach one of its partitions.
 CREATE OR REPLACE FUNCTION @name@.on_detach() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET lock_timeout = '1s' AS $$
 DECLARE
@@ -274,9 +279,9 @@ BEGIN
   SELECT pg_partition_root(inhparent) INTO root FROM pg_inherits
     WHERE CASE WHEN inhdetachpending THEN @name@.transaction_status(xmin) = 'in progress' END;
   IF FOUND THEN
-    -- See hold_still.
+    -- See `block_migrations`.
     LOCK @name@.settings IN ROW EXCLUSIVE MODE;
-    PERFORM @name@.depart(root);
+    PERFORM @name@.record_departure(root);
   END IF;
   RETURN NULL;
 EXCEPTION WHEN OTHERS THEN
@@ -289,25 +294,26 @@ CREATE CONSTRAINT TRIGGER on_detach AFTER INSERT ON @name@.detaching INITIALLY D
   FOR EACH ROW EXECUTE FUNCTION @name@.on_detach();
 ALTER TABLE @name@.detaching ENABLE ALWAYS TRIGGER on_detach;
 
+-- The TRUNCATE trigger of each partition. Postgres streams no truncation of a partition that is published through its
+-- root.
 CREATE OR REPLACE FUNCTION @name@.truncated() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
 DECLARE
   root oid := pg_partition_root(TG_RELID);
 BEGIN
-  PERFORM @name@.emit_fact('Truncated', to_json(root::int8)) WHERE root IS NOT NULL;
+  PERFORM @name@.emit_event('Truncated', to_json(root::int8)) WHERE root IS NOT NULL;
   RETURN NULL;
 EXCEPTION WHEN OTHERS THEN
   PERFORM @name@.give_up(root, SQLERRM);
   RETURN NULL;
 END $$;
 
--- Ends a trigger that has failed, and lets the application's command go on. If the trigger knew its table, that
--- table leaves. Otherwise the command counts as one that no trigger announced, and the gate finds what it changed.
+-- Ends a trigger that has failed, and lets the application's command go on. If the trigger knew its table, that table
+-- leaves. Otherwise the command counts as unannounced, and the catalog check finds what it changed.
 CREATE OR REPLACE FUNCTION @name@.give_up(root oid, reason text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   RAISE LOG '@name@ could not follow a command: %', reason;
-  IF root IS NOT NULL THEN PERFORM @name@.depart(root); END IF;
+  IF root IS NOT NULL THEN PERFORM @name@.record_departure(root); END IF;
 EXCEPTION WHEN OTHERS THEN
   NULL;
 END $$;
-DROP FUNCTION IF EXISTS @name@.lost_track;

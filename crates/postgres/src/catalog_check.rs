@@ -1,5 +1,5 @@
 //! Checks, for each batch, that no migration has committed without an event trigger announcing it. The three
-//! levels of the check are described in `sql/look.sql`.
+//! levels of the check are described in `sql/catalog_check.sql`.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -20,7 +20,7 @@ const INTERVAL_PER_COST: u32 = 4;
 const LONGEST_REST: Duration = Duration::from_millis(100);
 /// The pause before checking again while a commit that may be a migration is not visible yet.
 const RETRY: Duration = Duration::from_millis(2);
-/// With up to about this many relations watched, a look costs no more than a glance.
+/// With up to about this many relations watched, a comparison costs no more than a digest.
 const FEW_RELATIONS: usize = 32;
 
 /// Why events are held, as health reports it.
@@ -28,13 +28,13 @@ const COMMIT_INVISIBLE: &str = "a commit that may be a migration is in the WAL b
     check that the synchronous standbys are up";
 const CATALOG_LOCKED: &str = "a system catalog, or a table of the engine's own, is locked: see pg_locks";
 
-/// The result of comparing every watched catalog row with the version that was last found sound.
+/// The result of comparing every watched catalog row with the version that was last verified.
 #[derive(Deserialize)]
-struct Look {
+struct Comparison {
     snapshot: Snapshot,
     secret: String,
     /// Whether all the rows have those versions.
-    is_judged: bool,
+    is_verified: bool,
     /// A table can gain a partition or a child without any watched row being replaced.
     has_parents: bool,
     /// How many relations are watched.
@@ -43,26 +43,27 @@ struct Look {
     changing: Vec<Xid>,
 }
 
-impl Look {
-    /// Whether this streamed transaction may be a migration that the look missed. A transaction that is neither
+impl Comparison {
+    /// Whether this streamed transaction may be a migration that the comparison missed. A transaction that is neither
     /// visible nor streamed does not matter yet, since no other can have seen its effects.
     fn may_have_missed(&self, xid: Xid) -> bool {
-        !self.snapshot.sees(xid) && (!self.is_judged || self.has_parents || may_include(&self.changing, xid))
+        !self.snapshot.sees(xid)
+            && (!self.is_verified || self.has_parents || may_include(&self.changing, xid))
     }
 }
 
 /// A digest of the watched catalog rows, most of which comes from Postgres's plan cache.
 #[derive(Deserialize)]
-struct Glance {
+struct Digest {
     snapshot: Snapshot,
     digest: String,
     /// The transactions that held a lock such as a migration takes. The digest may lack their changes.
     migrating: Vec<Xid>,
-    /// As in [`Look`], for the rows that belong to no relation.
+    /// As in [`Comparison`], for the rows that belong to no relation.
     changing: Vec<Xid>,
 }
 
-impl Glance {
+impl Digest {
     /// Whether the digest covers every migration that is visible, or is one of these streamed transactions.
     fn is_complete(&self, streamed: &[Xid]) -> bool {
         let has_committed = |xid: &Xid| self.snapshot.sees(*xid) || streamed.contains(xid);
@@ -81,12 +82,12 @@ pub struct CatalogCheck<'a> {
     connection: Connection,
     /// The time that the source has spent on the current check, or on the last, apart from examining changes.
     cost: Duration,
-    /// Whether the last look found so many relations that a glance is cheaper.
-    should_glance: bool,
-    /// The digest of a glance that was followed by a look that found nothing changed.
-    sound_digest: Option<String>,
-    /// The transactions with a catalog event that no look has seen yet. They may add to the watched relations, which
-    /// a glance does not notice.
+    /// Whether the last comparison found so many relations that a digest is cheaper.
+    should_digest: bool,
+    /// A digest that was taken just before a comparison that found nothing changed.
+    verified_digest: Option<String>,
+    /// The transactions with a catalog event that no comparison has seen yet. They may add to the watched relations, which
+    /// a digest does not notice.
     announcers: Vec<Xid>,
     /// The last transaction to have begun, which can span batches.
     transaction: Option<Xid>,
@@ -98,8 +99,8 @@ impl<'a> CatalogCheck<'a> {
             session,
             connection: Connection::open(&session.target.address).await?,
             cost: Duration::ZERO,
-            should_glance: false,
-            sound_digest: None,
+            should_digest: false,
+            verified_digest: None,
             announcers: Vec::new(),
             transaction: None,
         })
@@ -147,43 +148,43 @@ impl<'a> CatalogCheck<'a> {
         streamed
     }
 
-    /// Whether the catalog is sound with all of these transactions in it. It is an error if it is not sound, and
-    /// false if that cannot be known yet.
+    /// Whether none of these transactions, and none that is visible, was an unannounced migration. It is an
+    /// error if one was, and false if that cannot be known yet.
     async fn covers(&mut self, streamed: &[Xid]) -> Result<bool> {
         let mut digest = None;
-        if self.should_glance && self.announcers.is_empty() {
-            let (glance, cost): (Glance, _) = self.pass(true).await?;
+        if self.should_digest && self.announcers.is_empty() {
+            let (current, cost): (Digest, _) = self.call(true).await?;
             self.cost = cost;
-            if glance.is_complete(streamed) && self.sound_digest.as_ref() == Some(&glance.digest) {
+            if current.is_complete(streamed) && self.verified_digest.as_ref() == Some(&current.digest) {
                 return Ok(true);
             }
-            digest = Some(glance.digest);
+            digest = Some(current.digest);
         }
-        // A look that a change has called for is not repeated for each batch, so the source needs no rest from it.
-        let is_routine = !self.should_glance || digest.is_some() && digest == self.sound_digest;
-        self.sound_digest = None;
-        let (mut look, cost): (Look, _) = self.pass(false).await?;
+        // A comparison that a change has called for is not repeated for each batch, so the source needs no rest from it.
+        let is_routine = !self.should_digest || digest.is_some() && digest == self.verified_digest;
+        self.verified_digest = None;
+        let (mut comparison, cost): (Comparison, _) = self.call(false).await?;
         if is_routine {
             self.cost += cost;
         }
-        if !look.is_judged {
-            look.secret =
-                self.connection.json(&self.session.target.sql("SELECT @name@.judge()"), &[]).await?;
+        if !comparison.is_verified {
+            comparison.secret =
+                self.connection.json(&self.session.target.sql("SELECT @name@.verify_catalog()"), &[]).await?;
         }
-        if look.secret != self.session.tenure.installation.secret {
+        if comparison.secret != self.session.tenure.installation.secret {
             return Err(Error::UnannouncedMigration);
         }
-        self.announcers.retain(|xid| !look.snapshot.sees(*xid));
-        self.should_glance = look.relations > FEW_RELATIONS;
-        self.sound_digest = digest.filter(|_| look.is_judged);
-        Ok(!streamed.iter().any(|xid| look.may_have_missed(*xid)))
+        self.announcers.retain(|xid| !comparison.snapshot.sees(*xid));
+        self.should_digest = comparison.relations > FEW_RELATIONS;
+        self.verified_digest = digest.filter(|_| comparison.is_verified);
+        Ok(!streamed.iter().any(|xid| comparison.may_have_missed(*xid)))
     }
 
-    async fn pass<T: DeserializeOwned>(&mut self, is_glance: bool) -> Result<(T, Duration)> {
+    async fn call<T: DeserializeOwned>(&mut self, wants_digest: bool) -> Result<(T, Duration)> {
         let Shared { target, tenure: Tenure { slot, walsender, .. }, .. } = self.session;
         let raises_limit = self.session.records_limit.load(Ordering::SeqCst).to_string();
-        let parameters = [slot, walsender, &*raises_limit, &*is_glance.to_string()];
-        let sql = target.sql("SELECT @name@.pass($1, $2, $3, $4)");
+        let parameters = [slot, walsender, &*raises_limit, &*wants_digest.to_string()];
+        let sql = target.sql("SELECT @name@.check_batch($1, $2, $3, $4)");
         let found: Option<(T, f64)> = self.connection.json(&sql, &parameters).await?;
         let (found, seconds) = found.ok_or(Error::StreamEnded)?;
         Ok((found, Duration::try_from_secs_f64(seconds).unwrap_or_default()))

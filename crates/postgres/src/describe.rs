@@ -11,7 +11,7 @@ const DESCRIBE: &str = "SELECT coalesce((
     SELECT CASE WHEN problem IS NULL THEN json_build_object('Ok', pg_temp.describe(c.oid))
       ELSE json_build_object('Err', problem) END
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
-      coalesce(pg_temp.unfit(c.oid), pg_temp.unreadable(c.oid)) AS problem
+      coalesce(pg_temp.why_unsupported(c.oid), pg_temp.why_unreadable(c.oid)) AS problem
     WHERE nspname = $1::text AND relname = $2::text
   ), json_build_object('Err', format('the table %I.%I does not exist', $1::text, $2::text)))";
 
@@ -21,7 +21,7 @@ pub async fn describe(config: &Config, names: &[TableName]) -> Result<Vec<Table>
     let schema = include_str!("../sql/schema.sql");
     let functions = schema[schema.find(FUNCTION).unwrap_or_default()..].replace("@name@.", "pg_temp.");
     // Whether event triggers can be had is the doctor's question.
-    let watched = "pg_temp.watchers() RETURNS text LANGUAGE sql AS $$ SELECT 'assumed' $$";
+    let watched = "pg_temp.event_trigger_versions() RETURNS text LANGUAGE sql AS $$ SELECT 'assumed' $$";
     let mut connection = Connection::open(&target.address).await?;
     let begin = "BEGIN; SET LOCAL check_function_bodies = off";
     connection.script(&target.sql(&format!("{begin}; {functions} {FUNCTION} {watched}"))).await?;

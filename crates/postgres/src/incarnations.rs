@@ -12,7 +12,7 @@ use crate::restarts;
 use crate::session::{Shared, Tenure};
 
 const RECORD_LIMIT: &str = "SELECT json_build_array(setval('@name@.vouched', @name@.head()), \
-    setval('@name@.vouched_run', @name@.run())) FROM pg_replication_slots WHERE slot_name = $1 AND active_pid = $2";
+    setval('@name@.vouched_run', @name@.server_start_time())) FROM pg_replication_slots WHERE slot_name = $1 AND active_pid = $2";
 
 #[derive(Deserialize)]
 struct Notes {
@@ -26,7 +26,7 @@ struct Notes {
 pub async fn restart_record(session: &Shared, saved: &SavedLog) -> Result<RestartRecord> {
     let epoch = saved.checkpoint.epoch.to_string();
     let Notes { starts, noted, mut broadcast_limit, is_same_run } =
-        session.call(Lane::Urgent, "SELECT @name@.past($1)", &[&epoch]).await?;
+        session.call(Lane::Urgent, "SELECT @name@.restart_record($1)", &[&epoch]).await?;
     if broadcast_limit.is_none() {
         // Hosts refuse in many ways, so any failure counts as one. A lost server ends the whole session anyway.
         let walk = restarts::first(&session.target.address, noted.max(saved.proven_through()));
@@ -41,7 +41,7 @@ pub async fn restart_record(session: &Shared, saved: &SavedLog) -> Result<Restar
 pub async fn begin(session: &Shared, epoch: Epoch, after: Position) -> Result<Incarnation> {
     let Tenure { slot, walsender, .. } = &session.tenure;
     let parameters = [slot, walsender, &*epoch.to_string(), &*after.to_string()];
-    let sql = "SELECT @name@.begin_life($1, $2, $3, $4)";
+    let sql = "SELECT @name@.begin_incarnation($1, $2, $3, $4)";
     session.call::<Option<_>>(Lane::Urgent, sql, &parameters).await?.ok_or(Error::SlotTaken)
 }
 

@@ -10,25 +10,25 @@ use crate::error::{Error, Result, code};
 use crate::setup::{Server, drop_slot};
 
 /// Raise it whenever a script changes, and they are run again.
-const VERSION: u32 = 20;
+const VERSION: u32 = 21;
 const SCRIPTS: &[&str] = &[
     include_str!("../sql/schema.sql"),
     include_str!("../sql/catalog_events.sql"),
     include_str!("../sql/incarnations.sql"),
-    include_str!("../sql/look.sql"),
-    include_str!("../sql/tables.sql"),
-    include_str!("../sql/unseen.sql"),
+    include_str!("../sql/catalog_check.sql"),
+    include_str!("../sql/joining.sql"),
+    include_str!("../sql/unannounced.sql"),
     include_str!("../sql/identity.sql"),
     include_str!("../sql/triggers.sql"),
     include_str!("../sql/reads.sql"),
     include_str!("../sql/repair.sql"),
 ];
-const WATCH: &str = include_str!("../sql/watch.sql");
+const EVENT_TRIGGERS: &str = include_str!("../sql/event_triggers.sql");
 const DAMAGE: &str = include_str!("../sql/damage.sql");
 const DROP_SCHEMA: &str = "DROP SCHEMA IF EXISTS @name@ CASCADE;\n";
 
 pub const INSTALLATION: &str = "SELECT json_build_object('secret', secret, \
-    'watchers', @name@.watchers(), 'channel', @name@.channel(), 'facts', '@name@.facts'::regclass::oid::int8, \
+    'watchers', @name@.event_trigger_versions(), 'channel', @name@.events_publication_version(), 'facts', '@name@.facts'::regclass::oid::int8, \
     'publication', (SELECT oid FROM pg_publication WHERE pubname = '@name@')) FROM @name@.settings";
 
 /// Identifies what is installed. A session lasts only as long as this stays the same.
@@ -106,7 +106,7 @@ impl Condition {
             condition.damage = connection.json(&render(server, target, &damage), &[]).await?;
         }
         if condition.schema == SchemaState::Current {
-            let watched = target.sql("SELECT to_json(@name@.watchers() IS NOT NULL)");
+            let watched = target.sql("SELECT to_json(@name@.event_trigger_versions() IS NOT NULL)");
             condition.has_event_triggers = connection.json(&watched, &[]).await?;
         }
         Ok(condition)
@@ -143,7 +143,7 @@ pub fn administrator_script(server: &Server, target: &Target) -> String {
          GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA {0} TO {1};",
         target.name, server.role
     );
-    let scripts = format!("{DROP_SCHEMA}{}\n{WATCH}", SCRIPTS.join("\n"));
+    let scripts = format!("{DROP_SCHEMA}{}\n{EVENT_TRIGGERS}", SCRIPTS.join("\n"));
     format!("BEGIN;\n{}{grants}\nCOMMIT;", render(server, target, &scripts))
 }
 
@@ -184,8 +184,8 @@ async fn complete(connection: &mut Connection, target: &Target) -> Result<()> {
         connection.script(&render(&server, target, &SCRIPTS.concat())).await?;
     }
     // Making them again would cost every table a refetch.
-    if connection.json(&target.sql("SELECT to_json(@name@.watchers() IS NULL)"), &[]).await? {
-        match connection.script(&format!("SAVEPOINT watch; {}", target.sql(WATCH))).await {
+    if connection.json(&target.sql("SELECT to_json(@name@.event_trigger_versions() IS NULL)"), &[]).await? {
+        match connection.script(&format!("SAVEPOINT watch; {}", target.sql(EVENT_TRIGGERS))).await {
             Err(error) if error.is(code::INSUFFICIENT_PRIVILEGE) => {
                 connection.script("ROLLBACK TO watch").await?
             }

@@ -119,7 +119,7 @@ impl Monitor<'_> {
                 Err(error) if error.is_contention() => {}
                 Err(error @ Error::Server { .. }) if is_last_try => {
                     tracing::warn!(%error, table = %table.name, "cannot check a table, so its clients refetch");
-                    let depart = self.session.target.sql("SELECT @name@.depart($1)");
+                    let depart = self.session.target.sql("SELECT @name@.record_departure($1)");
                     answered(self.connection.execute(&depart, &[&table.id.0.to_string()])).await?;
                 }
                 Err(error) => return Err(error),

@@ -164,7 +164,7 @@ impl Shared {
             let now = writers().await?;
             earlier.retain(|writer| now.contains(writer));
         }
-        self.call(Lane::Ordinary, "SELECT to_json(@name@.announce($1, $2))", &[oid[0], &types]).await
+        self.call(Lane::Ordinary, "SELECT to_json(@name@.announce_join($1, $2))", &[oid[0], &types]).await
     }
 
     async fn join(&self, table: &TableName) -> Result<()> {

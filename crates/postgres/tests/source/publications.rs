@@ -86,7 +86,7 @@ async fn a_table_leaves_when_a_later_command_would_break_its_writes(options: Pos
     }
     if version >= 18 {
         // A new history begins with no table followed, and leaves them all in the publication.
-        postgres.execute("SELECT sharedview.start_over()").await?;
+        postgres.execute("SELECT sharedview.begin_new_history()").await?;
         postgres
             .execute(&format!("ALTER TABLE t ADD g int GENERATED ALWAYS AS (a) VIRTUAL; {WRITES}"))
             .await?;

@@ -138,7 +138,8 @@ async fn an_incarnation_is_kept_for_its_epoch_and_only_the_leader_begins_one(
     drop(follower);
     until(&postgres, "SELECT NOT active FROM pg_replication_slots").await?;
     assert!(matches!(session.begin_incarnation(epoch, after).await, Err(IngestError::Unavailable(_))));
-    let stale = "SELECT sharedview.begin_life(slot_name::text, 1, '', 1) IS NULL FROM pg_replication_slots";
+    let stale =
+        "SELECT sharedview.begin_incarnation(slot_name::text, 1, '', 1) IS NULL FROM pg_replication_slots";
     until(&postgres, stale).await?;
     assert_eq!(restart_record(&postgres, &saved).await?.starts, [IncarnationStart { after, incarnation }]);
     saved.checkpoint.epoch.number += 1;

@@ -119,7 +119,7 @@ async fn a_schema_that_is_incomplete_or_old_is_installed_again(options: Postgres
         (old, ""),
         (&doubled, "a dump was restored"),
         ("DROP TABLE sharedview.followed", "incomplete"),
-        ("DROP FUNCTION sharedview.watchers", "incomplete"),
+        ("DROP FUNCTION sharedview.event_trigger_versions", "incomplete"),
         ("ALTER TABLE sharedview.followed DROP CONSTRAINT followed_pkey", "incomplete"),
     ] {
         let identity = follow(&postgres, &postgres.url()).await?.stop(&postgres).await?;

@@ -127,7 +127,11 @@ async fn a_large_schema_is_not_read_for_each_batch(options: PostgresOptions) -> 
     let calls = |name| format!("(SELECT calls FROM pg_stat_user_functions WHERE funcname = '{name}')");
     until(
         &world.postgres,
-        &format!("SELECT coalesce({} >= 100 AND {} < 60, false)", calls("glance"), calls("look")),
+        &format!(
+            "SELECT coalesce({} >= 100 AND {} < 60, false)",
+            calls("digest_catalog"),
+            calls("compare_catalog")
+        ),
     )
     .await
 }

@@ -1,8 +1,9 @@
--- What the engine calls: joining a table, and checking that it can still be followed.
+-- The functions with which the engine joins a table, and later checks that it can still be followed. A join calls
+-- `publish`, prepares whatever that returns, waits for the table's `writers`, and then calls `announce_join`.
 
--- Runs our own DDL with our event triggers switched off, by a word that other roles do not know.
--- One that learns it gains nothing, since the gate finds what the triggers miss.
-CREATE OR REPLACE FUNCTION @name@.quietly(statements text[]) RETURNS void LANGUAGE plpgsql AS $$
+-- Runs our own DDL without our event triggers acting on it. They recognise a setting whose value comes from the
+-- secret. A role that can read the secret gains nothing by it, since the catalog check finds what the triggers miss.
+CREATE OR REPLACE FUNCTION @name@.run_without_triggers(statements text[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   statement text;
 BEGIN
@@ -11,11 +12,12 @@ BEGIN
   PERFORM set_config('@name@.quiet', '', true);
 END $$;
 
-CREATE OR REPLACE FUNCTION @name@.is_quiet() RETURNS bool LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION @name@.are_triggers_suppressed() RETURNS bool LANGUAGE sql AS $$
   SELECT CASE WHEN current_setting('@name@.quiet', true) <> '' THEN EXISTS (
     SELECT FROM @name@.settings WHERE current_setting('@name@.quiet', true) = md5(secret || pg_current_xact_id())) ELSE false END
 $$;
 
+-- Raises the error that reaches a client as a 400, unless `problem` is NULL.
 CREATE OR REPLACE FUNCTION @name@.refuse(problem text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF problem IS NOT NULL THEN RAISE USING ERRCODE = 'SV001', MESSAGE = problem; END IF;
@@ -28,8 +30,8 @@ $$;
 -- Whether every change has reached the log since the table was published.
 CREATE OR REPLACE FUNCTION @name@.is_intact(joined oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN @name@.unfit(joined) IS NULL AND NOT @name@.is_detaching(joined) AND @name@.preparations(joined) = '{}'
-    AND EXISTS (SELECT FROM @name@.followed WHERE member = joined AND stamp = @name@.stamp(joined))
+  RETURN @name@.why_unsupported(joined) IS NULL AND NOT @name@.is_detaching(joined) AND @name@.preparations(joined) = '{}'
+    AND EXISTS (SELECT FROM @name@.followed WHERE member = joined AND stamp = @name@.continuity_stamp(joined))
     AND NOT @name@.was_rewritten(joined)
     AND @name@.members(joined) = ARRAY(SELECT member FROM @name@.followed WHERE root = joined ORDER BY 1);
 END $$;
@@ -42,12 +44,12 @@ BEGIN
   -- This lock stops no reader or writer, so it can wait long enough for autovacuum to give way.
   EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', coalesce(relation, root)::regclass);
   -- Publishing a table that has become unfit meanwhile could make its updates fail.
-  IF relation IS NULL THEN PERFORM @name@.refuse(@name@.unfit(root)); END IF;
+  IF relation IS NULL THEN PERFORM @name@.refuse(@name@.why_unsupported(root)); END IF;
   -- The application queues behind the next locks.
   PERFORM set_config('lock_timeout', patience, true);
   -- The join's next step flushes this commit too.
   PERFORM set_config('synchronous_commit', 'off', true);
-  PERFORM @name@.quietly(CASE WHEN relation IS NULL THEN @name@.publication_preparations(root)
+  PERFORM @name@.run_without_triggers(CASE WHEN relation IS NULL THEN @name@.publication_preparations(root)
     ELSE ARRAY(SELECT statement FROM @name@.relation_preparations(ARRAY[relation])) END);
 END $$;
 
@@ -84,7 +86,6 @@ END $$;
 
 -- The first step of a join. Returns the table's oid, and what to `prepare` before calling it again. Once nothing is
 -- left, the table's writers must end before the last step, because what they wrote until now is never streamed.
-DROP FUNCTION IF EXISTS @name@.publish(text, text, text);
 CREATE OR REPLACE FUNCTION @name@.publish(schema_name text, table_name text) RETURNS json
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -96,13 +97,13 @@ BEGIN
   IF joining IS NULL THEN
     PERFORM @name@.refuse(format('the table %I.%I does not exist', schema_name, table_name));
   END IF;
-  PERFORM @name@.refuse(@name@.unfit(joining));
-  IF @name@.unreadable(joining) IS NOT NULL THEN
+  PERFORM @name@.refuse(@name@.why_unsupported(joining));
+  IF @name@.why_unreadable(joining) IS NOT NULL THEN
     -- The fix names the engine's role, so it is for the operator alone. The clients of a table that has been synced
     -- before are told to come back, and a table that the engine could never read is not on offer.
     IF EXISTS (SELECT FROM @name@.followed WHERE member = joining UNION ALL SELECT FROM pg_publication_rel
         JOIN pg_publication p ON p.oid = prpubid WHERE pubname = '@name@' AND prrelid = joining) THEN
-      RAISE USING ERRCODE = 'SV002', MESSAGE = @name@.unreadable(joining);
+      RAISE USING ERRCODE = 'SV002', MESSAGE = @name@.why_unreadable(joining);
     END IF;
     PERFORM @name@.refuse(format('the engine may not read %s. `sharedview doctor` prints the SQL that allows it', joining::regclass));
   END IF;
@@ -112,17 +113,17 @@ BEGIN
   -- Joins of one table take turns. Any role can take an advisory lock, so the key is one that it cannot guess.
   PERFORM pg_advisory_xact_lock(hashtextextended(secret, joining::int8)) FROM @name@.settings;
   members := @name@.members(joining);
-  PERFORM @name@.keep_evidence(ARRAY(SELECT DISTINCT root FROM @name@.followed WHERE member = ANY (members)));
+  PERFORM @name@.record_unannounced_migration(ARRAY(SELECT DISTINCT root FROM @name@.followed WHERE member = ANY (members)));
   IF @name@.is_intact(joining) THEN RETURN json_build_array(joining::int8, '[]'::json); END IF;
 
-  -- Whoever still follows it has missed something.
-  PERFORM @name@.emit_fact('Left', to_json(joining::int8)) FROM @name@.followed WHERE member = joining;
+  -- The table is not intact, so any client that still follows it has missed something.
+  PERFORM @name@.emit_event('Left', to_json(joining::int8)) FROM @name@.followed WHERE member = joining;
   DELETE FROM @name@.followed WHERE root = joining OR member = ANY (members);
   -- The publication comes last, since updates to a published table fail while it has no replica identity.
   unprepared := ARRAY(SELECT DISTINCT relation FROM @name@.relation_preparations(members) ORDER BY 1)::int8[]
     || ARRAY(SELECT NULL::int8 WHERE @name@.publication_preparations(joining) <> '{}');
   IF unprepared = '{}' THEN
-    INSERT INTO @name@.followed SELECT member, joining, CASE WHEN member = joining THEN @name@.stamp(joining) END,
+    INSERT INTO @name@.followed SELECT member, joining, CASE WHEN member = joining THEN @name@.continuity_stamp(joining) END,
         storage, columns
       FROM unnest(members) member JOIN @name@.rewrite_signs() ON relation = member;
     -- The first read would do this too, but it may not wait for a lock.
@@ -140,41 +141,43 @@ CREATE OR REPLACE FUNCTION @name@.writers(root oid) RETURNS text[] LANGUAGE sql 
       AND held.mode NOT IN ('AccessShareLock', 'RowShareLock'))
 $$;
 
--- Makes sure that no migration commits between our describing the table and our own commit.
-CREATE OR REPLACE FUNCTION @name@.hold_still(root oid) RETURNS void LANGUAGE plpgsql AS $$
+-- Takes locks that keep any migration of the table from committing between our describing it and our own commit.
+CREATE OR REPLACE FUNCTION @name@.block_migrations(root oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM set_config('lock_timeout', '50ms', true);
-  IF EXISTS (SELECT FROM pg_class WHERE oid = root) AND @name@.unreadable(root) IS NULL THEN
+  IF EXISTS (SELECT FROM pg_class WHERE oid = root) AND @name@.why_unreadable(root) IS NULL THEN
     EXECUTE format('LOCK %s IN ACCESS SHARE MODE', root::regclass);
   END IF;
-  -- Altering a type or a schema, or starting a concurrent detach, gets past that lock, so the triggers take this one.
+  -- Altering a type or a schema, or a concurrent detach, does not wait for that lock. So the triggers of those
+  -- commands lock `settings` in a mode that conflicts with this one.
   LOCK @name@.settings IN SHARE MODE NOWAIT;
 END $$;
 
--- The last step of a join. False if the table was disturbed since the first. `type_versions` were read before its
--- writers were listed. If they have changed, a writer that nobody waited for may hold values that print the old way.
-CREATE OR REPLACE FUNCTION @name@.announce(root oid, type_versions text) RETURNS bool LANGUAGE plpgsql AS $$
+-- The last step of a join. Returns false if the table has changed since the first, so that the join must start again.
+-- The caller read `type_versions` before it listed the table's writers. If they have changed, a writer that it did
+-- not wait for may have written values that print the old way.
+CREATE OR REPLACE FUNCTION @name@.announce_join(root oid, type_versions text) RETURNS bool LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM @name@.hold_still(root);
-  PERFORM @name@.keep_evidence(ARRAY[root]);
+  PERFORM @name@.block_migrations(root);
+  PERFORM @name@.record_unannounced_migration(ARRAY[root]);
   PERFORM @name@.forget_departed();
   IF NOT @name@.is_intact(root) OR @name@.has_departed(root) THEN RETURN false; END IF;
   IF concat(@name@.type_versions(root)) <> type_versions THEN RETURN false; END IF;
-  -- Only from here on do the triggers see every migration, so only from here on does the gate watch the table.
-  -- This waits for any that is open.
-  UPDATE @name@.followed SET stamp = stamp WHERE member = announce.root AND premises IS NULL;
+  -- The triggers see every migration of the table only from now on, so this is when it gets a baseline for the
+  -- catalog check. The update waits for a migration that is still open.
+  UPDATE @name@.followed SET stamp = stamp WHERE member = announce_join.root AND premises IS NULL;
   IF FOUND THEN
     PERFORM @name@.remember_storage(root);
-    UPDATE @name@.followed SET premises = @name@.premises(member) WHERE member = announce.root;
+    UPDATE @name@.followed SET premises = @name@.current_baseline(member) WHERE member = announce_join.root;
   END IF;
-  PERFORM @name@.emit_fact('Joined', @name@.describe(root));
+  PERFORM @name@.emit_event('Joined', @name@.describe(root));
   RETURN true;
 END $$;
 
--- Cheap, and changes whenever `recheck` might have something new to say.
+-- A cheap value that changes whenever `recheck` might find something new.
 CREATE OR REPLACE FUNCTION @name@.fingerprint(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN md5(concat_ws(' ', @name@.stamp(root), @name@.unreadable(root), @name@.type_versions(root),
+  RETURN md5(concat_ws(' ', @name@.continuity_stamp(root), @name@.why_unreadable(root), @name@.type_versions(root),
     @name@.partial_publications(root),
     (SELECT concat_ws(' ', c.xmin, n.xmin) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root),
     ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = root ORDER BY attnum),
@@ -184,19 +187,19 @@ BEGIN
         AND inhparent IN (SELECT member FROM @name@.followed f WHERE f.root = fingerprint.root) ORDER BY inhrelid)));
 END $$;
 
--- Puts the table's state in the log, where it is compared with what the log has said so far.
+-- Writes the table's current definition to the log, where the decoder compares it with the last one that it saw.
 CREATE OR REPLACE FUNCTION @name@.recheck(root oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM @name@.hold_still(root);
-  PERFORM @name@.keep_evidence(ARRAY[root]);
+  PERFORM @name@.block_migrations(root);
+  PERFORM @name@.record_unannounced_migration(ARRAY[root]);
   PERFORM @name@.keep_writable(root);
-  -- A harmless change has given the table subjects that are not remembered.
-  UPDATE @name@.followed SET stamp = stamp WHERE member = recheck.root AND premises <> @name@.premises(member);
-  IF FOUND THEN PERFORM @name@.remember_premises(recheck.root, false); END IF;
-  IF @name@.is_intact(root) AND @name@.unreadable(root) IS NULL THEN
+  -- A harmless change can give the table subjects that its baseline lacks, so bring the baseline up to date.
+  UPDATE @name@.followed SET stamp = stamp WHERE member = recheck.root AND premises <> @name@.current_baseline(member);
+  IF FOUND THEN PERFORM @name@.update_baseline(recheck.root, false); END IF;
+  IF @name@.is_intact(root) AND @name@.why_unreadable(root) IS NULL THEN
     PERFORM @name@.remember_storage(root);
     PERFORM @name@.emit(json_build_object('Checked', @name@.describe(root)));
   ELSE
-    PERFORM @name@.emit_fact('Left', to_json(root::int8));
+    PERFORM @name@.emit_event('Left', to_json(root::int8));
   END IF;
 END $$;

@@ -1,9 +1,10 @@
--- The gate's check of the catalog, which is made for every batch. It has three levels, each dearer and rarer than the last:
+-- The check for unannounced migrations, which is made before every batch. It has three levels, each dearer and rarer
+-- than the one before:
 --
--- 1. `glance` asks Postgres's own cache invalidation whether any followed table may have changed. Its cost hardly
+-- 1. `digest_catalog` asks Postgres's own cache invalidation whether any followed table may have changed. Its cost hardly
 --    depends on the number of tables. A small schema does without it.
--- 2. `look` compares the versions (`xmin`) of the watched catalog rows with those that were last found sound.
--- 3. `judge` examines the tables whose rows differ, and decides whether the triggers announced all of their changes.
+-- 2. `compare_catalog` compares the versions (`xmin`) of the watched catalog rows with those that were last verified.
+-- 3. `verify_catalog` examines the tables whose rows differ, and decides whether the triggers announced all of their changes.
 
 -- The watched catalog rows that describe relations. Postgres invalidates a relation's cached plans when one changes.
 -- This function and the next two have no settings of their own, so that they are inlined.
@@ -27,7 +28,7 @@ RETURNS SETOF record LANGUAGE sql STABLE AS $$
   UNION ALL SELECT 0, xmin, '0' FROM @name@.lapses WHERE current_setting('transaction_isolation') <> 'serializable'
 $$;
 
--- Every row that `is_misled` depends on, with the transactions that wrote it and that may have replaced it.
+-- Every row that `has_unannounced_migration` depends on, with the transactions that wrote it and that may have replaced it.
 DROP FUNCTION IF EXISTS @name@.watched_rows;
 CREATE FUNCTION @name@.watched_rows(relations oid[], types oid[], schemas oid[], OUT object oid, OUT made xid, OUT ended xid)
 RETURNS SETOF record LANGUAGE sql STABLE AS $$
@@ -37,19 +38,19 @@ RETURNS SETOF record LANGUAGE sql STABLE AS $$
   UNION ALL SELECT root, xmin, '0' FROM @name@.followed WHERE premises IS NOT NULL
 $$;
 
--- `catalog_check::Look`. `changing` are the transactions that this snapshot does not see, and that may be migrations.
-CREATE OR REPLACE FUNCTION @name@.look() RETURNS json LANGUAGE plpgsql STABLE
+-- Returns `catalog_check::Comparison`. `changing` are the transactions that this snapshot does not see, and that may be migrations.
+CREATE OR REPLACE FUNCTION @name@.compare_catalog() RETURNS json LANGUAGE plpgsql STABLE
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off AS $$
 BEGIN
   RETURN (SELECT json_build_object('snapshot', pg_current_snapshot()::text, 'secret', secret,
-      'is_judged', coalesce(found.versions = j.versions, false), 'has_parents', has_parents,
+      'is_verified', coalesce(found.versions = j.versions, false), 'has_parents', has_parents,
       'relations', coalesce(cardinality(relations), 0), 'changing', coalesce(changing, '{}')::text[]::int8[])
     FROM @name@.settings, @name@.judged j, LATERAL (
       SELECT array_agg(made) AS versions, array_agg(ended) FILTER (WHERE NOT ended = '0') AS changing
       FROM @name@.watched_rows(relations, types, schemas)) found);
 END $$;
 
--- The followed tables with a watched row that is not as it was when it was last found sound.
+-- The followed tables with a watched row that is not as it was when it was last verified.
 CREATE OR REPLACE FUNCTION @name@.changed_tables() RETURNS oid[] LANGUAGE plpgsql STABLE
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off AS $$
 DECLARE
@@ -89,12 +90,12 @@ END $$;
 -- whose plans are invalidated, as after every ANALYZE, costs a reading of only those.
 CREATE OR REPLACE FUNCTION @name@.all_relations_digest() RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-  judgement text := (SELECT xmin::text FROM @name@.judged);
+  verification text := (SELECT xmin::text FROM @name@.judged);
   part record;
   digest text;
-  digests text := judgement;
+  digests text := verification;
 BEGIN
-  IF judgement IS DISTINCT FROM current_setting('@name@.prepared_for', true) THEN
+  IF verification IS DISTINCT FROM current_setting('@name@.prepared_for', true) THEN
     FOR part IN SELECT number, wanted, statement FROM (
         SELECT number, format('PREPARE part_%s AS SELECT @name@.cached_relations_digest(ARRAY[%s])',
             number, string_agg(format('%L::oid', relation), ',' ORDER BY relation)) AS wanted
@@ -105,7 +106,7 @@ BEGIN
       IF part.statement IS DISTINCT FROM part.wanted THEN EXECUTE part.wanted; END IF;
       PERFORM set_config('@name@.prepared_parts', part.number::text, false);
     END LOOP;
-    PERFORM set_config('@name@.prepared_for', judgement, false);
+    PERFORM set_config('@name@.prepared_for', verification, false);
   END IF;
   FOR number IN 1..coalesce(nullif(current_setting('@name@.prepared_parts', true), ''), '0')::int LOOP
     EXECUTE 'EXECUTE part_' || number INTO digest;
@@ -114,10 +115,10 @@ BEGIN
   RETURN digests;
 END $$;
 
--- `catalog_check::Glance`. A commit is visible a moment before it sends its invalidations, and it releases its locks
+-- Returns `catalog_check::Digest`. A commit is visible a moment before it sends its invalidations, and it releases its locks
 -- only after that. So the digest covers every migration that had committed before this call, except those that
 -- still hold locks. Those are among the `migrating`.
-CREATE OR REPLACE FUNCTION @name@.glance() RETURNS json LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
+CREATE OR REPLACE FUNCTION @name@.digest_catalog() RETURNS json LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   -- Any lock but those of reading and writing rows, or a lock for writing a catalog's rows by hand.
   migrating text[] := ARRAY(SELECT unnest(array_agg(transactionid::text) FILTER (WHERE locktype = 'transactionid'))
@@ -139,19 +140,21 @@ BEGIN
       FROM @name@.shared_rows(types, schemas)) found);
 END $$;
 
--- What the gate calls: a look or a glance and its cost, or NULL on a server that is not the one being followed. It is
--- the last that Postgres hears of a batch before the broadcast, so it also raises the broadcast limit, in `vouched`.
-CREATE OR REPLACE FUNCTION @name@.pass(slot text, walsender int, raises_limit bool, is_glance bool) RETURNS json
+-- The entry point for each batch. Returns a digest or a comparison, with the seconds that it took, or NULL on a
+-- server that is not the one being followed. This is the last that Postgres hears of a batch before its broadcast, so
+-- it also raises the broadcast limit.
+CREATE OR REPLACE FUNCTION @name@.check_batch(slot text, walsender int, raises_limit bool, wants_digest bool) RETURNS json
 LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM FROM pg_get_replication_slots() WHERE slot_name = slot AND active_pid = walsender;
   IF NOT FOUND THEN RETURN NULL; END IF;
   IF raises_limit THEN PERFORM setval('@name@.vouched', @name@.head()); END IF;
-  RETURN json_build_array(CASE WHEN is_glance THEN @name@.glance() ELSE @name@.look() END,
+  RETURN json_build_array(CASE WHEN wants_digest THEN @name@.digest_catalog() ELSE @name@.compare_catalog() END,
     date_part('epoch', clock_timestamp() - now()));
 END $$;
 
--- Stops watching the tables that the triggers have given up on, unless an open migration has them.
+-- Drops the baselines of the tables that the triggers have made leave, unless an open migration has locked them, and
+-- then deletes the notes in `lapses` that have been dealt with.
 CREATE OR REPLACE FUNCTION @name@.forget_departed() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   known tid[] := ARRAY(SELECT ctid FROM @name@.lapses
@@ -162,19 +165,20 @@ BEGIN
   FOR departed IN SELECT root FROM @name@.followed WHERE premises IS NOT NULL AND @name@.has_departed(root)
       FOR UPDATE SKIP LOCKED LOOP
     UPDATE @name@.followed SET premises = NULL WHERE member = departed;
-    -- Again, since a join may have overtaken the departure.
-    PERFORM @name@.emit_fact('Left', to_json(departed::int8));
+    -- The event is written again, since a join may have committed after the departure.
+    PERFORM @name@.emit_event('Left', to_json(departed::int8));
   END LOOP;
   DELETE FROM @name@.lapses WHERE ctid = ANY (known) AND NOT EXISTS (
     SELECT FROM @name@.followed WHERE premises IS NOT NULL AND (root = leaving OR root <> ALL (kept)));
 END $$;
 
--- Judges the tables that have changed, and notes the catalog's versions if they are sound. Returns the secret, which is otherwise new.
-CREATE OR REPLACE FUNCTION @name@.judge() RETURNS json LANGUAGE plpgsql
+-- Examines the tables whose catalog rows have changed. If all the changes were announced or harmless it records the
+-- rows' versions, and otherwise it begins a new history. Returns the secret.
+CREATE OR REPLACE FUNCTION @name@.verify_catalog() RETURNS json LANGUAGE plpgsql
 SET enable_seqscan = off SET enable_bitmapscan = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   PERFORM @name@.forget_departed();
-  -- One statement, so that the versions are those of what was judged.
+  -- This is one statement, so that the versions are those of the very snapshot that was examined.
   UPDATE @name@.judged SET (relations, types, schemas, has_parents, objects, versions) = (
       SELECT w.relations, w.types, s.schemas,
         EXISTS (SELECT FROM pg_class WHERE oid = ANY (w.relations) AND (relhassubclass OR relkind = 'p')),
@@ -188,8 +192,8 @@ BEGIN
           UNION SELECT typnamespace FROM pg_type WHERE oid = ANY (w.types)) AS schemas OFFSET 0) s,
         LATERAL (SELECT array_agg(object) AS objects, array_agg(made) AS versions
           FROM @name@.watched_rows(w.relations, w.types, s.schemas)) found)
-    WHERE NOT @name@.is_misled(@name@.changed_tables());
-  IF NOT FOUND THEN PERFORM @name@.start_over(); END IF;
+    WHERE NOT @name@.has_unannounced_migration(@name@.changed_tables());
+  IF NOT FOUND THEN PERFORM @name@.begin_new_history(); END IF;
   -- A commit is visible a moment before other sessions are told to drop what they have cached of a type, and a read
   -- in that moment would print old labels. So wait until the migration has released its locks, which it does last.
   WHILE EXISTS (SELECT FROM unnest(@name@.writers('@name@.facts'::regclass)) writer
