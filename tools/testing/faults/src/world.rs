@@ -51,7 +51,9 @@ impl World {
         let mut cluster = Cluster::start(&Role::url(postgres.port()), options).await?;
         let (mut machines, mut postgres_proxies) = (Vec::new(), Vec::new());
         for node in NODES {
-            let (machine, options) = Machine::new()?;
+            let (machine, mut options) = Machine::new()?;
+            // So that a change of indexes or statistics revises the access paths within an episode.
+            options.environment.push(("SHAREDVIEW_STATISTICS_INTERVAL".to_owned(), "2s".to_owned()));
             machines.push(machine);
             match node {
                 Node::Store(_) => cluster.store.push(cluster.spawn_with("store", options)?),

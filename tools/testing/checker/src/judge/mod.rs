@@ -9,6 +9,7 @@ mod timing;
 
 use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -22,8 +23,9 @@ use crate::{Disturbance, Event, Micros, Query, Record, Refetches};
 const THREADS: usize = 8;
 
 type Events<'a> = [&'a (Micros, Event)];
-/// The order in which some client got each step's messages, by the step's address, and that client's name.
-type Orders<'a> = HashMap<*const Step, (u64, &'a str)>;
+/// The order in which some client got each step's messages, and that client's name. The key is the step's address
+/// and the handle, since another handle of the same query may have other access paths and so another order.
+type Orders<'a> = HashMap<(*const Step, Arc<str>), (u64, &'a str)>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -96,7 +98,7 @@ struct Case<'a> {
 struct Reading<'a> {
     report: Report,
     received: Vec<(Micros, &'a Step)>,
-    orders: Vec<(&'a Step, u64)>,
+    orders: Vec<(&'a Step, Arc<str>, u64)>,
     live_since: Option<Micros>,
     /// Whether it ended with a refetch that is allowed because the client was too far behind.
     was_far_behind: bool,
@@ -167,8 +169,8 @@ impl<'a> Case<'a> {
     }
 
     fn judge_orders(&self, reading: &Reading<'a>, orders: &mut Orders<'a>) -> Verdict {
-        for &(step, order) in reading.orders.iter().filter(|(step, _)| step.changes.len() > 1) {
-            let (first, other) = *orders.entry(step).or_insert((order, self.name));
+        for &(step, ref handle, order) in reading.orders.iter().filter(|(step, ..)| step.changes.len() > 1) {
+            let (first, other) = *orders.entry((step, handle.clone())).or_insert((order, self.name));
             require!(first == order, Unrepeatable, "client {other} got {} in another order", step.position);
         }
         Ok(())
@@ -273,6 +275,7 @@ impl<'a> Reading<'a> {
                 self.report.responses += 1;
                 self.report.gzipped += usize::from(exchange.headers.contains_key("content-encoding"));
                 let (old, new) = (exchange.handle.as_ref(), exchange.headers.get("electric-handle"));
+                stream.handle = new.map_or("", String::as_str).into();
                 self.report.new_handles += usize::from(exchange.status == 200 && old.is_some() && old != new);
                 let up_to_date = match events.get(1) {
                     Some((_, Event::Messages(json))) if !exchange.live => {

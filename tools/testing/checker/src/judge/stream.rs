@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
 
 use serde::Deserialize;
 
@@ -59,14 +60,16 @@ pub(super) struct Stream<'a> {
     pub rows: BTreeMap<String, Values>,
     pub states: usize,
     pub changes: usize,
-    /// For each transaction received, a digest of its keys and their `op_position`s, in order.
-    pub orders: Vec<(&'a Step, u64)>,
+    /// The handle of the response that is being read.
+    pub handle: Arc<str>,
+    /// For each transaction received, its handle and a digest of its keys and their `op_position`s, in order.
+    pub orders: Vec<(&'a Step, Arc<str>, u64)>,
 }
 
 impl<'a> Stream<'a> {
     pub fn new(query: &'a Query, steps: &'a [Step]) -> Self {
-        let (rows, orders) = Default::default();
-        Self { query, ahead: steps, position: None, rows, states: 0, changes: 0, orders }
+        let (rows, handle, orders) = Default::default();
+        Self { query, ahead: steps, position: None, rows, states: 0, changes: 0, handle, orders }
     }
 
     /// Checks messages that arrived together, and adds the transactions among them to `received`.
@@ -154,7 +157,7 @@ impl<'a> Stream<'a> {
         step.changes.iter().try_for_each(|(key, row)| self.compare(key, row.as_deref()))?;
         let mut order = DefaultHasher::new();
         messages.iter().for_each(|message| (&message.key, message.headers.op_position).hash(&mut order));
-        self.orders.push((step, order.finish()));
+        self.orders.push((step, self.handle.clone(), order.finish()));
         Ok(step)
     }
 
