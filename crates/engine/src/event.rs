@@ -81,7 +81,7 @@ impl Candidate {
         Cursor { position: self.position, group: self.group.clone(), primary_key: self.primary_key.clone() }
     }
 
-    pub(crate) fn row_bytes(&self) -> usize {
+    pub fn row_bytes(&self) -> usize {
         self.after.as_ref().or(self.before.as_ref()).map_or(0, |row| row.encoded().len())
     }
 

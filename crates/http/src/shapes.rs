@@ -248,6 +248,7 @@ async fn wait_for_changes(
         }
         may_wait = chunk.is_some();
         let chunk = match chunk {
+            Some(chunk) if mode == Mode::LongPoll && !chunk.current => Box::pin(feed.top_up(chunk)).await?,
             Some(chunk) => chunk,
             // A request that is not live may be told that it is up to date only at the node's position.
             None if mode == Mode::CatchUp => feed.next().await?,

@@ -3,15 +3,21 @@
 //! it can change from one to the other anywhere, even inside a transaction.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use sv_engine::{Event, Input, Progress};
 use sv_model::Position;
 use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
 
 use crate::client::Client;
 use crate::refusal::Refusal;
 use crate::state::CaughtUp;
 use crate::tail::{Chunk, Found};
+
+/// [`Feed::top_up`] adds pages until a chunk has this many bytes of rows, or for this long.
+const TOP_UP_BYTES: usize = 64 << 10;
+const TOP_UP_TIME: Duration = Duration::from_millis(100);
 
 pub struct Feed {
     client: Client,
@@ -57,6 +63,25 @@ impl Feed {
     pub async fn now(&mut self) -> Result<Chunk, Refusal> {
         self.client.node.health()?;
         self.advance(Until::Nothing).await
+    }
+
+    /// Adds further pages of catch-up to the feed's last chunk, if that is small. A client that pays a round trip for
+    /// each chunk could otherwise lose ground to the log.
+    pub async fn top_up(&mut self, mut chunk: Chunk) -> Result<Chunk, Refusal> {
+        let deadline = Instant::now() + TOP_UP_TIME;
+        let is_small = |chunk: &Chunk| {
+            chunk.events.iter().map(|event| event.candidate.row_bytes()).sum::<usize>() < TOP_UP_BYTES
+        };
+        while !chunk.current && self.is_behind_tail() && is_small(&chunk) {
+            let Ok(next) = timeout_at(deadline, self.next()).await else { break };
+            let next = next?;
+            chunk = Chunk { events: chunk.events.iter().chain(&*next.events).cloned().collect(), ..next };
+        }
+        Ok(chunk)
+    }
+
+    fn is_behind_tail(&self) -> bool {
+        !self.client.shared.tail.lock().reaches_back_to(&self.progress)
     }
 
     /// Whether no node hears the log. The client should stay, though it cannot be told that it is up to date.

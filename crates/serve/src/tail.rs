@@ -75,8 +75,12 @@ impl Tail {
         }
     }
 
+    pub fn reaches_back_to(&self, progress: &Progress) -> bool {
+        self.since.is_some_and(|since| since <= progress.complete())
+    }
+
     pub fn after(&self, progress: &Progress) -> Found {
-        if self.since.is_none_or(|since| since > progress.complete()) {
+        if !self.reaches_back_to(progress) {
             return Found::Behind;
         }
         let first = self.deliveries.partition_point(|(through, _)| *through <= progress.complete());
