@@ -37,3 +37,16 @@ The second pair's latencies are the machine's and show nothing. Neither does a t
 
 **The price.** A batch costs about the same however little it holds. At 1,000 commits/s there are now several hundred batches a second where there were 90, for a quarter of a core in the engine and
 a fifth in Postgres. The looks never take more than a quarter of one core there. A longer `--batch-interval` gives the CPU back.
+
+## The default
+
+The limit was first left at 10 ms, which made batches half as long as before at Kestrel's rate. On a quiet machine, in one 60 s run of `machine` each:
+
+| | cores | p50, ms | worst p99 of 10 s, ms |
+|---|--:|--:|--:|
+| `6afde86` | 5.89 | 23 | 241 |
+| a limit of 10 ms | 6.80 | 15 | 477, which fails the gate |
+| a limit of 20 ms | 6.04 | 15 | 187 |
+
+The host was stealing different amounts of time in these runs, so the cores are more to be trusted than the p99. Shorter batches bought no median and cost
+0.75 cores. The default is 25 ms, a little beyond the run that was still 2.5% dearer than before.

@@ -34,7 +34,7 @@ impl Config {
             read_connections: 8,
             move_connections: 3,
             scan_connections: 2,
-            batch_interval: Duration::from_millis(10),
+            batch_interval: Duration::from_millis(25),
             spool_directory: std::env::temp_dir(),
             spool_bytes: 16 << 30,
         }

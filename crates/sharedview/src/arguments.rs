@@ -260,7 +260,7 @@ pub struct LimitArguments {
     #[arg(long, env = "SHAREDVIEW_BUFFER_BYTES", value_name = "SIZE", default_value = "128MiB", value_parser = size)]
     pub buffer_bytes: usize,
     /// The time between batches of the log at full load, and in proportion at less. A longer one trades latency for CPU.
-    #[arg(long, env = "SHAREDVIEW_BATCH_INTERVAL", value_name = "TIME", default_value = "10ms", value_parser = period)]
+    #[arg(long, env = "SHAREDVIEW_BATCH_INTERVAL", value_name = "TIME", default_value = "25ms", value_parser = period)]
     pub batch_interval: Duration,
     /// The rows in one page of a first sync or a catch-up.
     #[arg(long, env = "SHAREDVIEW_PAGE_BYTES", value_name = "SIZE", default_value = "1MiB", value_parser = size)]
