@@ -16,7 +16,7 @@ pub struct Config {
     pub max_resident_groups: usize,
     /// A larger group is refused.
     pub max_group_bytes: u64,
-    /// The memory for the indexes and Bloom filters of the history.
+    /// The memory for the indexes, decoded blocks and Bloom filters of the history.
     pub cache_bytes: u64,
     /// How much of a large transaction, fill or roll-back is worked on in memory at once.
     pub chunk_bytes: usize,
@@ -37,7 +37,7 @@ impl Default for Config {
             max_resident_bytes: 8 << 30,
             max_resident_groups: 2_000_000,
             max_group_bytes: 2 << 30,
-            cache_bytes: 64 << 20,
+            cache_bytes: 96 << 20,
             chunk_bytes: 1 << 20,
             save_interval: Duration::from_secs(1),
             position_timeout: Duration::from_secs(5),

@@ -1,5 +1,6 @@
 //! Reads and writes segment files. They consist of frames, each of which is a checksum, a length and that many bytes.
 
+use std::hash::Hash;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -7,8 +8,10 @@ use bytes::Bytes;
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
+use sv_model::ArrangementId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::block::IndexedBlock;
 use crate::disk::{DiskError, Volume};
 
 pub const HEADER_BYTES: usize = 12;
@@ -25,11 +28,36 @@ impl quick_cache::Weighter<(u64, u64), IndexWords> for ByBytes {
     }
 }
 
+/// Identifies the contents of an [`IndexedBlock`].
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct BlockKey {
+    pub file: u64,
+    pub block: u32,
+    /// The size of a block that is still being appended to, and zero for one that has been written.
+    pub unwritten_bytes: usize,
+    pub arrangement: ArrangementId,
+}
+
+impl quick_cache::Weighter<BlockKey, Arc<IndexedBlock>> for ByBytes {
+    fn weight(&self, _: &BlockKey, block: &Arc<IndexedBlock>) -> u64 {
+        block.memory_bytes() as u64 + 256
+    }
+}
+
+fn new_cache<K: Eq + Hash, V>(bytes: u64) -> Mutex<Cache<K, V, ByBytes, FixedState>>
+where
+    ByBytes: quick_cache::Weighter<K, V>,
+{
+    let (pages, hasher) = (bytes as usize / 4096, FixedState::default());
+    Mutex::new(Cache::with(pages, bytes, ByBytes, hasher, DefaultLifecycle::default()))
+}
+
 pub struct SegmentFiles {
     pub volume: Arc<dyn Volume>,
-    /// Parts of indexes, by file and offset. Blocks of records are left to the operating system's cache, where they
-    /// stay compressed.
+    /// Parts of indexes, by file and offset.
     cache: Mutex<Cache<(u64, u64), IndexWords, ByBytes, FixedState>>,
+    /// A file's number is never used twice while the history is open, so no entry can become wrong.
+    blocks: Mutex<Cache<BlockKey, Arc<IndexedBlock>, ByBytes, FixedState>>,
 }
 
 /// The checksum is seeded with the frame's location, so a frame that is read from the wrong place fails it.
@@ -42,10 +70,17 @@ fn damaged(file: u64, offset: u64) -> DiskError {
 }
 
 impl SegmentFiles {
+    /// Each of the two caches may take `cache_bytes`.
     pub fn new(volume: Arc<dyn Volume>, cache_bytes: u64) -> SegmentFiles {
-        let (pages, hasher) = (cache_bytes as usize / 4096, FixedState::default());
-        let cache = Cache::with(pages, cache_bytes, ByBytes, hasher, DefaultLifecycle::default());
-        SegmentFiles { volume, cache: Mutex::new(cache) }
+        SegmentFiles { volume, cache: new_cache(cache_bytes), blocks: new_cache(cache_bytes) }
+    }
+
+    pub fn cached_block(&self, key: BlockKey) -> Option<Arc<IndexedBlock>> {
+        self.blocks.lock().get(&key).cloned()
+    }
+
+    pub fn cache_block(&self, key: BlockKey, block: Arc<IndexedBlock>) {
+        self.blocks.lock().insert(key, block);
     }
 
     /// Returns the offset after the frame.

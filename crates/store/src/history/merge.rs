@@ -13,7 +13,6 @@ use sv_model::{Catalog, Group, Key, Position, Row};
 use sv_ports::{Cursor, Item, group_hash};
 
 use super::files::SegmentFiles;
-use super::record::ChangeRecord;
 use super::segment::{BlockAt, Segment};
 use crate::disk::DiskError;
 
@@ -68,8 +67,6 @@ pub struct MergedChanges<'a> {
     hashes: Vec<u64>,
     heap: BinaryHeap<Reverse<QueuedStep>>,
     yielded: Option<MergeKey>,
-    /// The block that was read last, with its segment and number. The next group often needs the same block.
-    block: Option<((usize, u32), Vec<ChangeRecord>)>,
 }
 
 impl<'a> MergedChanges<'a> {
@@ -80,7 +77,7 @@ impl<'a> MergedChanges<'a> {
     ) -> MergedChanges<'a> {
         let hashes = query.groups.iter().map(group_hash).collect();
         let heap = BinaryHeap::new();
-        let mut changes = MergedChanges { files, query, segments, hashes, heap, yielded: None, block: None };
+        let mut changes = MergedChanges { files, query, segments, hashes, heap, yielded: None };
         let (resume, split) = query.cursor.map_or((Position(0), 0), |cursor| {
             (cursor.position, query.groups.partition_point(|group| *group < cursor.group))
         });
@@ -148,14 +145,15 @@ impl<'a> MergedChanges<'a> {
         mut reached: MergeKey,
     ) -> Result<(), DiskError> {
         let Some((block, _)) = blocks.pop() else { return Ok(()) };
-        let records = match self.block.take() {
-            Some((last, records)) if last == (segment, block) => records,
-            _ => self.segments[segment].read(self.files, block)?,
-        };
         let (HistoryQuery { catalog, groups, after, cursor, .. }, index) = (self.query, reached.1);
         let (group, (arrangement, _)) = (&groups[index], &catalog.arrangements[&groups[index].arrangement]);
-        for record in records.iter().filter(|r| r.position > after && r.change.table == arrangement.table) {
-            if !record.change.rows().any(|row| arrangement.by.has_key(row, &group.key)) {
+        let block =
+            self.segments[segment].read_indexed(self.files, block, (group.arrangement, arrangement))?;
+        for record in block.candidates(&group.key) {
+            let record = record?;
+            if record.position <= after
+                || !record.change.rows().any(|row| arrangement.by.has_key(row, &group.key))
+            {
                 continue;
             }
             let (position, _, key) = record.order(catalog);
@@ -167,7 +165,6 @@ impl<'a> MergedChanges<'a> {
                 self.wait((position, index, key), MergeStep::Yield(item));
             }
         }
-        self.block = Some(((segment, block), records));
         self.read_later(segment, blocks, reached);
         Ok(())
     }

@@ -6,6 +6,7 @@
 //!
 //! The history does not know for which shards it is complete. The replica's `Coverage` records that.
 
+mod block;
 mod files;
 mod index;
 mod merge;
@@ -38,6 +39,8 @@ const SEGMENT_BYTES: u64 = 64 << 20;
 const MAX_CLOSED: usize = 2;
 /// History that is younger than this is never removed to make room on a full disk.
 const SHED_AGE: Duration = Duration::from_secs(600);
+/// The memory for caches is divided equally among indexes, blocks and Bloom filters.
+const CACHES: u64 = 3;
 
 pub struct History {
     files: SegmentFiles,
@@ -110,7 +113,7 @@ impl History {
         now: Duration,
     ) -> Result<History, DiskError> {
         let mut unclaimed: BTreeSet<_> = volume.files()?.into_iter().collect();
-        let files = SegmentFiles::new(volume, config.cache_bytes / 2);
+        let files = SegmentFiles::new(volume, config.cache_bytes / CACHES);
         let mut segments = Segments { floor: manifest.floor, ..Segments::default() };
         for extent in manifest.extents {
             let (file, last, sealed) = (extent.file, extent.last, extent.seal.is_some());
@@ -277,7 +280,11 @@ impl History {
         let retired = segments.sealed.partition_point(|(last, _)| *last <= segments.floor);
         let retire = |(_, segment): (_, Arc<Segment>)| (segment.extent().clone(), Arc::downgrade(&segment));
         segments.retired.extend(segments.sealed.drain(..retired).map(retire));
-        segments.sealed.iter().rev().fold(self.config.cache_bytes / 2, |budget, (_, s)| s.fit_filter(budget));
+        segments
+            .sealed
+            .iter()
+            .rev()
+            .fold(self.config.cache_bytes / CACHES, |budget, (_, s)| s.fit_filter(budget));
         Ok(())
     }
 

@@ -35,18 +35,20 @@ impl ChangeRecord {
         postcard::to_io(self, block).expect("plain data encodes");
     }
 
-    /// Decodes a block. The rows are slices of it.
-    pub fn decode_all(block: &Bytes) -> Result<Vec<ChangeRecord>, DiskError> {
+    /// Decodes the record at an offset of a block, and returns where it ends. The rows are slices of the block.
+    pub fn decode(block: &Bytes, offset: usize) -> Result<(ChangeRecord, usize), DiskError> {
         let row = |encoded: Option<&[u8]>| encoded.map(|encoded| Row::from_encoded(block.slice_ref(encoded)));
-        let (mut records, mut rest) = (Vec::with_capacity(32), &block[..]);
-        while !rest.is_empty() {
-            let (position, xid, table, old, new);
-            ((position, xid, table, old, new), rest) = postcard::take_from_bytes(rest)?;
-            records.push(ChangeRecord {
-                position,
-                xid,
-                change: Change { table, old: row(old), new: row(new) },
-            });
+        let ((position, xid, table, old, new), rest) = postcard::take_from_bytes(&block[offset..])?;
+        let change = Change { table, old: row(old), new: row(new) };
+        Ok((ChangeRecord { position, xid, change }, block.len() - rest.len()))
+    }
+
+    pub fn decode_all(block: &Bytes) -> Result<Vec<ChangeRecord>, DiskError> {
+        let (mut records, mut offset) = (Vec::with_capacity(32), 0);
+        while offset < block.len() {
+            let (record, end) = ChangeRecord::decode(block, offset)?;
+            records.push(record);
+            offset = end;
         }
         Ok(records)
     }

@@ -3,15 +3,17 @@
 //! blocks after a crash.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
-use sv_model::{Catalog, Position};
+use sv_model::{Arrangement, ArrangementId, Catalog, Position};
 use sv_ports::group_hash;
 
-use super::files::SegmentFiles;
+use super::block::IndexedBlock;
+use super::files::{BlockKey, SegmentFiles};
 use super::index::{BloomFilter, IndexPages, Postings};
 use super::record::{ChangeRecord, each_group};
 use crate::disk::DiskError;
@@ -73,6 +75,13 @@ struct OpenIndex {
     table: Vec<BlockEntry>,
     /// The last block of the table, if it has not been written yet.
     tail: Vec<u8>,
+}
+
+impl OpenIndex {
+    /// The block's records, if it is the one that is still being appended to.
+    fn unwritten(&self, block: u32) -> Option<&[u8]> {
+        (block as usize + 1 == self.table.len() && !self.tail.is_empty()).then_some(&self.tail)
+    }
 }
 
 /// A block's number, and the position of its first record.
@@ -207,18 +216,44 @@ impl Segment {
         Ok(blocks.into_iter().map(|block| locate(table.as_chunks().0, block)).collect())
     }
 
-    /// The records of a block, or none if there is no such block.
+    /// The records of a block, or none if there is no such block. It bypasses the cache of blocks.
     pub fn read(&self, files: &SegmentFiles, block: u32) -> Result<Vec<ChangeRecord>, DiskError> {
-        let (state, block) = (self.0.read(), block as usize);
-        if block + 1 == state.open.table.len() && !state.open.tail.is_empty() {
-            return ChangeRecord::decode_all(&Bytes::copy_from_slice(&state.open.tail));
-        }
-        let Extent { file, blocks_end, seal, .. } = state.extent.clone();
-        let mut found = frame(&state.open.table, block, blocks_end);
-        drop(state);
-        if let Some(seal) = seal {
-            found = frame(files.read_words(file, seal.table)?.as_chunks().0, block, blocks_end);
-        }
-        found.map_or(Ok(Vec::new()), |frame| ChangeRecord::decode_all(&files.read_block(file, frame)?))
+        ChangeRecord::decode_all(&block_bytes(self.0.read(), files, block)?)
     }
+
+    /// A block that [`Segment::blocks`] has named, ready to be searched for the groups of an arrangement.
+    pub fn read_indexed(
+        &self,
+        files: &SegmentFiles,
+        block: u32,
+        (id, arrangement): (ArrangementId, &Arrangement),
+    ) -> Result<Arc<IndexedBlock>, DiskError> {
+        let state = self.0.read();
+        let unwritten_bytes = state.open.unwritten(block).map_or(0, <[u8]>::len);
+        let key = BlockKey { file: state.extent.file, block, unwritten_bytes, arrangement: id };
+        if let Some(cached) = files.cached_block(key) {
+            return Ok(cached);
+        }
+        let indexed = Arc::new(IndexedBlock::new(block_bytes(state, files, block)?, arrangement)?);
+        files.cache_block(key, indexed.clone());
+        Ok(indexed)
+    }
+}
+
+/// The encoded records of a block. It releases the lock before it reads the file.
+fn block_bytes(
+    state: RwLockReadGuard<'_, SegmentState>,
+    files: &SegmentFiles,
+    block: u32,
+) -> Result<Bytes, DiskError> {
+    if let Some(tail) = state.open.unwritten(block) {
+        return Ok(Bytes::copy_from_slice(tail));
+    }
+    let Extent { file, blocks_end, seal, .. } = state.extent.clone();
+    let mut found = frame(&state.open.table, block as usize, blocks_end);
+    drop(state);
+    if let Some(seal) = seal {
+        found = frame(files.read_words(file, seal.table)?.as_chunks().0, block as usize, blocks_end);
+    }
+    found.map_or(Ok(Bytes::new()), |frame| files.read_block(file, frame))
 }
