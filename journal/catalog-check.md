@@ -12,7 +12,7 @@ I had [turned down cached plans](trust.md#what-the-stream-shows-of-a-migration),
 - Types, schemas and publications are still read each time.
 - A transaction releases its locks only after it has sent its invalidations. So the check reads `pg_locks` first. If a transaction that holds a migration's kind of lock is visible, or is in the batch, the digest is not trusted.
 
-This *glance* can only say that nothing has changed. Otherwise the old check runs, so what counts as an unannounced migration is as it was. Up to 32 relations the old check is used alone, to keep `pg_locks` away from
+This digest can only say that nothing has changed. Otherwise the old check runs, so what counts as an unannounced migration is as it was. Up to 32 relations the old check is used alone, to keep `pg_locks` away from
 the common case. That number is an estimate. With it set to 0, the source's tests passed on Postgres 16 and 17.
 
 ## Judging only what changed
@@ -22,18 +22,18 @@ the schema, both from plans that scanned a whole catalog: listing a table's part
 
 ## Figures
 
-One process on Postgres 18, tables of eight columns, first syncs one after another over HTTP, then 300 commits/s to one table for 11 s, timed from the write to a client. One run each, on a shared machine at a load average of 30 to 60.
+One process on Postgres 18, tables of eight columns, first syncs one after another over HTTP, then 300 commits/s to one table for 11 s, timed from the write to a client. One to three runs each, on a shared machine at a load average of 30 to 60.
 
 | | joins | p50, ms | p99, ms |
 |---|---|--:|--:|
-| one table | | 1.1 | 3.1, 6.8 |
+| one table | | 1.1–1.2 | 3.1, 5.8, 6.8 |
 | before: 234 tables and 4,000 partitions | 234 in 60 s | 120 | 209 |
-| after: 1,000 tables and 4,000 partitions | 1,000 in 93 s | 2.2 | 7.1 |
+| after: 1,000 tables and 4,000 partitions | 1,000 in 93 and 94 s | 2.1–2.2 | 7.1, 9.5 |
 
 **Joining is still quadratic**, with a small constant: after each join the gate reads every watched row about five times, for some 40 ms at 1,000 tables. The monitor also still fingerprints every table each second,
 and every command's first trigger reads all the watched rows once.
 
-Two rounds of 14 everyday operations ran with the glance always on. Neither had a wrong answer. Seed 3 failed with three late deliveries, of 2.7 to 3.2 s, behind the large transaction of `role_transaction_timeout`.
+Two rounds of 14 everyday operations ran with the digest always in use. Neither had a wrong answer. Seed 3 failed with three late deliveries, of 2.7 to 3.2 s, behind the large transaction of `role_transaction_timeout`.
 The machine's load average was over 100 at that moment, which is the likely cause, but I did not show that.
 
 ## What did not work

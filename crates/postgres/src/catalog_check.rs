@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::client::{Connection, answered};
 use crate::error::{Error, Result};
-use crate::session::{Shared, Tenure};
+use crate::session::{AcquiredSlot, SessionState};
 use crate::visibility::Snapshot;
 
 /// The time from one check to the next is at least this many times what a check costs the source.
@@ -78,7 +78,7 @@ fn may_include(xids: &[Xid], transaction: Xid) -> bool {
 }
 
 pub struct CatalogCheck<'a> {
-    session: &'a Shared,
+    session: &'a SessionState,
     connection: Connection,
     /// The time that the source has spent on the current check, or on the last, apart from examining changes.
     cost: Duration,
@@ -94,7 +94,7 @@ pub struct CatalogCheck<'a> {
 }
 
 impl<'a> CatalogCheck<'a> {
-    pub async fn open(session: &'a Shared) -> Result<CatalogCheck<'a>> {
+    pub async fn open(session: &'a SessionState) -> Result<CatalogCheck<'a>> {
         Ok(CatalogCheck {
             session,
             connection: Connection::open(&session.target.address).await?,
@@ -171,7 +171,7 @@ impl<'a> CatalogCheck<'a> {
             comparison.secret =
                 self.connection.json(&self.session.target.sql("SELECT @name@.verify_catalog()"), &[]).await?;
         }
-        if comparison.secret != self.session.tenure.installation.secret {
+        if comparison.secret != self.session.acquired.installation.secret {
             return Err(Error::UnannouncedMigration);
         }
         self.announcers.retain(|xid| !comparison.snapshot.sees(*xid));
@@ -181,7 +181,7 @@ impl<'a> CatalogCheck<'a> {
     }
 
     async fn call<T: DeserializeOwned>(&mut self, wants_digest: bool) -> Result<(T, Duration)> {
-        let Shared { target, tenure: Tenure { slot, walsender, .. }, .. } = self.session;
+        let SessionState { target, acquired: AcquiredSlot { slot, walsender, .. }, .. } = self.session;
         let raises_limit = self.session.records_limit.load(Ordering::SeqCst).to_string();
         let parameters = [slot, walsender, &*raises_limit, &*wants_digest.to_string()];
         let sql = target.sql("SELECT @name@.check_batch($1, $2, $3, $4)");

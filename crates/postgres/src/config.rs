@@ -4,7 +4,7 @@ use std::time::Duration;
 use crate::client::Address;
 use crate::error::{Error, Result};
 
-/// It has no `Debug`, since the URL holds a password.
+/// How to reach the source. It does not implement `Debug`, since the URL holds a password.
 #[derive(Clone)]
 pub struct Config {
     /// `postgres://user:password@host:port/database?sslmode=…&sslrootcert=…`
@@ -12,11 +12,11 @@ pub struct Config {
     /// Names the schema, publication and triggers, so that several engines can share one database.
     /// It is prefixed with `sharedview_` unless it already starts with `sharedview`.
     pub name: String,
-    /// The size of the pool.
+    /// The most connections that reads may use.
     pub read_connections: usize,
-    /// How many of those are kept for moves.
+    /// How many of the read connections are reserved for moves.
     pub move_connections: usize,
-    /// How many of those may scan a table at once.
+    /// How many of the read connections may scan a table at once.
     pub scan_connections: usize,
     /// The time between batches at full load. It is shorter in proportion at a lighter load.
     pub batch_interval: Duration,
@@ -57,7 +57,7 @@ impl Config {
     }
 }
 
-/// Where the database is, and what our things in it are called. The names are safe to write into SQL.
+/// A validated [`Config`]. `name` is safe to write into SQL without quoting.
 pub struct Target {
     pub address: Address,
     pub name: String,
@@ -65,7 +65,7 @@ pub struct Target {
 }
 
 impl Target {
-    /// Our SQL writes `@name@` for the schema and the publication.
+    /// Fills in `@name@`, which our SQL uses for the name of the schema and of the publication.
     pub fn sql(&self, template: &str) -> String {
         template.replace("@name@", &self.name)
     }

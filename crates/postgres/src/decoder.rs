@@ -10,28 +10,29 @@ use sv_model::{Catalog, Cell, Change, Column, Position, Row, Slot, Table, TableI
 use sv_ports::{Anchor, CatalogEvent, SourceEvent};
 
 use crate::error::Result;
-use crate::message::{Channel, Message};
+use crate::message::{EventTable, Message};
 use crate::pgoutput::{Announcement, Output, RawChange};
 
 pub struct Decoder {
-    channel: Channel,
+    event_table: EventTable,
     relations: HashMap<TableId, Relation>,
     transaction: Option<Anchor>,
-    /// Rewrites in this transaction whose new definition has yet to come.
+    /// The columns that this transaction has rewritten, in tables whose new definition has yet to come.
     rewriting: BTreeMap<TableId, Vec<Slot>>,
-    /// Tables that this transaction has already been told to leave for a change that could not be read.
+    /// The tables that have already left in this transaction, because a change to them could not be decoded.
     unreadable: Vec<TableId>,
-    /// The next change is to a table or partition that the engine has not prepared, and so does not know of.
+    /// Whether the next change is to a relation without `REPLICA IDENTITY FULL`. The engine sets that on every
+    /// relation that it knows of, so this is a partition that no trigger announced.
     is_unprepared: bool,
 }
 
 #[derive(Default)]
 struct Relation {
-    /// `None` unless it is followed.
+    /// The table's definition, or `None` if it is not followed.
     table: Option<Table>,
-    /// Names and types, as the stream last announced them.
+    /// The columns' names and types, from the stream's latest `Relation` message.
     streamed: Vec<(Vec<u8>, u32)>,
-    /// `None` unless the two agree.
+    /// How to decode rows, or `None` if the definition and the stream disagree on the columns.
     layout: Option<Layout>,
 }
 
@@ -59,7 +60,7 @@ pub fn available(table: &Table) -> impl Iterator<Item = &Column> {
     table.columns.iter().filter(|column| column.unavailable.is_none())
 }
 
-/// For each slot, which of the available columns fills it.
+/// For each slot of a row, the index of the available column that fills it.
 pub struct Layout(Vec<Option<usize>>);
 
 impl Layout {
@@ -67,7 +68,8 @@ impl Layout {
         let mut layout = Vec::new();
         for (index, column) in available(table).enumerate() {
             layout.resize(column.slot.into(), None);
-            // A reference is left null, or one row could print in two ways.
+            // A `regclass` or the like is left null. It prints another object's name, so one row could print in two
+            // ways.
             layout.push((column.ty.kind != TypeKind::Reference).then_some(index));
         }
         Layout(layout)
@@ -79,13 +81,14 @@ impl Layout {
 }
 
 impl Decoder {
-    /// The stream may start before the catalog's position. What is decoded up to there is then garbage,
-    /// which ingest drops, but the definitions end up right because each message states its table whole.
-    pub fn new(channel: Channel, catalog: &Catalog) -> Decoder {
+    /// The stream may start before the catalog's position. Changes up to that position may then be decoded with the
+    /// wrong definition, but ingest drops them. The definitions are right from there on, because each message
+    /// carries its table's whole definition.
+    pub fn new(event_table: EventTable, catalog: &Catalog) -> Decoder {
         let relation = |table: &Table| Relation { table: Some(table.clone()), ..Relation::default() };
         let relations = catalog.tables.iter().map(|(id, table)| (*id, relation(table))).collect();
         Decoder {
-            channel,
+            event_table,
             relations,
             transaction: None,
             rewriting: BTreeMap::new(),
@@ -131,8 +134,8 @@ impl Decoder {
                 relation.streamed = columns;
                 relation.compare();
             }
-            Output::Change(table, change) if table == self.channel.table => {
-                self.channel.read(change)?.into_iter().for_each(|message| self.message(message, events));
+            Output::Change(table, change) if table == self.event_table.table => {
+                self.event_table.read(change)?.into_iter().for_each(|message| self.message(message, events));
             }
             Output::Change(table, change) => self.change(table, change, lsn, is_unprepared, events)?,
             Output::Truncate(tables) => {
@@ -158,7 +161,8 @@ impl Decoder {
             let [old, new] = tuples.each_ref().map(|tuple| tuple.as_ref().map(|cells| layout.row(cells)));
             events.push(SourceEvent::Change(Change { table, old, new }, written_at));
         } else if !self.unreadable.contains(&table) {
-            // The definition stays: this may be a replay from before it, where leaving is only garbage.
+            // The definition is kept, since this may be a replay from before the catalog's position, which ingest
+            // drops.
             self.unreadable.push(table);
             events.push(SourceEvent::CatalogEvent(CatalogEvent::Left(table)));
         }

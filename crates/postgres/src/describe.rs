@@ -1,4 +1,4 @@
-//! Tables as they would join, for planning a query with no engine running.
+//! Describes tables as they would be if they joined, so that a query can be planned with no engine running.
 
 use sv_model::{Table, TableName};
 use sv_ports::IngestError;
@@ -15,12 +15,13 @@ const DESCRIBE: &str = "SELECT coalesce((
     WHERE nspname = $1::text AND relname = $2::text
   ), json_build_object('Err', format('the table %I.%I does not exist', $1::text, $2::text)))";
 
-/// Changes nothing: it makes temporary copies of the engine's functions, in a transaction that it rolls back.
+/// Leaves the database unchanged. It makes temporary copies of the engine's functions, in a transaction that it
+/// rolls back.
 pub async fn describe(config: &Config, names: &[TableName]) -> Result<Vec<Table>, IngestError> {
     let target = config.validate()?;
     let schema = include_str!("../sql/schema.sql");
     let functions = schema[schema.find(FUNCTION).unwrap_or_default()..].replace("@name@.", "pg_temp.");
-    // Whether event triggers can be had is the doctor's question.
+    // Assume that there will be event triggers. The doctor checks whether there can be.
     let watched = "pg_temp.event_trigger_versions() RETURNS text LANGUAGE sql AS $$ SELECT 'assumed' $$";
     let mut connection = Connection::open(&target.address).await?;
     let begin = "BEGIN; SET LOCAL check_function_bodies = off";

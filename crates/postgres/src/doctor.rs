@@ -12,7 +12,8 @@ use crate::error::{Error, Result};
 use crate::installation::{Condition, SchemaState, administrator_script, publication_script};
 use crate::setup::Server;
 
-/// The script itself is long, and of no use to somebody who has no such role.
+/// The fix for a role that works without the administrator's script, which is long and which it may have nobody to
+/// run.
 const OPTIONAL_INSTALLATION: &str = "-- if you have a role that can make event triggers, have it run what `sharedview doctor --install-sql` prints";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -32,7 +33,7 @@ pub struct Finding {
     pub fix: String,
 }
 
-/// Changes nothing. With no findings, the engine can do everything that it promises.
+/// Examines the database without changing it. If there are no findings, the engine can keep all of its promises.
 pub async fn doctor(config: &Config) -> Result<Vec<Finding>, IngestError> {
     let target = config.validate()?;
     let mut connection = match Connection::open(&target.address).await {
@@ -279,7 +280,7 @@ fn examine_installation(server: &Server, found: &Condition, target: &Target, fin
     }
 }
 
-/// The tables that a query would be refused for.
+/// Finds the tables for which a query would be refused.
 async fn examine_tables(connection: &mut Connection, target: &Target) -> Result<Vec<Finding>> {
     let found: Vec<(String, String)> =
         connection.json(&target.sql(include_str!("../sql/doctor.sql")), &[]).await?;

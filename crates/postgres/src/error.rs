@@ -7,9 +7,9 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub mod code {
     /// Raised by our own functions, with the fix in the message.
     pub const REFUSED: &str = "SV001";
-    /// The same, for a table that could be synced until an operator took a right away.
+    /// Raised by our own functions for a table that could be synced until an operator took a right away.
     pub const RIGHT_REVOKED: &str = "SV002";
-    /// The whole class, such as a key that is not valid for its type.
+    /// The class of invalid values, which includes a key that is not valid for its type.
     pub const DATA_EXCEPTION: &str = "22";
     pub const INVALID_BYTES: &str = "22021";
     pub const UNTRANSLATABLE: &str = "22P05";
@@ -24,7 +24,7 @@ pub mod code {
     pub const UNDEFINED_OBJECT: &str = "42704";
     pub const DUPLICATE_OBJECT: &str = "42710";
     pub const TOO_MANY_CONNECTIONS: &str = "53300";
-    /// The whole class, such as a message of over 1 GB.
+    /// The class of exceeded limits, which includes a message of over 1 GB.
     pub const LIMIT_EXCEEDED: &str = "54";
     pub const OBJECT_IN_USE: &str = "55006";
     pub const LOCK_NOT_AVAILABLE: &str = "55P03";
@@ -85,7 +85,7 @@ impl Error {
 
     /// Whether Postgres cannot turn a row into UTF-8 text, however often it is asked.
     pub fn is_unprintable(&self) -> bool {
-        // This one has no code of its own, and is never translated.
+        // Postgres gives this error no code of its own, and never translates its text.
         let too_long = "invalid memory alloc request size";
         [code::INVALID_BYTES, code::UNTRANSLATABLE, code::LIMIT_EXCEEDED].iter().any(|code| self.is(code))
             || matches!(self, Error::Server { message, .. } if message.starts_with(too_long))
@@ -103,7 +103,7 @@ impl Error {
         }
     }
 
-    /// Whether we gave way to the application, and may try again.
+    /// Whether a lock timeout or a deadlock ended the statement, so that it may be tried again.
     pub fn is_contention(&self) -> bool {
         self.is(code::LOCK_NOT_AVAILABLE) || self.is(code::DEADLOCK)
     }

@@ -1,8 +1,8 @@
-//! A migration that no event trigger announced can change values and leave nothing in the stream. So events
-//! wait here until a look at the catalog, made after they were read, has found no such migration.
+//! A migration that no event trigger announced can change values and leave nothing in the stream. So events wait
+//! here until a [`CatalogCheck`], made after they were read, has found no such migration.
 //!
-//! This is also where commits are gathered into batches, at a [`Pace`]. Ingest broadcasts what it is given at once, so
-//! there is one look for each batch.
+//! This is also where commits are gathered into batches, at a [`Pace`]. Ingest broadcasts what it is given at once,
+//! so there is one check for each batch.
 
 use std::convert::Infallible;
 use std::mem::take;
@@ -15,11 +15,12 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::catalog_check::CatalogCheck;
 use crate::error::{Error, Result};
-use crate::session::Shared;
+use crate::session::SessionState;
 
-/// Whatever is read during a look shares the next one, up to this much. Then the walsender waits.
+/// The events that arrive during one check wait for the next, up to this many bytes. Beyond that the walsender
+/// waits.
 const HELD_BYTES: usize = 2 << 20;
-/// The least time between looks while nothing is committed.
+/// The least time between checks while nothing is committed.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Events, and how much of the stream they came from.
@@ -29,7 +30,10 @@ pub struct Decoded {
     pub bytes: usize,
 }
 
-pub fn spawn(unchecked: mpsc::Receiver<Decoded>, session: Arc<Shared>) -> mpsc::Receiver<Vec<SourceEvent>> {
+pub fn spawn(
+    unchecked: mpsc::Receiver<Decoded>,
+    session: Arc<SessionState>,
+) -> mpsc::Receiver<Vec<SourceEvent>> {
     let (sender, checked) = mpsc::channel(1);
     tokio::spawn(async move {
         let error = tokio::select! {
@@ -42,7 +46,7 @@ pub fn spawn(unchecked: mpsc::Receiver<Decoded>, session: Arc<Shared>) -> mpsc::
 }
 
 async fn run(
-    session: &Shared,
+    session: &SessionState,
     unchecked: mpsc::Receiver<Decoded>,
     checked: &mpsc::Sender<Vec<SourceEvent>>,
 ) -> Result<Infallible> {
@@ -73,7 +77,7 @@ async fn run(
 enum Urgency {
     Progress,
     Changes,
-    /// There is a watermark or a catalog event, for which a request waits, or no room for more.
+    /// A request is waiting for a watermark or a catalog event among the events, or there is no room for more.
     Awaited,
 }
 
@@ -99,7 +103,7 @@ impl Queue {
         Ok(take(&mut self.held))
     }
 
-    /// Keeps the stream moving during the work.
+    /// Does the work, and meanwhile goes on receiving events for the next batch.
     async fn gathering<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let mut work = std::pin::pin!(work);
         loop {

@@ -9,7 +9,7 @@ use sv_ports::{IncarnationStart, RestartRecord, SavedLog};
 use crate::error::{Error, Result};
 use crate::pool::Lane;
 use crate::restarts;
-use crate::session::{Shared, Tenure};
+use crate::session::{AcquiredSlot, SessionState};
 
 const RECORD_LIMIT: &str = "SELECT json_build_array(setval('@name@.vouched', @name@.head()), \
     setval('@name@.vouched_run', @name@.server_start_time())) FROM pg_replication_slots WHERE slot_name = $1 AND active_pid = $2";
@@ -17,18 +17,19 @@ const RECORD_LIMIT: &str = "SELECT json_build_array(setval('@name@.vouched', @na
 #[derive(Deserialize)]
 struct Notes {
     starts: Vec<IncarnationStart>,
-    /// Any restart up to here has been dealt with.
+    /// Every restart of Postgres up to this position has already begun an incarnation.
     noted: Position,
     broadcast_limit: Option<Position>,
     is_same_run: bool,
 }
 
-pub async fn restart_record(session: &Shared, saved: &SavedLog) -> Result<RestartRecord> {
+pub async fn restart_record(session: &SessionState, saved: &SavedLog) -> Result<RestartRecord> {
     let epoch = saved.checkpoint.epoch.to_string();
     let Notes { starts, noted, mut broadcast_limit, is_same_run } =
         session.call(Lane::Urgent, "SELECT @name@.restart_record($1)", &[&epoch]).await?;
     if broadcast_limit.is_none() {
-        // Hosts refuse in many ways, so any failure counts as one. A lost server ends the whole session anyway.
+        // Providers refuse physical replication in many ways, so any failure counts as a refusal. If the server has
+        // gone, the whole session ends anyway.
         let walk = restarts::first(&session.target.address, noted.max(saved.proven_through()));
         broadcast_limit = session.during(walk).await.unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot see where Postgres crashed: clients ahead of the log will refetch");
@@ -38,16 +39,16 @@ pub async fn restart_record(session: &Shared, saved: &SavedLog) -> Result<Restar
     Ok(RestartRecord { starts, broadcast_limit, is_same_run })
 }
 
-pub async fn begin(session: &Shared, epoch: Epoch, after: Position) -> Result<Incarnation> {
-    let Tenure { slot, walsender, .. } = &session.tenure;
+pub async fn begin(session: &SessionState, epoch: Epoch, after: Position) -> Result<Incarnation> {
+    let AcquiredSlot { slot, walsender, .. } = &session.acquired;
     let parameters = [slot, walsender, &*epoch.to_string(), &*after.to_string()];
     let sql = "SELECT @name@.begin_incarnation($1, $2, $3, $4)";
     session.call::<Option<_>>(Lane::Urgent, sql, &parameters).await?.ok_or(Error::SlotTaken)
 }
 
 /// Raises the broadcast limit to cover what the gate has passed. The gate keeps it up to date from now on.
-pub async fn record_broadcast_limit(session: &Shared) -> Result<()> {
-    let Tenure { slot, walsender, .. } = &session.tenure;
+pub async fn record_broadcast_limit(session: &SessionState) -> Result<()> {
+    let AcquiredSlot { slot, walsender, .. } = &session.acquired;
     session.records_limit.store(true, Ordering::SeqCst);
     let set: Option<[i64; 2]> = session.call(Lane::Urgent, RECORD_LIMIT, &[slot, walsender]).await?;
     set.map(drop).ok_or(Error::SlotTaken)

@@ -9,7 +9,7 @@ use crate::config::Target;
 use crate::error::{Error, Result, code};
 use crate::setup::{Server, drop_slot};
 
-/// Raise it whenever a script changes, and they are run again.
+/// Raise this whenever a script changes. An engine that finds a lower version installed runs the scripts again.
 const VERSION: u32 = 21;
 const SCRIPTS: &[&str] = &[
     include_str!("../sql/schema.sql"),
@@ -80,7 +80,7 @@ pub struct Condition {
 }
 
 impl Condition {
-    /// Changes nothing.
+    /// Leaves the database unchanged.
     pub async fn inspect(connection: &mut Connection, server: &Server, target: &Target) -> Result<Condition> {
         let schema = SchemaState::Missing;
         let mut condition =
@@ -118,7 +118,7 @@ impl Condition {
 }
 
 fn render(server: &Server, target: &Target, script: &str) -> String {
-    // Without the last, Postgres 18 fails updates to a table that has a generated column.
+    // Without `publish_generated_columns`, Postgres 18 fails updates to a table that has a generated column.
     let options = format!(
         "publish = 'insert, update, delete, truncate', publish_via_partition_root = true{}",
         if server.version >= 180_000 { ", publish_generated_columns = stored" } else { "" }
@@ -183,7 +183,7 @@ async fn complete(connection: &mut Connection, target: &Target) -> Result<()> {
     if found.schema != SchemaState::Current {
         connection.script(&render(&server, target, &SCRIPTS.concat())).await?;
     }
-    // Making them again would cost every table a refetch.
+    // The event triggers are made only if they are missing, since making them again costs every table a refetch.
     if connection.json(&target.sql("SELECT to_json(@name@.event_trigger_versions() IS NULL)"), &[]).await? {
         match connection.script(&format!("SAVEPOINT watch; {}", target.sql(EVENT_TRIGGERS))).await {
             Err(error) if error.is(code::INSUFFICIENT_PRIVILEGE) => {

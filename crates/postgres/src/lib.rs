@@ -1,15 +1,22 @@
-//! Postgres as the source: the slot, the catalog and reads. `docs/postgres.md` says what it promises.
+//! Postgres as the source: its replication slot, its catalog, and reads of its rows. `docs/postgres.md` says what
+//! the engine promises, and `sql/` has everything that it installs, starting with `schema.sql`.
 //!
-//! - `source` takes the slot, after `setup` and `installation` have made whatever is missing.
-//! - `stream` reads the slot, `pgoutput` parses it, and `decoder` turns it into changes and catalog events.
-//! - `stuck` decides when the slot can never go on, and must be replaced.
-//! - `message` is how migrations, seen by the triggers in `sql/`, reach the decoder in log order.
-//! - `gate` holds events until the catalog shows no migration that those triggers missed.
-//! - `session` joins tables and commits catalog events, and `read` fills groups, both through `pool`.
-//! - `visibility` relates snapshots to positions, and `monitor` watches what the stream cannot show.
-//! - `incarnations` notes in Postgres how far its history was broadcast. A crash loses that, and `restarts` finds the crash.
-//! - `locks` keeps a locked table from delaying the others, and `symptoms` collects what health reports.
-//! - `client` speaks the wire protocol.
+//! **Starting.** `source` takes the slot, after `setup` has inspected the server and `installation` has made or
+//! repaired the engine's schema. `doctor` reports what would stop that. Holding the slot is a `session`.
+//!
+//! **Streaming.** `stream` reads the slot, `pgoutput` parses it, and `decoder` turns it into changes and catalog
+//! events. `spool` and `savepoints` keep a large transaction until it commits. `message` is how a migration that the
+//! event triggers saw reaches the decoder in log order. `gate` gathers events into batches, and holds each until
+//! `catalog_check` has found no migration that the triggers missed.
+//!
+//! **Reading.** `read` fills groups with the statement in `read_sql`, on connections from `pool`. `visibility`
+//! relates a read's snapshot to log positions, and `locks` keeps a locked table from delaying the others.
+//!
+//! **Watching.** `monitor` polls for what the stream cannot show, and `symptoms` collects it for the health check.
+//! `stuck` decides when the slot must be replaced, and `money` notices a change of `lc_monetary`. `incarnations`
+//! records in Postgres how far its history was broadcast. A crash loses that, and `restarts` then finds the crash.
+//!
+//! `client` speaks the wire protocol.
 
 mod catalog_check;
 mod client;

@@ -15,9 +15,9 @@ use sv_model::TableId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-/// For every pooled connection, so that a read stays one statement. Zero would mean no limit.
+/// Run on every pooled connection, so that a read needs no statement to set it. Zero would mean no limit.
 pub const DO_NOT_WAIT_FOR_LOCKS: &str = "SET lock_timeout = '2ms'";
-/// For the one read that may wait.
+/// The `lock_timeout` of the one read that may wait.
 pub const QUEUEING_LOCK_TIMEOUT: &str = "2s";
 /// The least time between the starts of two such reads of a table, unless the first succeeds.
 const SHORTEST_QUEUEING_PAUSE: Duration = Duration::from_secs(4);

@@ -14,21 +14,21 @@ pub enum Message {
     /// A rewrite is about to change these columns' values. The new definition follows.
     Rewriting(TableId, Vec<Slot>),
     Migrated(Migration),
-    /// The definition as the monitor found it. If it is news, a migration went unseen.
+    /// The definition as the monitor found it. If it differs from the decoder's, no trigger announced a migration.
     Checked(Table),
-    /// A command could see only these tables as they are, and may have changed any other.
+    /// A command's snapshot was too old to show any but these tables as they are, so all others must leave.
     Only(Vec<TableId>),
 }
 
 /// The table of `sql/catalog_events.sql`. Only the engine can write to it, so its rows need no signature.
-pub struct Channel {
+pub struct EventTable {
     pub table: TableId,
-    /// The secret. The slot can be behind the moment at which it changed.
+    /// The secret of the current history. The slot can still hold events of an earlier one, which are ignored.
     pub history: String,
 }
 
-impl Channel {
-    /// The message in a change to the table, if it is an insert that belongs to this history.
+impl EventTable {
+    /// Returns the message in a change to the table, if the change is an insert that belongs to this history.
     pub fn read(&self, change: RawChange<'_>) -> Result<Option<Message>> {
         let Some([None, Some(row)]) = change.tuples()? else { return Ok(None) };
         // Skipping a real catalog event would make answers wrong.

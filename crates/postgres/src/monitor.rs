@@ -1,5 +1,5 @@
-//! One statement a second, for what the stream cannot show: which commits have become visible, how much
-//! WAL the slot retains, and changes that no trigger saw.
+//! Polls Postgres once a second for what the stream cannot show: which commits have become visible, how much WAL
+//! the slot retains, what the walsender is doing, damage to the engine's schema, and changes that no trigger saw.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -16,7 +16,7 @@ use crate::doctor::counts_us_as_standby;
 use crate::error::{Error, Result};
 use crate::installation::{INSTALLATION, Installation, log_repairs};
 use crate::money::{self, MoneyLocale};
-use crate::session::Shared;
+use crate::session::SessionState;
 use crate::symptoms::Walsender;
 use crate::visibility::Snapshot;
 
@@ -34,7 +34,7 @@ struct Survey {
     synchronous_standbys: String,
     retained_bytes: Option<i64>,
     lag_bytes: Option<i64>,
-    /// `None` if it is gone. The values are those of `pg_stat_activity`.
+    /// The walsender's row of `pg_stat_activity`, or `None` if it has gone.
     walsender: Option<Activity>,
     /// The end of the flushed WAL.
     head: Position,
@@ -64,7 +64,7 @@ impl Activity {
     }
 }
 
-pub fn spawn(connection: Connection, session: Arc<Shared>) {
+pub fn spawn(connection: Connection, session: Arc<SessionState>) {
     tokio::spawn(async move {
         let mut monitor = Monitor { connection, session: &session, checked: HashMap::new() };
         let Err(error) = session.during(monitor.run()).await;
@@ -73,7 +73,7 @@ pub fn spawn(connection: Connection, session: Arc<Shared>) {
     });
 }
 
-/// `None` once the slot is another node's to report on.
+/// Sets the slot's metrics. With `None` it clears them, since the slot is now another node's to report on.
 fn report_slot(survey: Option<&Survey>) {
     let (retained, lag) = survey.map_or((None, None), |survey| (survey.retained_bytes, survey.lag_bytes));
     metrics::gauge!("sharedview_slot_held").set(u8::from(survey.is_some()));
@@ -83,8 +83,8 @@ fn report_slot(survey: Option<&Survey>) {
 
 struct Monitor<'a> {
     connection: Connection,
-    session: &'a Shared,
-    /// Each table's definition and fingerprint when it was last put to the log.
+    session: &'a SessionState,
+    /// Each table's definition and fingerprint when `recheck` last wrote it to the log.
     checked: HashMap<TableId, (Arc<Table>, String)>,
 }
 
@@ -99,7 +99,7 @@ impl Monitor<'_> {
             }
             match self.round(failures == RETRIES).await {
                 Ok(()) => failures = 0,
-                // A migration can commit in the middle of a look at the catalog.
+                // A migration that commits in the middle of a statement can make it fail.
                 Err(error @ Error::Server { .. }) if failures < RETRIES => {
                     tracing::debug!(%error, "checking the source again");
                     failures += 1;
@@ -130,7 +130,7 @@ impl Monitor<'_> {
 
     /// Returns the tables that may have changed since they were checked.
     async fn survey(&mut self) -> Result<Vec<(Arc<Table>, String)>> {
-        let Shared { target, tenure, catalog, .. } = self.session;
+        let SessionState { target, acquired, catalog, .. } = self.session;
         let catalog = catalog.borrow().clone().unwrap_or_default();
         let sql = target.sql(
             &include_str!("../sql/survey.sql")
@@ -138,21 +138,23 @@ impl Monitor<'_> {
                 .replace("@money@", money::LOCALE),
         );
         let oids = array(catalog.tables.keys().map(|table| table.0.to_string()));
-        let survey: Survey = self.connection.json(&sql, &[&tenure.slot, &tenure.walsender, &oids]).await?;
+        let survey: Survey =
+            self.connection.json(&sql, &[&acquired.slot, &acquired.walsender, &oids]).await?;
 
         report_slot(Some(&survey));
         log_repairs(&survey.repairs);
-        if survey.installation != tenure.installation || counts_us_as_standby(&survey.synchronous_standbys) {
+        if survey.installation != acquired.installation || counts_us_as_standby(&survey.synchronous_standbys)
+        {
             return Err(Error::SetupChanged);
         }
-        if survey.money != tenure.money {
+        if survey.money != acquired.money {
             return Err(Error::MoneyLocaleChanged);
         }
-        self.session.doubts.lock().settle(&survey.snapshot);
+        self.session.pending_commits.lock().remove_visible(&survey.snapshot);
         if let Some(walsender) = &survey.walsender {
             let unsent_bytes = survey.head.0.saturating_sub(self.session.decoded.borrow().0);
             self.session.symptoms.lock().note_walsender(walsender.state(unsent_bytes));
-            // Decoding a huge transaction can keep it from answering for a long time.
+            // A walsender that is decoding a huge transaction can be silent for a long time, and is not lost.
             if walsender.is_working() {
                 self.session.unanswered.store(0, Ordering::Relaxed);
             }

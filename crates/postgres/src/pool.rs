@@ -1,4 +1,5 @@
-//! The one bounded pool. Scans cannot crowd out first syncs, and neither can crowd out moves.
+//! The pool of connections for reads and calls. Scans cannot take all the connections from first syncs, and neither
+//! can take them all from moves.
 //!
 //! Postgres may refuse new connections while the old ones still work: after a password has been changed, or at a
 //! connection limit. The pool then goes on with those that it has.
@@ -21,7 +22,7 @@ use crate::locks::DO_NOT_WAIT_FOR_LOCKS;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Each lane is inside the next: a scan needs a permit of all three.
+/// The kinds of work, each with a limit on its connections. Each also counts towards the limits of those after it.
 #[derive(Clone, Copy)]
 pub enum Lane {
     Scan,
@@ -170,7 +171,7 @@ impl DerefMut for Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        // One that was left in the middle of a statement is closed, which frees its locks.
+        // A connection that was left in the middle of a statement is closed, which frees its locks.
         let reusable = self.connection.take_if(Connection::is_reusable);
         let state = &mut *self.connections.state.lock();
         state.idle.extend(reusable);

@@ -19,13 +19,13 @@ use crate::locks::QUEUEING_LOCK_TIMEOUT;
 use crate::pgoutput::Tuple;
 use crate::pool::{Lane, Lease};
 use crate::read_sql::{self, KeyPart};
-use crate::session::Shared;
+use crate::session::SessionState;
 use crate::visibility::Snapshot;
 
 const PART_BYTES: usize = 1 << 20;
-/// A reader that stops must not keep a connection, and a lock on the table, for ever.
+/// How long the receiver may take to accept a part. If it stops, it must not keep a connection and a lock for ever.
 const READER_TIMEOUT: Duration = Duration::from_secs(30);
-/// For Postgres to find the next part's rows. A scan with no index can be silent for long.
+/// How long Postgres may take to find the next part's rows. A scan with no index can be silent for long.
 const PART_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The statement's last row. Rows are read by name, so it also says what those names meant.
@@ -40,7 +40,7 @@ struct Receipt {
 }
 
 pub async fn start(
-    session: Arc<Shared>,
+    session: Arc<SessionState>,
     table: Arc<Table>,
     by: KeySpec,
     keys: Vec<Key>,
@@ -69,7 +69,7 @@ pub async fn start(
     let (parts, mut receiver) = mpsc::channel(2);
     let mut read =
         Read { session: session.clone(), table, by, columns, keys, parts, queueing, has_sent_rows: false };
-    // A task of its own, so that the connection is given back even if the fill is never polled.
+    // The read has a task of its own, so that the connection is given back even if the fill is never polled.
     tokio::spawn(async move {
         let end = match session.during(read.run(lease)).await {
             Err(error) if error.is_contention() => {
@@ -93,31 +93,33 @@ fn changed(table: &Table) -> Error {
 }
 
 struct Read {
-    session: Arc<Shared>,
+    session: Arc<SessionState>,
     table: Arc<Table>,
     by: KeySpec,
-    /// Those of the key.
+    /// The columns of the key.
     columns: Vec<Column>,
     keys: HashSet<Key>,
     /// Set if this is the one read that may wait for a lock.
     queueing: Option<OwnedSemaphorePermit>,
     parts: mpsc::Sender<Result<FillPart, IngestError>>,
-    /// Once it has, it cannot start again: its parts would be from two snapshots.
+    /// Whether any rows have been sent. The read cannot then start again, since its parts would be from two
+    /// snapshots.
     has_sent_rows: bool,
 }
 
 impl Read {
     async fn run(&mut self, mut connection: Lease) -> Result<FillPart> {
         let key_parts = self.key_parts(&mut connection).await?;
-        // Doubts that are settled after this may have been settled by a later snapshot than ours.
-        let mut doubts = self.session.doubts.lock().clone();
+        // A copy is taken now, since the shared list may later lose commits that only a newer snapshot than ours
+        // sees.
+        let mut pending_commits = self.session.pending_commits.lock().clone();
         let receipt = self.select_with_retries(&mut connection, &key_parts).await?;
         drop((connection, self.queueing.take()));
 
-        if receipt.walsender.as_ref() != Some(&self.session.tenure.walsender) {
+        if receipt.walsender.as_ref() != Some(&self.session.acquired.walsender) {
             return Err(Error::WrongServer);
         }
-        if receipt.money_locale != self.session.tenure.money.name {
+        if receipt.money_locale != self.session.acquired.money.name {
             self.session.end(Error::MoneyLocaleChanged);
             return Err(Error::MoneyLocaleChanged);
         }
@@ -125,11 +127,11 @@ impl Read {
         {
             return Err(changed(&self.table));
         }
-        doubts.settle(&receipt.snapshot);
-        self.session.doubts.lock().settle(&receipt.snapshot);
+        pending_commits.remove_visible(&receipt.snapshot);
+        self.session.pending_commits.lock().remove_visible(&receipt.snapshot);
         // Until the watermark comes through, a failover could still erase a commit that the read saw.
         let _ = self.session.decoded.subscribe().wait_for(|decoded| *decoded >= receipt.watermark).await;
-        Ok(FillPart::End { visible_through: doubts.visible_through(), watermark: receipt.watermark })
+        Ok(FillPart::End { visible_through: pending_commits.visible_through(), watermark: receipt.watermark })
     }
 
     /// Two failures can be put right. Postgres reports both before it has found any row.
@@ -175,7 +177,8 @@ impl Read {
         self.keys.iter().map(move |key| key.cells().nth(index).flatten().unwrap_or_default())
     }
 
-    /// A key that is no value of its column's type equals nothing. Returns whether there were any.
+    /// Drops the keys that are not valid for their column's type, and so match no row. Returns whether there were
+    /// any.
     async fn drop_invalid_keys(&mut self, connection: &mut Connection) -> Result<bool> {
         let hex = |cell: &[u8]| cell.iter().fold("\\x".to_owned(), |hex, byte| hex + &format!("{byte:02x}"));
         let sql = self.session.target.sql("SELECT @name@.invalid_keys($1, $2, $3)");
@@ -223,7 +226,7 @@ impl Read {
         let (condition, arrays) = read_sql::condition(key_parts, &Vec::from_iter(&self.keys));
         let reader = self.reader(connection).await?;
         let sql = read_sql::statement(&self.session.target.name, &self.table, &condition, &reader);
-        let mut parameters = vec![self.table.name.to_string(), self.session.tenure.slot.clone()];
+        let mut parameters = vec![self.table.name.to_string(), self.session.acquired.slot.clone()];
         parameters.extend(arrays);
 
         metrics::counter!("sharedview_source_reads_total").increment(1);

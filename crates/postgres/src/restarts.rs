@@ -9,7 +9,9 @@ use crate::source::first_row;
 
 const RECORD_HEADER_BYTES: usize = 24;
 const ALIGNMENT: usize = 8;
-/// The flags of a page: it goes on with a record; it begins a file; it should go on with one, which a crash tore.
+/// The flags in a WAL page's header: `XLP_FIRST_IS_CONTRECORD`, `XLP_LONG_HEADER` and
+/// `XLP_FIRST_IS_OVERWRITE_CONTRECORD`. The last marks a page that should have continued a record which a crash cut
+/// short.
 const CONTINUES: u16 = 1;
 const LONG_HEADER: u16 = 2;
 const TORN: u16 = 8;
@@ -66,7 +68,7 @@ struct Walk {
     /// Where the latest record began, and as much of its header as has been seen, until that is whole.
     record: u64,
     header: Vec<u8>,
-    /// Where records begin that the incarnation before may not have written.
+    /// The positions of the records that may be the first after a restart.
     restarts: Vec<u64>,
 }
 

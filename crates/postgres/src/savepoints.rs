@@ -12,7 +12,7 @@ use sv_model::Xid;
 use crate::client::array;
 use crate::error::{Error, Result};
 use crate::pool::Lane;
-use crate::session::Shared;
+use crate::session::SessionState;
 
 /// NULL on a server that is not the one being followed. The stream's ids have 32 bits, and get the rest from a recent
 /// one. The slot's `catalog_xmin` keeps their entries in the commit log. An id may still be in progress, since a commit
@@ -30,13 +30,13 @@ pub struct Savepoints {
 
 impl Savepoints {
     /// Moves on to a part that these subtransactions wrote.
-    pub async fn look_up(&mut self, session: &Shared, mut subtransactions: Vec<Xid>) -> Result<()> {
+    pub async fn look_up(&mut self, session: &SessionState, mut subtransactions: Vec<Xid>) -> Result<()> {
         subtransactions.dedup();
         if subtransactions.iter().all(|xid| self.is_rolled_back.contains_key(xid)) {
             return Ok(());
         }
         let ids = array(subtransactions.iter().map(Xid::to_string));
-        let parameters = [&*ids, &session.tenure.slot, &session.tenure.walsender];
+        let parameters = [&*ids, &session.acquired.slot, &session.acquired.walsender];
         let answer = session.call::<Option<_>>(Lane::Urgent, WERE_ROLLED_BACK, &parameters).await;
         // Whatever the failure, the next session gets past it, since a transaction that is sent whole needs no answer.
         self.is_rolled_back =

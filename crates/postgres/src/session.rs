@@ -1,4 +1,5 @@
-//! One tenure of the slot. When any part of it fails, all of it ends.
+//! A session lasts from taking the replication slot until losing it. If its stream, gate or monitor fails, all of
+//! it ends.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -23,7 +24,7 @@ use crate::locks::LockedTables;
 use crate::money::MoneyLocale;
 use crate::pool::{Lane, Pool};
 use crate::symptoms::Symptoms;
-use crate::visibility::Doubts;
+use crate::visibility::PendingCommits;
 use crate::{incarnations, read};
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -33,13 +34,14 @@ const PATIENCE: [u64; 5] = [50, 100, 200, 400, 500];
 /// Only this many joins wait for a lock at a time, since each keeps a connection. The others give way sooner.
 const PATIENT_JOINS: usize = 2;
 const IMPATIENT_LOCK_TIMEOUT: &str = "10ms";
-/// For everything but reads. It is over `deadlock_timeout`, after which autovacuum gives way.
+/// The `lock_timeout` of everything but reads. It is longer than `deadlock_timeout`, after which autovacuum gives
+/// way.
 const LOCK_TIMEOUT: &str = "2s";
 
 /// What was true when the slot was taken, and must stay so for as long as the session lasts.
-pub struct Tenure {
+pub struct AcquiredSlot {
     pub slot: String,
-    /// Its process id.
+    /// The process id of the walsender.
     pub walsender: String,
     pub identity: String,
     pub start: Position,
@@ -47,23 +49,23 @@ pub struct Tenure {
     pub money: MoneyLocale,
 }
 
-/// What ingest holds.
-pub struct Session(pub Arc<Shared>);
+/// The session as ingest uses it, through [`SourceSession`].
+pub struct Session(pub Arc<SessionState>);
 
 /// What the stream, the monitor and the reads of one session share.
-pub struct Shared {
+pub struct SessionState {
     pub target: Arc<Target>,
-    pub tenure: Tenure,
+    pub acquired: AcquiredSlot,
     pub pool: Pool,
     pub catalog: watch::Sender<Option<Arc<Catalog>>>,
     /// The decoder starts from the first catalog, however soon another follows it.
     pub first_catalog: OnceLock<Arc<Catalog>>,
     pub acknowledged: AtomicU64,
     pub decoded: watch::Sender<Position>,
-    pub doubts: Mutex<Doubts>,
-    /// How many statuses have gone out since the walsender was last known to be alive.
+    pub pending_commits: Mutex<PendingCommits>,
+    /// How many status updates have been sent since the walsender was last known to be alive.
     pub unanswered: AtomicU32,
-    /// Whether the leader may broadcast what it is given.
+    /// Whether the leader may broadcast the batches that it is given, so that each must raise the broadcast limit.
     pub records_limit: AtomicBool,
     pub locked: Mutex<LockedTables>,
     pub symptoms: Mutex<Symptoms>,
@@ -72,16 +74,16 @@ pub struct Shared {
     reason: OnceLock<IngestError>,
 }
 
-impl Shared {
-    pub fn new(target: Arc<Target>, pool: Pool, tenure: Tenure) -> Shared {
-        Shared {
+impl SessionState {
+    pub fn new(target: Arc<Target>, pool: Pool, acquired: AcquiredSlot) -> SessionState {
+        SessionState {
             target,
             pool,
             catalog: watch::Sender::new(None),
             first_catalog: OnceLock::new(),
-            acknowledged: AtomicU64::new(tenure.start.0),
-            decoded: watch::Sender::new(tenure.start),
-            doubts: Mutex::new(Doubts::new(tenure.start)),
+            acknowledged: AtomicU64::new(acquired.start.0),
+            decoded: watch::Sender::new(acquired.start),
+            pending_commits: Mutex::new(PendingCommits::new(acquired.start)),
             unanswered: AtomicU32::new(0),
             records_limit: AtomicBool::new(false),
             locked: Mutex::default(),
@@ -89,7 +91,7 @@ impl Shared {
             patient_joins: Semaphore::new(PATIENT_JOINS),
             ended: CancellationToken::new(),
             reason: OnceLock::new(),
-            tenure,
+            acquired,
         }
     }
 
@@ -102,7 +104,7 @@ impl Shared {
         self.reason.get().cloned().unwrap_or(IngestError::NotLeader)
     }
 
-    /// Gives the work up if the session ends first.
+    /// Does the work, but gives it up with an error if the session ends first.
     pub async fn during<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let outcome = self.ended.run_until_cancelled(work).await;
         outcome.unwrap_or_else(|| Err(Error::SessionEnded(self.reason_ended())))
@@ -148,13 +150,13 @@ impl Shared {
         }
     }
 
-    /// False if the table was disturbed on the way.
+    /// Makes one attempt to join the table. Returns false if a migration changed the table meanwhile.
     async fn try_join(&self, table: &TableName, patience: u64) -> Result<bool> {
         let oid = self.during(self.publish(table, patience)).await?;
         let oid = [&*oid.to_string()];
         let types = "SELECT to_json(concat(@name@.type_versions($1)))";
         let types: String = self.call(Lane::Ordinary, types, &oid).await?;
-        // Waiting by looking, rather than by locking, holds nobody up and needs no privilege.
+        // Polling `pg_locks`, rather than taking a lock, holds nobody up and needs no privilege.
         let writers = || self.call::<Vec<String>>(Lane::Ordinary, "SELECT to_json(@name@.writers($1))", &oid);
         let mut earlier = writers().await?;
         let mut pause = Duration::from_millis(2);
@@ -192,7 +194,7 @@ impl SourceSession for Session {
 
     async fn join(&self, table: TableName) -> Result<(), IngestError> {
         let outcome = match timeout(JOIN_TIMEOUT, self.0.join(&table)).await {
-            // Such as a zero byte.
+            // The name has a character that Postgres cannot store, such as a zero byte.
             Ok(Err(error)) if error.is(code::INVALID_BYTES) || error.is(code::UNTRANSLATABLE) => {
                 Err(IngestError::Invalid(format!("the table {table} does not exist")))
             }

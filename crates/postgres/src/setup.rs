@@ -14,7 +14,7 @@ use crate::error::{Error, Result, code};
 #[derive(Deserialize)]
 pub struct Server {
     pub version: u32,
-    /// Quoted.
+    /// The engine's role, quoted for SQL.
     pub role: String,
     pub is_standby: bool,
     pub wal_level: String,
@@ -51,14 +51,14 @@ pub struct Schema {
 pub struct Slot {
     pub is_ours: bool,
     pub holder: Option<u32>,
-    /// `None` while it is being made.
+    /// The confirmed position, or `None` while the slot is being made.
     pub confirmed: Option<u64>,
     pub is_lost: bool,
     pub retained_bytes: Option<i64>,
 }
 
 impl Slot {
-    /// It sends the commits after this, which are those at or after its confirmed position.
+    /// The position after which the slot sends commits. Postgres sends those at or after its confirmed position.
     pub fn start(&self) -> Position {
         Position(self.confirmed.unwrap_or_default()).before()
     }
@@ -70,7 +70,7 @@ impl Server {
     }
 }
 
-/// This waits for every transaction that is writing, however long that takes.
+/// Creating a slot waits for every transaction that is writing, however long that takes.
 pub async fn create_slot(connection: &mut Connection, slot: &str) -> Result<()> {
     tracing::info!(slot, "creating the replication slot, once the transactions now running have ended");
     let sql = "SELECT pg_create_logical_replication_slot($1, 'pgoutput') FROM set_config('lock_timeout', '0', true)";

@@ -1,4 +1,5 @@
-//! Taking the slot.
+//! Takes the replication slot, which is also the lock that makes an ingester the leader, and starts a session on
+//! it.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
@@ -16,7 +17,7 @@ use crate::installation::{Condition, Installation, install};
 use crate::money::{self, MoneyLocale};
 use crate::monitor;
 use crate::pool::Pool;
-use crate::session::{Session, Shared, Tenure};
+use crate::session::{AcquiredSlot, Session, SessionState};
 use crate::setup::{self, Server, Slot};
 use crate::spool::Spools;
 use crate::stream;
@@ -46,7 +47,7 @@ enum Stage {
     #[default]
     Connecting,
     CreatingSlot,
-    Open(Weak<Shared>),
+    Open(Weak<SessionState>),
 }
 
 impl PostgresSource {
@@ -89,12 +90,15 @@ impl PostgresSource {
             *self.stage.lock() = Stage::CreatingSlot;
             setup::create_slot(&mut control, &server.slot_name).await?;
         }
-        let (replication, tenure) =
+        let (replication, acquired) =
             answered(self.start(&mut control, server.slot_name, installation)).await?;
 
-        let (identity, start) = (tenure.identity.clone(), tenure.start);
-        let session =
-            Arc::new(Shared::new(self.target.clone(), Pool::new(self.target.clone(), &self.config), tenure));
+        let (identity, start) = (acquired.identity.clone(), acquired.start);
+        let session = Arc::new(SessionState::new(
+            self.target.clone(),
+            Pool::new(self.target.clone(), &self.config),
+            acquired,
+        ));
         let spools = Spools::new(self.config.spool_directory.clone(), self.config.spool_bytes);
         let events = stream::spawn(
             replication,
@@ -136,7 +140,7 @@ impl PostgresSource {
         control: &mut Connection,
         slot: String,
         installation: Installation,
-    ) -> Result<(Connection, Tenure)> {
+    ) -> Result<(Connection, AcquiredSlot)> {
         let mut replication = Connection::open_for_replication(&self.target.address).await?;
         let [system, timeline] = first_row(&mut replication, "IDENTIFY_SYSTEM").await?;
         // With another secret the catalog events in the log do not count, so that is another history too.
@@ -159,7 +163,7 @@ impl PostgresSource {
             .await?;
         replication.finish().await?;
 
-        // Only now can nobody else move the slot.
+        // The slot's position is read only now that we hold it, since nobody else can move it any more.
         let taken = Server::inspect(control, &self.target).await?.slot;
         let start = taken.as_ref().map(Slot::start).unwrap_or_default();
         let taken = taken.filter(|slot| slot.holder.is_some_and(|holder| holder.to_string() == walsender));
@@ -171,7 +175,7 @@ impl PostgresSource {
         let identity =
             format!("system {system} database {database}, timeline {timeline} schema {secret_hash}")
                 + &money.identity();
-        Ok((replication, Tenure { slot, walsender, identity, start, installation, money }))
+        Ok((replication, AcquiredSlot { slot, walsender, identity, start, installation, money }))
     }
 }
 

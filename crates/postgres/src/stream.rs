@@ -18,27 +18,29 @@ use crate::client::{Connection, Reader};
 use crate::decoder::Decoder;
 use crate::error::{Error, Result};
 use crate::gate::{self, Decoded};
-use crate::message::Channel;
+use crate::message::EventTable;
 use crate::pgoutput::{Announcement, Frame, Output, POSTGRES_EPOCH_MICROS};
 use crate::savepoints::Savepoints;
-use crate::session::Shared;
+use crate::session::SessionState;
 use crate::spool::{Record, Spools};
 use crate::stuck::Stuck;
 
-/// Each status asks for a reply, which is how an idle source shows that it is alive.
+/// How often a status update is sent. Each asks for a reply, which is how an idle source shows that it is alive.
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
-/// Five seconds' worth. It is a count, so that a pause of our own is not blamed on Postgres.
+/// The connection counts as lost after this many unanswered status updates, which is five seconds. It is a count
+/// and not a time, so that a pause of this process is not blamed on Postgres.
 const MAX_UNANSWERED: u32 = 25;
-/// Each is one read of the socket. When they are all waiting, the walsender waits too.
+/// How many reads of the socket may be queued for the gate. When the queue is full, the walsender waits.
 const QUEUED_READS: usize = 16;
 /// A transaction that came in blocks is handed on this much at a time, which is about one read.
 const REPLAY_BYTES: usize = 128 << 10;
-/// 16 MB. It is reached only if the monitor is not answered, and reading then stops until it is.
-const MAX_DOUBTS: usize = 1 << 20;
+/// This many take 16 MB. The limit is reached only if the monitor is not answered, and reading then stops until it
+/// is.
+const MAX_PENDING_COMMITS: usize = 1 << 20;
 
 pub fn spawn(
     connection: Connection,
-    session: Arc<Shared>,
+    session: Arc<SessionState>,
     stuck: Stuck,
     spools: Spools,
     has_spool_failed: Arc<AtomicBool>,
@@ -53,7 +55,7 @@ pub fn spawn(
             session: &shared,
             sender: &sender,
             status,
-            position: shared.tenure.start,
+            position: shared.acquired.start,
             sent_micros: None,
             spools,
             announced: HashMap::default(),
@@ -75,7 +77,7 @@ pub fn spawn(
 
 struct Stream<'a> {
     connection: Connection,
-    session: &'a Shared,
+    session: &'a SessionState,
     sender: &'a mpsc::Sender<Decoded>,
     status: Interval,
     /// Everything up to here has been decoded.
@@ -95,9 +97,11 @@ impl Stream<'_> {
         let session = self.session;
         let mut catalog = session.catalog.subscribe();
         self.keeping_alive(async { catalog.wait_for(Option::is_some).await.is_ok() }).await?;
-        let installation = &session.tenure.installation;
-        let channel = Channel { table: installation.catalog_events, history: installation.secret.clone() };
-        let mut decoder = Decoder::new(channel, session.first_catalog.get().expect("it has been followed"));
+        let installation = &session.acquired.installation;
+        let event_table =
+            EventTable { table: installation.catalog_events, history: installation.secret.clone() };
+        let mut decoder =
+            Decoder::new(event_table, session.first_catalog.get().expect("it has been followed"));
         let mut last_read = 0;
         loop {
             let streamed_commit = self.decode(&mut decoder)?;
@@ -113,13 +117,13 @@ impl Stream<'_> {
 
     async fn hand_on(&mut self) -> Result<()> {
         let (session, sender) = (self.session, self.sender);
-        session.doubts.lock().advance(self.position, self.commits.drain(..));
+        session.pending_commits.lock().advance(self.position, self.commits.drain(..));
         session.decoded.send_replace(self.position);
         if !self.decoded.events.is_empty() {
             let decoded = std::mem::take(&mut self.decoded);
             let _ = self.keeping_alive(sender.send(decoded)).await?;
         }
-        while session.doubts.lock().len() > MAX_DOUBTS {
+        while session.pending_commits.lock().len() > MAX_PENDING_COMMITS {
             self.keeping_alive(tokio::time::sleep(STATUS_INTERVAL)).await?;
         }
         Ok(())
@@ -163,7 +167,8 @@ impl Stream<'_> {
                     }
                 }
                 b'k' => {
-                    // It names where the next record starts, and that record may be a commit.
+                    // A keepalive gives the position at which the next record starts, and that record may be a
+                    // commit.
                     let complete = Position(body.u64()?).before();
                     self.sent_micros = Some(body.u64()? as i64);
                     if decoder.transaction().is_none() {
@@ -251,8 +256,8 @@ impl Stream<'_> {
 
     async fn send_status(&mut self) -> Result<()> {
         let acknowledged = Position(self.session.acknowledged.load(Ordering::Relaxed));
-        let forgettable = acknowledged.min(self.session.doubts.lock().visible_through());
-        // Postgres names the first byte that is still wanted.
+        let forgettable = acknowledged.min(self.session.pending_commits.lock().visible_through());
+        // Postgres expects the position of the first byte that is still wanted.
         let [written, flushed] = [self.position, forgettable].map(|position| (position.0 + 1).to_be_bytes());
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
         let (time, reply) = ((now - POSTGRES_EPOCH_MICROS).to_be_bytes(), [1]);

@@ -16,9 +16,9 @@ const MAX_FAILED_TABLES: usize = 16;
 /// What the monitor found the walsender doing.
 pub enum Walsender {
     CaughtUp,
-    /// It waits for a lock on a system catalog.
+    /// The walsender is waiting for a lock on a system catalog.
     Blocked,
-    /// With the bytes of WAL that it has yet to send.
+    /// The walsender has this many bytes of WAL yet to send.
     Behind(u64),
 }
 

@@ -1,23 +1,23 @@
 //! Which streamed commits a snapshot can see.
 //!
-//! A commit is streamed once it is flushed, but becomes visible later: much later, if it waits for a
-//! synchronous standby. So each streamed commit is in doubt until some snapshot has seen it. The slot is
-//! never acknowledged past a doubt, so the next leader inherits every doubt by streaming it again.
+//! A commit is streamed once it is flushed, but becomes visible later: much later, if it waits for a synchronous
+//! standby. So each streamed commit is pending until some snapshot has seen it. The slot is never acknowledged past
+//! a pending commit, so the next leader learns of each by streaming it again.
 
 use serde::Deserialize;
 use sv_model::{Position, Xid};
 
 #[derive(Clone)]
-pub struct Doubts {
+pub struct PendingCommits {
     /// Everything up to here has been decoded.
     streamed: Position,
-    /// In log order.
+    /// The streamed commits that no snapshot is known to have seen, in log order.
     commits: Vec<(Position, Xid)>,
 }
 
-impl Doubts {
-    pub fn new(start: Position) -> Doubts {
-        Doubts { streamed: start, commits: Vec::new() }
+impl PendingCommits {
+    pub fn new(start: Position) -> PendingCommits {
+        PendingCommits { streamed: start, commits: Vec::new() }
     }
 
     pub fn len(&self) -> usize {
@@ -34,8 +34,8 @@ impl Doubts {
         self.commits.first().map_or(self.streamed, |(position, _)| position.before())
     }
 
-    /// Drops the doubts that the snapshot settles. A commit that one snapshot sees, all later ones see.
-    pub fn settle(&mut self, snapshot: &Snapshot) {
+    /// Removes the commits that the snapshot sees. A commit that one snapshot sees, all later ones see.
+    pub fn remove_visible(&mut self, snapshot: &Snapshot) {
         self.commits.retain(|(_, xid)| !snapshot.sees(*xid));
     }
 }
@@ -45,7 +45,7 @@ impl Doubts {
 #[serde(try_from = "String")]
 pub struct Snapshot {
     next: Xid,
-    /// Sorted.
+    /// The transactions in progress, sorted.
     running: Vec<Xid>,
 }
 
@@ -77,15 +77,16 @@ mod tests {
     fn doubts_are_settled_across_the_wraparound_of_ids() {
         let wrap = 3u64 << 32;
         let snapshot = |next: u64, running: &str| Snapshot::try_from(format!("1:{next}:{running}")).unwrap();
-        let mut doubts = Doubts::new(Position(5));
+        let mut pending_commits = PendingCommits::new(Position(5));
         let commits = [(10, u32::MAX - 1), (20, u32::MAX), (30, 4), (40, 5)];
-        doubts.advance(Position(50), commits.into_iter().map(|(position, xid)| (Position(position), xid)));
-        assert_eq!(doubts.visible_through(), Position(9));
-        doubts.settle(&snapshot(wrap + 5, &format!("{},{}", wrap - 1, wrap + 3)));
-        assert_eq!(doubts.visible_through(), Position(19));
-        doubts.settle(&snapshot(wrap + 5, ""));
-        assert_eq!(doubts.visible_through(), Position(39));
-        doubts.settle(&snapshot(wrap + 6, ""));
-        assert_eq!(doubts.visible_through(), Position(50));
+        pending_commits
+            .advance(Position(50), commits.into_iter().map(|(position, xid)| (Position(position), xid)));
+        assert_eq!(pending_commits.visible_through(), Position(9));
+        pending_commits.remove_visible(&snapshot(wrap + 5, &format!("{},{}", wrap - 1, wrap + 3)));
+        assert_eq!(pending_commits.visible_through(), Position(19));
+        pending_commits.remove_visible(&snapshot(wrap + 5, ""));
+        assert_eq!(pending_commits.visible_through(), Position(39));
+        pending_commits.remove_visible(&snapshot(wrap + 6, ""));
+        assert_eq!(pending_commits.visible_through(), Position(50));
     }
 }
