@@ -33,6 +33,10 @@ each subtransaction, of which a loop with an `EXCEPTION` clause makes millions. 
 
 Every test reads its history both ways, and compares the events, their positions included.
 
+Two rounds of the fault campaign ran with `logical_decoding_work_mem` at 64 kB, so that its large writes were streamed: 30 faults of the ingesters and Postgres, at 650 to 790 commits/s, with no violation
+in 1.1 million states. The end-to-end tests ran that way too. One, in which a serve node is cut off from the log, failed with Electric's long-polling client 15 s late, and did so once more in about 30 further runs.
+In the runs that passed, that client sent a third of its requests to the node that was cut off and waited a second after each. We think that this is the cause, and have not shown it.
+
 ## Bounds
 
 Memory is a few megabytes, whatever the size and number of the transactions. The files hold 16 GiB together. If they would hold more, the disk fails, or the commit log cannot be asked,
