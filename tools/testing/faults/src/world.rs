@@ -41,7 +41,12 @@ pub struct World {
 impl World {
     /// A healthy cluster on fresh data, with no clients and no writes yet.
     pub async fn start(workload: Workload, role: Role, recorder: Recorder, seed: u64) -> Result<Self> {
-        let postgres = Postgres::start_with(PostgresOptions::default().set("wal_keep_size", "2GB")).await?;
+        let mut options = PostgresOptions::default().set("wal_keep_size", "2GB");
+        if seed % 2 == 1 {
+            // Postgres then streams the large transactions before they commit.
+            options = options.set("logical_decoding_work_mem", "64kB");
+        }
+        let postgres = Postgres::start_with(options).await?;
         workload.populate(&postgres.url()).await?;
         role.create(&postgres).await?;
         let capture = Some(Capture::begin(&postgres.url()).await?);
