@@ -19,6 +19,9 @@ const SPARE_CONNECTIONS: usize = 128;
 /// When descriptors run out, a connection still gets this long to authenticate. Newer ones wait in the kernel.
 const ANONYMOUS_GRACE: Duration = Duration::from_millis(250);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// When another node fails, its clients arrive together. Their first requests are taken this many at a time, so that
+/// the deliveries to the clients who are already here do not queue behind all of them.
+const ACCEPTS_AT_ONCE: u64 = 16;
 /// How long responses that are under way get to finish.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
 
@@ -69,7 +72,11 @@ impl Server {
 
     async fn accept(&self, free: &Arc<Semaphore>) {
         let callers = Callers::new(self.api.config.max_connections, self.api.config.anonymous_bytes);
-        loop {
+        for count in 1u64.. {
+            if count.is_multiple_of(ACCEPTS_AT_ONCE) {
+                // A task that yields runs again only after every other that is ready, on whichever thread this loop is.
+                _ = tokio::spawn(tokio::task::yield_now()).await;
+            }
             match self.listener.accept().await {
                 Ok((stream, from)) => {
                     let descriptor = make_room(free, &callers).await;
