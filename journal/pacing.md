@@ -37,16 +37,7 @@ The second pair's latencies are the machine's and show nothing. Neither does a t
 
 Two more alternating pairs at 1,000 commits/s, at a load average of 31 to 37, had medians of 8.8 and 11.0 ms before, and 2.0 and 3.7 after, on 0.16 and 0.17 cores against 0.45 and 0.41.
 
-**The limit.** Those runs had the old default of 10 ms, which at Kestrel's rate made more batches than before. `machine` then ran for 60 s on a machine of its own, once each. The newer engine has the round's other changes too,
-and the host took 149, 136 and 54 s of CPU from the three runs, so the cores compare better than the p99s.
-
-| | engine's cores | p50, ms | p99 | worst 10 s |
-|---|--:|--:|--:|--:|
-| `6afde86` | 5.89 | 23 | 165 | 241 |
-| a limit of 10 ms | 6.80 | 15 | 254 | 477 |
-| **a limit of 20 ms** | 6.04 | 15 | 97 | 187 |
-
-We had guessed that the shorter limit would buy a better median. It bought none, so the default is 20 ms. The aims for `machine` were 12 and 60 ms on no more cores, and **all three are missed.**
+With the final default, below, two pairs at a load average of 42 to 48 had 9.6 and 10.6 ms before, and 3.5 and 2.5 after.
 
 **The price.** A batch costs about the same however little it holds. At 1,000 commits/s there are now several hundred batches a second where there were 90, for a quarter of a core in the engine and
 a fifth in Postgres. The looks never take more than a quarter of one core there. A longer `--batch-interval` gives the CPU back.
@@ -63,3 +54,5 @@ The limit was first left at 10 ms, which made batches half as long as before at 
 
 The host was stealing different amounts of time in these runs, so the cores are more to be trusted than the p99. Shorter batches bought no median and cost
 0.75 cores. The default is 25 ms, a little beyond the run that was still 2.5% dearer than before.
+
+Over the whole run the p99s were 165, 254 and 97 ms. The aims for `machine` were a p50 of 12 ms and a p99 of 60 on no more cores, and none of these runs met them.

@@ -35,7 +35,7 @@ Every test reads its history both ways, and compares the events, their positions
 
 Two rounds of the fault campaign ran with `logical_decoding_work_mem` at 64 kB, so that its large writes were streamed: 30 faults of the ingesters and Postgres, at 650 to 790 commits/s, with no violation
 in 1.1 million states. The end-to-end tests ran that way too. One, in which a serve node is cut off from the log, failed with Electric's long-polling client 15 s late, and did so once more in about 30 further runs.
-In the runs that passed, that client sent a third of its requests to the node that was cut off and waited a second after each. We think that this is the cause, and have not shown it.
+In the runs that passed, that client sent a third of its requests to the node that was cut off and waited a second after each. We caught no failing run's requests, but the serve role has since been changed so that such a client catches up faster.
 
 ## Bounds
 

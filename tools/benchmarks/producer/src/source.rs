@@ -20,7 +20,7 @@ use crate::tables::describe;
 
 const IDLE: Duration = Duration::from_millis(200);
 /// The engine's default, and about what Postgres would send for each event.
-const BATCH_INTERVAL: Duration = Duration::from_millis(20);
+const BATCH_INTERVAL: Duration = Duration::from_millis(25);
 const EVENT_BYTES: usize = 160;
 const ROWS_PER_PART: usize = 8_000;
 
