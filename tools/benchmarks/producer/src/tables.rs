@@ -1,7 +1,7 @@
 //! Kestrel's four tables, as Postgres would describe them and print their rows.
 
 use kestrel::model::state::{By, Link, State};
-use kestrel::model::task::{COLUMNS, Task};
+use kestrel::model::task::{COLUMNS, DETAILS, Task};
 use kestrel::model::world::World;
 use sv_model::{Collation, Column, Position, Row, Table, TableId, TableName, Type, TypeKind};
 
@@ -85,7 +85,7 @@ pub fn look_up(state: &State, table: &str, column: &str, key: u32) -> Vec<Record
 pub fn describe(world: &World, name: &TableName) -> Option<Table> {
     let id = NAMES.iter().position(|known| name.schema == "public" && *known == name.name)?;
     let (columns, primary_key): (&[&str], _) = match id {
-        0 => (&COLUMNS, vec![0]),
+        0 => (&COLUMNS[..DETAILS], vec![0]),
         1 => (&["id", "org_id", "archived"], vec![0]),
         2 => (&["team_id", "project_id"], vec![0, 1]),
         _ => (&["team_id", "user_id"], vec![0, 1]),

@@ -162,12 +162,17 @@ impl Client {
 
     fn url(&self) -> String {
         let (table, (clause, parameters)) = match self.subscription {
-            BYSTANDER => (format!("{BYSTANDER_SCHEMA}.tasks"), ("id = $1".into(), vec![BYSTANDER_ID])),
+            BYSTANDER => {
+                (format!("{BYSTANDER_SCHEMA}.tasks"), ("id = $1".into(), vec![BYSTANDER_ID.to_string()]))
+            }
             subscription => ("tasks".into(), subscription.query()),
         };
         let state = self.state.lock();
         let mut url = format!("http://sweep/v1/shape?table={table}&where={}", escape(&clause));
-        url += &format!("&params%5B1%5D={}&offset={}", parameters[0], escape(&state.offset));
+        url.extend(
+            (1..).zip(parameters).map(|(number, value)| format!("&params%5B{number}%5D={}", escape(&value))),
+        );
+        url += &format!("&offset={}", escape(&state.offset));
         url.extend(state.handle.iter().map(|handle| format!("&handle={}", escape(handle))));
         url + if state.live { "&live=true&live_sse=true" } else { "" }
     }

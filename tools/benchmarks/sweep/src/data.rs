@@ -5,8 +5,9 @@
 use std::ops::Range;
 
 use anyhow::Result;
+use kestrel::model::filters::{self, Details, Filter, LARGE_TENANT};
 use kestrel::model::profile::SECOND;
-use kestrel::model::random::mix;
+use kestrel::model::random::{Random, mix};
 use kestrel::model::subscribers::Subscription;
 use kestrel::model::task::Task;
 use kestrel::model::traffic::Write;
@@ -54,11 +55,36 @@ impl Data {
         data
     }
 
-    pub fn subscription(&self, user: u32) -> Subscription {
-        match self.query {
-            Query::Owner => Subscription::Assigned(user),
-            Query::Team => Subscription::Visible(user),
+    /// Tasks with the columns of Kestrel's `filters` part. Each user's query has about 100 of them, and all
+    /// the queries together about half.
+    pub fn for_filters(query: Query, users: u32) -> Data {
+        let (visible, unrelated, tasks) = Default::default();
+        let mut data = Data { query, users, visible, unrelated, tasks, next_spare_project: SPARE_PROJECTS };
+        data.visible = data.add_tasks(users * 200, |index| (team_project(index), index % (2 * users)));
+        let mut random = Random::new(0, 0);
+        for task in &mut data.tasks {
+            let tenant = if task.assignee < users { LARGE_TENANT } else { 2 + task.assignee % 1_000 };
+            task.details = Some(Details { tenant, ..Details::draw(&mut random, users * 200) });
         }
+        data
+    }
+
+    pub fn subscription(&self, user: u32) -> Subscription {
+        let on_column = |kind: usize| Filter::on_columns(user, self.users, self.tasks.len() as u32)[kind];
+        Subscription::Filtered(match self.query {
+            Query::Owner => return Subscription::Assigned(user),
+            Query::Team => return Subscription::Visible(user),
+            Query::Key => Filter::Assignee(user),
+            Query::Tenant => Filter::InTenant(user),
+            Query::Range => on_column(0),
+            Query::Array => on_column(1),
+            Query::Jsonb => on_column(2),
+            Query::Guard => Filter::AssigneeOrAdmin(user),
+        })
+    }
+
+    fn has_details(&self) -> bool {
+        self.tasks[0].details.is_some()
     }
 
     /// `place` gives the project and the assignee of each.
@@ -66,7 +92,14 @@ impl Data {
         let first = self.tasks.len() as u32;
         self.tasks.extend((0..count).map(|index| {
             let (project, assignee) = place(index);
-            Task { id: first + index, project, assignee, label: index % 100, updated_at: CREATED_AT }
+            Task {
+                id: first + index,
+                project,
+                assignee,
+                label: index % 100,
+                updated_at: CREATED_AT,
+                details: None,
+            }
         }));
         first..first + count
     }
@@ -105,9 +138,10 @@ impl Data {
         Write::EditMany((0..tasks).step_by((tasks / users).max(1) as usize).collect())
     }
 
-    pub async fn create_tables(postgres: &Postgres) -> Result<()> {
+    pub async fn create_tables(&self, postgres: &Postgres) -> Result<()> {
         let bystander = format!("CREATE TABLE {BYSTANDER_SCHEMA}.tasks (LIKE tasks, PRIMARY KEY (id))");
-        postgres.execute(&format!("{TABLES}; CREATE SCHEMA {BYSTANDER_SCHEMA}; {bystander}")).await
+        let details = if self.has_details() { filters::TABLES } else { "" };
+        postgres.execute(&format!("{TABLES}; CREATE SCHEMA {BYSTANDER_SCHEMA}; {bystander}; {details}")).await
     }
 
     /// The oracle learns of these rows as it does of later ones, from Postgres's log.
@@ -117,7 +151,8 @@ impl Data {
             let of_team = (0..count).map(|number| format!("{TEAM}\t{number}\n"));
             of_team.chain([format!("{id}\t{id}\n")]).collect::<String>().into_bytes()
         };
-        let bystander = Task { id, project: id, assignee: id, label: 0, updated_at: CREATED_AT };
+        let bystander =
+            Task { id, project: id, assignee: id, label: 0, updated_at: CREATED_AT, details: None };
         for (table, text) in [
             ("team_projects", pairs(TEAM_PROJECTS)),
             ("team_members", pairs(self.users)),
@@ -127,6 +162,9 @@ impl Data {
             copy(&postgres.url(), table, std::iter::once(|| text)).await?;
         }
         postgres.execute(&INDEXES.join(";")).await?;
+        if self.has_details() {
+            postgres.execute(&filters::INDEXES.join(";")).await?;
+        }
         postgres.execute("ALTER TABLE tasks ADD PRIMARY KEY USING INDEX tasks_pkey").await?;
         postgres.execute("VACUUM ANALYZE").await
     }

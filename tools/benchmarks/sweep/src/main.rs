@@ -14,10 +14,10 @@ mod traffic;
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Parser;
 
-use self::options::Options;
+use self::options::{Options, Query, Scenario, name};
 use self::report::Report;
 
 fn main() -> Result<ExitCode> {
@@ -25,6 +25,8 @@ fn main() -> Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(6).enable_all().build()?;
     let mut report = Report::default();
     for scenario in &options.scenario {
+        let suits = |query| Query::FILTERS.contains(query) == (*scenario == Scenario::Filters);
+        ensure!(options.query.iter().all(suits), "--query does not suit the scenario {}", name(*scenario));
         runtime.block_on(scenarios::run(*scenario, &options, &mut report))?;
     }
     report.finish(&options)

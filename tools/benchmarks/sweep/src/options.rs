@@ -37,7 +37,7 @@ pub struct Options {
     /// For `recovery` and `behind`: who stalls.
     #[arg(long, value_enum, value_delimiter = ',', default_values_t = Stall::value_variants().to_vec())]
     pub stall: Vec<Stall>,
-    /// How long each point of `churn` and `trickle` lasts. The default is 20, or 3 with --quick.
+    /// How long each point of `churn`, `trickle` and `filters` lasts. The default is 20, or 3 with --quick.
     #[arg(long)]
     seconds: Option<u32>,
     /// How often `sizes` tries each size. The default is 3, or 1 with --quick.
@@ -71,6 +71,8 @@ pub enum Scenario {
     Behind,
     /// The engine or its clients stall for 30 s at full load, and must catch up while the load goes on.
     Recovery,
+    /// Filters that are not one equality, each beside one that is: first syncs, and 25,000 writes a second.
+    Filters,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -79,6 +81,23 @@ pub enum Query {
     Owner,
     /// The nested subquery alone: every user sees every task in the team's projects.
     Team,
+    /// This and the rest are for `filters`. This one is `assignee_id = $1`, which the others are compared with.
+    Key,
+    /// `org_id = $1 AND assignee_id = $2`, where one organisation has half the rows.
+    Tenant,
+    /// `due_at >= $1 AND due_at < $2`
+    Range,
+    /// `$1 = ANY(watcher_ids)`
+    Array,
+    /// `attributes @> $1`
+    Jsonb,
+    /// `assignee_id = $1 OR EXISTS (SELECT 1 FROM admins WHERE user_id = $1)`
+    Guard,
+}
+
+impl Query {
+    pub const FILTERS: [Query; 6] =
+        [Query::Key, Query::Tenant, Query::Range, Query::Array, Query::Jsonb, Query::Guard];
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]

@@ -21,9 +21,10 @@ pub struct Report {
     flaws: Vec<String>,
 }
 
-/// A figure to about three digits.
+/// A figure to about three digits, or null if it could not be measured.
 pub fn figure(value: f64) -> Value {
     match value.abs() {
+        f64::INFINITY => Value::Null,
         100.0.. => json!(value.round() as i64),
         10.0.. => json!((value * 10.0).round() / 10.0),
         _ => json!((value * 100.0).round() / 100.0),

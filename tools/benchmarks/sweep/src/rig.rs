@@ -106,7 +106,7 @@ impl Rig {
                 .set("full_page_writes", "off")
                 .set("wal_sender_timeout", 0);
         let postgres = Postgres::start_with(settings).await?;
-        Data::create_tables(&postgres).await?;
+        data.create_tables(&postgres).await?;
         let reader = Reader::start(&postgres).await?;
         data.load(&postgres).await?;
 
@@ -140,11 +140,16 @@ impl Rig {
     /// Like [`Rig::start`], with every user subscribed. If they cannot all sync in time, that is a missed
     /// target, and there is no rig.
     pub async fn start_subscribed(data: Data, options: &Options, report: &mut Report) -> Result<Option<Rig>> {
-        let mut rig = Rig::start(data, options).await?;
+        Rig::start(data, options).await?.subscribe_everybody(options, report).await
+    }
+
+    /// Adds a client for every user, and fails as [`Rig::start_subscribed`] does.
+    pub async fn subscribe_everybody(self, options: &Options, report: &mut Report) -> Result<Option<Rig>> {
+        let (earlier, mut rig) = (self.clients.all().len(), self);
         let everybody: Vec<_> = (0..rig.data.users).map(|user| rig.data.subscription(user)).collect();
         let (began, patience) = (now(), i64::from(options.sync_patience) * SECOND);
         let in_time = rig.subscribe(everybody, FIRST_SYNCS_AT_ONCE, patience).await;
-        let synced = rig.clients.all().iter().filter(|client| client.has_reached(0)).count() - 1;
+        let synced = rig.clients.all()[earlier..].iter().filter(|client| client.has_reached(0)).count();
         let summary =
             format!("{synced} of {} synced in {:.1} s", rig.data.users, (now() - began) as f64 / 1e6);
         if in_time {

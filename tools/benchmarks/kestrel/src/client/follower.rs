@@ -209,7 +209,9 @@ impl Follower {
     fn target(&self) -> String {
         let (clause, parameters) = self.subscription.query();
         let mut target = format!("/v1/shape?table=tasks&log=full&where={}", escape(&clause));
-        (1..).zip(parameters).for_each(|(number, value)| target += &format!("&params%5B{number}%5D={value}"));
+        (1..)
+            .zip(parameters)
+            .for_each(|(number, value)| target += &format!("&params%5B{number}%5D={}", escape(&value)));
         target += &format!("&offset={}", escape(&self.offset));
         for (name, value) in [("handle", &self.handle), ("secret", &self.shared.assignment.secret)] {
             target.extend(value.iter().map(|value| format!("&{name}={}", escape(value))));

@@ -1,6 +1,6 @@
 //! Reads messages out of a JSON array or an event stream as it arrives, hashing cells instead of keeping them.
 
-use crate::model::task::{COLUMNS, Cells, Operation, UPDATED_AT, parse_number, parse_time};
+use crate::model::task::{ATTRIBUTES, COLUMNS, Cells, Operation, UPDATED_AT, parse_number, parse_time};
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Message {
@@ -70,7 +70,14 @@ impl<'a> Reader<'a> {
             b"value" => reader.object(|reader, name| {
                 let text = reader.value()?;
                 let column = COLUMNS.iter().position(|column| column.as_bytes() == name);
-                column.inspect(|column| message.cells.set(*column, text));
+                match column {
+                    // Only this column has quotes in it, which JSON escapes.
+                    Some(ATTRIBUTES) => message
+                        .cells
+                        .set(ATTRIBUTES, &Vec::from_iter(text.iter().copied().filter(|byte| *byte != b'\\'))),
+                    Some(column) => message.cells.set(column, text),
+                    None => {}
+                }
                 match column {
                     None => message.malformed = true,
                     Some(0) => id = text,

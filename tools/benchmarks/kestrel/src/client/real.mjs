@@ -3,6 +3,11 @@ import { BackoffDefaults, Shape, ShapeStream } from '@electric-sql/client'
 
 const { url, columns, shapes } = JSON.parse(process.argv[2])
 const print = (line) => console.log(JSON.stringify(line))
+// The client parses arrays and jsonb. This gives back the text that Postgres prints for them.
+const text = (value) => {
+  if (Array.isArray(value)) return `{${value}}`
+  return typeof value === 'object' ? JSON.stringify(value).replace(/[:,]/g, '$& ') : String(value)
+}
 
 // The clients whose connection has failed, and that have not been up to date since.
 const behind = new Set()
@@ -25,7 +30,7 @@ const reporters = shapes.map((params, index) => {
   })
   const report = (last) => {
     printedAt = Date.now()
-    if (state) print({ ...state, last, rows: state.rows.map((row) => columns.map((name) => String(row[name]))) })
+    if (state) print({ ...state, last, rows: state.rows.map((row) => columns.filter((name) => name in row).map((name) => text(row[name]))) })
   }
   return report
 })

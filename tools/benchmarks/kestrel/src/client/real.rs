@@ -56,7 +56,6 @@ impl RealClients {
         fs::write(scratch.join("real.mjs"), include_str!("real.mjs"))?;
         let shape = |subscription: &Subscription| {
             let (clause, parameters) = subscription.query();
-            let parameters: Vec<_> = parameters.iter().map(u32::to_string).collect();
             json!({ "table": "tasks", "where": clause, "params": parameters })
         };
         let url =

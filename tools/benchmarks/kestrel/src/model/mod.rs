@@ -1,6 +1,7 @@
 //! The load, as pure functions of a profile and a seed, and the oracle that checks clients' answers. Nothing
 //! here does I/O.
 
+pub mod filters;
 pub mod lists;
 pub mod oracle;
 pub mod profile;

@@ -6,6 +6,7 @@ use std::hash::BuildHasher;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
+use super::filters::Filter;
 use super::state::{By, Change, Commit, Index, Link, State};
 use super::subscribers::Subscription;
 use super::task::{Digest, Operation, Task};
@@ -240,6 +241,7 @@ impl<'a> Replay<'a> {
         let mut subscriptions = Vec::new();
         for task in old.iter().chain(&new) {
             subscriptions.extend(by_own_columns(task));
+            subscriptions.extend(Filter::candidates(task).map(Subscription::Filtered));
             let teams = self.state.teams_of_project.get(task.project);
             subscriptions.extend(teams.iter().flat_map(|team| self.viewers_of(*team)));
         }

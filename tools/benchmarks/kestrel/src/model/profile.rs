@@ -17,6 +17,8 @@ pub struct Mix {
     pub dependencies: bool,
     /// Every 10 s one transaction edits 5,000 tasks.
     pub batches: bool,
+    /// A fifth more subscriptions filter by two columns, a range, an array, jsonb or an admin test.
+    pub filters: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
+use super::filters::{Filter, RANGE_STEP};
 use super::lists::{Edited, Lists};
 use super::subscribers::Subscription;
 use super::task::Task;
@@ -39,24 +40,33 @@ pub enum By {
     Project,
     Assignee,
     Label,
+    /// The due date, in multiples of [`RANGE_STEP`].
+    Due,
+    /// One place in the array of watchers.
+    Watcher(u8),
+    Customer,
 }
 
 impl By {
-    fn key(self, task: &Task) -> u32 {
-        match self {
+    const ALL: [By; 7] =
+        [By::Project, By::Assignee, By::Label, By::Due, By::Watcher(0), By::Watcher(1), By::Customer];
+
+    /// It is `None` if the task lacks the column.
+    fn key(self, task: &Task) -> Option<u32> {
+        Some(match self {
             By::Project => task.project,
             By::Assignee => task.assignee,
             By::Label => task.label,
-        }
+            By::Due => task.details?.due / RANGE_STEP,
+            By::Watcher(place) => task.details?.watchers[usize::from(place)],
+            By::Customer => task.details?.customer,
+        })
     }
 }
 
-/// Indexes of the initial tasks by assignee and by label. Each range of projects has its own lists, so that
+/// Indexes of the initial tasks by every column but the project. Each range of projects has its own lists, so that
 /// several threads can build them.
-pub struct Index {
-    by_assignee: Vec<Lists>,
-    by_label: Vec<Lists>,
-}
+pub struct Index(HashMap<By, Vec<Lists>>);
 
 impl Index {
     const STRETCHES: u32 = 4;
@@ -67,18 +77,35 @@ impl Index {
         };
         let lists = |by: By, keys, stretch| {
             Lists::new(keys, || {
-                world.tasks_in(edge(stretch)..edge(stretch + 1)).map(|task| (by.key(&task), task.id))
+                world
+                    .tasks_in(edge(stretch)..edge(stretch + 1))
+                    .filter_map(|task| Some((by.key(&task)?, task.id)))
             })
         };
+        let mut columns = vec![(By::Assignee, world.users.cold.end), (By::Label, world.labels)];
+        if world.has_details {
+            // No column has more values than there are steps of due dates.
+            columns.extend(By::ALL[3..].iter().map(|by| (*by, world.task_count() / RANGE_STEP + 1)));
+        }
         std::thread::scope(|scope| {
-            let start = |(by, keys)| -> Vec<_> {
-                (0..Self::STRETCHES).map(|stretch| scope.spawn(move || lists(by, keys, stretch))).collect()
+            let start = |(by, keys)| {
+                (
+                    by,
+                    Vec::from_iter(
+                        (0..Self::STRETCHES).map(|stretch| scope.spawn(move || lists(by, keys, stretch))),
+                    ),
+                )
             };
-            let [by_assignee, by_label] =
-                [(By::Assignee, world.users.cold.end), (By::Label, world.labels)].map(start).map(|threads| {
-                    threads.into_iter().map(|it| it.join().expect("indexing does not panic")).collect()
-                });
-            Index { by_assignee, by_label }
+            let started: Vec<_> = columns.into_iter().map(start).collect();
+            let join = |thread: std::thread::ScopedJoinHandle<Lists>| {
+                thread.join().expect("indexing does not panic")
+            };
+            Index(
+                started
+                    .into_iter()
+                    .map(|(by, threads)| (by, threads.into_iter().map(join).collect()))
+                    .collect(),
+            )
         })
     }
 }
@@ -116,9 +143,11 @@ impl<'a> State<'a> {
         match change {
             Change::Put(task) => {
                 let old = self.task(task.id);
-                for by in [By::Project, By::Assignee, By::Label] {
-                    if old.is_none_or(|old| by.key(&old) != by.key(&task)) {
-                        self.arrived.entry((by, by.key(&task))).or_default().push(task.id);
+                for by in By::ALL {
+                    if let Some(key) =
+                        by.key(&task).filter(|key| old.and_then(|old| by.key(&old)) != Some(*key))
+                    {
+                        self.arrived.entry((by, key)).or_default().push(task.id);
                     }
                 }
                 self.written.insert(task.id, Some(task));
@@ -152,15 +181,14 @@ impl<'a> State<'a> {
             |stretches: &[Lists]| stretches.iter().flat_map(|lists| lists.get(key)).copied().collect();
         let mut ids: Vec<u32> = match by {
             By::Project => self.world.task_ids(key).collect(),
-            By::Assignee => listed(&self.index.by_assignee),
-            By::Label => listed(&self.index.by_label),
+            _ => self.index.0.get(&by).map(|stretches| listed(stretches)).unwrap_or_default(),
         };
         if let Some(arrived) = self.arrived.get(&(by, key)) {
             ids.extend(arrived);
             ids.sort_unstable();
             ids.dedup();
         }
-        ids.into_iter().filter_map(|id| self.task(id)).filter(|task| by.key(task) == key).collect()
+        ids.into_iter().filter_map(|id| self.task(id)).filter(|task| by.key(task) == Some(key)).collect()
     }
 
     pub fn holds(&self, link: Link) -> bool {
@@ -189,6 +217,7 @@ impl<'a> State<'a> {
             Subscription::Labelled(label) => {
                 task.label == label && self.holds(Link::Member { team: GIANT_TEAM, user: task.assignee })
             }
+            Subscription::Filtered(filter) => filter.admits(task),
         }
     }
 
@@ -204,6 +233,14 @@ impl<'a> State<'a> {
                 self.tasks(By::Assignee, user)
             }
             Subscription::Labelled(label) => self.tasks(By::Label, label),
+            Subscription::Filtered(filter) => match filter {
+                Filter::Assignee(user) | Filter::InTenant(user) | Filter::AssigneeOrAdmin(user) => {
+                    self.tasks(By::Assignee, user)
+                }
+                Filter::Due(step) => Filter::steps(step).flat_map(|step| self.tasks(By::Due, step)).collect(),
+                Filter::Watcher(watcher) => self.tasks(By::Watcher((watcher % 2) as u8), watcher),
+                Filter::Customer(customer) => self.tasks(By::Customer, customer),
+            },
         };
         tasks.retain(|task| self.admits(subscription, task));
         tasks

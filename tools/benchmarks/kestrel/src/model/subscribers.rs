@@ -3,6 +3,7 @@
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
+use super::filters::Filter;
 use super::profile::Profile;
 use super::random::Random;
 use super::task::Task;
@@ -18,14 +19,16 @@ pub enum Subscription {
     Assigned(u32),
     /// The giant team's members' tasks with a label.
     Labelled(u32),
+    /// One of the queries of the `filters` part.
+    Filtered(Filter),
 }
 
 impl Subscription {
     /// The where clause and its parameters.
-    pub fn query(self) -> (String, Vec<u32>) {
+    pub fn query(self) -> (String, Vec<String>) {
         const VISIBLE: &str = "project_id IN (SELECT project_id FROM team_projects WHERE team_id IN \
             (SELECT team_id FROM team_members WHERE user_id = $1))";
-        match self {
+        let (clause, numbers) = match self {
             Subscription::Visible(user) => (VISIBLE.into(), vec![user]),
             Subscription::InOrganisation(user) => {
                 let open = format!("SELECT id FROM projects WHERE org_id = {ORGANISATION} AND NOT archived");
@@ -36,7 +39,17 @@ impl Subscription {
                 let members = "SELECT user_id FROM team_members WHERE team_id = $1";
                 (format!("label_id = $2 AND assignee_id IN ({members})"), vec![GIANT_TEAM, label])
             }
-        }
+            Subscription::Filtered(filter) => {
+                let (clause, parameters) = filter.query();
+                return (clause.into(), parameters);
+            }
+        };
+        (clause, numbers.iter().map(u32::to_string).collect())
+    }
+
+    /// Whether two subscriptions differ only in their parameters.
+    pub fn is_same_kind(&self, other: &Subscription) -> bool {
+        self.query().0 == other.query().0
     }
 }
 
@@ -65,7 +78,7 @@ impl Subscribers {
         let mut random = Random::new(world.seed, 2);
         let users = &world.users;
         let pool = profile.subscribed(100_000);
-        let subscriptions: Vec<_> = (users.viewers.clone().map(Subscription::Visible))
+        let mut subscriptions: Vec<_> = (users.viewers.clone().map(Subscription::Visible))
             .chain(spread(users.organisation.clone(), pool).map(Subscription::InOrganisation))
             .chain(spread(users.large_team.clone(), pool).map(Subscription::Assigned))
             .chain(world.subscribed_labels.iter().copied().map(Subscription::Labelled))
@@ -92,6 +105,11 @@ impl Subscribers {
                 if index % 4 == 0 { busiest[index / 4 % busiest.len()] } else { popular(&mut random) };
             clients.extend([(stalls, Habit::Stalls), (popular(&mut random), Habit::Sleeps)]);
         }
+        if profile.mix.filters {
+            let filtered = filtered(profile, world);
+            clients.extend(filtered.iter().map(|one| (*one, Habit::Ordinary)));
+            subscriptions.extend(filtered);
+        }
         (1..clients.len()).for_each(|index| clients.swap(index, random.below(index + 1)));
 
         let outside_giant_team = |user: &u32| !world.teams_of_user.get(*user).contains(&GIANT_TEAM);
@@ -117,6 +135,24 @@ impl Subscribers {
         }
         reach
     }
+}
+
+/// The subscriptions of the `filters` part: five kinds in equal numbers, one kind after another.
+fn filtered(profile: &Profile, world: &World) -> Vec<Subscription> {
+    let count = profile.subscribed(16_000);
+    // A user's rank in one of the two pools decides how many tasks they have: about 200 at a hundredth of the
+    // way down, half of which are in the large tenant, and about 100 at a twentieth.
+    let user = |index: u32, share: u32| {
+        let pool = [&world.users.organisation, &world.users.large_team][index as usize % 2];
+        pool.start + pool.len() as u32 / share + index / 2
+    };
+    let of_each_kind = |index| {
+        let by_user = [Filter::InTenant(user(index, 100)), Filter::AssigneeOrAdmin(user(index, 20))];
+        by_user.into_iter().chain(Filter::on_columns(index, count, world.task_count()))
+    };
+    let mut all: Vec<_> = (0..count).flat_map(of_each_kind).map(Subscription::Filtered).collect();
+    all.sort();
+    all
 }
 
 /// The viewers of the projects that are written to most.

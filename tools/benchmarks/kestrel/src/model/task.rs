@@ -6,11 +6,18 @@ use std::io::Write;
 use chrono::{DateTime, Datelike, NaiveDate, Timelike};
 use serde::{Deserialize, Serialize};
 
+use super::filters::Details;
 use super::random::mix;
 
-pub const COLUMNS: [&str; 8] =
-    ["id", "project_id", "assignee_id", "label_id", "title", "status", "priority", "updated_at"];
+/// Those from [`DETAILS`] on exist only when the mix has `filters`.
+#[rustfmt::skip]
+pub const COLUMNS: [&str; 12] = [
+    "id", "project_id", "assignee_id", "label_id", "title", "status", "priority", "updated_at",
+    "org_id", "due_at", "watcher_ids", "attributes",
+];
 pub const UPDATED_AT: usize = 7;
+pub const DETAILS: usize = 8;
+pub const ATTRIBUTES: usize = 11;
 
 /// A row of `tasks`. Its title, status and priority are computed from `updated_at`, so that millions of writes
 /// take little memory.
@@ -22,6 +29,7 @@ pub struct Task {
     pub label: u32,
     /// Microseconds since 1970.
     pub updated_at: i64,
+    pub details: Option<Details>,
 }
 
 /// A task's title, status and priority.
@@ -54,6 +62,9 @@ impl Task {
         text.clear();
         print_time(self.updated_at, &mut text);
         cell(UPDATED_AT, &text);
+        for (column, text) in (DETAILS..).zip(self.details.iter().flat_map(Details::print)) {
+            cell(column, text.as_bytes());
+        }
     }
 
     pub fn cells(&self) -> Cells {
@@ -63,7 +74,7 @@ impl Task {
     }
 }
 
-fn print_time(micros: i64, text: &mut Vec<u8>) {
+pub fn print_time(micros: i64, text: &mut Vec<u8>) {
     let time = DateTime::from_timestamp_micros(micros).unwrap_or_default().naive_utc();
     let _ = write!(text, "{}-{:02}-{:02} ", time.year(), time.month(), time.day());
     let _ = write!(text, "{:02}:{:02}:{:02}", time.hour(), time.minute(), time.second());

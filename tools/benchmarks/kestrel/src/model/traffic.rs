@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use serde::Serialize;
 
+use super::filters::Details;
 use super::profile::{MEAN_REACH, Profile, SECOND};
 use super::random::Random;
 use super::state::{Change, Commit, Link, State};
@@ -40,6 +41,12 @@ pub enum Write {
     Insert(Task),
     Delete(u32),
     Set(Link, bool),
+    /// Gives one of the columns of the `filters` part, numbered from zero, the value that it has in `details`.
+    Detail {
+        id: u32,
+        column: usize,
+        details: Details,
+    },
     /// Like [`Write::Edit`], for tasks that are not neighbours.
     EditMany(Vec<u32>),
     /// Gives projects to a team, or takes them away.
@@ -70,6 +77,10 @@ impl Write {
             Write::Delete(id) => task(id).map(|_| Change::Remove(id)).collect(),
             Write::Set(link, value) if state.holds(link) == value => vec![],
             Write::Set(link, value) => vec![Change::Set(link, value)],
+            Write::Detail { id, column, details } => {
+                let changed = |task: Task| task.details.map(|old| old.with_column(column, details));
+                task(id).map(|task| Change::Put(Task { details: changed(task), ..task })).collect()
+            }
             Write::EditMany(ref ids) => ids.iter().copied().flat_map(task).map(Change::Put).collect(),
             Write::ShareMany { team, ref projects, given } => (projects.iter())
                 .flat_map(|&project| Write::Set(Link::Shared { team, project }, given).changes(due, state))
@@ -256,6 +267,10 @@ impl<'a> Traffic<'a> {
                 let count = self.random.within(&(10..MOST_ORDINARY_EDITS + 1));
                 let end = (task.id + count).min(self.world.task_ids(task.project).end);
                 Write::Edit(end - count..end)
+            }
+            105..155 if self.profile.mix.filters => {
+                let details = Details::draw(&mut self.random, self.world.task_count());
+                Write::Detail { id: task.id, column: self.random.below(4), details }
             }
             _ => Write::Edit(task.id..task.id + 1),
         }

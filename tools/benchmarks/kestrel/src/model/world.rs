@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 
+use super::filters::Details;
 use super::lists::Lists;
 use super::profile::{Profile, SECOND};
 use super::random::Random;
@@ -60,6 +61,8 @@ pub struct World {
     pub users: Users,
     pub projects: Projects,
     pub labels: u32,
+    /// Whether tasks have the columns of the `filters` part.
+    pub has_details: bool,
     pub subscribed_labels: Vec<u32>,
     pub members_of_team: Lists,
     pub teams_of_user: Lists,
@@ -84,7 +87,7 @@ impl World {
     }
 
     pub fn new(profile: &Profile, seed: u64) -> World {
-        let mut world = World { seed, ..World::empty() };
+        let mut world = World { seed, has_details: profile.mix.filters, ..World::empty() };
         let mut random = Random::new(seed, 1);
         let pool = profile.viewed(100_000).max(profile.subscribed(100_000));
         let mut users = 0..0;
@@ -268,7 +271,8 @@ impl World {
             }
         };
         let updated_at = CREATED_BEFORE - (random.bits() >> 19) as i64;
-        Task { id, project, assignee, label, updated_at }
+        let details = self.has_details.then(|| Details::draw(&mut random, self.task_count()));
+        Task { id, project, assignee, label, updated_at, details }
     }
 }
 

@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use futures::{SinkExt, StreamExt};
 use sv_testbed::connect;
 
+use crate::model::filters;
 use crate::model::task::Task;
 use crate::model::world::World;
 
@@ -36,6 +37,9 @@ const PROJECTS_AT_A_TIME: u32 = 200;
 pub async fn load(url: &str, world: &Arc<World>) -> Result<()> {
     let client = connect(url).await?;
     client.batch_execute(TABLES).await?;
+    if world.has_details {
+        client.batch_execute(filters::TABLES).await?;
+    }
     let tasks = (0..COPIES).map(|share| {
         let firsts =
             (0..world.project_count()).step_by(PROJECTS_AT_A_TIME as usize).skip(share).step_by(COPIES);
@@ -60,7 +64,8 @@ pub async fn load(url: &str, world: &Arc<World>) -> Result<()> {
     tokio::try_join!(try_join_all(tasks), try_join_all(small))?;
 
     client.batch_execute("VACUUM (FREEZE, ANALYZE)").await?;
-    try_join_all(INDEXES.map(async |index| {
+    let indexes = INDEXES.iter().chain(filters::INDEXES.iter().filter(|_| world.has_details));
+    try_join_all(indexes.map(async |index| {
         let settings = "SET maintenance_work_mem = '1GB'; SET max_parallel_maintenance_workers = 4";
         anyhow::Ok(connect(url).await?.batch_execute(&format!("{settings}; {index}")).await?)
     }))

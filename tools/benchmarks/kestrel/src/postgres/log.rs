@@ -6,8 +6,9 @@ use foldhash::HashMap;
 use futures::TryStreamExt;
 use tokio_postgres::Client;
 
+use crate::model::filters::Details;
 use crate::model::state::{Change, Commit, Link};
-use crate::model::task::{Task, UPDATED_AT, parse_number, parse_time};
+use crate::model::task::{DETAILS, Task, UPDATED_AT, parse_number, parse_time};
 
 /// Postgres counts microseconds from the year 2000.
 const YEAR_2000: i64 = 946_684_800_000_000;
@@ -102,6 +103,9 @@ fn change(table: &str, row: &[&[u8]], present: bool) -> Result<Change> {
             assignee: number(2)?,
             label: number(3)?,
             updated_at: parse_time(row[UPDATED_AT]).context("not a time")?,
+            details: (row.len() > DETAILS)
+                .then(|| Details::parse(&row[DETAILS..]).context("bad details"))
+                .transpose()?,
         }),
         "projects" => Change::Set(Link::Archived { project: number(0)? }, row[2] == b"t"),
         "team_projects" => Change::Set(Link::Shared { team: number(0)?, project: number(1)? }, present),

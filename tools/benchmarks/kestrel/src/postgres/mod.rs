@@ -17,7 +17,7 @@ use sv_testbed::{Postgres, PostgresOptions};
 use self::writer::Writer;
 use crate::model::oracle::Claim;
 use crate::model::subscribers::Subscription;
-use crate::model::task::{COLUMNS, Cells, Digest};
+use crate::model::task::{Cells, Digest};
 use crate::run::Load;
 use crate::source::{History, SourceRead};
 
@@ -137,15 +137,15 @@ impl Database {
         let mut claims = Vec::new();
         for subscription in subscriptions {
             let (clause, parameters) = subscription.query();
-            let bind = |clause: String, (number, value): (u32, &u32)| {
-                clause.replace(&format!("${number}"), &value.to_string())
+            let bind = |clause: String, (number, value): (u32, &String)| {
+                clause.replace(&format!("${number}"), &format!("'{value}'"))
             };
             let clause = (1..).zip(&parameters).fold(clause, bind);
             let mut rows = Digest::default();
             for message in client.simple_query(&format!("SELECT * FROM tasks WHERE {clause}")).await? {
                 let tokio_postgres::SimpleQueryMessage::Row(row) = message else { continue };
                 let mut cells = Cells::default();
-                (0..COLUMNS.len())
+                (0..row.len())
                     .for_each(|column| cells.set(column, row.get(column).unwrap_or_default().as_bytes()));
                 rows.add(cells.row_hash());
             }

@@ -12,7 +12,7 @@ use tokio_postgres::{Client, Statement};
 
 use crate::histogram::Histogram;
 use crate::model::state::Link;
-use crate::model::task::content;
+use crate::model::task::{DETAILS, content};
 use crate::model::traffic::{Traffic, Write};
 use crate::now;
 use crate::run::Load;
@@ -36,6 +36,16 @@ const STATEMENTS: [&str; 14] = [
     "UPDATE tasks SET updated_at = $1, title = $2, status = $3, priority = $4 WHERE id = ANY($5::int4[])",
     "INSERT INTO team_projects SELECT $1, unnest($2::int4[]) ON CONFLICT DO NOTHING",
     "DELETE FROM team_projects WHERE team_id = $1 AND project_id = ANY($2::int4[])",
+];
+
+/// These follow [`STATEMENTS`] if `tasks` has the columns of the `filters` part. A NULL leaves a column as it is.
+const WITH_DETAILS: [&str; 2] = [
+    "INSERT INTO tasks VALUES ($5, $6, $7, $8, $2, $3, $4, $1, \
+        $9::text::int4, $10::text::timestamptz, $11::text::int4[], $12::text::jsonb)",
+    "UPDATE tasks SET updated_at = $1, title = $2, status = $3, priority = $4, \
+        org_id = coalesce($6::text::int4, org_id), due_at = coalesce($7::text::timestamptz, due_at), \
+        watcher_ids = coalesce($8::text::int4[], watcher_ids), attributes = coalesce($9::text::jsonb, attributes) \
+        WHERE id = $5",
 ];
 
 /// Returns how long after it was due each write was confirmed. The first writer is kept for large transactions.
@@ -73,7 +83,9 @@ impl Writer {
         // Rows are then locked in the order of their ids, so writers cannot deadlock.
         let settings = "SET enable_bitmapscan = off; SET enable_seqscan = off; SET jit = off";
         client.batch_execute(&format!("{settings}; SET plan_cache_mode = force_generic_plan")).await?;
-        let statements = try_join_all(STATEMENTS.map(|sql| client.prepare(sql))).await?;
+        let has_details = client.prepare("SELECT * FROM tasks").await?.columns().len() > DETAILS;
+        let all = STATEMENTS.iter().chain(WITH_DETAILS.iter().filter(|_| has_details));
+        let statements = try_join_all(all.map(|sql| client.prepare(sql))).await?;
         Ok(Writer { client, statements })
     }
 
@@ -104,7 +116,27 @@ impl Writer {
             Write::Reassign { id, assignee } => (2, stamped(vec![int8(id), int4(assignee)])),
             Write::Move { id, project } => (3, stamped(vec![int8(id), int4(project)])),
             Write::Insert(task) => {
-                (4, stamped(vec![int8(task.id), int4(task.project), int4(task.assignee), int4(task.label)]))
+                let mut values =
+                    vec![int8(task.id), int4(task.project), int4(task.assignee), int4(task.label)];
+                values.extend(
+                    task.details
+                        .iter()
+                        .flat_map(|details| details.print())
+                        .map(|text| Box::new(text) as Value),
+                );
+                (if task.details.is_some() { 14 } else { 4 }, stamped(values))
+            }
+            Write::Detail { id, column, details } => {
+                let text = |(index, text)| Box::new((index == column).then_some(text)) as Value;
+                (
+                    15,
+                    stamped(
+                        [int8(id)]
+                            .into_iter()
+                            .chain(details.print().into_iter().enumerate().map(text))
+                            .collect(),
+                    ),
+                )
             }
             Write::Delete(id) => (5, vec![int8(id)]),
             Write::Set(Link::Member { team, user }, set) => {

@@ -54,11 +54,10 @@ impl Stage {
         Ok(reading)
     }
 
-    /// Picks `count` subscriptions, taking each of the four kinds in turn.
+    /// Picks `count` subscriptions, taking each kind in turn.
     pub(super) fn some_subscriptions(&self, count: usize) -> Vec<Subscription> {
         let all = &self.load.subscribers.subscriptions;
-        let kinds: Vec<_> =
-            all.chunk_by(|a, b| std::mem::discriminant(a) == std::mem::discriminant(b)).collect();
+        let kinds: Vec<_> = all.chunk_by(Subscription::is_same_kind).collect();
         let pick = |(index, kind): (usize, &&[Subscription])| kind[index * kind.len() / count];
         kinds.iter().cycle().take(count).enumerate().map(pick).collect()
     }

@@ -83,6 +83,11 @@ impl Stage {
     async fn set(options: Options) -> Result<Stage> {
         let began = crate::now();
         let seed = options.seed.unwrap_or(began as u64 % 1_000_000_000);
+        let has_producer = options.engine.producer.is_some() || options.hosts.remote_producer;
+        ensure!(
+            !(has_producer && options.profile().mix.filters),
+            "the log producer lacks `filters`: use --mix dependencies,batches"
+        );
         let listener = listen(&options.hosts.listen).await?;
         let mut stage = Stage {
             load: Arc::new(Load::new(options.profile(), seed)),
@@ -99,7 +104,7 @@ impl Stage {
         };
         stage.say(format!("seed {seed}: loading {} rows", stage.load.world.row_count()));
         let mut urls = Vec::new();
-        if stage.options.engine.producer.is_none() && !stage.options.hosts.remote_producer {
+        if !has_producer {
             let database = Database::load(&stage.load, &stage.options.postgres).await?;
             urls.extend((0..ENGINE_ROLES.len()).map(|ingester| database.engine_url(ingester)));
             stage.database = Some(database);

@@ -56,6 +56,8 @@ pub enum MixName {
     Dependencies,
     /// Every 10 s one transaction edits 5,000 tasks.
     Batches,
+    /// A fifth more subscriptions, which filter by two columns, a range, an array, jsonb or an admin test. It needs Postgres.
+    Filters,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -142,7 +144,11 @@ impl Options {
     /// The profile and the mix that were named, before any experiment.
     fn named_profile(&self) -> Profile {
         let has = |part| self.mix.contains(&part) || self.mix.contains(&MixName::Rough);
-        let mix = Mix { dependencies: has(MixName::Dependencies), batches: has(MixName::Batches) };
+        let mix = Mix {
+            dependencies: has(MixName::Dependencies),
+            batches: has(MixName::Batches),
+            filters: has(MixName::Filters),
+        };
         Profile { mix, ..Profile::of(self.profile) }
     }
 

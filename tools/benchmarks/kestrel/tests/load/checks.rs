@@ -98,7 +98,7 @@ fn the_oracle_agrees_on_the_rough_mix_too() {
     let load = rough(4);
     let block = load.world.tasks_in(load.world.projects.blocks[0].clone());
     let gain_rows = block.map(|task| Subscription::Assigned(task.assignee)).take(3);
-    let subscriptions = load.subscribers.subscriptions.iter().step_by(30).copied().chain(gain_rows).collect();
+    let subscriptions = load.subscribers.subscriptions.iter().step_by(15).copied().chain(gain_rows).collect();
     let (commits, streams) = compare_with_evaluation(load, subscriptions, 20);
     let is_rough = |commit: &&Commit| matches!(Storm::of(commit), Some(Storm::Block(_) | Storm::Batch));
     let is_delivered =

@@ -15,7 +15,10 @@ fn smoke(seed: u64) -> Load {
 }
 
 fn rough(seed: u64) -> Load {
-    Load::new(Profile { mix: Mix { dependencies: true, batches: true }, ..Profile::of(Size::Smoke) }, seed)
+    Load::new(
+        Profile { mix: Mix { dependencies: true, batches: true, filters: true }, ..Profile::of(Size::Smoke) },
+        seed,
+    )
 }
 
 /// Commits some seconds of the load, and shows `watch` the state after each commit.

@@ -80,6 +80,19 @@ fn the_rough_mix_adds_what_it_says() {
 }
 
 #[test]
+fn the_filters_are_five_equal_kinds_of_about_a_hundred_rows() {
+    let load = rough(2);
+    let index = Index::new(&load.world);
+    let state = State::new(&load.world, &index);
+    let kinds: Vec<_> = load.subscribers.subscriptions.chunk_by(Subscription::is_same_kind).skip(4).collect();
+    assert_eq!(kinds.iter().map(|kind| kind.len()).collect::<Vec<_>>(), [16; 5]);
+    for kind in kinds {
+        let rows = kind.iter().map(|one| state.evaluate(*one).len()).sum::<usize>() / kind.len();
+        assert!((70..130).contains(&rows), "{rows} rows for {:?}", kind[0]);
+    }
+}
+
+#[test]
 fn each_part_of_the_rough_mix_brings_its_own_storm_at_full_size() {
     let sizes_of_storms = |mix| {
         let load = Load::new(Profile { mix, views: 1.0, ..Profile::of(Size::Smoke) }, 1);
@@ -95,8 +108,11 @@ fn each_part_of_the_rough_mix_brings_its_own_storm_at_full_size() {
         };
         traffic.take(23 * 500).filter_map(size).collect::<Vec<_>>()
     };
-    assert_eq!(sizes_of_storms(Mix { dependencies: true, batches: false }), [(2_000, true), (2_000, false)]);
-    assert_eq!(sizes_of_storms(Mix { dependencies: false, batches: true }), [(5_000, true), (5_000, true)]);
+    assert_eq!(
+        sizes_of_storms(Mix { dependencies: true, ..Mix::default() }),
+        [(2_000, true), (2_000, false)]
+    );
+    assert_eq!(sizes_of_storms(Mix { batches: true, ..Mix::default() }), [(5_000, true), (5_000, true)]);
 }
 
 /// Results are compared across versions, so the standard mix must never change. The digest is from `6afde86`.
@@ -108,5 +124,6 @@ fn the_standard_mix_is_the_same_as_ever() {
         "{:?}",
         (load.world.row_count(), tasks, &load.subscribers.clients, play(&load, 70, |_, _| {}))
     );
+    let all = all.replace(", details: None", "");
     assert_eq!(all.bytes().fold(0, |digest, byte| mix(digest ^ u64::from(byte))), 10_284_721_810_006_929_404);
 }

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod churn;
+mod filters;
 mod first_sync;
 mod sizes;
 
@@ -13,6 +14,7 @@ use crate::report::Report;
 pub async fn run(scenario: Scenario, options: &Options, report: &mut Report) -> Result<()> {
     match scenario {
         Scenario::Churn | Scenario::Trickle => churn::run(scenario, options, report).await,
+        Scenario::Filters => filters::run(options, report).await,
         Scenario::Sizes => sizes::run(options, report).await,
         Scenario::FirstSync => first_sync::run(options, report).await,
         Scenario::Behind | Scenario::Recovery => catch_up::run(scenario, options, report).await,
