@@ -1,5 +1,10 @@
 //! Finds the engine's reads in Postgres's own statement log, so that the engine is not asked to count them.
 
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
+
+use crate::model::task::COLUMNS;
 use crate::source::SourceRead;
 
 const TABLES: [&str; 4] = ["tasks", "projects", "team_projects", "team_members"];
@@ -10,6 +15,13 @@ struct Entry {
     at: i64,
     sql: String,
     parameters: String,
+}
+
+impl Entry {
+    /// The text that was bound to a parameter such as `$3`.
+    fn parameter(&self, name: &str) -> Option<&str> {
+        self.parameters.split_once(&format!("{name} = '"))?.1.split('\'').next()
+    }
 }
 
 /// Each entry of the log starts with the time and the role. Its further lines are indented.
@@ -44,17 +56,47 @@ fn read(entry: &Entry, sql: &str) -> Option<SourceRead> {
     let (_, from) = sql.split_once("select ")?.1.split_once("from ")?;
     let mut words = words(from.split(')').next()?);
     let table = words.find(|word| !["only", "public"].contains(word)).filter(|word| TABLES.contains(word))?;
+    if let Some((condition, arrays)) = from.split_once(" unnest(") {
+        return Some(read_by_tuples(entry, table, condition, arrays.split(" union ").next()?));
+    }
     let column = words.find(|word| KEY_COLUMNS.contains(word)).unwrap_or_default();
-    let bound = |word| entry.parameters.split_once(&format!("{word} = '"))?.1.split('\'').next();
-    let values =
-        words.flat_map(|word| self::words(bound(word).filter(|_| word.starts_with('$')).unwrap_or(word)));
+    let values = words.flat_map(|word| {
+        self::words(entry.parameter(word).filter(|_| word.starts_with('$')).unwrap_or(word))
+    });
     let keys = values.filter_map(|value| value.parse().ok()).collect();
     Some(SourceRead { at: entry.at, table: table.into(), column: column.into(), keys })
+}
+
+/// A read by several columns, by ranges, or by the contents of arrays or jsonb. Each of its keys is a tuple, with
+/// one element from each of the arrays that it unnests, and is represented by a hash.
+fn read_by_tuples(entry: &Entry, table: &str, condition: &str, arrays: &str) -> SourceRead {
+    let mut keys = Vec::new();
+    for array in words(arrays).filter_map(|word| entry.parameter(word)) {
+        let array = array.trim_start_matches('{').trim_end_matches('}');
+        let elements = array.split(if array.starts_with('"') { "\",\"" } else { "," });
+        for (index, element) in elements.enumerate() {
+            keys.resize(keys.len().max(index + 1), 0);
+            keys[index] = FixedState::default().hash_one((keys[index], element.trim_matches('"'))) as u32;
+        }
+    }
+    let columns: Vec<_> = words(condition).filter(|word| COLUMNS.contains(word)).collect();
+    SourceRead { at: entry.at, table: table.into(), column: format!("({})", columns.join(", ")), keys }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_key_of_two_columns_counts_as_one_group() {
+        let statement = r#"1.0 engine0 LOG:  execute s: SELECT 1 FROM "public"."tasks" t WHERE (t."assignee_id", t."org_id") IN (SELECT k0, k1 FROM unnest(' || quote_literal($3::text) || ', ' || quote_literal($4::text) || ') k(k0, k1))"#;
+        let log = [r#"'{7,8}', $4 = '{1,1}'"#, r#"'{"8","8"}', $4 = '{"1","2"}'"#]
+            .map(|arrays| format!("{statement}\n1.0 engine0 DETAIL:  Parameters: $3 = {arrays}"));
+        let [first, second] = &parse(&log.join("\n"))[..] else { panic!("there are two reads") };
+        assert_eq!(first.column, "(assignee_id, org_id)");
+        assert_eq!(first.keys[1], second.keys[0]);
+        assert!(first.keys[0] != first.keys[1] && second.keys[0] != second.keys[1]);
+    }
 
     #[test]
     fn reads_are_found_whether_their_keys_are_literals_or_parameters() {
