@@ -20,7 +20,8 @@ pub enum Output<'a> {
     Relation(Announcement),
     Change(TableId, RawChange<'a>),
     Truncate(Vec<TableId>),
-    /// Any role can write one, so it is never read. Ours only make a transaction that would be empty appear.
+    /// A logical message. Any role can write these, so they are never read. The engine writes them only so that a
+    /// watermark's transaction is not skipped as empty.
     Message,
     Other,
 }
