@@ -32,7 +32,7 @@ check "(no bug)" 100
 cp "$CARGO_TARGET_DIR/debug/simulate" "$CARGO_TARGET_DIR/sound"
 survivors=0
 for bug in ${@:-$(basename -s .patch "$patches"/*.patch)}; do
-    patch --quiet -p1 <"$patches/$bug.patch"
+    patch --quiet --fuzz=0 -p1 <"$patches/$bug.patch"
     check "$bug" "${SEEDS:-3000}"
     patch --quiet -p1 --reverse <"$patches/$bug.patch"
     # It counts only if that seed passes without the bug.
