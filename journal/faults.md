@@ -1,7 +1,50 @@
 # The fault campaign: counts, and what it found
 
-[Guarantees](../docs/guarantees.md) says what is done and what is checked. There were four campaigns, all on one shared
+[Guarantees](../docs/guarantees.md) says what is done and what is checked. The first four campaigns ran on one shared
 32-core machine. That is good for shaking out races and poor for judging speed.
+
+## The fifth campaign
+
+Run by someone who wrote none of the engine, on the new evaluator. It adds [everyday operations, and judges delays and health](everyday-operations.md). Its load is heavier too:
+large transactions, large changes to views, negation, nesting, ranges and arrays, and slow and resuming clients. Each round at full load had an 8-core virtual machine to itself, with its data on tmpfs.
+
+### On the way
+
+[The output of every round that failed](results/faults/earlier-builds.txt) is kept. `598af8c` is `50ab09a` and `ecaacea` is `2b47673`, each with changes to tests only.
+
+| build | what | outcome |
+|---|---|---|
+| `6afde86` | 14 single faults, at full load | One `Late`, which was the checker's fault: its health probe is tied to one node. The slowest undisturbed delivery took 1.1 s. |
+| `2a16e52` | seed 1 | **2 `WrongState`**: a column was added and dropped while a client was away. Fixed in `dcf713e`. |
+| `b57aaad`, `3b1585e`, `a970fee` | 190 faults at a tenth of the load, on Postgres 15, 16 and 18 | Two known stalls that had yet to be mended, and one `FalseHealth` that was the checker's fault. |
+| `598af8c` | seeds 10, 11, 12 | **All failed, with up to 2,407 `Late` and one `NoRecovery` of the cluster**: see below. Seed 13 was stopped before it had been judged. |
+| `ecaacea` | seed 12; the first 15 and 14 faults of seeds 10 and 11; 8,000 simulation seeds | clean |
+| `a48be11` | seeds 30, 31 | **Seed 30 had 39 `Late`**, of clients that resumed a scan across 200,000 changes. |
+| `a48be11` | 155 faults at a tenth of the load, five rounds on one machine | **One `Late`**: a resume of 2.6 s, after 30 s away. |
+| `a970fee`, `a48be11` | 2,000 and 3,000 simulation seeds | **Seeds 264 and 1275 were `NoRecovery`**: with pages of a few rows, a catch-up gained only some 20 positions a second. |
+
+**The new evaluator stalled whole nodes, and every test had passed.** Under `NOT IN` over a nested view of 3,900 values, each probe walked the view, and one step of the engine held its lock for 40 s.
+The simulation has a few dozen rows and no clock for CPU, so it cannot see such a thing. [The deep test](../crates/sharedview/tests/end_to_end/deep.rs) was written to look for more, and its first seed
+had a p99 of 19 s where `6afde86` had 80 ms. `2b47673` fixed both. A node that is too busy to deliver also called itself healthy, which `a5030c7` fixed.
+
+### Changes to tests, judged
+
+Every removed or changed assertion since `6afde86` was read, by a search of the diff for assertions, limits and tests. New tests were not.
+
+| change | verdict |
+|---|---|
+| Serve's counts of reads: 7 to 6, 500 to at most 130, 2,000 to at most 3 | Stricter. |
+| An interrupted catch-up now starts from an old offset, and a flip expects the commit before it | As strict. A split transaction no longer forces a catch-up, and the two positions name one state. |
+| The leader's test no longer counts about 100 batches a second | The pause moved to the source, and the tests of `Pace` count it there. The leader's delay is now required to be zero. |
+| `UPDATE` and then a rewrite restarts a column, and not the table | Stricter. |
+| The full node's test fills it with answered requests, and not with silent sockets | As strict. Silent sockets have tests of their own. |
+| The tests of hot groups and of `Want::Untouched` are gone | So is the code. |
+| The role's settings are tried with two large transactions | As strict. |
+| `uninstall` may leave Postgres's empty `pg_temp` schemas, and may not leave roles | Looser in one way that nothing can mend, and stricter in another. |
+| A read that writes to the database need not give the client a 503, only fail in the log; an upgrade from a schema with older events may begin an epoch | **Looser than their first versions**, though both tests are new since `6afde86`. |
+| The campaign lets a store node raise one alarm for each damaged disk | A correction to a new rule, after a true alarm had failed it. The engine's author read it. |
+| The checker allows [a refetch when starting again is cheaper](../docs/guarantees.md#when-starting-again-is-cheaper) | **Wider than before**, with the promise. It works out the conditions for itself. |
+| A client does not retry on the node that has just failed it | Easier for the cluster than before. It is what a load balancer does, and lets a killed serve node's delay be judged. |
 
 ## The fourth campaign
 
