@@ -85,7 +85,8 @@ a value that was about to be forgotten. The barrier now stands on all of them.
 
 **A catch-up was quadratic in its number of pages.** Each page located the moves of the whole rest of the backlog, and then kept one page of them. With
 200-byte pages the deep plans did not recover in 60 s, and neither did seed 264 of the simulation. A page's span is now cut at a number of view deltas that
-is in proportion to the page. Deep plans that move 800,000 rows in 4 s are still tens of seconds late, as they were at `6afde86`.
+is in proportion to the page. Seed 1275 then failed in the same way with 32-byte pages, where each moved row took ten round trips to find. Small pages of a long
+read now double, and a page always keeps several moved rows. Deep plans that move 800,000 rows in 4 s are still tens of seconds late, as they were at `6afde86`.
 
 **A long-polling client could lose ground to the log.** A cluster test failed in 2 of about 33 runs with a client 15 s late. A third of its requests went
 to a node that was cut off, each of those cost it a second, and each of the others gained one 2,000-byte page. A long poll that is behind now gathers pages

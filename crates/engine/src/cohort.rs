@@ -34,6 +34,8 @@ const MOST_PAGES: usize = 4;
 /// A candidate takes about this many times the memory of its row.
 const CANDIDATE_OVERHEAD: usize = 4;
 
+/// However small a page is, it keeps several moved rows, since finding even one can take several reads.
+const FEWEST_CANDIDATE_BYTES: usize = 2048;
 /// A view delta takes about this much of a page, as the key of a group that is read.
 const DELTA_BYTES: usize = 32;
 /// Locating this many deltas costs less than the reads that another page would need.
@@ -310,7 +312,7 @@ impl Cohort {
         let (located, failed) = locator.locate(reading.reach.changed_in(&context.views, span), budget);
         budget.charge(4 * changes.len());
         let writes = Writes::of(if located.is_empty() { &[] } else { &changes });
-        let limit = CANDIDATE_OVERHEAD * self.pages * context.limits.page_bytes;
+        let limit = FEWEST_CANDIDATE_BYTES.max(CANDIDATE_OVERHEAD * self.pages * context.limits.page_bytes);
         let moved = MovedRows::new(
             router,
             (self.start.clone(), reading.end.clone()),

@@ -130,7 +130,7 @@ impl Context {
     pub fn read_next(&mut self, Asker { task, priority, subscription }: Asker, scan: &Scan) -> bool {
         let Some((groups, after)) = scan.next_read() else { return false };
         self.empty.watch(&self.catalog, &groups, self.mark.position);
-        let (want, limit_bytes) = (Want::Rows { at: scan.at() }, self.limits.page_bytes);
+        let (want, limit_bytes) = (Want::Rows { at: scan.at() }, scan.page_bytes(self.limits.page_bytes));
         self.read(task, ReadRequest { groups, want, after, limit_bytes, priority, asker: subscription });
         true
     }

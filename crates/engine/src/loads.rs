@@ -14,11 +14,9 @@ use crate::plan::SharedPlan;
 use crate::progress::Span;
 use crate::reach::ViewKey;
 use crate::reads::Answer;
+use crate::scan::grown;
 use crate::scheduler::{Job, Task};
 use crate::views::{EarlierChange, Views};
-
-/// Smaller pages double up to this size, since a view is of no use until all of it has been read.
-const GROWN_PAGE_BYTES: usize = 64 << 10;
 
 /// The task that needs some views, and how their reads are to be made.
 #[derive(Clone, Copy)]
@@ -97,7 +95,7 @@ impl Load {
         } else if self.history_bytes > limits.view_bytes / 4 {
             return Err(Reason::TooFarBehind);
         }
-        self.page_bytes = self.page_bytes.max(GROWN_PAGE_BYTES.min(2 * self.page_bytes));
+        self.page_bytes = grown(self.page_bytes, 1);
         Ok(answer.page.more)
     }
 }

@@ -8,6 +8,13 @@ use sv_model::{Cursor, Group, Key, Position};
 /// No read asks for fewer groups than this, if there are as many left.
 const SMALLEST_WINDOW: usize = 64;
 
+const GROWN_PAGE_BYTES: usize = 64 << 10;
+
+/// The size of a page that follows some others. Small pages double, so that a long read is not all round trips.
+pub fn grown(page_bytes: usize, pages_read: u32) -> usize {
+    page_bytes.max(GROWN_PAGE_BYTES.min(page_bytes << pages_read.min(16)))
+}
+
 /// Each read asks for a window of the groups that are left. The window follows the number of groups that fit in
 /// a page, so that 100,000 empty groups take a few reads, and large groups are not listed again for every page.
 pub struct Scan {
@@ -15,6 +22,7 @@ pub struct Scan {
     groups: VecDeque<Group>,
     after: Option<Cursor>,
     window: usize,
+    pages_read: u32,
 }
 
 impl Scan {
@@ -28,11 +36,16 @@ impl Scan {
             groups: groups.into(),
             after: after.map(|cursor| Cursor { position: at, ..cursor }),
             window,
+            pages_read: 0,
         }
     }
 
     pub fn at(&self) -> Position {
         self.at
+    }
+
+    pub fn page_bytes(&self, first: usize) -> usize {
+        grown(first, self.pages_read)
     }
 
     /// The groups and the cursor of the next read, or `None` if the scan is finished.
@@ -48,6 +61,7 @@ impl Scan {
         self.groups.drain(..done);
         self.window = SMALLEST_WINDOW.max(2 * done);
         self.after = more;
+        self.pages_read += 1;
     }
 
     /// Drops groups that are no longer wanted. No read may be under way.
