@@ -36,6 +36,8 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 
 - [Filters](filters.md): evaluated exactly as in Postgres, on rows that stay text, or else refused.
 - [Spellings](spellings.md): our own lexer follows Postgres's rules, and a test enumerates what can be written.
+- [The gaps in the language](language.md): `CASE`, row comparisons and subqueries as values are rewritten into terms that already have access paths.
+- [Revising access paths](revisions.md): a handle names its paths by a hash, and a client changes over between two transactions.
 - [Views](views.md): one for each key with its versions, and no stored result for any subscriber.
 - [Catch-up and moves](catch-up.md): any stretch of a stream can be pulled from the store, and live delivery is a short cut. The next entry replaces it.
 - [One evaluator](evaluator.md): a batch's work is done once for each plan, waiting is by view, and every join works from its smaller side.

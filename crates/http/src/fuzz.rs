@@ -34,6 +34,7 @@ fn handle(random: &mut StdRng) -> Handle {
         identity,
         incarnation: sv_model::Incarnation(random.random()),
         table: TableId(random.random()),
+        paths: random.random(),
         salt: *[0, 1, u32::MAX].choose(random).unwrap(),
     }
 }
@@ -44,7 +45,7 @@ fn offset(random: &mut StdRng) -> Offset {
         0 => Offset::Start,
         1 => Offset::Now,
         2 | 3 => Offset::Through(position),
-        _ => Offset::Within(position, Box::new(PageToken { query: random.random(), after: noise(random) })),
+        _ => Offset::Within(position, Box::new(PageToken { order: random.random(), after: noise(random) })),
     }
 }
 

@@ -6,8 +6,8 @@ use bytes::{Buf, BufMut};
 use sv_model::{Epoch, Incarnation, Position, TableId};
 use sv_serve::{Handle, Identity};
 
-const FORMAT: u8 = 2;
-const BYTES: usize = 53;
+const FORMAT: u8 = 3;
+const BYTES: usize = 61;
 
 pub fn parse(text: &str) -> Option<Handle> {
     let mut bytes = [0; BYTES];
@@ -23,7 +23,8 @@ pub fn parse(text: &str) -> Option<Handle> {
         since: Position(bytes.get_u64()),
     };
     let incarnation = Incarnation(bytes.get_u64());
-    Some(Handle { identity, incarnation, table: TableId(bytes.get_u32()), salt: bytes.get_u32() })
+    let (table, salt, paths) = (TableId(bytes.get_u32()), bytes.get_u32(), bytes.get_u64());
+    Some(Handle { identity, incarnation, table, salt, paths })
 }
 
 pub fn text(handle: Handle) -> String {
@@ -36,5 +37,6 @@ pub fn text(handle: Handle) -> String {
     }
     bytes.put_u32(handle.table.0);
     bytes.put_u32(handle.salt);
+    bytes.put_u64(handle.paths);
     BASE64_URL_SAFE_NO_PAD.encode(bytes)
 }

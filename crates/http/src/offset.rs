@@ -24,8 +24,8 @@ pub enum Offset {
 
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct PageToken {
-    /// The hash of the query, since a cursor from another would silently skip rows.
-    pub query: u64,
+    /// [`sv_serve::Handle::order`], since a cursor from another order would silently skip rows.
+    pub order: u64,
     /// The cursor at which the next page begins, [encrypted](crate::cursor_cipher).
     pub after: Vec<u8>,
 }
@@ -68,7 +68,7 @@ impl Offset {
     pub fn received(&self) -> Received {
         match self {
             Offset::Start | Offset::Now => Received::Nothing,
-            Offset::Within(at, page) => Received::Pages { at: *at, query: page.query },
+            Offset::Within(at, page) => Received::Pages { at: *at, order: page.order },
             Offset::Through(position) => Received::Through(*position),
             Offset::Foreign => Received::Foreign,
         }

@@ -136,11 +136,11 @@ impl Shapes {
                 // that are sent.
                 Box::pin(self.serve.between_transactions()).await?;
                 let (head, snapshot) = subscription.head_with_snapshot();
-                Box::pin(self.page(reader(head, None), snapshot, meter.clone())).await?
+                Box::pin(self.page(handle, reader(head, None), snapshot, meter.clone())).await?
             }
             Offset::Within(at, page) => {
                 let after = self.cipher.decrypt(&page.after).ok_or(Refusal::Refetch("unknown_handle"))?;
-                Box::pin(self.page(reader(*at, Some(after)), None, meter.clone())).await?
+                Box::pin(self.page(handle, reader(*at, Some(after)), None, meter.clone())).await?
             }
             Offset::Foreign => unreachable!("an offset of another engine is never admitted"),
             Offset::Now => {
@@ -156,6 +156,7 @@ impl Shapes {
     /// longer first sync may have taken any time, so its client must catch up first.
     async fn page(
         &self,
+        handle: Handle,
         reader: PageReader,
         snapshot: Option<Snapshot>,
         meter: Option<Arc<Meter>>,
@@ -167,9 +168,7 @@ impl Shapes {
         };
         let up_to_date = reader.after.is_none() && more.is_none();
         let offset = match more.map(|cursor| self.cipher.encrypt(&cursor)) {
-            Some(after) => {
-                Offset::Within(at, Box::new(PageToken { query: subscription.identity().query, after }))
-            }
+            Some(after) => Offset::Within(at, Box::new(PageToken { order: handle.order(), after })),
             None => Offset::Through(at),
         };
         let framer = Framer::new(subscription.plan(), Format::Array);

@@ -32,6 +32,14 @@ pub fn fold(catalog: &mut Catalog, catalog_event: CatalogEvent, at: Position) {
             arrangements.into_iter().for_each(|new| arrange(catalog, new, at))
         }
         CatalogEvent::Abandoned(ids) => catalog.arrangements.retain(|id, _| !ids.contains(id)),
+        CatalogEvent::Revised(columns) => {
+            for (id, slot, statistics) in columns {
+                let Some(table) = catalog.tables.get_mut(&id).map(Arc::make_mut) else { continue };
+                if let Some(column) = table.columns.iter_mut().find(|column| column.slot == slot) {
+                    statistics.revise(column, at);
+                }
+            }
+        }
         CatalogEvent::ShapeDeleted(id, Some(query)) => {
             let Some(table) = catalog.tables.get_mut(&id).map(Arc::make_mut) else { return };
             table.deleted_shapes.insert(query, at);

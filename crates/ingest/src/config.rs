@@ -21,6 +21,8 @@ pub struct Config {
     pub has_private_log: bool,
     /// How often an idle leader commits an anchor, which is what lets the slot move on.
     pub anchor_interval: Duration,
+    /// How often the leader compares the source's indexes and statistics with those in the catalog.
+    pub statistics_interval: Duration,
     /// How many fills of each kind are read at once. The rest wait, and are read together.
     pub move_reads: usize,
     pub first_sync_reads: usize,
@@ -41,6 +43,7 @@ impl Default for Config {
             evict_after: Duration::from_millis(2500),
             has_private_log: false,
             anchor_interval: Duration::from_secs(10),
+            statistics_interval: Duration::from_secs(60),
             move_reads: 3,
             first_sync_reads: 3,
             scan_reads: 2,

@@ -202,6 +202,7 @@ impl Leader {
         self.flush().await?;
         tracing::info!(epoch = %self.leadership.epoch, position = %self.batcher.frontier(), "leading");
         self.background_tasks.spawn(self.leadership.clone().abandon_unused());
+        self.background_tasks.spawn(self.leadership.clone().revise_statistics());
         self.phase.send_replace(Phase::Leading(self.leadership.clone()));
         Ok(())
     }

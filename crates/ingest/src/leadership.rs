@@ -11,7 +11,8 @@ use futures::FutureExt;
 use futures::future::join;
 use parking_lot::Mutex;
 use sv_model::{
-    Arrangement, ArrangementId, Batch, Catalog, Epoch, Position, SourceHistory, TableId, TableName,
+    Arrangement, ArrangementId, Batch, Catalog, ColumnStatistics, Epoch, Position, SourceHistory, TableId,
+    TableName,
 };
 use sv_ports::{
     CatalogEvent, IngestError, Outage, SavedLog, SharedReading, SingleFlight, SourceSession, watch,
@@ -298,6 +299,30 @@ impl Leadership {
                 self.usage.lock().abandoning.clear();
             }
             sleep(self.config.retention / 16).await;
+        }
+    }
+
+    /// Commits a catalog event whenever the source's indexes or statistics have moved away from the catalog's.
+    /// Nothing waits for this, so whatever fails is left for the next round.
+    pub async fn revise_statistics(self: Arc<Self>) {
+        loop {
+            sleep(self.config.statistics_interval).await;
+            let mut revised = Vec::new();
+            for table in self.catalog().tables.values() {
+                let found = self.session.statistics(table.id).await;
+                let found = found.inspect_err(
+                    |error| tracing::info!(table = %table.name, %error, "cannot read statistics"),
+                );
+                revised.extend(found.iter().flatten().filter_map(|found| {
+                    let column = table.column(found.slot).filter(|column| column.ty.oid == found.ty.oid)?;
+                    Some((table.id, column.slot, ColumnStatistics::revised(column, found)?))
+                }));
+            }
+            let columns = revised.len();
+            if columns > 0 && self.session.emit(Some(CatalogEvent::Revised(revised))).await.is_ok() {
+                tracing::info!(columns, "revised the statistics that choose access paths");
+                metrics::counter!("sharedview_statistics_revisions_total").increment(1);
+            }
         }
     }
 

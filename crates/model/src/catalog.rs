@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, KeySpec, Lineage, NameChanges, Position, Row, Slot, UnknownFields};
+use crate::{Key, KeySpec, Lineage, NameChanges, Position, Revision, Row, Slot, UnknownFields};
 
 /// The catalog as of one position.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -87,6 +87,7 @@ impl Table {
                 column.schema_version = earlier.schema_version;
                 continue;
             };
+            column.revisions.clone_from(&earlier.revisions);
             (column.schema_version, column.altered_at) = (earlier.schema_version, earlier.altered_at);
             (column.indexed, column.distinct) = (earlier.indexed, earlier.distinct);
             column.hints.clone_from(&earlier.hints);
@@ -121,13 +122,16 @@ pub struct Column {
     /// after it, and Postgres may then stream the column's old text.
     #[serde(default)]
     pub altered_at: Position,
+    /// The latest changes of the column's [statistics](crate::ColumnStatistics), oldest first.
+    #[serde(default)]
+    pub revisions: Vec<Revision>,
     /// If the column's values cannot be had from Postgres, the reason: a generated column is not streamed,
     /// say.
     pub unavailable: Option<String>,
     /// Whether an index of the source starts with this column. Like `distinct`, it is a hint for the
-    /// planner that is frozen when the column joins, so that every node makes the same plan at any time.
+    /// planner that changes only by a [`Revision`], so that every node makes the same plan at one position.
     pub indexed: bool,
-    /// Postgres's estimate of the number of distinct values, when the column joined.
+    /// Postgres's estimate of the number of distinct values.
     pub distinct: Option<u64>,
     #[serde(default)]
     pub hints: Hints,
@@ -144,6 +148,10 @@ pub struct Hints {
     pub expressions: Vec<String>,
     /// Estimates of the least and the greatest value, for numbers and instants.
     pub bounds: Option<[String; 2]>,
+    /// The columns of each unique index that starts with this one. They decide whether a subquery is accepted as
+    /// one value.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unique_keys: Vec<Vec<Slot>>,
 }
 
 impl Column {

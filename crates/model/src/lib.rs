@@ -16,6 +16,7 @@ mod names;
 mod position;
 mod read;
 mod row;
+mod statistics;
 pub mod value;
 
 pub use batch::{Batch, Change, Checkpoint, Transaction};
@@ -31,6 +32,7 @@ pub use names::NameChanges;
 pub use position::{Epoch, Mark, Position, Xid};
 pub use read::{Cursor, Item, Page, Priority, Want};
 pub use row::{Cell, Cells, Row, Slot};
+pub use statistics::{ColumnStatistics, Revision};
 
 /// An error that Postgres would raise too, such as a division by zero, or a row that we cannot judge exactly.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]

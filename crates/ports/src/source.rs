@@ -6,8 +6,8 @@ use async_trait::async_trait;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use sv_model::{
-    Arrangement, ArrangementId, Catalog, Change, Epoch, Incarnation, Key, Position, Slot, Table, TableId,
-    TableName,
+    Arrangement, ArrangementId, Catalog, Change, Column, ColumnStatistics, Epoch, Incarnation, Key, Position,
+    Slot, Table, TableId, TableName,
 };
 
 use crate::{Anchor, Fill, IngestError, Priority, SavedLog, SourceHealth};
@@ -26,6 +26,8 @@ pub enum CatalogEvent {
     Arranged(Vec<Arrangement>),
     Abandoned(Vec<ArrangementId>),
     ShapeDeleted(TableId, Option<u64>),
+    /// New statistics for some columns. They change access paths, and no result.
+    Revised(Vec<(TableId, Slot, ColumnStatistics)>),
 }
 
 /// What a migration changed without streaming it.
@@ -121,6 +123,11 @@ pub trait SourceSession: Send + Sync + 'static {
 
     /// Commits the catalog event to the source's log. With `None` it commits an empty transaction, as an anchor.
     async fn emit(&self, catalog_event: Option<CatalogEvent>) -> Result<(), IngestError>;
+
+    /// The table's columns with their present indexes and statistics. A source that keeps none returns no columns.
+    async fn statistics(&self, _table: TableId) -> Result<Vec<Column>, IngestError> {
+        Ok(Vec::new())
+    }
 
     async fn head(&self) -> Result<Position, IngestError>;
 

@@ -201,6 +201,9 @@ BEGIN
           'expressions', ARRAY(SELECT pg_get_expr(indexprs, root) FROM pg_index i
             WHERE indrelid = root AND indexprs IS NOT NULL AND indisvalid AND indpred IS NULL AND EXISTS (SELECT FROM pg_depend
               WHERE classid = 'pg_class'::regclass AND objid = i.indexrelid AND refobjid = root AND refobjsubid = attnum) ORDER BY 1),
+          'unique_keys', ARRAY(SELECT to_json(ARRAY(SELECT key - 1 FROM unnest(indkey[:indnkeyatts - 1]) key))
+            FROM pg_index WHERE indrelid = root AND indkey[0] = attnum AND indisunique AND NOT indisprimary
+              AND indisvalid AND indpred IS NULL AND indexprs IS NULL ORDER BY indkey::int2[]),
           'bounds', (SELECT ARRAY[bounds[1], bounds[cardinality(bounds)]]
             FROM pg_stats s, LATERAL (SELECT histogram_bounds::text::text[]) h(bounds)
             WHERE schemaname = nspname AND tablename = relname AND s.attname = a.attname AND histogram_bounds IS NOT NULL

@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use sv_model::{Arrangement, Catalog, Epoch, Incarnation, Key, Position, Table, TableName};
+use sv_model::{Arrangement, Catalog, Column, Epoch, Incarnation, Key, Position, Table, TableId, TableName};
 use sv_ports::{
     CatalogEvent, Fill, IngestError, Outage, Priority, RestartRecord, SavedLog, SourceHealth, SourceSession,
 };
@@ -212,6 +212,14 @@ impl SourceSession for Session {
         };
         let message = serde_json::json!({ "Fact": catalog_event }).to_string();
         Ok(self.0.call(Lane::Urgent, "SELECT NULL FROM @name@.emit($1)", &[&message]).await?)
+    }
+
+    async fn statistics(&self, table: TableId) -> Result<Vec<Column>, IngestError> {
+        // The pool's short lock timeout stays in force, so a table that is locked is left for next time.
+        let sql = self.0.target.sql("SELECT coalesce(@name@.describe($1) -> 'columns', '[]')");
+        let read =
+            async { self.0.pool.lease(Lane::Ordinary).await?.json(&sql, &[&table.0.to_string()]).await };
+        Ok(self.0.during(answered(read)).await?)
     }
 
     async fn head(&self) -> Result<Position, IngestError> {

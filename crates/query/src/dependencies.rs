@@ -66,6 +66,15 @@ impl Dependencies {
         unread
     }
 
+    /// The positions at which the statistics of a column that planning may look at were revised, in no order.
+    pub fn revisions<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = Position> {
+        let tables = self.0.iter().filter_map(|(id, it)| Some((catalog.tables.get(id)?, &it.read)));
+        let columns = tables.flat_map(|(table, read)| {
+            read.iter().chain(&table.primary_key).filter_map(|slot| table.column(*slot))
+        });
+        columns.flat_map(|column| &column.revisions).map(|revision| revision.at)
+    }
+
     pub fn hold_in(&self, catalog: &Catalog) -> bool {
         self.0.iter().all(|(id, it)| catalog.tables.get(id).is_some_and(|now| it.holds_in(now)))
     }

@@ -161,6 +161,17 @@ impl Expr {
         if self.op == *junction { self.arguments } else { vec![self] }
     }
 
+    /// Returns a copy in which every constant has the number zero. The real numbers depend on how many constants
+    /// the access paths of earlier subqueries have added.
+    pub fn unnumbered(&self) -> Expr {
+        let op = match &self.op {
+            Op::Constant(ty, _) => Op::Constant(ty.clone(), 0),
+            Op::Member(ty, _) => Op::Member(ty.clone(), 0),
+            other => other.clone(),
+        };
+        Expr::new(op, self.arguments.iter().map(Expr::unnumbered))
+    }
+
     pub fn has(&self, test: &impl Fn(&Op) -> bool) -> bool {
         test(&self.op) || self.arguments.iter().any(|argument| argument.has(test))
     }

@@ -23,6 +23,8 @@ pub struct Plan {
     /// schema version and type of everything that the query reads or returns. A harmless migration leaves it
     /// alone.
     pub digest: Digest,
+    /// Covers all that `digest` does except the access paths. For one query, equal versions mean equal rows.
+    pub version: Digest,
     /// The last position at which anything that the plan depends on changed. It cannot be evaluated at an
     /// earlier one.
     pub since: Position,
@@ -62,6 +64,27 @@ impl Plan {
     /// which matters if the name was unqualified, or an enum was renamed, which matters if a cast named it.
     pub fn may_lose_a_name(&self, before: &Catalog, after: &Catalog) -> bool {
         self.dependencies.may_lose_a_name(&self.tables[1..], before, after)
+    }
+
+    /// The positions at which statistics that may have chosen the access paths were revised, in no order.
+    pub fn revisions<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = Position> {
+        self.dependencies.revisions(catalog)
+    }
+
+    /// The latest of [`Plan::revisions`], or zero.
+    pub fn revised_at(&self, catalog: &Catalog) -> Position {
+        self.revisions(catalog).max().unwrap_or_default()
+    }
+
+    /// A hash of one subscription's access paths and their keys, which decide the order of its rows. Handles
+    /// carry it, so it must be the same on every node.
+    pub fn paths_hash(&self, params: &Params) -> u64 {
+        let keys = self.selects[Plan::OUTER].paths.iter().map(|path| match path.keys {
+            Keys::Constant(constant) => params.keys(constant),
+            Keys::Values(_) => &[],
+        });
+        let digest = crate::digest(&(self.digest, Vec::from_iter(keys)));
+        u64::from_le_bytes(*digest.first_chunk().expect("16 bytes"))
     }
 
     /// The arrangements that the plan needs: those of its access paths, and those in which the outer table's

@@ -63,7 +63,8 @@ pub fn plan(
     let schema = (&table.name, ColumnVersions::of(&table, columns.iter().copied()), schema);
     // Listing every column is not the same as listing none, since only the second shape gains a new column.
     let replica = query.replica();
-    let mut digest = digest(&(schema, query.lists_columns(), replica == ReplicaMode::Full, parts));
+    let returns = (schema, query.lists_columns(), replica == ReplicaMode::Full);
+    let mut digest = digest(&(&returns, &parts));
 
     // These are hashed only where they apply, so that the handles of all other plans stay as they were.
     let (names_changed_at, casts) = (dependencies.names_changed_at(), dependencies.settle_casts());
@@ -71,7 +72,11 @@ pub fn plan(
         digest = crate::digest(&(digest, names_changed_at, &casts));
         since = casts.iter().map(|(.., version)| *version).fold(since.max(names_changed_at), Position::max);
     }
-    Ok((Plan { digest, since, table, columns, replica, selects, tables, dependencies }, params))
+    let filters = parts
+        .iter()
+        .map(|(versions, fixed, varying, output, _)| (versions, fixed, varying.unnumbered(), output));
+    let version = crate::digest(&(returns, Vec::from_iter(filters), names_changed_at, casts));
+    Ok((Plan { digest, version, since, table, columns, replica, selects, tables, dependencies }, params))
 }
 
 /// The identity and schema version of a table and of some of its columns, as they go into a digest.

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use sv_model::{Catalog, Slot, Table, TableName};
+use sv_model::{Catalog, Position, Revision, Slot, Table, TableName};
 
 use crate::dependencies::Dependencies;
 use crate::parse::{self, Node};
@@ -151,6 +151,13 @@ impl Query {
         bind::filter(&self.0.filter, &tables, &mut dependencies)
             .and_then(|filter| planner::plan(self, tables[0].clone(), columns, filter, dependencies))
             .map_err(QueryError::about("where"))
+    }
+
+    /// Plans the query with the statistics that were in force just before a position.
+    pub fn plan_before(&self, position: Position, catalog: &Catalog) -> Result<(Plan, Params), QueryError> {
+        let tables = self.0.tables.iter().filter_map(|name| catalog.table_named(name));
+        let tables = tables.map(|table| (table.id, Arc::new(Revision::undo_from(position, table))));
+        self.plan(&Catalog { tables: tables.collect(), ..Catalog::default() })
     }
 
     fn returned(&self, table: &Table) -> Result<Vec<Slot>, String> {

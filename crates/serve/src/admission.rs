@@ -21,22 +21,33 @@ pub struct Handle {
     /// Nodes ignore it. A client that is told to refetch will not accept the same handle again, and a new
     /// salt gives it another without disturbing anyone else.
     pub salt: u32,
+    /// [`Subscription::paths`]. The client's rows do not depend on it, but the order of its messages does.
+    pub paths: u64,
 }
 
 impl Handle {
     fn of(subscription: &Subscription) -> Handle {
         let (identity, incarnation) = (subscription.identity(), subscription.incarnation());
-        Handle { identity, incarnation, table: subscription.plan().table.id, salt: 0 }
+        Handle {
+            identity,
+            incarnation,
+            table: subscription.plan().table.id,
+            salt: 0,
+            paths: subscription.paths(),
+        }
     }
 
-    /// The handle under which a client continues. It is the same one unless a new incarnation has begun, or
-    /// the client reports it as `expired`, which a refetch of another stream in the same program can cause.
-    pub fn renewed(self, incarnation: Incarnation, expired: Option<Handle>) -> Handle {
-        if incarnation == self.incarnation && expired != Some(self) {
-            self
-        } else {
-            Handle { incarnation, ..self }.after([expired])
-        }
+    /// A hash of all that the order of a first sync depends on.
+    pub fn order(self) -> u64 {
+        self.identity.query ^ self.paths
+    }
+
+    /// The handle under which a client continues. It is the same one unless a new incarnation has begun, the
+    /// client has moved to other access paths, or it reports the handle as `expired`, which a refetch of another
+    /// stream in the same program can cause.
+    pub fn renewed(self, incarnation: Incarnation, paths: u64, expired: Option<Handle>) -> Handle {
+        let renewed = Handle { incarnation, paths, ..self };
+        if renewed == self && expired != Some(self) { self } else { renewed.after([expired]) }
     }
 
     /// This handle, salted to follow any of the same identity that the client has given up. Salts count
@@ -55,11 +66,11 @@ impl Handle {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Received {
     Nothing,
-    /// Some pages of a first sync. Their cursor belongs to the query with this hash, and would silently skip
-    /// rows of any other.
+    /// Some pages of a first sync. Their cursor belongs to this [`Handle::order`], and would silently skip
+    /// rows in any other.
     Pages {
         at: Position,
-        query: u64,
+        order: u64,
     },
     /// The first sync, and every change through this position.
     Through(Position),
@@ -137,13 +148,50 @@ async fn judge(serve: &Serve, shape: &Shape, client: &Resumption) -> Result<(Sub
         _ if !subscription.continues(handle.incarnation, position) => Err(Refusal::Refetch("restored")),
         _ if identity != handle.identity => Err(Refusal::Refetch("shape_changed")),
         _ if position < identity.since => Err(Refusal::Refetch("too_old")),
-        Received::Pages { query, .. } if query != identity.query => Err(foreign_offset("query")),
+        Received::Pages { order, .. } if order != handle.order() => Err(foreign_offset("query")),
         // The next page is at the same position. It is therefore the same in every incarnation that includes
         // that position, and keeping the handle keeps the page valid in caches.
         Received::Pages { .. } => Ok(handle.incarnation),
         _ => Ok(subscription.incarnation()),
     }?;
-    Ok((subscription, handle.renewed(incarnation, client.expired_handle)))
+    let subscription = choose_paths(serve, shape, subscription, handle.paths, client.received).await?;
+    let handle = handle.renewed(incarnation, subscription.paths(), client.expired_handle);
+    Ok((subscription, handle))
+}
+
+/// Chooses between the best access paths and those that the client has been on, which differ after a revision of
+/// the statistics. Both give the same rows, so a client can change over between any two transactions.
+async fn choose_paths(
+    serve: &Serve,
+    shape: &Shape,
+    best: Subscription,
+    former: u64,
+    received: Received,
+) -> Result<Subscription, Refusal> {
+    if best.paths() == former {
+        return Ok(best);
+    }
+    let count = |outcome| {
+        metrics::counter!("sharedview_revised_path_requests_total", "outcome" => outcome).increment(1)
+    };
+    // The cursor of a first sync belongs to its paths, and new arrangements have no history before they began.
+    let can_move = matches!(received, Received::Through(position) if best.has_history_from(position));
+    // A client that moved before it had passed the revision could next meet a node that has not heard of it.
+    let is_early = matches!(received, Received::Through(position) if position < best.chosen_at());
+    if (!can_move || is_early)
+        && let Some(former) = serve.subscribe_on(former, shape).await?
+    {
+        if (former.identity(), former.incarnation()) != (best.identity(), best.incarnation()) {
+            return Err(Refusal::Unavailable("the shape is changing"));
+        }
+        count(if matches!(received, Received::Pages { .. }) { "paging" } else { "behind" });
+        return Ok(former);
+    }
+    if !can_move {
+        return Err(Refusal::Refetch("retention"));
+    }
+    count("moved");
+    Ok(best)
 }
 
 /// A client with no rows can take any handle. It keeps the one that came with a refetch if that is still
@@ -162,7 +210,7 @@ async fn start_afresh(
     let (current, expired) = (Handle::of(&subscription), client.expired_handle);
     let handle = match client.handle {
         Some(given) if given.identity == current.identity && Some(given) != expired => {
-            given.renewed(current.incarnation, expired)
+            given.renewed(current.incarnation, current.paths, expired)
         }
         _ => current.after([expired]),
     };

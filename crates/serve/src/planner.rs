@@ -1,9 +1,11 @@
 //! From a client's shape to a subscription in the engine. Tables join and arrangements begin on the way.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use sv_model::{Catalog, Epoch};
+use sv_model::{Catalog, Epoch, Position};
+use sv_ports::IngestError;
 use sv_query::{Digest, Params, Plan, Query, Shape};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -16,6 +18,9 @@ const SHORT_FILTER_BYTES: usize = 1024;
 const CONCURRENT_LONG_FILTERS: usize = 2;
 /// Planning starts again when it has changed the catalog, or when a migration has.
 const ATTEMPTS: usize = 8;
+/// Bounds the planning that a forged handle can cause.
+const MAX_EARLIER_PLANS: usize = 32;
+const KEEPS_CHANGING: Refusal = Refusal::Unavailable("the catalog keeps changing");
 
 pub(crate) struct Planner {
     node: Arc<Node>,
@@ -28,9 +33,7 @@ impl Planner {
     }
 
     pub async fn subscribe(&self, name: Digest, shape: &Shape) -> Result<Arc<Shared>, Refusal> {
-        let filter_bytes = shape.filter.iter().chain(shape.params.values()).map(String::len).sum();
-        let shape = shape.clone();
-        let query = self.compute(filter_bytes, move || Query::parse(&shape)).await??;
+        let (query, filter_bytes) = self.parse(shape).await?;
         for _ in 0..ATTEMPTS {
             let (epoch, catalog) = {
                 let engine = &self.node.state.read().engine;
@@ -39,12 +42,70 @@ impl Planner {
             let Some((plan, params)) = self.prepare(&query, filter_bytes, epoch, &catalog).await? else {
                 continue;
             };
+            // A first sync must not start before the revision, or a node that lacks it could get the next page.
+            let revised_at = plan.revised_at(&catalog);
+            self.node.pass(epoch, revised_at).await?;
             let mut state = self.node.state.write();
             if Arc::ptr_eq(state.engine.catalog(), &catalog) {
-                return state.subscribe(name, query.hash(), plan, params);
+                let shared = state.subscribe(name, query.hash(), plan, params)?;
+                shared.chosen_at.store(revised_at.0, Relaxed);
+                return Ok(shared);
             }
         }
-        Err(Refusal::unavailable("the catalog keeps changing"))
+        Err(KEEPS_CHANGING)
+    }
+
+    /// Subscribes on the access paths with this hash, if earlier statistics chose them and they are still usable.
+    pub async fn subscribe_on(
+        &self,
+        paths: u64,
+        name: Digest,
+        shape: &Shape,
+    ) -> Result<Option<Arc<Shared>>, Refusal> {
+        let (query, filter_bytes) = self.parse(shape).await?;
+        for _ in 0..ATTEMPTS {
+            let catalog = self.node.state.read().engine.catalog().clone();
+            let found = self.usable_plan(&query, filter_bytes, &catalog, Some(paths)).await?;
+            let Some((plan, params)) = found else { return Ok(None) };
+            let mut state = self.node.state.write();
+            if Arc::ptr_eq(state.engine.catalog(), &catalog) {
+                return state.subscribe(name, query.hash(), plan, params).map(Some);
+            }
+        }
+        Err(KEEPS_CHANGING)
+    }
+
+    /// Returns the query and the size of its filter in bytes.
+    async fn parse(&self, shape: &Shape) -> Result<(Query, usize), Refusal> {
+        let filter_bytes = shape.filter.iter().chain(shape.params.values()).map(String::len).sum();
+        let shape = shape.clone();
+        Ok((self.compute(filter_bytes, move || Query::parse(&shape)).await??, filter_bytes))
+    }
+
+    /// Plans the query under the present statistics and then under each earlier set, until a plan has all its
+    /// arrangements, is no scan that the operator refuses, and has the wanted paths if any are given.
+    async fn usable_plan(
+        &self,
+        query: &Query,
+        filter_bytes: usize,
+        catalog: &Arc<Catalog>,
+        paths: Option<u64>,
+    ) -> Result<Option<(Plan, Params)>, Refusal> {
+        let mut before = Position(u64::MAX);
+        for _ in 0..=MAX_EARLIER_PLANS {
+            let (query, against) = (query.clone(), catalog.clone());
+            let planned = self.compute(filter_bytes, move || query.plan_before(before, &against)).await?;
+            let Ok((plan, params)) = planned else { break };
+            if is_arranged(&plan, catalog)
+                && self.node.config.scans.check(&plan, &params).is_ok()
+                && paths.is_none_or(|paths| paths == plan.paths_hash(&params))
+            {
+                return Ok(Some((plan, params)));
+            }
+            let Some(revision) = plan.revisions(catalog).filter(|at| *at < before).max() else { break };
+            before = revision;
+        }
+        Ok(None)
     }
 
     /// Plans the query, or else brings the catalog closer to what it needs and returns `None`.
@@ -71,12 +132,18 @@ impl Planner {
                 Err(_) if self.catalog_moves_on(catalog).await => return Ok(None),
                 Err(error) => return Err(error.into()),
             };
-        let arrangements = plan.arrangements();
-        if arrangements.iter().any(|arrangement| !catalog.arrangements.contains_key(&arrangement.id())) {
-            let begun = self.node.ingest.arrange(arrangements).await?;
-            return self.node.pass(epoch, begun).await.map(|()| None);
+        if is_arranged(&plan, catalog) {
+            return Ok(Some((plan, params)));
         }
-        Ok(Some((plan, params)))
+        match self.node.ingest.arrange(plan.arrangements()).await {
+            // The table has no room for another arrangement. A revision must not refuse a shape that was served.
+            Err(IngestError::Invalid(_))
+                if let Some(earlier) = self.usable_plan(query, filter_bytes, catalog, None).await? =>
+            {
+                Ok(Some(earlier))
+            }
+            begun => self.node.pass(epoch, begun?).await.map(|()| None),
+        }
     }
 
     /// A long filter can take a tenth of a second to parse or plan, so it does that on another thread.
@@ -102,4 +169,8 @@ impl Planner {
         }
         !Arc::ptr_eq(self.node.state.read().engine.catalog(), catalog)
     }
+}
+
+fn is_arranged(plan: &Plan, catalog: &Catalog) -> bool {
+    plan.arrangements().iter().all(|arrangement| catalog.arrangements.contains_key(&arrangement.id()))
 }

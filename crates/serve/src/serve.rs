@@ -126,16 +126,35 @@ impl Serve {
         self.node.between_transactions().await
     }
 
-    /// Finds or makes the subscription, joining tables and beginning arrangements as needed.
+    /// Finds or makes the subscription on the best access paths, joining tables and beginning arrangements as needed.
     pub async fn subscribe(&self, shape: &Shape) -> Result<Subscription, Refusal> {
         self.health()?;
         let name = name_of(shape);
-        let known = self.node.state.read().find(name);
+        let known = {
+            let state = self.node.state.read();
+            state.find(name, |shared| !shared.is_outdated(state.engine.catalog()))
+        };
         let shared = match known {
             Some(shared) => shared,
             None => Box::pin(self.node.hearing.unless_let_go(self.planner.subscribe(name, shape))).await?,
         };
         Ok(Subscription::new(Client::new(self.node.clone(), shared)))
+    }
+
+    /// Finds or makes the shape's subscription on access paths that earlier statistics chose. It is `None` if those
+    /// statistics have been forgotten, or the paths' arrangements abandoned.
+    pub(crate) async fn subscribe_on(
+        &self,
+        paths: u64,
+        shape: &Shape,
+    ) -> Result<Option<Subscription>, Refusal> {
+        let name = name_of(shape);
+        let known = self.node.state.read().find(name, |shared| shared.paths == paths);
+        let shared = match known {
+            None => self.node.hearing.unless_let_go(self.planner.subscribe_on(paths, name, shape)).await?,
+            known => known,
+        };
+        Ok(shared.map(|shared| Subscription::new(Client::new(self.node.clone(), shared))))
     }
 }
 

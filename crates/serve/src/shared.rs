@@ -1,11 +1,12 @@
 //! The part of a subscription that its clients can use without the node's lock.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use sv_engine::{Identity, SubscriptionId};
-use sv_model::{Lineage, Position};
+use sv_model::{Catalog, Lineage, Position};
 use sv_query::Plan;
 use tokio::sync::Notify;
 
@@ -18,6 +19,10 @@ pub(crate) struct Shared {
     /// A subscription ends with the source's incarnation, so all that it gives is part of this history.
     pub lineage: Arc<Lineage>,
     pub plan: Arc<Plan>,
+    /// [`Plan::paths_hash`].
+    pub paths: u64,
+    /// The latest revision of statistics under which planning is known to choose these paths.
+    pub chosen_at: AtomicU64,
     pub tail: Mutex<Tail>,
     /// Why the subscription has ended, once it has.
     pub ended: OnceLock<Box<Refusal>>,
@@ -41,13 +46,22 @@ pub(crate) struct RowsWeight {
 }
 
 impl Shared {
-    pub fn new(id: SubscriptionId, identity: Identity, lineage: Arc<Lineage>, plan: Arc<Plan>) -> Shared {
-        let (tail, ended, changed, clients, was_used, source_bytes, rows_weight) = Default::default();
+    pub fn new(
+        id: SubscriptionId,
+        identity: Identity,
+        lineage: Arc<Lineage>,
+        plan: Arc<Plan>,
+        paths: u64,
+    ) -> Shared {
+        let (chosen_at, tail, ended, changed, clients, was_used, source_bytes, rows_weight) =
+            Default::default();
         Shared {
             id,
             identity,
             lineage,
             plan,
+            paths,
+            chosen_at,
             tail,
             ended,
             changed,
@@ -56,6 +70,11 @@ impl Shared {
             source_bytes,
             rows_weight,
         }
+    }
+
+    /// Whether the statistics have been revised since these paths were chosen, so that others may be better.
+    pub fn is_outdated(&self, catalog: &Catalog) -> bool {
+        self.chosen_at.load(Relaxed) < self.plan.revised_at(catalog).0
     }
 
     pub fn is_open(&self) -> Result<(), Refusal> {

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use slotmap::SecondaryMap;
+use smallvec::SmallVec;
 use sv_engine::{
     Effect, Engine, Event, Input, Map, Progress, ReadFailure, ReadId, Reason, RequestId, SubscriptionId,
 };
@@ -69,7 +70,8 @@ pub(crate) struct State {
     /// The engine's time counts from here.
     started: Instant,
     subscriptions: SecondaryMap<SubscriptionId, Entry>,
-    by_name: Map<Digest, SubscriptionId>,
+    /// A shape has several subscriptions while its clients move to new access paths.
+    by_name: Map<Digest, SmallVec<[SubscriptionId; 2]>>,
     /// All subscriptions, in the order in which they are next checked for having clients.
     to_check: VecDeque<SubscriptionId>,
     requests: Map<RequestId, (Arc<Shared>, Reply)>,
@@ -161,8 +163,9 @@ impl State {
         }
     }
 
-    pub fn find(&self, name: Digest) -> Option<Arc<Shared>> {
-        self.by_name.get(&name).map(|id| self.subscriptions[*id].shared.clone())
+    pub fn find(&self, name: Digest, is_wanted: impl Fn(&Shared) -> bool) -> Option<Arc<Shared>> {
+        let mut named = self.by_name.get(&name)?.iter().map(|id| &self.subscriptions[*id].shared);
+        named.find(|shared| is_wanted(shared)).cloned()
     }
 
     pub fn subscribe(
@@ -172,7 +175,8 @@ impl State {
         plan: Plan,
         params: Params,
     ) -> Result<Arc<Shared>, Refusal> {
-        if let Some(shared) = self.find(name) {
+        let paths = plan.paths_hash(&params);
+        if let Some(shared) = self.find(name, |shared| shared.paths == paths) {
             return Ok(shared);
         }
         let scanned_tables = self.scans.add(&plan, &params);
@@ -187,7 +191,7 @@ impl State {
             self.to_renew.extend(plan.arrangements());
         }
         let shared =
-            Arc::new(Shared::new(subscription, identity, self.engine.catalog().lineage.clone(), plan));
+            Arc::new(Shared::new(subscription, identity, self.engine.catalog().lineage.clone(), plan, paths));
         self.subscriptions.insert(
             subscription,
             Entry {
@@ -199,7 +203,7 @@ impl State {
                 scanned_tables,
             },
         );
-        self.by_name.insert(name, subscription);
+        self.by_name.entry(name).or_default().push(subscription);
         self.to_check.push_back(subscription);
         Ok(shared)
     }
@@ -251,8 +255,10 @@ impl State {
             Effect::Ended { subscription, ending } => {
                 let Entry { name, shared, scanned_tables, .. } =
                     self.subscriptions.remove(subscription).expect("it ends once");
-                self.by_name.remove(&name);
                 self.scans.remove(&scanned_tables);
+                let mut others = self.by_name.remove(&name).expect("it has a name");
+                others.retain(|other| *other != subscription);
+                self.by_name.extend((!others.is_empty()).then_some((name, others)));
                 shared.ended.get_or_init(|| Box::new(ending.into()));
                 shared.tail.lock().restart(None);
                 shared.changed.notify_waiters();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use sv_engine::Identity;
-use sv_model::{Cursor, Incarnation, Position};
+use sv_model::{Arrangement, Cursor, Incarnation, Position};
 use sv_query::Plan;
 
 use crate::client::Client;
@@ -29,6 +29,24 @@ impl Subscription {
 
     pub fn identity(&self) -> Identity {
         self.0.shared.identity
+    }
+
+    /// A hash of the access paths, which decide the order of rows in a first sync and inside a transaction.
+    pub fn paths(&self) -> u64 {
+        self.0.shared.paths
+    }
+
+    /// Whether all the arrangements that it reads have history from a position on.
+    pub(crate) fn has_history_from(&self, position: Position) -> bool {
+        let catalog = self.0.node.state.read().engine.catalog().clone();
+        let start =
+            |arrangement: &Arrangement| catalog.arrangements.get(&arrangement.id()).map(|(_, start)| *start);
+        self.plan().arrangements().iter().all(|it| start(it).is_some_and(|start| start <= position))
+    }
+
+    /// The position of the revision of statistics that chose its access paths.
+    pub(crate) fn chosen_at(&self) -> Position {
+        Position(self.0.shared.chosen_at.load(Ordering::Relaxed))
     }
 
     /// A client must bring this back along with any position that the subscription gives it.
@@ -62,7 +80,7 @@ impl Subscription {
         self.0.shared.source_bytes.swap(0, Ordering::Relaxed)
     }
 
-    /// One page of the rows at a position. The order depends on the query alone, so any node can go on
+    /// One page of the rows at a position. The order depends only on the access paths, so any node can go on
     /// from `after`, which it treats as untrusted. A page may be empty and still have `more`.
     pub async fn first_sync(&self, at: Position, after: Option<Cursor>) -> Result<SyncPage, Refusal> {
         self.0.first_sync(at, after).await

@@ -238,6 +238,10 @@ pub struct LimitArguments {
     /// How long a client can stay away and still resume.
     #[arg(long, env = "SHAREDVIEW_RETENTION", value_name = "TIME", default_value = "24h", value_parser = period)]
     pub retention: Duration,
+    /// How often to look for new indexes and statistics, by which access paths are chosen.
+    #[arg(long, env = "SHAREDVIEW_STATISTICS_INTERVAL", value_name = "TIME", default_value = "60s")]
+    #[arg(value_parser = period)]
+    pub statistics_interval: Duration,
     /// Disk for history. Beyond it the oldest goes, however young.
     #[arg(long, env = "SHAREDVIEW_HISTORY_BYTES", value_name = "SIZE", default_value = "8GiB", value_parser = size)]
     pub history_bytes: usize,

@@ -71,6 +71,7 @@ pub fn start_ingest(arguments: &ServeArguments, log: Arc<dyn LogWriter>) -> Resu
         },
         retention: arguments.limits.retention,
         has_private_log: arguments.is_single_process(),
+        statistics_interval: arguments.limits.statistics_interval,
         spill_directory,
         move_reads: source.move_connections,
         first_sync_reads: (source.read_connections - source.move_connections - source.scan_connections)

@@ -58,6 +58,7 @@ fn table(id: u32, name: &str, columns: &[&str]) -> Table {
             bounds: Some(["0".into(), "9".into()]),
             ..Hints::default()
         },
+        revisions: Vec::new(),
         unavailable: None,
         indexed: true,
         distinct: None,

@@ -87,7 +87,7 @@ async fn harmless_migrations_rewrite_nothing(options: PostgresOptions) -> Result
     let table = follower.table("moved.renamed");
     let columns: Vec<_> = table.columns.iter().map(|column| (column.slot, &*column.name)).collect();
     assert_eq!(columns, [(0, "id"), (1, "b"), (2, "a"), (3, "m"), (4, "p"), (7, "c"), (8, "d")]);
-    assert!(!table.columns[1].indexed, "hints are frozen");
+    assert!(!table.columns[1].indexed, "only a revision changes hints");
     Ok(())
 }
 

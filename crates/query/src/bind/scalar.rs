@@ -89,7 +89,7 @@ impl<'a> Binder<'a> {
             Op::Subquery(subquery) if syntax.from.len() == 1 && has_at_most_one_row(subquery) => Ok(exists),
             _ => Err(
                 "a subquery that is used as one value could return several rows: read one table, and give \
-                      each column of its primary key with =, or else use IN (SELECT …) or EXISTS"
+                      each column of a unique key with =, or else use IN (SELECT …) or EXISTS"
                     .into(),
             ),
         }
@@ -110,7 +110,8 @@ fn has_at_most_one_row(subquery: &Subquery) -> bool {
     let terms = subquery.filter.clone().split(&Op::And);
     let given: BTreeSet<Slot> =
         correlated.map(|(slot, _)| *slot).chain(terms.iter().flat_map(given_by)).collect();
-    table.primary_key.iter().all(|slot| given.contains(slot))
+    let unique_keys = table.columns.iter().flat_map(|column| &column.hints.unique_keys);
+    unique_keys.chain([&table.primary_key]).any(|key| key.iter().all(|slot| given.contains(slot)))
 }
 
 /// Returns the columns that have only one value in the rows that pass a condition.

@@ -123,6 +123,8 @@ impl Oracle {
 pub struct Round<'a> {
     oracle: &'a Oracle,
     pub catalog: Catalog,
+    /// The same tables with no indexes or statistics.
+    unhinted: Catalog,
     pub rows: Rows,
     checked_keys: BTreeSet<(TableId, Slot, Key)>,
     findings: &'a mut Findings,
@@ -177,6 +179,7 @@ impl<'a> Round<'a> {
         Round {
             oracle,
             catalog: samples::catalog(random.random()),
+            unhinted: samples::catalog(0),
             rows,
             checked_keys: BTreeSet::new(),
             findings,
@@ -204,6 +207,11 @@ impl<'a> Round<'a> {
                 return;
             }
         };
+        let (unhinted, _) = schema::plan(&self.unhinted, &shape).expect("statistics refuse no filter");
+        assert_eq!(plan.version, unhinted.version, "a revision of statistics would make {sql} refetch");
+        if plan.digest != unhinted.digest {
+            self.findings.count("filters whose paths depend on statistics");
+        }
         let run = std::panic::AssertUnwindSafe(|| Model::run(&plan, &params, &self.rows));
         let model = std::panic::catch_unwind(run).unwrap_or_else(|_| panic!("the plan of {sql} is wrong"));
         match self.oracle.verdicts(&sql).await {
@@ -364,6 +372,7 @@ async fn accepted_filters_agree_with_postgres_row_for_row() {
         "selects that are keyed",
         "selects with several paths",
         "negative terms",
+        "filters whose paths depend on statistics",
         "keys looked up",
     ]);
 }

@@ -37,6 +37,7 @@ pub fn table(id: u32, name: &str, columns: &[&str]) -> Table {
             schema_version: Position(1),
             altered_at: Position::default(),
             hints: Default::default(),
+            revisions: Vec::new(),
             unavailable: None,
             indexed: false,
             distinct: None,

@@ -16,6 +16,7 @@ mod names;
 mod open_writes;
 mod random;
 mod restarts;
+mod revisions;
 mod scene;
 mod source;
 mod standby;

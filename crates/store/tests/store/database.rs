@@ -72,6 +72,7 @@ fn table(id: TableId) -> Arc<Table> {
         schema_version: START,
         altered_at: Position::default(),
         hints: Default::default(),
+        revisions: Vec::new(),
         unavailable: None,
         indexed: true,
         distinct: None,

@@ -121,6 +121,7 @@ pub fn describe(world: &World, name: &TableName) -> Option<Table> {
             schema_version: Position(0),
             altered_at: Position::default(),
             hints: Default::default(),
+            revisions: Vec::new(),
             unavailable: None,
             indexed: name.ends_with("id"),
             distinct: Some(distinct.into()),

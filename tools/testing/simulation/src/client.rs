@@ -65,6 +65,9 @@ impl Client {
             if self.audience.lock().attentive {
                 continue;
             }
+            if self.query.has_two_keys() && *self.world.revisions_left.lock() > 0 {
+                self.prolong_first_syncs().await;
+            }
             match self.random.random_range(0..40) {
                 0..2 => sleep(Duration::from_millis(1 << self.random.random_range(6..13))).await,
                 2..4 => saved = Some((self.offset.clone(), self.rows.clone())),
@@ -73,6 +76,16 @@ impl Client {
                 _ => {}
             }
             self.report();
+        }
+    }
+
+    /// First syncs would otherwise be too few and too short for a revision of the access paths to fall inside one.
+    async fn prolong_first_syncs(&mut self) {
+        let is_paging = self.offset.as_ref().is_some_and(|offset| offset.after.is_some());
+        if is_paging {
+            sleep(Duration::from_secs(2)).await;
+        } else if self.random.random_ratio(1, 2) {
+            (self.offset, self.rows) = Default::default();
         }
     }
 

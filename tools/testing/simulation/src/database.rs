@@ -301,6 +301,7 @@ pub fn describe(table: usize, state: &State) -> Table {
             bounds: Some(["0".into(), DOMAIN.to_string()]),
             ..Hints::default()
         },
+        revisions: Vec::new(),
         unavailable,
         indexed: true,
         distinct,

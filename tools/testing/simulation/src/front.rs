@@ -49,9 +49,7 @@ pub fn answer(
     let received = match &offset {
         None => Received::Nothing,
         Some(Offset { position, after: None, .. }) => Received::Through(*position),
-        Some(Offset { position, handle, .. }) => {
-            Received::Pages { at: *position, query: handle.identity.query }
-        }
+        Some(Offset { position, handle, .. }) => Received::Pages { at: *position, order: handle.order() },
     };
     let handle = offset.as_ref().map(|offset| offset.handle).or(refetched.next_handle);
     let client = Resumption { received, handle, expired_handle: refetched.expired_handle };

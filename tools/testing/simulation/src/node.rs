@@ -97,6 +97,7 @@ fn ingest_config(random: &mut StdRng, retention: Duration) -> sv_ingest::Config 
         transaction_memory_bytes: sized(random, 11, 20),
         backlog_bytes: sized(random, 12, 24),
         anchor_interval: Duration::from_secs(random.random_range(1..10)),
+        statistics_interval: Duration::from_millis(700),
         seed: random.random(),
         ..Default::default()
     }

@@ -25,7 +25,7 @@ pub struct Query {
 }
 
 /// A query for each client. Some share a plan, and in a run with many clients they share a subquery too.
-pub fn queries(random: &mut StdRng) -> Vec<Arc<Query>> {
+pub fn queries(random: &mut StdRng, has_revisions: bool) -> Vec<Arc<Query>> {
     let mut families: Vec<_> = (0..4).map(|_| (Predicate::random(random, 4), 2)).collect();
     let nested =
         (0..3).fold(Predicate::Equals(1, 1), |filter, _| Predicate::In(Inner::random(random, 1, filter)));
@@ -33,6 +33,10 @@ pub fn queries(random: &mut StdRng) -> Vec<Arc<Query>> {
     if random.random_ratio(1, 3) {
         let shared = Predicate::In(Inner::random(random, 1, Predicate::Equals(3, 0)));
         families.push((Predicate::And(Predicate::Equals(1, 1).into(), shared.into()), 24));
+    }
+    if has_revisions {
+        // Either column can be the access path, and the rows are in a different order by each.
+        families.push((Predicate::And(Predicate::Among(1, 3).into(), Predicate::Among(2, 3).into()), 4));
     }
     let mut queries = Vec::new();
     for (predicate, clients) in families {
@@ -49,6 +53,12 @@ pub fn queries(random: &mut StdRng) -> Vec<Arc<Query>> {
 }
 
 impl Query {
+    /// Whether it is one of the queries that are there to have their access paths revised.
+    pub fn has_two_keys(&self) -> bool {
+        let is_list = |predicate: &Predicate| matches!(predicate, Predicate::Among(_, 3));
+        matches!(&*self.predicate, Predicate::And(a, b) if is_list(a) && is_list(b))
+    }
+
     /// Clients with different comments have subscriptions of their own.
     pub fn shape(&self, comment: usize) -> Shape {
         let table = TABLES[self.table];

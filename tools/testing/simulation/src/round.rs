@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use crate::run;
 
 /// The rare paths that a round of seeds must take, each with the metric that counts it.
-const RARE_PATHS: [(&str, &str); 20] = [
+const RARE_PATHS: [(&str, &str); 23] = [
     ("a transaction of several messages delivered twice", "simulation_transactions_compared"),
     ("a lease cut", "sharedview_evictions_total lease"),
     ("a group evicted from the store", "sharedview_store_evictions_total"),
@@ -21,6 +21,9 @@ const RARE_PATHS: [(&str, &str); 20] = [
     ("a refetch that only a handle could bring about", "simulation_refetches restored"),
     ("a refetch past the history", "simulation_refetches retention"),
     ("a refetch for a migration", "simulation_refetches shape_changed"),
+    ("a first sync that kept its paths through a revision", "sharedview_revised_path_requests_total paging"),
+    ("a catch-up on paths that were revised since", "sharedview_revised_path_requests_total behind"),
+    ("a client moved to revised paths", "sharedview_revised_path_requests_total moved"),
     ("a split transaction", "sharedview_split_transactions_total"),
     ("live delivery out of memory", "sharedview_pulls_forced_total out_of_memory"),
     ("a shard copied", "sharedview_store_copied_changes_total"),

@@ -66,7 +66,9 @@ impl Run {
         let mut random = world.dice();
         let retention = random.random_ratio(1, 8).then(|| random.random_range(3..8) * SECOND);
         world.records.medium().max_message_bytes = 1 << random.random_range(11..16);
-        let (clients, queries) = (Running::start(&world, Place::Clients), queries(&mut random));
+        let has_revisions = *world.revisions_left.lock() > 0;
+        let (clients, queries) =
+            (Running::start(&world, Place::Clients), queries(&mut random, has_revisions));
         let (audience, machines, running, suffering, backups, snapshot, lost_copies) = Default::default();
         Run {
             world,

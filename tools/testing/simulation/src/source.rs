@@ -9,7 +9,9 @@ use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rand::Rng;
-use sv_model::{Arrangement, Catalog, Epoch, Incarnation, Key, Position, Row, Table, TableName, Xid};
+use sv_model::{
+    Arrangement, Catalog, Column, Epoch, Incarnation, Key, Position, Row, Table, TableId, TableName, Xid,
+};
 use sv_ports::Outage;
 use sv_ports::*;
 use tokio::time::{Instant, sleep, timeout};
@@ -181,6 +183,24 @@ impl SourceSession for Session {
 
     async fn emit(&self, catalog_event: Option<CatalogEvent>) -> Result<(), IngestError> {
         self.port.query(|database| _ = database.emit(catalog_event)).await
+    }
+
+    /// Now and then it invents new ones, since no answer may depend on them.
+    async fn statistics(&self, table: TableId) -> Result<Vec<Column>, IngestError> {
+        let world = &self.port.world;
+        if *world.revisions_left.lock() == 0 || !world.random().random_ratio(1, 5) {
+            return Ok(Vec::new());
+        }
+        *world.revisions_left.lock() -= 1;
+        let read = |database: &mut Database| describe(table.0 as usize, &database.timeline().last().state);
+        let (mut columns, mut random) = (self.port.query(read).await?.columns, world.dice());
+        for column in &mut columns {
+            (column.indexed, column.distinct) = (random.random(), Some(1 << random.random_range(0..20)));
+            column.hints.operators =
+                [">=", "="].into_iter().filter(|_| random.random()).map(String::from).collect();
+            column.hints.bounds = Some([0, 1 << random.random_range(0..8)].map(|bound| bound.to_string()));
+        }
+        Ok(columns)
     }
 
     async fn head(&self) -> Result<Position, IngestError> {

@@ -14,7 +14,7 @@ use sv_serve::{Handle, Operation};
 pub type Message = (Operation, i64);
 
 /// A handle, less its salt.
-type Stream = (Epoch, u64, u64, Incarnation);
+type Stream = (Epoch, u64, u64, Incarnation, u64);
 
 /// The first delivery of each transaction, and of each page of a first sync, to any client.
 #[derive(Default)]
@@ -23,8 +23,8 @@ pub struct Transcripts {
     pages: HashMap<(Stream, Position, Option<Cursor>), Vec<i64>>,
 }
 
-fn stream(Handle { identity, incarnation, .. }: Handle) -> Stream {
-    (identity.epoch, identity.query, identity.version, incarnation)
+fn stream(Handle { identity, incarnation, paths, .. }: Handle) -> Stream {
+    (identity.epoch, identity.query, identity.version, incarnation, paths)
 }
 
 impl Transcripts {

@@ -52,6 +52,8 @@ pub struct World {
     pub records: MemoryLog,
     pub member_list: MemoryLog,
     pub salvage: Mutex<Salvage>,
+    /// How many more times a table's statistics may change. In half of the seeds they never do.
+    pub revisions_left: Mutex<usize>,
 }
 
 impl World {
@@ -70,6 +72,7 @@ impl World {
             cancellations: Cancellations::default(),
             bus: Mutex::default(),
             salvage: Mutex::default(),
+            revisions_left: Mutex::new(if seed % 2 == 1 { 14 } else { 0 }),
         })
     }
 
