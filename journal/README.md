@@ -30,6 +30,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 
 - [History](store-history.md): each change is stored once in indexed segments, and not once an arrangement in an LSM tree.
 - [Reads of many groups](many-groups.md): an empty group is answered from memory, a page pays only for the groups that it reaches, and polling replaces offers.
+- [Long resumes](long-resumes.md): a refetch replaces a history that is counted to be many times the rows, and decoded blocks are cached.
 - [Held rows](store-held-rows.md): they are written blindly, and a read rolls them back through the history.
 
 ## Serving
