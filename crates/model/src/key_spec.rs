@@ -102,7 +102,8 @@ impl KeyForm {
     pub fn is_indexed(&self, column: &Column) -> bool {
         let is_expression = matches!(self, KeyForm::JsonText(_) | KeyForm::Lower(_) | KeyForm::Upper(_));
         // An inverted index serves each of its columns equally well.
-        self.is_in_index(column) && (column.indexed || is_expression || self.is_multivalued())
+        let leads = column.indexed || is_expression || self.is_multivalued();
+        leads && (self.is_plain() || self.is_in_index(column))
     }
 
     /// Whether an index probably helps to find a key's rows among those that its other columns have found.
@@ -116,9 +117,7 @@ impl KeyForm {
                 .any(|expression| words.iter().all(|word| expression.contains(word)))
         };
         match self {
-            KeyForm::Verbatim | KeyForm::Numeric | KeyForm::Float | KeyForm::Padded => {
-                column.indexed || has_operator("=")
-            }
+            KeyForm::Verbatim | KeyForm::Numeric | KeyForm::Float | KeyForm::Padded => has_operator("="),
             KeyForm::Elements(_) | KeyForm::JsonLeaves => has_operator("@>"),
             KeyForm::JsonNames => has_operator("?"),
             KeyForm::JsonText(steps) => {

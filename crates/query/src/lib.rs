@@ -23,7 +23,7 @@ mod strings;
 
 pub use params::Params;
 pub use plan::{AccessPath, Index, Keys, Plan, Select, SelectId, Subqueries, Term};
-pub use query::{Origin, Query, QueryError, ReplicaMode, Shape};
+pub use query::{KeyChoice, Origin, Query, QueryError, ReplicaMode, Shape};
 pub use sv_model::EvalError;
 use sv_model::value;
 

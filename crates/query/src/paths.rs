@@ -279,7 +279,7 @@ impl AccessPathChooser<'_> {
                 {
                     false
                 }
-                _ if lookup.form.is_plain() && (purpose == Purpose::Guard || whole.cost.is_unindexed) => true,
+                Purpose::Guard if lookup.form.is_plain() => true,
                 _ => lookup.form.is_in_index(column(&lookup)),
             };
             let count = |test: fn(&KeyForm) -> bool| {

@@ -44,6 +44,14 @@ impl Origin {
     }
 }
 
+/// Which keys a plan's access paths may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyChoice {
+    Any,
+    /// No composite or derived keys. A table has few columns, but the keys that can be made of them are countless.
+    OneColumn,
+}
+
 /// Electric's `replica` parameter, which says how much of a row an update or a delete carries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum ReplicaMode {
@@ -154,9 +162,21 @@ impl Query {
     }
 
     /// Plans the query with the statistics that were in force just before a position.
-    pub fn plan_before(&self, position: Position, catalog: &Catalog) -> Result<(Plan, Params), QueryError> {
+    pub fn plan_before(
+        &self,
+        position: Position,
+        keys: KeyChoice,
+        catalog: &Catalog,
+    ) -> Result<(Plan, Params), QueryError> {
         let tables = self.0.tables.iter().filter_map(|name| catalog.table_named(name));
-        let tables = tables.map(|table| (table.id, Arc::new(Revision::undo_from(position, table))));
+        let tables = tables.map(|table| {
+            let mut table = Revision::undo_from(position, table);
+            for column in table.columns.iter_mut().filter(|_| keys == KeyChoice::OneColumn) {
+                column.hints.operators.clear();
+                column.hints.expressions.clear();
+            }
+            (table.id, Arc::new(table))
+        });
         self.plan(&Catalog { tables: tables.collect(), ..Catalog::default() })
     }
 

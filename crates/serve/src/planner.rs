@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use sv_model::{Catalog, Epoch, Position};
 use sv_ports::IngestError;
-use sv_query::{Digest, Params, Plan, Query, Shape};
+use sv_query::{Digest, KeyChoice, Params, Plan, Query, Shape};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -20,6 +20,9 @@ const CONCURRENT_LONG_FILTERS: usize = 2;
 const ATTEMPTS: usize = 8;
 /// Bounds the planning that a forged handle can cause.
 const MAX_EARLIER_PLANS: usize = 32;
+/// A table with this many arrangements gets no more with composite or derived keys. The rest of its limit is kept for
+/// keys of one column, so that shapes that combine filters in many ways are slower, and not refused.
+const MOST_ARRANGEMENTS_FOR_ANY_KEY: usize = 32;
 const KEEPS_CHANGING: Refusal = Refusal::Unavailable("the catalog keeps changing");
 
 pub(crate) struct Planner {
@@ -93,16 +96,21 @@ impl Planner {
     ) -> Result<Option<(Plan, Params)>, Refusal> {
         let mut before = Position(u64::MAX);
         for _ in 0..=MAX_EARLIER_PLANS {
-            let (query, against) = (query.clone(), catalog.clone());
-            let planned = self.compute(filter_bytes, move || query.plan_before(before, &against)).await?;
-            let Ok((plan, params)) = planned else { break };
-            if is_arranged(&plan, catalog)
-                && self.node.config.scans.check(&plan, &params).is_ok()
-                && paths.is_none_or(|paths| paths == plan.paths_hash(&params))
-            {
-                return Ok(Some((plan, params)));
+            let mut revision = None;
+            for keys in [KeyChoice::Any, KeyChoice::OneColumn] {
+                let (query, against) = (query.clone(), catalog.clone());
+                let planned =
+                    self.compute(filter_bytes, move || query.plan_before(before, keys, &against)).await?;
+                let Ok((plan, params)) = planned else { return Ok(None) };
+                if is_arranged(&plan, catalog)
+                    && self.node.config.scans.check(&plan, &params).is_ok()
+                    && paths.is_none_or(|paths| paths == plan.paths_hash(&params))
+                {
+                    return Ok(Some((plan, params)));
+                }
+                revision = plan.revisions(catalog).filter(|at| *at < before).max();
             }
-            let Some(revision) = plan.revisions(catalog).filter(|at| *at < before).max() else { break };
+            let Some(revision) = revision else { break };
             before = revision;
         }
         Ok(None)
@@ -125,7 +133,19 @@ impl Planner {
             return self.node.pass(epoch, joined.into_iter().max().unwrap_or_default()).await.map(|()| None);
         }
         let (to_plan, against) = (query.clone(), catalog.clone());
-        let planned = self.compute(filter_bytes, move || to_plan.plan(&against)).await?;
+        let mut planned = self.compute(filter_bytes, move || to_plan.plan(&against)).await?;
+        if planned.as_ref().is_ok_and(|(plan, _)| is_short_of_room(plan, catalog)) {
+            let (to_plan, against) = (query.clone(), catalog.clone());
+            let simpler = move || to_plan.plan_before(Position(u64::MAX), KeyChoice::OneColumn, &against);
+            planned = self.compute(filter_bytes, simpler).await?;
+            let is_scan =
+                |plan: &Plan| plan.selects.iter().flat_map(|it| &it.paths).any(|path| path.is_scan());
+            if planned.as_ref().is_ok_and(|(plan, _)| is_scan(plan))
+                && let Some(earlier) = self.usable_plan(query, filter_bytes, catalog, None).await?
+            {
+                return Ok(Some(earlier));
+            }
+        }
         let (plan, params) =
             match planned.and_then(|it| self.node.config.scans.check(&it.0, &it.1).map(|()| it)) {
                 Ok(planned) => planned,
@@ -169,6 +189,12 @@ impl Planner {
         }
         !Arc::ptr_eq(self.node.state.read().engine.catalog(), catalog)
     }
+}
+
+fn is_short_of_room(plan: &Plan, catalog: &Catalog) -> bool {
+    let count = |table| catalog.arrangements.values().filter(|(other, _)| other.table == table).count();
+    let mut new = plan.arrangements().into_iter().filter(|it| !catalog.arrangements.contains_key(&it.id()));
+    new.any(|arrangement| count(arrangement.table) >= MOST_ARRANGEMENTS_FOR_ANY_KEY)
 }
 
 fn is_arranged(plan: &Plan, catalog: &Catalog) -> bool {

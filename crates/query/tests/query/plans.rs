@@ -125,7 +125,7 @@ fn a_filter_that_postgres_has_an_index_for_is_not_a_scan() {
         }
     });
     for (filter, with_indexes, without) in [
-        ("owner = $1 AND tenant = $2", "tenant,owner=8, 7!", "tenant,owner=8, 7!"),
+        ("owner = $1 AND tenant = $2", "tenant,owner=8, 7!", "owner=7"),
         ("x BETWEEN 100 AND 120", "x=12, 13, 14, 15", "="),
         ("x BETWEEN 0 AND 7 AND y > 8 AND y < 15", "x,y=0, 1", "="),
         ("name LIKE 'ab_d%'", "name=ab", "="),

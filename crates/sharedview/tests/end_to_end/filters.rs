@@ -88,6 +88,29 @@ async fn a_first_sync_reads_about_the_rows_that_it_returns() -> Result<()> {
     Ok(())
 }
 
+/// Seven columns make 127 composite keys, and a table may have 64 arrangements.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn filters_on_every_combination_of_columns_are_all_served() -> Result<()> {
+    let add = |column| format!("ALTER TABLE t ADD c{column} int; CREATE INDEX ON t (c{column});");
+    let columns: String = (0..7).map(add).collect();
+    let schema = format!(
+        "CREATE TABLE t (id int PRIMARY KEY); {columns} INSERT INTO t VALUES (1, 1, 1, 1, 1, 1, 1, 1)"
+    );
+    let mut scene = Scene::start_with(&schema, tiny_pages()).await?;
+    let mut clients = Vec::new();
+    for chosen in 1..128 {
+        let terms = (0..7).filter(|column| chosen >> column & 1 == 1).map(|column| format!("c{column} = 1"));
+        clients.push(
+            scene.synced(&Query::new("t", &Vec::from_iter(terms).join(" AND ")), Transport::LongPoll).await?,
+        );
+    }
+    scene.commit("INSERT INTO t SELECT i, 1, 1, 1, 1, 1, 1, i % 2 FROM generate_series(2, 9) i").await?;
+    scene.engine.restart().await?;
+    clients.into_iter().for_each(|client| scene.clients.add(client));
+    assert_eq!(scene.judge().await?.refetches, 0);
+    Ok(())
+}
+
 struct Dice(StdRng);
 
 impl Dice {
