@@ -98,7 +98,7 @@ async fn filters_on_every_combination_of_columns_are_all_served() -> Result<()> 
     );
     let mut scene = Scene::start_with(&schema, tiny_pages()).await?;
     let mut clients = Vec::new();
-    for chosen in 1..128 {
+    for chosen in (1..128).rev() {
         let terms = (0..7).filter(|column| chosen >> column & 1 == 1).map(|column| format!("c{column} = 1"));
         clients.push(
             scene.synced(&Query::new("t", &Vec::from_iter(terms).join(" AND ")), Transport::LongPoll).await?,
