@@ -21,6 +21,7 @@ large transactions, large changes to views, negation, nesting, ranges and arrays
 | `ecaacea` | seed 12; the first 15 and 14 faults of seeds 10 and 11; 8,000 simulation seeds | clean |
 | `a48be11` | seeds 30, 31 | **Seed 30 had 39 `Late`**, of clients that resumed a scan across 200,000 changes. |
 | `a48be11` | 155 faults at a tenth of the load, five rounds on one machine | **One `Late`**: a resume of 2.6 s, after 30 s away. |
+| `980377b`, `5451eb0` | 66 faults at a tenth of the load; three changes of indexes at full load; 5,000 simulation seeds | clean |
 | `a970fee`, `a48be11` | 2,000 and 3,000 simulation seeds | **Seeds 264 and 1275 were `NoRecovery`**: with pages of a few rows, a catch-up gained only some 20 positions a second. |
 
 **The new evaluator stalled whole nodes, and every test had passed.** Under `NOT IN` over a nested view of 3,900 values, each probe walked the view, and one step of the engine held its lock for 40 s.
@@ -42,6 +43,9 @@ Every removed or changed assertion since `6afde86` was read, by a search of the 
 | The role's settings are tried with two large transactions | As strict. |
 | `uninstall` may leave Postgres's empty `pg_temp` schemas, and may not leave roles | Looser in one way that nothing can mend, and stricter in another. |
 | A read that writes to the database need not give the client a 503, only fail in the log; an upgrade from a schema with older events may begin an epoch | **Looser than their first versions**, though both tests are new since `6afde86`. |
+| The race between a join and `DETACH CONCURRENTLY` is now held at the commit that hides the partition | Stricter: it also requires the table to leave in that very transaction. |
+| A fill is one statement only after a connection's first read of the table | **Looser, with the promise**: [Postgres](../docs/postgres.md) now says that the first costs one more. |
+| With over 32 tables and partitions followed, a hand edit of `pg_inherits`, `pg_trigger` or `pg_constraint` is noticed only when other sessions notice it | **A narrower promise** than in `6afde86`. No test was loosened for it, and the old cases now also run on a large schema. |
 | The campaign lets a store node raise one alarm for each damaged disk | A correction to a new rule, after a true alarm had failed it. The engine's author read it. |
 | The checker allows [a refetch when starting again is cheaper](../docs/guarantees.md#when-starting-again-is-cheaper) | **Wider than before**, with the promise. It works out the conditions for itself. |
 | A client does not retry on the node that has just failed it | Easier for the cluster than before. It is what a load balancer does, and lets a killed serve node's delay be judged. |
