@@ -81,7 +81,7 @@ async fn the_moves_that_pile_up_while_the_store_is_away_are_read_together() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_move_that_cannot_be_read_cuts_nobody_loose_who_has_passed_it() {
+async fn a_move_that_cannot_be_read_delays_nobody_who_has_passed_it() {
     let (world, _serve, feeds) = assignees(100).await;
     let clients = feeds.into_iter().map(|feed| expect(feed, 2)).collect();
     limit_store(&world, 1, 3600 * SECOND);
@@ -92,13 +92,13 @@ async fn a_move_that_cannot_be_read_cuts_nobody_loose_who_has_passed_it() {
     world.commit((0..100).map(|user| put(TASKS, 1000 + user, 0, user)));
     pass_time(&world, 1).await;
     last_of(clients).await;
-    // Each pulls its changes, its own rows, and its one move.
+    // Each reads its changes, its own rows, and its one move.
     let reads = world.0.lock().reads;
     assert!(reads <= 400, "{reads}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_slow_store_is_not_asked_for_what_has_been_pulled_past_nor_for_the_same_changes_again() {
+async fn a_slow_store_is_not_asked_for_what_a_catch_up_has_passed_nor_for_the_same_changes_again() {
     let (world, _serve, feeds) = assignees(1600).await;
     let clients = feeds.into_iter().map(|feed| expect(feed, 16)).collect();
     world.0.lock().store_is_away = true;

@@ -46,7 +46,7 @@ async fn a_node_that_hears_the_log_but_reaches_no_store_lets_its_waiting_clients
     let set_links = |link| store.iter().flat_map(|node| &node.peer_proxy).for_each(|proxy| proxy.set(link));
 
     set_links(Link::CUT);
-    // So many values at once are pulled from the store, and not routed.
+    // The rows of these projects must be read from the store.
     stage.scene.commit("INSERT INTO team_projects SELECT 1, p FROM generate_series(1000, 1299) p").await?;
     timeout(PATIENCE, waiting.bytes()).await.context("the client was kept")??;
     assert!(!serve[0].log().contains("letting clients go"), "it was the log that the node had lost");
