@@ -52,3 +52,14 @@ moving one before the new arrangements began (`NeedlessRefetch`).
 
 Of the first 2,300 seeds one failed, with a needless refetch. The trace showed another cause: after an empty disk and a new epoch, both store
 nodes called a shard's history complete from position 399, and the client was at 394. That was not fixed here.
+
+Three rounds of the campaign used one seed, a debug build and 3,410 clients, with indexes dropped and made again between kills. None had a wrong answer or a refetch.
+
+| revisions | machine's load | clients moved | slowest delivery while indexes changed | verdict |
+|---|---|---|---|---|
+| every 2 s | about 50 | 223 | 2,618 ms | failed: 139 `Late` |
+| none | falling to 24 | 0 | 564 ms | passed |
+| every 2 s | 22 to 30 | 208 | 232 ms | passed |
+
+The second and third were run to find the cause of the first, and nothing was changed between them. They point to the machine's load: the first round was
+also three to five times slower before any revision. They do not prove that a revision costs nothing on a machine that is saturated.
