@@ -189,7 +189,8 @@ pub enum Keys {
     /// The list with this number in [`Params::keys`]. A scan has one key, the empty one. It has none if the
     /// filter is a constant false.
     Constant(usize),
-    /// The values of this subquery. Its [`Term`] is positive, and has the same index as the path.
+    /// The values of this subquery. Its [`Term`] is positive, and has the same index as the path, except that
+    /// an uncorrelated `EXISTS` that is only in a route has none.
     Values(SelectId),
 }
 

@@ -75,7 +75,12 @@ impl<'a> Model<'a> {
             }
             Keys::Values(select) => {
                 let term = self.plan.selects[select].term.as_ref().unwrap();
-                assert!(term.positive && term.parent == id && term.index.as_ref() == Some(&path.index));
+                let is_access_path = self.plan.selects[id].paths.iter().any(|it| it.keys == path.keys);
+                let is_guard =
+                    self.plan.selects[select].output.is_whole_table() && path.index.by.is_whole_table();
+                // A route needs no arrangement, so a guard that only routes is given no index.
+                let index = (is_access_path || !is_guard).then_some(&path.index);
+                assert!(term.positive && term.parent == id && term.index.as_ref() == index);
                 self.values_of(select)
             }
         }
