@@ -81,6 +81,24 @@ async fn the_moves_that_pile_up_while_the_store_is_away_are_read_together() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_request_is_not_up_to_date_while_its_subscription_waits_for_a_move() {
+    let (world, serve, _feeds) = assignees(1).await;
+    let before = world.commit([put(TASKS, 9, 9, 9)]);
+    world.0.lock().store_is_away = true;
+    let moved = world.commit([put(TEAM_PROJECTS, 0, 1, 0)]);
+    sleep(SECOND).await;
+
+    let query = shape("tasks", &format!("assignee = 0 AND {}", visible_to(0)));
+    let mut feed = serve.subscribe(&query).await.unwrap().follow(before);
+    while let Ok(chunk) = tokio::time::timeout(SECOND, feed.next()).await {
+        assert!(!chunk.unwrap().current, "it was told that it is up to date before the move");
+    }
+    world.0.lock().store_is_away = false;
+    let chunk = feed.next().await.unwrap();
+    assert!(chunk.current && chunk.events.len() == 1 && chunk.through >= Some(moved));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_move_that_cannot_be_read_delays_nobody_who_has_passed_it() {
     let (world, _serve, feeds) = assignees(100).await;
     let clients = feeds.into_iter().map(|feed| expect(feed, 2)).collect();
