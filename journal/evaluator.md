@@ -81,7 +81,7 @@ were three causes:
 
 **The first version of that fix gave a wrong answer,** in one of 4,000 seeds of the engine's random test, before it was merged. It held a class of
 subscriptions back by a barrier on any one of the views that they read. But routing ignores positions, so the class may have reached that view only through
-a value that was about to be forgotten. The barrier now stands on all of them.
+a value that was about to be forgotten. We found that cause by reading, and did not trace the seed. The barrier now stands on all of them, and 12,000 seeds pass.
 
 **A catch-up was quadratic in its number of pages.** Each page located the moves of the whole rest of the backlog, and then kept one page of them. With
 200-byte pages the deep plans did not recover in 60 s, and neither did seed 264 of the simulation. A page's span is now cut at a number of view deltas that
