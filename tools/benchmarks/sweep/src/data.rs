@@ -156,11 +156,12 @@ impl Data {
         for (table, text) in [
             ("team_projects", pairs(TEAM_PROJECTS)),
             ("team_members", pairs(self.users)),
-            ("tasks", print_tasks(self.tasks.iter().copied())),
             (&format!("{BYSTANDER_SCHEMA}.tasks"), print_tasks([bystander])),
         ] {
             copy(&postgres.url(), table, std::iter::once(|| text)).await?;
         }
+        let parts = self.tasks.chunks(100_000).map(<[Task]>::to_vec);
+        copy(&postgres.url(), "tasks", parts.map(|tasks| || print_tasks(tasks))).await?;
         postgres.execute(&INDEXES.join(";")).await?;
         if self.has_details() {
             postgres.execute(&filters::INDEXES.join(";")).await?;
