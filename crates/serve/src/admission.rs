@@ -145,6 +145,8 @@ async fn judge(serve: &Serve, shape: &Shape, client: &Resumption) -> Result<(Sub
     let identity = subscription.identity();
     let incarnation = match client.received {
         _ if identity.query != handle.identity.query => Err(Refusal::Refetch("other_query")),
+        // An epoch can end after the client's position has been checked.
+        _ if identity.epoch != handle.identity.epoch => Err(Refusal::Refetch("epoch")),
         _ if !subscription.continues(handle.incarnation, position) => Err(Refusal::Refetch("restored")),
         _ if identity != handle.identity => Err(Refusal::Refetch("shape_changed")),
         _ if position < identity.since => Err(Refusal::Refetch("too_old")),
