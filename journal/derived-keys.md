@@ -53,6 +53,9 @@ each of its keys.
 - We first took "the column leads an index" to mean that any derived key was indexed. A B-tree in `en_US` does not serve `LIKE 'a%'`, and a B-tree on
   jsonb does not serve `@>`. The catalog now lists the operators that each column's indexes support.
 - A composite key at first took in every equality, even beside the primary key, which made an arrangement for nothing.
+- We estimated a table's rows as the product of its primary key's distinct values. For a table of memberships that is hundreds of times too many, so
+  every subquery on it seemed to admit most of the table, and the planner preferred even `team_id BETWEEN 0 AND 999999`. The fault campaign found it, as
+  pauses of 2 to 3.5 s. The estimate is now the largest distinct count, and a range that spans most of a column counts as unselective.
 - We forgot that a table may have only 64 arrangements. Seven optional filters make 127 composite keys, so the first version would have refused shapes
   that `6afde86` served. Half of the limit is now kept for keys of one column, and a shape falls back to those. Its handle names its paths, as after
   [a revision](revisions.md).

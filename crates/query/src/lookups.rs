@@ -25,6 +25,8 @@ pub struct Lookup {
     pub constant: Option<usize>,
     /// The place among the conditions of the one that accepts exactly the rows that this finds, if there is one.
     pub replaces: Option<usize>,
+    /// Whether it is a range with an open end, or one that spans over half of the column's values.
+    pub is_broad: bool,
 }
 
 pub struct Recognizer<'a> {
@@ -46,7 +48,14 @@ impl Recognizer<'_> {
                 let keys =
                     Vec::from_iter(self.constants[*constant].iter().filter(|key| !key.has_null()).cloned());
                 let (slot, form) = operand.key_column().or_else(|| self.computed_text(operand, &keys))?;
-                return Some(Lookup { slot, form, keys, constant: Some(*constant), replaces: Some(place) });
+                return Some(Lookup {
+                    slot,
+                    form,
+                    keys,
+                    constant: Some(*constant),
+                    replaces: Some(place),
+                    is_broad: false,
+                });
             }
             (Op::Quantified { comparison: Comparison::Equal, all: false }, [item, array]) => {
                 let (ty, item) = self.value(item)?;
@@ -59,7 +68,14 @@ impl Recognizer<'_> {
             _ => return None,
         };
         let keys = texts.iter().map(|text| Key::new([Some(text.as_bytes())])).collect();
-        Some(Lookup { slot, form, keys, constant: None, replaces: is_exact.then_some(place) })
+        Some(Lookup {
+            slot,
+            form,
+            keys,
+            constant: None,
+            replaces: is_exact.then_some(place),
+            is_broad: false,
+        })
     }
 
     /// A column on the left and a constant on the right. The last part of the result says whether it is exact.
@@ -150,7 +166,11 @@ impl Recognizer<'_> {
                 .and_then(|[low, high]| Some([Axis::place(&ty, low)?, Axis::place(&ty, high)?]));
             let (grid, buckets) = Grid::for_range(Axis::of(&ty)?, range, extent)?;
             let keys = buckets.map(|bucket| Key::new([Some(bucket.to_string().as_bytes())])).collect();
-            Some(Lookup { slot, form: KeyForm::Bucket(grid), keys, constant: None, replaces: None })
+            let spans_most = |[least, greatest]: [f64; 2]| {
+                range[1].min(greatest) - range[0].max(least) > (greatest - least) / 2.0
+            };
+            let is_broad = grid.has_open_end() || extent.is_some_and(spans_most);
+            Some(Lookup { slot, form: KeyForm::Bucket(grid), keys, constant: None, replaces: None, is_broad })
         };
         ranges.into_iter().filter_map(lookup).collect()
     }

@@ -95,7 +95,7 @@ enum Kind {
     /// A range, an element or an expression. Nothing is known of how many rows it has, and it could be most.
     Derived,
     WideSubquery,
-    OpenRange,
+    BroadRange,
 }
 
 /// Which lookups may be used.
@@ -275,7 +275,7 @@ impl AccessPathChooser<'_> {
             let is_cheap = match purpose {
                 Purpose::Routing => true,
                 _ if whole.origin.is_claim() && access.origin == Origin::Client
-                    || access.cost.kind == Kind::OpenRange =>
+                    || access.cost.kind == Kind::BroadRange =>
                 {
                     false
                 }
@@ -319,13 +319,13 @@ impl AccessPathChooser<'_> {
 
     fn alone(&self, lookup: &Lookup, column: &Column, purpose: Purpose) -> Access {
         let kind = match &lookup.form {
-            KeyForm::Bucket(grid) if grid.has_open_end() => Kind::OpenRange,
+            _ if lookup.is_broad => Kind::BroadRange,
             form if form.is_plain() => Kind::Equality,
             _ => Kind::Derived,
         };
         let distinct = distinct(self.table, column).filter(|_| kind == Kind::Equality);
         let cost = Cost {
-            is_unselective: kind == Kind::OpenRange || distinct.is_some_and(|count| count <= FEW_VALUES),
+            is_unselective: kind == Kind::BroadRange || distinct.is_some_and(|count| count <= FEW_VALUES),
             is_unindexed: purpose != Purpose::Routing && !lookup.form.is_indexed(column),
             kind,
             distinct: Reverse(distinct),
@@ -384,7 +384,7 @@ impl AccessPathChooser<'_> {
     fn is_wide(&self, select: SelectId, by: &KeySpec) -> bool {
         let admitted = self.expected_values(select).saturating_mul(rows_per_key(self.table, by));
         admitted > MANY_ROWS
-            || rows(self.table).is_some_and(|rows| admitted > FEW_ROWS && admitted > rows / 20)
+            || fewest_rows(self.table).is_some_and(|rows| admitted > FEW_ROWS && admitted > rows / 20)
     }
 
     /// How many values a subquery has for the average subscriber, with one key in each list.
@@ -421,10 +421,15 @@ fn distinct(table: &Table, column: &Column) -> Option<u64> {
     }
 }
 
-/// An estimate from the columns of the primary key, if they have statistics.
+/// The most rows that the table can have, if the columns of its primary key have statistics.
 fn rows(table: &Table) -> Option<u64> {
     let distinct = |slot: &Slot| table.column(*slot)?.distinct;
     table.primary_key.iter().filter_map(distinct).reduce(u64::saturating_mul)
+}
+
+/// For a table that links two others, this is far closer to the truth than [`rows`].
+fn fewest_rows(table: &Table) -> Option<u64> {
+    table.columns.iter().filter_map(|column| column.distinct).max()
 }
 
 /// It is 1 if there are no statistics.
@@ -433,5 +438,5 @@ fn rows_per_key(table: &Table, by: &KeySpec) -> u64 {
         by.0.iter()
             .map(|(slot, _)| table.column(*slot)?.distinct)
             .try_fold(1, |all: u64, own| Some(all.saturating_mul(own?)));
-    rows(table).zip(keys).map_or(1, |(rows, keys)| rows.div_ceil(keys.max(1)))
+    fewest_rows(table).zip(keys).map_or(1, |(rows, keys)| rows.div_ceil(keys.max(1)))
 }

@@ -147,6 +147,25 @@ fn a_filter_that_postgres_has_an_index_for_is_not_a_scan() {
 }
 
 #[test]
+fn a_range_is_not_preferred_to_a_subquery_that_finds_fewer_rows() {
+    let members = schema::table(1, "tasks", &["team_id int4", "user_id int4"]);
+    let with = |teams, bounds: Option<[&str; 2]>| {
+        altered(&schema::catalog([members.clone()]), 1, |members| {
+            members.primary_key = vec![0, 1];
+            for (column, distinct) in members.columns.iter_mut().zip([teams, 5000]) {
+                (column.indexed, column.distinct) = (true, Some(distinct));
+                column.hints.operators = vec![">=".into()];
+                column.hints.bounds = bounds.map(|bounds| bounds.map(String::from));
+            }
+        })
+    };
+    let filter = "team_id BETWEEN 0 AND 999999 AND team_id IN (SELECT team_id FROM tasks WHERE user_id = $1)";
+    for catalog in [with(50, None), with(10, Some(["1", "10"]))] {
+        assert_eq!(routes(&catalog, filter), "team_id=#1; user_id=7!");
+    }
+}
+
+#[test]
 fn a_table_is_scanned_rather_than_reached_through_a_scan_of_a_vast_one() {
     let filter = "project_id IN (SELECT id FROM tasks WHERE title LIKE 'a%')";
     let with_rows = |rows| altered(&kestrel(), 1, |tasks| tasks.columns[0].distinct = Some(rows));
