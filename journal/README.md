@@ -73,6 +73,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 - [The fault campaign](faults.md): its counts, and what it found.
 - [The simulation](simulation.md): a paused runtime for each process, so that a kill and a pause are real. The bugs that it found.
 - [Checking under load](kestrel-checking.md): how the load generator checks 150,000 clients without slowing the run.
+- [Measuring cliffs](measuring-cliffs.md): a sweep over sizes and a rougher load, both of which fail the old evaluator.
 - [Hostile use](hostile-use.md): what one client can do to the others, from outside, before and after the fixes.
 - [A second reading](second-reading.md): what other publications, proxies and operators did to the parts that the simulation does not run.
 
