@@ -8,6 +8,32 @@
 Run by someone who wrote none of the engine, on the new evaluator. It adds [everyday operations, and judges delays and health](everyday-operations.md). Its load is heavier too:
 large transactions, large changes to views, negation, nesting, ranges and arrays, and slow and resuming clients. Each round at full load had an 8-core virtual machine to itself, with its data on tmpfs.
 
+### The last builds
+
+`ee95790` was meant to be the last. The check found two faults in it, and `cbccf20` differs from it only in their fixes. The output of every round is in [ee95790.txt](results/faults/ee95790.txt) and [cbccf20.txt](results/faults/cbccf20.txt).
+**Neither gave a wrong state, gap, duplicate, needless refetch or false health check on real servers**, in 490 faults at full load, 9.2 million transactions and 70 million states. Delays were judged in 127 of their 292 episodes.
+
+| build | what | outcome |
+|---|---|---|
+| `ee95790` | 19 rounds at full load, with 352 faults: seeds 10 to 13 and 30 again, 8000 to 8009, 8100 to 8102, and 8200 with a log of 40 s | **Nine failed, with 112 `Late` in all**: 1 to 3 below. The slowest recovery took 17 s. |
+| `ee95790` | The catalogue on Postgres 15, 17 and 18, 53 operations each at a tenth of the load, four rounds on one machine; seed 40 again, alone | **4, 5 and 9 `Late`**, of up to 5.7 s. Most of those that were printed had been away or were reading slowly. Seed 40 was clean. The round on 16 was **not judged**: its checker was killed, probably for want of memory. |
+| `ee95790` | simulation seeds 12,000,000 to 12,014,999; 264 and 1275 again | **Three `NeedlessRefetch`**: 4 below |
+| `ee95790` | 60 seeds of the random test; 36 of the deep test | The first were clean. **Seven of the deep test's failed**: 5 below. |
+| **`cbccf20`** | seeds 10, 12, 8001, 8002 and 8007, which had failed by 1 below | clean, with no undisturbed delivery over 0.8 s |
+| **`cbccf20`** | fresh seeds 8400 and 8401, on the shared machine | 8401 was clean. **8400 had one `Late`**, of 2.1 s: 3 below. |
+| **`cbccf20`** | seed 8200 | **Cut short by the testbed**: 6 below. Started again on the shared machine, its 20 faults were clean. They are not in the counts above. |
+| **`cbccf20`** | simulation seeds 13,000,000 to 13,009,999, and the three that had failed | clean |
+| both | `make planted` | all 27 caught |
+
+1. **A broad range was preferred to a subquery** as the access path of a table with a composite key, so one plan's streams paused for 2 to 3.5 s. Seeds 10, 12, 8001, 8002, 8007 and 8200. Fixed in `cbccf20`.
+2. **A scan that resumes across two transactions of 100,000 rows** is 2.1 to 3.3 s late. Seeds 30 and 8102. Not fixed, and not run again.
+3. **A resume of a shape behind an `EXISTS` guard**, which gains and loses 2,000 rows every few seconds, takes just over 2 s after half a minute away. Seeds 11 and 8400. Not fixed.
+4. **A refetch had the wrong reason.** The client's epoch had just ended, and it was told `restored`. Fixed in `a69f73b`.
+5. **Deep plans with tiny limits crawl.** With pages of 200 bytes or a buffer of 2 to 64 KiB, clients were 13 to 63 s late, and in six seeds some had not caught up a minute later. `6afde86` fails on the six that were tried too, though on two or three of them by less. Not fixed.
+6. **Twice a node could not listen on its port.** The testbed picks ports from 12,000 to 30,000, and those machines hand out 16,384 to 32,767 for outgoing connections. Seed 8100 never began, and passed when it was started again.
+
+A failed round prints only its first three violations of each kind, so a round may have had another cause beside the one named. The fuzzers, power cuts and Kestrel's faults were not run again.
+
 ### On the way
 
 [The output of every round that failed](results/faults/earlier-builds.txt) is kept. `598af8c` is `50ab09a` and `ecaacea` is `2b47673`, each with changes to tests only.
