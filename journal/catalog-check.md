@@ -40,3 +40,7 @@ The machine's load average was over 100 at that moment, which is the likely caus
 
 Without event triggers, widening a `varchar` makes every client refetch, because the column's row is written again and says the same. Adding the type's modifier to what is remembered cured that on Postgres 15.
 On 18 the command also writes the rows of the later columns, and excusing those would hide a migration of them that had been undone. So it stays as it was.
+
+At first the digest left `pg_inherits`, `pg_trigger` and `pg_constraint` to the invalidations too, and the documents said that a hand edit of those was noticed late. The independent review called that
+a narrower promise. It was one: with a partition's trigger disabled by an `UPDATE`, a large schema went on in the same history. The digest now reads those three catalogs every time. That cost grows with
+the schema again, and the figures above were taken before it.

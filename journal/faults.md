@@ -71,7 +71,7 @@ Every removed or changed assertion since `6afde86` was read, by a search of the 
 | A read that writes to the database need not give the client a 503, only fail in the log; an upgrade from a schema with older events may begin an epoch | **Looser than their first versions**, though both tests are new since `6afde86`. |
 | The race between a join and `DETACH CONCURRENTLY` is now held at the commit that hides the partition | Stricter: it also requires the table to leave in that very transaction. |
 | A fill is one statement only after a connection's first read of the table | **Looser, with the promise**: [Postgres](../docs/postgres.md) now says that the first costs one more. |
-| With over 32 tables and partitions followed, a hand edit of `pg_inherits`, `pg_trigger` or `pg_constraint` is noticed only when other sessions notice it | **A narrower promise** than in `6afde86`. No test was loosened for it, and the old cases now also run on a large schema. |
+| With over 32 tables and partitions followed, a hand edit of `pg_inherits`, `pg_trigger` or `pg_constraint` is noticed only when other sessions notice it | **A narrower promise** than in `6afde86`. No test was loosened for it, and the old cases now also run on a large schema. [The promise was restored](catalog-check.md#what-did-not-work) after this check. |
 | The campaign lets a store node raise one alarm for each damaged disk | A correction to a new rule, after a true alarm had failed it. The engine's author read it. |
 | The checker allows [a refetch when starting again is cheaper](../docs/guarantees.md#when-starting-again-is-cheaper) | **Wider than before**, with the promise. It works out the conditions for itself. |
 | A client does not retry on the node that has just failed it | Easier for the cluster than before. It is what a load balancer does, and lets a killed serve node's delay be judged. |

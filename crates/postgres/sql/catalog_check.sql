@@ -126,15 +126,18 @@ DECLARE
     HAVING bool_or(locktype = 'relation' AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'SIReadLock')
       AND (mode <> 'RowExclusiveLock' OR relation < 16384)));
   relations_digest text;
-  published text;
+  uncached text;
 BEGIN
   -- A session receives its invalidations when it takes a lock that it does not hold yet.
   LOCK @name@.judged IN ACCESS SHARE MODE;
   relations_digest := @name@.all_relations_digest();
-  -- Postgres invalidates no plan when a row is deleted from here by hand, though it stops streaming the table.
-  published := (SELECT concat_ws(' ', count(*), max(oid)) FROM pg_publication_rel);
+  -- Postgres invalidates no plan when a row of these catalogs is edited by hand, so they are read every time.
+  uncached := (SELECT concat_ws(' ', count(*), sum(xmin::text::int8)) FROM (SELECT xmin FROM pg_publication_rel
+    UNION ALL SELECT xmin FROM pg_inherits
+    UNION ALL SELECT xmin FROM pg_trigger WHERE tgname = '@name@_truncated'
+    UNION ALL SELECT xmin FROM pg_constraint WHERE contype = 'p') edited);
   RETURN (SELECT json_build_object('snapshot', pg_current_snapshot()::text, 'migrating', migrating::int8[],
-      'digest', md5(concat(secret, relations_digest, found.made, published)), 'changing', coalesce(changing, '{}')::text[]::int8[])
+      'digest', md5(concat(secret, relations_digest, found.made, uncached)), 'changing', coalesce(changing, '{}')::text[]::int8[])
     FROM @name@.settings, @name@.judged j, LATERAL (
       SELECT array_agg(made) AS made, array_agg(ended) FILTER (WHERE NOT ended = '0') AS changing
       FROM @name@.shared_rows(types, schemas)) found);

@@ -150,6 +150,7 @@ async fn each_change_of_values_ends_the_history(world: World) -> Result<()> {
         "ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'",
         "UPDATE pg_enum SET enumlabel = 'fine' WHERE enumtypid = 'mood'::regtype",
         "UPDATE pg_attribute SET attname = 'b' WHERE attrelid = 't'::regclass AND attname = 'a'",
+        "UPDATE pg_trigger SET tgenabled = 'D' WHERE tgrelid = 'leaf'::regclass",
         "WITH gone AS (DELETE FROM pg_publication_rel WHERE prrelid = 't'::regclass RETURNING oid)
             DELETE FROM pg_depend WHERE objid IN (TABLE gone)",
         "ALTER TYPE pair ADD ATTRIBUTE y int",
