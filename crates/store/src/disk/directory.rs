@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
 use std::ops::{ControlFlow, Range};
 use std::os::unix::fs::FileExt;
@@ -15,6 +16,7 @@ use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::{Mutex, RwLock};
 use sv_model::DecodeError;
 
+use super::verify::verify_tree;
 use super::write_behind::WriteBehind;
 use super::{Disk, DiskError, Visit, Volume, WriteBatch};
 
@@ -29,6 +31,7 @@ const WORKER_THREADS: usize = 4;
 const MAX_OPEN_FILES: usize = 1024;
 /// The first byte of the keys that count writes. All the store's own keys sort after them.
 const COUNT: u8 = 0;
+const NONCE_BITS: u32 = 40;
 
 pub struct DirectoryDisk {
     path: PathBuf,
@@ -56,7 +59,8 @@ impl DirectoryDisk {
                 self.wipe()?;
                 fs::create_dir_all(self.path.join("history"))?;
                 fs::write(&marker, format!("{FORMAT_PREFIX}{FORMAT}\n"))?;
-                return sync(&marker).and(sync(&self.path));
+                sync(&marker)?;
+                return sync_with_ancestors(&self.path);
             }
             other => other?,
         };
@@ -71,6 +75,7 @@ impl DirectoryDisk {
 impl Disk for DirectoryDisk {
     fn open(&self) -> Result<Arc<dyn Volume>, DiskError> {
         self.check_format()?;
+        verify_tree(&self.path.join("rows"))?;
         let database = Database::builder(self.path.join("rows"))
             .cache_size(self.cache_bytes)
             .max_journaling_size(JOURNAL_BYTES)
@@ -90,13 +95,17 @@ impl Disk for DirectoryDisk {
         let directory = DirectoryVolume {
             map: database.keyspace("map", options)?,
             database,
-            count: Mutex::new(0),
+            count: Mutex::default(),
+            nonce: RandomState::new().hash_one(()) >> (u64::BITS - NONCE_BITS),
             history: self.path.join("history"),
             open_files: RwLock::default(),
             new_file: AtomicBool::new(false),
             suspect: self.suspect.clone(),
         };
-        *directory.count.lock() = directory.recover_count()?;
+        // The tree may just have made its own directory.
+        sync(&self.path)?;
+        let next = 2 + (directory.nonce << (u64::BITS - 1 - NONCE_BITS));
+        *directory.count.lock() = WriteCount { last: directory.recover_count()?, next };
         if self.suspect.swap(false, Relaxed) {
             directory.scan(&[0][..]..&[u8::MAX], &mut |_, _| ControlFlow::Continue(()))?;
         }
@@ -121,18 +130,27 @@ impl Disk for DirectoryDisk {
 struct DirectoryVolume {
     map: Keyspace,
     database: Database,
-    count: Mutex<u64>,
+    count: Mutex<WriteCount>,
+    nonce: u64,
     history: PathBuf,
     open_files: RwLock<BTreeMap<u64, Arc<File>>>,
     new_file: AtomicBool,
     suspect: Arc<AtomicBool>,
 }
 
+/// The numbers of the last write and of the next. The first write ever is number 1, and each opening goes on from
+/// a random number.
+#[derive(Default)]
+struct WriteCount {
+    last: u64,
+    next: u64,
+}
+
 impl DirectoryVolume {
     /// Detects lost writes, which the tree itself does not: it treats damage in a journal as a torn tail and goes on
     /// to the next journal, and it treats a lost manifest as an empty tree. So every write adds a key with its
     /// number, and removes that of the write before, except the first. If any keys but the first and the last are
-    /// found, or the first is missing, writes were lost.
+    /// found, or the first is missing, writes were lost, or a journal is not the one that continues the tables.
     fn recover_count(&self) -> Result<u64, DiskError> {
         let mut counts = Vec::new();
         self.scan(&[COUNT][..]..&[COUNT + 1], &mut |key, _| {
@@ -189,16 +207,20 @@ impl Volume for DirectoryVolume {
             }
         }
         let mut count = self.count.lock();
-        if *count > 1 {
-            batch.remove_weak(&self.map, count_key(*count));
+        if count.last > 1 {
+            batch.remove_weak(&self.map, count_key(count.last));
         }
-        *count += 1;
-        batch.insert(&self.map, count_key(*count), []);
+        *count = WriteCount { last: if count.last == 0 { 1 } else { count.next }, next: count.next + 1 };
+        batch.insert(&self.map, count_key(count.last), []);
         batch.commit().map_err(|error| self.failed(error))
     }
 
     fn sync(&self) -> Result<(), DiskError> {
         self.database.persist(PersistMode::SyncData).map_err(|error| self.failed(error))
+    }
+
+    fn nonce(&self) -> u64 {
+        self.nonce
     }
 
     fn files(&self) -> Result<Vec<u64>, DiskError> {
@@ -231,7 +253,21 @@ impl Volume for DirectoryVolume {
 }
 
 fn sync(path: &Path) -> Result<(), DiskError> {
+    #[cfg(test)]
+    tests::SYNCED.with_borrow_mut(|synced| synced.push(path.into()));
     Ok(File::open(path)?.sync_all()?)
+}
+
+/// A new directory survives a power cut only once its parent has been synced, and any of its ancestors may be new too.
+/// Those that this process could not have made may be unreadable, or on a file system that cannot sync.
+fn sync_with_ancestors(path: &Path) -> Result<(), DiskError> {
+    sync(path)?;
+    for ancestor in path.canonicalize()?.ancestors().skip(1) {
+        if let Err(error) = sync(ancestor) {
+            tracing::debug!(%error, ?ancestor, "a directory above the store's could not be synced");
+        }
+    }
+    Ok(())
 }
 
 fn unless_missing(result: io::Result<()>) -> Result<(), DiskError> {
@@ -261,5 +297,26 @@ impl From<fjall::Error> for DiskError {
             fjall::Error::Poisoned => DiskError::Io("a write failed in the background".into()),
             other => DiskError::Corrupt(other.to_string()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    thread_local! {
+        pub static SYNCED: RefCell<Vec<PathBuf>> = RefCell::default();
+    }
+
+    #[test]
+    fn every_directory_that_gains_an_entry_is_synced() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = folder.path().canonicalize().unwrap().join("data/store");
+        DirectoryDisk::new(&store).open().unwrap();
+        let synced = SYNCED.take();
+        assert!(store.ancestors().take(3).all(|path| synced.iter().any(|it| it == path)), "{synced:?}");
+        assert_eq!(synced.last(), Some(&store), "the tree's directory is made last");
     }
 }

@@ -38,6 +38,10 @@ impl Volume for FailStop {
         self.attempt(|| self.volume.sync())
     }
 
+    fn nonce(&self) -> u64 {
+        self.volume.nonce()
+    }
+
     fn files(&self) -> Result<Vec<u64>, DiskError> {
         self.volume.files()
     }

@@ -2,6 +2,7 @@
 
 mod directory;
 mod fail_stop;
+mod verify;
 mod write_behind;
 
 use std::collections::BTreeMap;
@@ -99,6 +100,10 @@ pub trait Volume: Send + Sync + 'static {
     fn write(&self, writes: WriteBatch) -> Result<(), DiskError>;
 
     fn sync(&self) -> Result<(), DiskError>;
+
+    /// A number below 2<sup>40</sup> that is drawn at random for each opening of a real disk. What is numbered from it
+    /// is not mistaken for what another directory, or another life of this one, has written.
+    fn nonce(&self) -> u64;
 
     fn files(&self) -> Result<Vec<u64>, DiskError>;
 

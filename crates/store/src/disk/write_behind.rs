@@ -136,6 +136,10 @@ impl Volume for WriteBehind {
         self.shared.volume.sync()
     }
 
+    fn nonce(&self) -> u64 {
+        self.shared.volume.nonce()
+    }
+
     fn files(&self) -> Result<Vec<u64>, DiskError> {
         self.shared.volume.files()
     }

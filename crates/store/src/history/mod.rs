@@ -127,6 +127,9 @@ impl History {
                 (false, _) => return Err(DiskError::Corrupt(format!("history segment {file} is missing"))),
             }
         }
+        // A frame's checksum depends on its file's number. With numbers that no other opening uses, a file from a backup
+        // or from another node has the wrong name, or else fails its checksums.
+        segments.next_file += files.volume.nonce();
         unclaimed.into_iter().try_for_each(|file| files.volume.remove_file(file))?;
         segments.sealed.sort_by_key(|(last, _)| *last);
         segments.closed = segments.unsealed.clone();

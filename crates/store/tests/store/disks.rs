@@ -23,12 +23,12 @@ async fn start_error(path: &Path) -> Option<DiskError> {
     StoreNode::start(Config::default(), disk, database.clone(), database, Arc::new(NoPeers)).await.err()
 }
 
-fn files(path: &Path) -> Vec<PathBuf> {
+pub fn files(path: &Path) -> Vec<PathBuf> {
     let Ok(entries) = path.read_dir() else { return vec![path.into()] };
     entries.flat_map(|entry| files(&entry.unwrap().path())).collect()
 }
 
-async fn until_available<T>(read: impl AsyncFn() -> Result<T, StoreError>) -> Result<T, StoreError> {
+pub async fn until_available<T>(read: impl AsyncFn() -> Result<T, StoreError>) -> Result<T, StoreError> {
     for _ in 0..100 {
         match read().await {
             Err(StoreError::Unavailable(_)) => sleep(Duration::from_millis(100)).await,

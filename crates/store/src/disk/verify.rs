@@ -1,0 +1,82 @@
+//! Proves the LSM tree's files before the tree opens them.
+//!
+//! The tree records a checksum of each keyspace's manifest in the file `current`, and one of each table in the
+//! manifest, but it compares neither. The checksums of a table's blocks do not help, since they also hold in a table of
+//! the same name from a backup. A damaged manifest can make the tree panic, so this must come first.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind, Read};
+use std::path::Path;
+
+use xxhash_rust::xxh3::Xxh3Default;
+
+use super::DiskError;
+
+const READ_BYTES: usize = 1 << 20;
+
+/// Reads every table in full. What is missing altogether is left for the tree and its count of writes to judge.
+pub fn verify_tree(rows: &Path) -> Result<(), DiskError> {
+    // A process that has the tree open replaces its files all the time, which must not be taken for damage.
+    let Some(lock) = if_present(File::open(rows.join("lock")))? else { return Ok(()) };
+    lock.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => DiskError::from(fjall::Error::Locked),
+        TryLockError::Error(error) => error.into(),
+    })?;
+    let mut keyspaces = if_present(fs::read_dir(rows.join("keyspaces")))?.into_iter().flatten();
+    let outcome = keyspaces.try_for_each(|keyspace| verify_keyspace(&keyspace?.path()));
+    // Closing the file would not release the lock while a child process that is being started still shares it.
+    lock.unlock()?;
+    outcome
+}
+
+fn verify_keyspace(keyspace: &Path) -> Result<(), DiskError> {
+    if !keyspace.is_dir() {
+        return Ok(());
+    }
+    let is_numbered = keyspace.file_name().and_then(|name| name.to_str()?.parse::<u64>().ok()).is_some();
+    if !is_numbered {
+        return Err(DiskError::Corrupt(format!("{} is not a keyspace", keyspace.display())));
+    }
+    let Some(mut current) = if_present(File::open(keyspace.join("current")))? else { return Ok(()) };
+    let manifest = keyspace.join(format!("v{}", u64::from_le_bytes(take(&mut current)?)));
+    verify_file(&manifest, take(&mut current)?)?;
+
+    let unreadable = || DiskError::Corrupt(format!("{} lists no tables", manifest.display()));
+    let sections = sfa::Reader::new(&manifest).map_err(|error| match error {
+        sfa::Error::Io(error) => error.into(),
+        _ => unreadable(),
+    })?;
+    let list = &mut sections.toc().section(b"tables").ok_or_else(unreadable)?.buf_reader(&manifest)?;
+    // The manifest lists levels, each level's runs, and each run's tables.
+    for _level in 0..u8::from_le_bytes(take(list)?) {
+        for _run in 0..u8::from_le_bytes(take(list)?) {
+            for _table in 0..u32::from_le_bytes(take(list)?) {
+                let (id, _algorithm) = (u64::from_le_bytes(take(list)?), take::<1>(list)?);
+                let (checksum, _sequence_offset) = (take(list)?, take::<8>(list)?);
+                verify_file(&keyspace.join("tables").join(id.to_string()), checksum)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn verify_file(path: &Path, checksum: [u8; 16]) -> Result<(), DiskError> {
+    let (mut file, mut hasher, mut buffer) = (File::open(path)?, Xxh3Default::new(), vec![0; READ_BYTES]);
+    while let length @ 1.. = file.read(&mut buffer)? {
+        hasher.update(&buffer[..length]);
+    }
+    if hasher.digest128().to_le_bytes() == checksum {
+        Ok(())
+    } else {
+        Err(DiskError::Corrupt(format!("{} is not the file that was written there", path.display())))
+    }
+}
+
+fn take<const BYTES: usize>(reader: &mut impl Read) -> io::Result<[u8; BYTES]> {
+    let mut bytes = [0; BYTES];
+    reader.read_exact(&mut bytes).map(|()| bytes)
+}
+
+fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    result.map(Some).or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(None) } else { Err(error) })
+}

@@ -1,0 +1,121 @@
+//! Directories in which one file is not what this node wrote for the state that the others have.
+
+use std::fs;
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use sv_ports::StoreError;
+use sv_store::{Config, DirectoryDisk, Disk, DiskError, WriteBatch};
+
+use crate::cluster::Cluster;
+use crate::database::*;
+use crate::disks::{files, until_available};
+
+const TREE: &str = "rows/keyspaces/1";
+
+fn disk(path: &Path) -> DirectoryDisk {
+    DirectoryDisk::new(path).with_cache(100_000)
+}
+
+/// Gives each of the keys a value of one letter, in a write of its own.
+fn write(path: &Path, keys: std::ops::Range<u8>, letter: u8) {
+    let volume = disk(path).open().unwrap();
+    for key in keys {
+        let value = vec![letter; 10].into();
+        volume.write(WriteBatch::from([(vec![b'k', key], Some(value))])).unwrap();
+    }
+    volume.sync().unwrap();
+}
+
+/// The letter of each value.
+fn read(path: &Path) -> Result<String, DiskError> {
+    let mut letters = String::new();
+    disk(path).open()?.scan(&b"k"[..]..&b"l"[..], &mut |_, value| {
+        letters.push(value[0].into());
+        ControlFlow::Continue(())
+    })?;
+    Ok(letters)
+}
+
+/// A directory with one write, which the tree has moved from its journal to a table.
+fn with_table(letter: u8) -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    write(folder.path(), 0..2, letter);
+    let database = fjall::Database::builder(folder.path().join("rows")).open().unwrap();
+    database.keyspace("map", Default::default).unwrap().rotate_memtable_and_wait().unwrap();
+    folder
+}
+
+fn only_file(folder: PathBuf) -> PathBuf {
+    let [file] = files(&folder).try_into().unwrap();
+    file
+}
+
+fn assert_damaged(path: &Path, what: &str) {
+    let outcome = read(path);
+    assert!(matches!(outcome, Err(DiskError::Corrupt(_))), "{what}: {outcome:?}");
+}
+
+#[test]
+fn a_flipped_bit_anywhere_in_a_manifest_is_damage() {
+    let folder = with_table(b'a');
+    for tree in ["rows/keyspaces/0", TREE].map(|tree| folder.path().join(tree)) {
+        let version = u64::from_le_bytes(*fs::read(tree.join("current")).unwrap().first_chunk().unwrap());
+        let manifest = tree.join(format!("v{version}"));
+        let intact = fs::read(&manifest).unwrap();
+        for at in 0..intact.len() {
+            let mut bytes = intact.clone();
+            bytes[at] ^= 1;
+            fs::write(&manifest, bytes).unwrap();
+            assert_damaged(folder.path(), &format!("byte {at} of {manifest:?}"));
+        }
+        fs::write(&manifest, intact).unwrap();
+    }
+    assert_eq!(read(folder.path()).unwrap(), "aa");
+}
+
+#[test]
+fn a_table_from_another_directory_is_damage() {
+    let [own, other] = [b'a', b'b'].map(with_table);
+    let [to, from] = [&own, &other].map(|folder| only_file(folder.path().join(TREE).join("tables")));
+    assert_eq!(read(own.path()).unwrap(), "aa");
+    fs::copy(from, to).unwrap();
+    assert_damaged(own.path(), "the table");
+}
+
+#[test]
+fn a_journal_that_continues_other_tables_is_damage() {
+    let [own, other] = [b'a', b'b'].map(with_table);
+    write(other.path(), 2..5, b'b');
+    let is_journal = |file: &PathBuf| file.extension().is_some_and(|it| it == "jnl");
+    for journal in files(other.path()).into_iter().filter(is_journal) {
+        fs::copy(&journal, own.path().join("rows").join(journal.file_name().unwrap())).unwrap();
+    }
+    assert_damaged(own.path(), "the journal");
+}
+
+/// One life of a directory, which ends with a history of one change.
+async fn life(path: &Path, payload: &str) -> Arc<Cluster> {
+    let cluster = Cluster::on(&[Arc::new(disk(path))], Config::default()).await;
+    cluster.database.write([((TABLES[0], 0), Some(row(0, 0, None, payload)))]);
+    cluster.settle(0).await;
+    cluster.stop(0).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_file_of_history_from_another_directory_is_not_believed_under_either_name() {
+    for is_renamed in [false, true] {
+        let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (cluster, _) = tokio::join!(life(own.path(), "own"), life(other.path(), "not"));
+        let [to, from] = [&own, &other].map(|folder| only_file(folder.path().join("history")));
+        fs::remove_file(&to).unwrap();
+        fs::copy(&from, if is_renamed { to } else { to.with_file_name(from.file_name().unwrap()) }).unwrap();
+        cluster.start(0).await;
+        cluster.settle(0).await;
+        let changes = until_available(async || cluster.check_changes(0, &by_a(0..1), START).await).await;
+        assert!(matches!(changes, Ok(1) | Err(StoreError::TooOld)), "{changes:?}");
+        cluster.stop(0).await;
+    }
+}

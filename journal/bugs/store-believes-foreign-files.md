@@ -1,0 +1,29 @@
+# The store believed files that it had not written
+
+## How it showed
+
+A healthy node served old rows after one bit of the LSM tree's manifest was flipped (`store/flipped-bit-in-manifest-gives-old-rows`), or aborted at every start
+(`store/flipped-bit-in-manifest-aborts-every-start`). With a table file from a backup its first syncs lacked rows (`store/foreign-table-file-loses-rows`), and with a history file from
+a backup a resume skipped a commit (`store/foreign-history-file-is-believed`). A journal from another directory was believed too, if it had made as many writes.
+
+## Cause
+
+The tree writes checksums of its manifests and of its tables, and never compares them. Every other check held in any directory: the numbers of history files, which seed their checksums, and the
+numbers of writes both began at the same value each time.
+
+## Fix
+
+- Before the tree is opened, `disk/verify.rs` compares each manifest with the checksum in `current`, and each table with the checksum in the manifest. It holds the tree's lock meanwhile.
+- Each opening of the disk draws a random number. The numbers of new history files go on from there, so a foreign file has the wrong name, or fails its checksums if it is renamed.
+- The numbers of writes go on from there too. A journal that does not continue the tables fails to remove their last number, and that was already taken for damage.
+
+A node that finds any of this empties its disk and rebuilds it, as for other damage.
+
+## Cost
+
+Each opening reads all of `rows/`, so a restart takes longer by the time that the disk needs for that: about 16 s for 8 GiB at 500 MB/s. The format is the same, and earlier builds can use the directory.
+History files that an earlier build wrote keep their low numbers until retention removes them.
+
+## Tests
+
+`foreign_files.rs` in `crates/store/tests/store`.
