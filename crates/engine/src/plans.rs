@@ -24,7 +24,7 @@ struct Entry {
 #[derive(Default)]
 pub struct Plans {
     entries: SlotMap<PlanId, Entry>,
-    by_digest: Map<Digest, PlanId>,
+    by_digest: Map<Digest, Vec<PlanId>>,
     /// Plans that are routed by their subscriptions' constants, by the keys of those. An application that builds
     /// its filters as it goes may have thousands of them.
     by_key: Map<TableId, BTreeMap<KeySpec, Index<PlanId>>>,
@@ -67,17 +67,20 @@ impl Plans {
 
     /// Finds the plan, or adds it. It is kept until its last subscription is removed.
     pub fn share(&mut self, views: &mut Views, plan: Plan) -> PlanId {
-        *self.by_digest.entry(plan.digest).or_insert_with(|| {
-            let plan = views.attach(Arc::new(plan));
-            self.entries.insert_with_key(|id| {
-                if !plan.sifts_by_own_keys() {
-                    self.by_table.entry(plan.plan.table.id).or_default().push(id);
-                }
-                for path in plan.subquery_paths() {
-                    self.by_family.entry(plan.family(path)).or_default().push((id, path));
-                }
-                Entry { subscribers: Subscribers::new(&plan), plan, count: 0 }
-            })
+        let candidates = self.by_digest.entry(plan.digest).or_default();
+        if let Some(id) = candidates.iter().find(|id| self.entries[**id].plan.plan.is_same_as(&plan)) {
+            return *id;
+        }
+        let plan = views.attach(Arc::new(plan));
+        self.entries.insert_with_key(|id| {
+            candidates.push(id);
+            if !plan.sifts_by_own_keys() {
+                self.by_table.entry(plan.plan.table.id).or_default().push(id);
+            }
+            for path in plan.subquery_paths() {
+                self.by_family.entry(plan.family(path)).or_default().push((id, path));
+            }
+            Entry { subscribers: Subscribers::new(&plan), plan, count: 0 }
         })
     }
 
@@ -109,7 +112,7 @@ impl Plans {
             let plan = self.entries.remove(id).expect("the plan was just seen").plan;
             self.by_key.values_mut().for_each(|groups| groups.retain(|_, plans| !plans.is_empty()));
             self.by_key.retain(|_, groups| !groups.is_empty());
-            self.by_digest.remove(&plan.plan.digest);
+            forget(&mut self.by_digest, plan.plan.digest, |other| *other == id);
             forget(&mut self.by_table, plan.plan.table.id, |other| *other == id);
             for path in plan.subquery_paths() {
                 forget(&mut self.by_family, plan.family(path), |(other, _)| *other == id);

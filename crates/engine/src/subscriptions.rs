@@ -82,7 +82,7 @@ pub fn plan_ending(plan: &Plan, before: &Catalog, after: &Catalog) -> Option<End
         Some(Ending::NameMayHaveChanged)
     } else if !plan.holds_in(after) {
         Some(Ending::SchemaChanged)
-    } else if !plan.arrangements().iter().all(|it| after.arrangements.contains_key(&it.id())) {
+    } else if after.start_of_all(&plan.arrangements()).is_none() {
         Some(Ending::ArrangementDropped)
     } else {
         None

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use metrics::counter;
-use sv_model::{Arrangement, ArrangementId, Catalog, Key, KeySpec, Position, Row, Table};
+use sv_model::{Arrangement, Catalog, Key, KeySpec, Position, Row, Table};
 use sv_ports::{Fill, FillPart, FillRequest, IngestError, Outage, Priority};
 use tokio::sync::mpsc;
 
@@ -38,7 +38,7 @@ impl Waiting {
 }
 
 /// The requests of one priority for one arrangement can share a read.
-type QueueKey = (Priority, ArrangementId);
+type QueueKey = (Priority, Arrangement);
 
 /// For each queue, one task is waiting for a connection.
 #[derive(Default)]
@@ -62,7 +62,7 @@ pub fn fill(leadership: Arc<Leadership>, request: FillRequest) -> Result<Fill, I
     }
     counter!("sharedview_ingest_fills_total").increment(1);
     bytes[priority as usize] += waiting.bytes();
-    let queue = queues.entry((priority, arrangement.id())).or_default();
+    let queue = queues.entry((priority, arrangement.clone())).or_default();
     queue.push_back(waiting);
     if queue.len() == 1 {
         spawn_read(leadership.clone(), priority, arrangement);
@@ -93,7 +93,8 @@ fn spawn_read(leadership: Arc<Leadership>, priority: Priority, arrangement: Arra
 /// Takes a queue's oldest requests, for one read. If any are left, it starts the next read.
 fn take_readers(leadership: &Arc<Leadership>, priority: Priority, arrangement: &Arrangement) -> Readers {
     let Fills { queues, bytes } = &mut *leadership.fills.lock();
-    let mut queue = queues.remove(&(priority, arrangement.id())).expect("only its own task empties a queue");
+    let mut queue =
+        queues.remove(&(priority, arrangement.clone())).expect("only its own task empties a queue");
     let (mut together, mut keys) = (Vec::new(), 0);
     let enough = if arrangement.by.is_plain() { KEYS_PER_READ } else { FillRequest::MOST_DERIVED_KEYS };
     while let Some(waiting) = queue.pop_front_if(|_| keys < enough) {
@@ -104,7 +105,7 @@ fn take_readers(leadership: &Arc<Leadership>, priority: Priority, arrangement: &
         }
     }
     if !queue.is_empty() {
-        queues.insert((priority, arrangement.id()), queue);
+        queues.insert((priority, arrangement.clone()), queue);
         spawn_read(leadership.clone(), priority, arrangement.clone());
     }
     Readers::new(together)

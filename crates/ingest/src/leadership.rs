@@ -444,7 +444,11 @@ impl Leadership {
 
 /// Returns the wanted arrangements that the catalog lacks. It fails if any of them cannot be created.
 fn missing(catalog: &Catalog, wanted: &[Arrangement]) -> Result<Vec<Arrangement>, IngestError> {
-    let new: BTreeSet<_> = wanted.iter().filter(|it| !catalog.arrangements.contains_key(&it.id())).collect();
+    let new: BTreeSet<_> = wanted.iter().filter(|it| catalog.start_of(it).is_none()).collect();
+    if new.iter().any(|it| catalog.arrangements.contains_key(&it.id())) {
+        let message = "the hash of this filter's lookup key is taken by another key: change the filter";
+        return Err(IngestError::Invalid(message.into()));
+    }
     let can_begin = |arrangement: &&Arrangement| {
         catalog
             .tables

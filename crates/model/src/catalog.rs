@@ -29,7 +29,7 @@ impl Catalog {
 
     /// A table that would have more than `limit` arrangements if those that are wanted and new were to begin.
     pub fn table_over(&self, limit: usize, wanted: &[Arrangement]) -> Option<TableId> {
-        let new = BTreeSet::from_iter(wanted.iter().filter(|it| !self.arrangements.contains_key(&it.id())));
+        let new = BTreeSet::from_iter(wanted.iter().filter(|it| self.start_of(it).is_none()));
         let all =
             || self.arrangements.values().map(|(arrangement, _)| arrangement).chain(new.iter().copied());
         new.iter().map(|it| it.table).find(|table| all().filter(|it| it.table == *table).count() > limit)
@@ -39,9 +39,15 @@ impl Catalog {
         self.tables.get(&table)?.column(slot)
     }
 
+    /// The position from which the arrangement has history, or `None` if it has not begun. An id is short enough for
+    /// somebody to find two arrangements that share one, so the definitions are compared.
+    pub fn start_of(&self, wanted: &Arrangement) -> Option<Position> {
+        self.arrangements.get(&wanted.id()).filter(|(found, _)| found == wanted).map(|(_, start)| *start)
+    }
+
     /// The position from which all these arrangements have history, or `None` if one of them has not begun.
     pub fn start_of_all(&self, arrangements: &[Arrangement]) -> Option<Position> {
-        let mut starts = arrangements.iter().map(|it| Some(self.arrangements.get(&it.id())?.1));
+        let mut starts = arrangements.iter().map(|it| self.start_of(it));
         starts.try_fold(Position::default(), |latest, start| Some(latest.max(start?)))
     }
 
@@ -234,7 +240,8 @@ pub struct Arrangement {
     pub by: KeySpec,
 }
 
-/// A hash of the [`Arrangement`], so that a plan can name one that has not begun yet.
+/// A hash of the [`Arrangement`], so that a plan can name one that has not begun yet. A catalog never has two with
+/// one id, and a plan is used only once [`Catalog::start_of`] has found its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ArrangementId(pub u64);
 

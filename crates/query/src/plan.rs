@@ -21,9 +21,9 @@ pub type SelectId = usize;
 /// whether they write `$1` or a literal, and however long their `IN` lists are.
 #[derive(Debug)]
 pub struct Plan {
-    /// Two plans with equal digests are interchangeable. The digest covers the filter, and the identity,
-    /// schema version and type of everything that the query reads or returns. A harmless migration leaves it
-    /// alone.
+    /// Covers the filter, its access paths and routes, and the identity, schema version and type of everything that
+    /// the query reads or returns. A harmless migration leaves it alone. Plans with equal digests are shared only if
+    /// [`Plan::is_same_as`] confirms it.
     pub digest: Digest,
     /// Covers all that `digest` does except the access paths. For one query, equal versions mean equal rows.
     pub version: Digest,
@@ -46,6 +46,33 @@ pub struct Plan {
 
 impl Plan {
     pub const OUTER: SelectId = 0;
+
+    /// Whether either plan can be run in place of the other, with the other's constants.
+    pub fn is_same_as(&self, other: &Plan) -> bool {
+        // The digest stands for what the two took from the catalog. A new field must be compared, or be named here.
+        let Plan {
+            digest,
+            version,
+            since,
+            columns,
+            window,
+            replica,
+            selects,
+            table: _,
+            tables: _,
+            dependencies: _,
+        } = self;
+        (digest, version, since, columns, window, replica, selects)
+            == (
+                &other.digest,
+                &other.version,
+                &other.since,
+                &other.columns,
+                &other.window,
+                &other.replica,
+                &other.selects,
+            )
+    }
 
     /// A window's limit. It is the subscription's last constant, so that windows of all sizes share the plan.
     pub fn limit(&self, params: &Params) -> Option<usize> {
@@ -120,7 +147,7 @@ impl Plan {
 }
 
 /// The outer query or a subquery.
-#[derive(Debug)]
+#[derive(Debug, PartialEq, Serialize)]
 pub struct Select {
     pub table: TableId,
     /// The access paths, of which there is at least one. Together they reach every row that matches.
@@ -169,7 +196,7 @@ impl Select {
 }
 
 /// An arrangement's id together with its key columns, so that a row's key can be made without the catalog.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Index {
     pub arrangement: ArrangementId,
     pub by: KeySpec,
@@ -182,7 +209,7 @@ impl Index {
 }
 
 /// A way to reach rows: an arrangement, and the keys to look up in it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct AccessPath {
     pub index: Index,
     pub keys: Keys,
@@ -211,7 +238,7 @@ pub enum Keys {
 }
 
 /// A condition of the form `left IN (subquery)`. `EXISTS` and joins are rewritten into this form.
-#[derive(Debug)]
+#[derive(Debug, PartialEq, Serialize)]
 pub struct Term {
     /// The select whose filter has the condition.
     pub parent: SelectId,

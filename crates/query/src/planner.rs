@@ -83,6 +83,13 @@ pub fn plan(
         let enums = order.columns.iter().filter(|column| matches!(column.ty, SortType::Enum(_)));
         dependencies.on(table.id).ordered.extend(enums.map(|column| column.slot));
     }
+    // Without an `OR`, each select has one path and each route has one, and their keys decide the rest. With one, the
+    // same keys can be divided into paths in several ways, and may or may not leave rows to test, so every field is
+    // hashed. Earlier builds confused such plans, and the new version makes their clients refetch.
+    let has_or = |filter: &Expr| filter.has(&|op| *op == Op::Or);
+    if selects.iter().any(|select| has_or(&select.fixed) || has_or(&select.varying)) {
+        (digest, version) = (crate::digest(&(digest, &selects)), crate::digest(&version));
+    }
     Ok((
         Plan { digest, version, since, table, columns, window, replica, selects, tables, dependencies },
         params,
@@ -200,6 +207,8 @@ impl Planner {
             self.lift(argument, select, stays_positive);
         }
         expr.op = match std::mem::replace(&mut expr.op, Op::And) {
+            // Two spellings of one query may number their tables differently.
+            Op::Column { slot, ty, .. } => Op::Column { relation: 0, slot, ty },
             Op::Literal(ty, Some(text)) if ty != Ty::Bool => {
                 self.constants.push(vec![Key::new([Some(text.as_bytes())])]);
                 Op::Constant(ty, self.constants.len() - 1)

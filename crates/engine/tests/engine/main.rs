@@ -5,4 +5,5 @@ mod node;
 #[path = "../../../../tools/testing/simulation/src/predicate.rs"]
 mod predicate;
 mod random;
+mod sharing;
 mod stories;

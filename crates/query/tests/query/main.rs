@@ -10,6 +10,7 @@ mod plans;
 mod refusals;
 mod samples;
 mod schema;
+mod sharing;
 mod spellings;
 mod sweeps;
 
