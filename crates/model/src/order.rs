@@ -75,6 +75,15 @@ impl SortType {
         })
     }
 
+    /// Whether this orders values of the type as a filter compares them, given the same [order of text](Self::text_order).
+    /// It does not if it stands in for an order that the engine lacks, as for a primary key that is an array.
+    pub fn compares_as(&self, ty: &Ty) -> bool {
+        match self {
+            SortType::Collated { is_padded, .. } => ty.is_text() && *is_padded == (*ty == Ty::Char),
+            _ => SortType::of(ty).as_ref() == Some(self),
+        }
+    }
+
     fn read<'a>(&self, text: &'a str) -> Evaluated<Value<'a>> {
         let ty = match self {
             SortType::Bytes | SortType::Collated { is_padded: false, .. } => &Ty::Text,

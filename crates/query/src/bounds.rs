@@ -161,9 +161,12 @@ impl Search<'_> {
         Some((place, Test::Compare(comparison, point(&self.columns[place], Some(text))?)))
     }
 
+    /// If a column is in the order only by the bytes of its text, equal values can be far apart, and a filter on it
+    /// says nothing about where its rows are.
     fn column(&self, operand: &Expr) -> Option<usize> {
-        let Op::Column { slot, .. } = operand.op else { return None };
-        self.place_of(slot).filter(|place| *place <= self.prefix.len())
+        let Op::Column { slot, ty, .. } = &operand.op else { return None };
+        self.place_of(*slot)
+            .filter(|place| *place <= self.prefix.len() && self.columns[*place].ty.compares_as(ty))
     }
 }
 

@@ -80,6 +80,14 @@ pub fn plan(
     let mut version = crate::digest(&(returns, Vec::from_iter(filters), names_changed_at, casts));
     if let Some(order) = &window {
         [digest, version] = [digest, version].map(|hash| crate::digest(&(hash, order)));
+        // Earlier builds lost rows if the filter read such a column, and the new version makes their clients refetch.
+        let is_misordered = |it: &SortColumn| {
+            let column = table.column(it.slot).filter(|_| selects[Plan::OUTER].reads.contains(&it.slot));
+            column.is_some_and(|column| !it.ty.compares_as(&Ty::of(&column.ty)))
+        };
+        if order.columns.iter().any(is_misordered) {
+            version = crate::digest(&version);
+        }
         let enums = order.columns.iter().filter(|column| matches!(column.ty, SortType::Enum(_)));
         dependencies.on(table.id).ordered.extend(enums.map(|column| column.slot));
     }

@@ -10,6 +10,7 @@ mod plans;
 mod refusals;
 mod samples;
 mod schema;
+mod seeks;
 mod sharing;
 mod spellings;
 mod sweeps;
