@@ -36,29 +36,33 @@ impl Casing {
     /// Returns the rules of a collation, or `None` for a language such as Turkish that has rules of its own.
     pub fn of(collation: &Collation) -> Option<Casing> {
         let (locale, encoding) = collation.case_and_encoding();
-        let language = locale.split(['_', '-', '.', '@']).next().unwrap_or_default();
+        // ICU takes a language in either case, and by its code of two letters or of three. Windows has whole names.
+        let language = locale.split(['_', '-', '.', '@']).next().unwrap_or_default().to_ascii_lowercase();
+        let is_turkic = ["tr", "tur", "az", "aze", "crh", "ku", "tt"].contains(&&*language)
+            || ["turkish", "azer"].iter().any(|name| language.starts_with(name));
         match collation.provider {
             'b' | 'c' if is_c(locale) => Some(Casing::Ascii),
             // The other case of a letter may not exist in the encoding.
             _ if encoding != "UTF8" => None,
-            _ if ["tr", "az", "crh", "ku", "tt"].contains(&language) => None,
+            // libc also takes a path, which says nothing of the language.
+            _ if is_turkic || locale.starts_with('/') => None,
             'b' if locale == "PG_UNICODE_FAST" => Some(Casing::Full),
             'b' | 'c' if is_utf8(locale) => Some(Casing::Simple),
-            'i' if !["lt", "el", "hy"].contains(&language) => Some(Casing::Full),
+            'i' if !["lt", "lit", "el", "ell", "hy", "hye"].contains(&&*language) => Some(Casing::Full),
             _ => None,
         }
     }
 
     /// Whether no text on which [`Casing::lower`] or [`Casing::upper`] fails could have this one as its result.
     pub fn is_settled(text: &str) -> bool {
-        let other_cases = |letter: char| letter.to_lowercase().chain(letter.to_uppercase());
-        !text.chars().any(|letter| is_recent(letter) || other_cases(letter).any(is_recent))
+        !text.contains(has_recent_case) && !has_unsettled_sigma(text, &['σ', 'ς'])
     }
 
     pub fn lower(self, text: &str) -> Evaluated<String> {
         match self {
             _ if self == Casing::Ascii || text.is_ascii() => Ok(text.to_ascii_lowercase()),
             _ if text.contains(|letter: char| is_recent(letter) && letter.is_uppercase()) => Err(UNSETTLED),
+            Casing::Full if has_unsettled_sigma(text, &['Σ']) => Err(UNSETTLED),
             Casing::Full => Ok(text.to_lowercase()),
             _ => Ok(text.chars().filter_map(|letter| letter.to_lowercase().next()).collect()),
         }
@@ -79,6 +83,38 @@ impl Casing {
 fn is_recent(letter: char) -> bool {
     matches!(u32::from(letter), 0x19b | 0x264 | 0x282 | 0x10d0..=0x10ff | 0x1c89..=0x1cbf | 0x1d8e | 0x2c2f | 0x2c5f
         | 0xa794 | 0xa7b8..=0xa7f6 | 0x10570..=0x105bc | 0x10d50..=0x10d85 | 0x16e40..=0x16ed3)
+}
+
+fn has_recent_case(letter: char) -> bool {
+    is_recent(letter) || letter.to_lowercase().chain(letter.to_uppercase()).any(is_recent)
+}
+
+/// Whether libraries may disagree on whether one of these letters ends a word, where `Σ` becomes `ς`. That depends on
+/// whether the nearest character on each side has a case, not counting marks, apostrophes and the like.
+fn has_unsettled_sigma(text: &str, sigmas: &[char]) -> bool {
+    text.match_indices(sigmas).any(|(start, sigma)| {
+        let decides = |character: &char| !is_settled_neighbour(*character) || !is_case_ignorable(*character);
+        let before = text[..start].chars().rev().find(decides);
+        let after = text[start + sigma.len()..].chars().find(decides);
+        // If only ignorable characters come before it, Postgres's own provider takes them for a word, and ICU does not.
+        (before.is_none() && start > 0) || !before.into_iter().chain(after).all(is_settled_neighbour)
+    })
+}
+
+/// Whether every Unicode since version 10 agrees on whether the character has a case, and on whether it is ignorable.
+/// These are the letters that have long had two cases, and the blocks that are likely to be found beside Greek.
+fn is_settled_neighbour(character: char) -> bool {
+    let has_other_case =
+        || character.to_lowercase().chain(character.to_uppercase()).any(|other| other != character);
+    matches!(u32::from(character), 0..=0x294 | 0x296..=0x52f | 0x1e00..=0x206f | 0x20a0..=0x20cf | 0x2190..=0x23ff
+        | 0x2500..=0x27bf | 0x3000..=0x30ff | 0x4e00..=0x9fff | 0xac00..=0xd7a3 | 0xfe00..=0xfe0f | 0x1f300..=0x1faff)
+        || (has_other_case() && !has_recent_case(character))
+}
+
+/// The standard library shows Unicode's `Case_Ignorable` only by what it does to a sigma.
+fn is_case_ignorable(character: char) -> bool {
+    let ends_word = |start| format!("{start}{character}Σ").to_lowercase().ends_with('ς');
+    !matches!(character, ' ' | 'A'..='Z' | 'a'..='z' | 'Α'..='ώ') && ends_word("a") && !ends_word("")
 }
 
 fn simple_upper(letter: char) -> char {

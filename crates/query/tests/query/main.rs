@@ -1,3 +1,4 @@
+mod casing;
 #[cfg(target_os = "linux")]
 mod collations;
 mod differential;

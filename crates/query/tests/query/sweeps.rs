@@ -8,7 +8,7 @@ use crate::samples::icu;
 use crate::schema::{self, libc};
 
 /// Requires the filter to hold for every row that it does not fail on, and returns how many those are.
-fn sweep(table: Table, filter: &str, rows: &[Vec<Option<String>>]) -> usize {
+pub fn sweep(table: Table, filter: &str, rows: &[Vec<Option<String>>]) -> usize {
     let shape = schema::shape(&table.name.name, filter, &[]);
     let (plan, params) = schema::plan(&schema::catalog([table]), &shape).unwrap();
     let encoded =
