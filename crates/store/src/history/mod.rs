@@ -11,6 +11,7 @@ mod block;
 mod clustered;
 mod files;
 mod index;
+mod known;
 mod merge;
 mod record;
 mod segment;
@@ -21,6 +22,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use files::SegmentFiles;
+use known::RecordFinder;
 pub use merge::{HistoryQuery, MergedChanges};
 use parking_lot::{Mutex, RwLock};
 use record::RecordOrder;
@@ -29,7 +31,7 @@ use segment::{Block, Extent, Segment};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use sv_model::{Catalog, Group, Position};
-use sv_ports::group_hash;
+use sv_ports::{Shard, ShardSet, group_hash};
 
 use crate::Config;
 use crate::disk::{DiskError, Volume};
@@ -72,6 +74,15 @@ pub struct Manifest {
     extents: Vec<Extent>,
 }
 
+#[cfg(test)]
+impl Manifest {
+    /// As the builds wrote it that did not record each segment's shards.
+    pub fn without_shards(mut self) -> Manifest {
+        self.extents.iter_mut().for_each(|extent| extent.shards = ShardSet::default());
+        self
+    }
+}
+
 impl Segments {
     fn extents(&self) -> impl Iterator<Item = Extent> {
         let all = self.sealed.iter().map(|(_, segment)| segment).chain(&self.unsealed);
@@ -88,6 +99,7 @@ pub enum RecordOrigin {
 
 struct Appending {
     segment: Arc<Segment>,
+    shards: ShardSet,
     last: RecordOrder,
     /// The node's uptime at the first save after the segment began.
     seen_at: Option<Duration>,
@@ -137,15 +149,21 @@ impl History {
         Ok(History { files, config: config.clone(), segments, appending: Default::default(), sealing })
     }
 
-    pub fn append(&self, origin: RecordOrigin, mut records: Vec<IndexedRecord>) -> Result<(), DiskError> {
+    /// Each record must name all of its groups that are in the shards.
+    pub fn append(
+        &self,
+        origin: RecordOrigin,
+        shards: ShardSet,
+        mut records: Vec<IndexedRecord>,
+    ) -> Result<(), DiskError> {
         records.sort_by(|one, other| one.order.cmp(&other.order));
         let mut slot = self.appending[origin as usize].lock();
         for IndexedRecord { record, order, groups } in records {
             // A segment must be sorted, and the parts of a large transaction are each sorted only within themselves.
-            if slot.as_ref().is_some_and(|appending| order <= appending.last) {
+            if slot.as_ref().is_some_and(|appending| order <= appending.last || shards != appending.shards) {
                 self.close(&mut slot)?;
             }
-            let appending = slot.get_or_insert_with(|| self.begin_segment(&order));
+            let appending = slot.get_or_insert_with(|| self.begin_segment(&order, shards));
             appending.last = order;
             if appending.segment.push(&self.files, &record, &groups, self.config.max_history_bytes / 8)? {
                 self.close(&mut slot)?;
@@ -159,17 +177,44 @@ impl History {
         }
     }
 
+    /// Leaves out repeats, and the records that are already here under all the groups that they name.
+    pub fn unknown(
+        &self,
+        catalog: &Catalog,
+        mut records: Vec<IndexedRecord>,
+    ) -> Result<Vec<IndexedRecord>, DiskError> {
+        records.sort_by(|one, other| one.order.cmp(&other.order));
+        records.dedup_by(|next, one| next.order == one.order && next.record.change == one.record.change);
+        let Some(first) = records.first().map(|first| first.order.0) else { return Ok(records) };
+        // The groups of each record under which no segment has been found to have it.
+        let mut lacking = Vec::from_iter(records.iter().map(|record| record.groups.clone()));
+        for segment in self.reaching_past(first.before()) {
+            let Extent { first, last, shards, .. } = *segment.extent();
+            let is_indexed = |group: &IndexedGroup| shards.contains(Shard::of_hash(group.hash));
+            let mut finder = RecordFinder::new(&self.files, &segment, catalog);
+            let start = records.partition_point(|record| record.order.0 < first);
+            let within = records[start..].iter().take_while(|record| record.order.0 <= last);
+            for (record, lacking) in within.zip(&mut lacking[start..]) {
+                if lacking.iter().any(is_indexed) && finder.has(record)? {
+                    lacking.retain(|group| !is_indexed(group));
+                }
+            }
+        }
+        let unknown = records.into_iter().zip(lacking).filter(|(_, lacking)| !lacking.is_empty());
+        Ok(unknown.map(|(record, _)| record).collect())
+    }
+
     /// Closes the origin's segment, because no more records are expected for now.
     pub fn finish(&self, origin: RecordOrigin) -> Result<(), DiskError> {
         self.close(&mut self.appending[origin as usize].lock())
     }
 
-    fn begin_segment(&self, first: &RecordOrder) -> Appending {
+    fn begin_segment(&self, first: &RecordOrder, shards: ShardSet) -> Appending {
         let mut segments = self.segments.write();
-        let segment = Arc::new(Segment::new(segments.next_file, first.0));
+        let segment = Arc::new(Segment::new(segments.next_file, first.0, shards));
         segments.next_file += 1;
         segments.unsealed.push(segment.clone());
-        Appending { segment, last: first.clone(), seen_at: None }
+        Appending { segment, shards, last: first.clone(), seen_at: None }
     }
 
     fn close(&self, slot: &mut Option<Appending>) -> Result<(), DiskError> {

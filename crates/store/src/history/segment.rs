@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
 use sv_model::{Arrangement, ArrangementId, Catalog, Position};
-use sv_ports::group_hash;
+use sv_ports::{ShardSet, group_hash};
 
 use super::block::IndexedBlock;
 use super::clustered::{ClusteredBlock, ClusteredCopies, Clustering};
@@ -34,6 +34,9 @@ pub struct Extent {
     pub last: Position,
     blocks_end: u64,
     pub seal: Option<SealedIndex>,
+    /// Each record is indexed under all of its groups that are in these shards. It is empty if that is not known.
+    #[serde(default, skip_serializing_if = "ShardSet::is_empty")]
+    pub shards: ShardSet,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -112,8 +115,8 @@ fn frame(table: &[BlockEntry], block: usize, blocks_end: u64) -> Option<Range<u6
 }
 
 impl Segment {
-    pub fn new(file: u64, first: Position) -> Segment {
-        let extent = Extent { file, first, last: first, blocks_end: 0, seal: None };
+    pub fn new(file: u64, first: Position, shards: ShardSet) -> Segment {
+        let extent = Extent { file, first, last: first, blocks_end: 0, seal: None, shards };
         Segment(RwLock::new(SegmentState { extent, open: OpenIndex::default(), filter: None }))
     }
 
@@ -243,6 +246,19 @@ impl Segment {
         };
         blocks.extend(clustered.into_iter().map(|(block, first)| (Block::Clustered(block), first)));
         Ok(blocks)
+    }
+
+    /// The numbers of the shared blocks that may have a record at the position.
+    pub fn blocks_at(&self, files: &SegmentFiles, position: Position) -> Result<Range<u32>, DiskError> {
+        let within = |table: &[BlockEntry]| {
+            first_block(table, position)..table.partition_point(|[_, first]| *first <= position.0) as u32
+        };
+        let state = self.0.read();
+        let Extent { file, seal: Some(seal), .. } = state.extent.clone() else {
+            return Ok(within(&state.open.table));
+        };
+        drop(state);
+        Ok(within(files.read_words(file, seal.table)?.as_chunks().0))
     }
 
     fn clustering(

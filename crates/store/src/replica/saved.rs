@@ -95,9 +95,11 @@ mod tests {
     #[test]
     fn other_builds_can_read_and_extend_every_record() {
         let clustered = SavedState::read(&*volume(&[12, 13, 11])).unwrap().unwrap();
-        golden::check("store-manifest-clustered", &clustered.history);
+        golden::check("store-manifest-with-shards", &clustered.history);
+        golden::check("store-manifest-clustered", &clustered.history.without_shards());
         let volume = volume(&[12, 11]);
-        golden::check("store-saved-state", &SavedState::read(&*volume).unwrap().unwrap());
+        let saved = SavedState::read(&*volume).unwrap().unwrap();
+        golden::check("store-saved-state", &SavedState { history: saved.history.without_shards(), ..saved });
         golden::check("store-rows-mark", &RowsMark::read(&*volume).unwrap().unwrap());
         let record = volume.get(&[&b"h"[..], &(1u64 << 36).to_be_bytes()].concat()).unwrap().unwrap();
         golden::check(

@@ -83,7 +83,8 @@ pub fn export(
     Ok((records, next))
 }
 
-/// The records change no answer until the shards' ranges are extended over them.
+/// Stores those of the records that this node lacks. They change no answer until the shards' ranges are extended
+/// over them.
 pub fn import(replica: &Replica, shards: ShardSet, records: Vec<ChangeRecord>) -> Result<(), DiskError> {
     let catalog = &replica.coverage().catalog;
     let indexed = |group: &Group| IndexedGroup {
@@ -95,7 +96,8 @@ pub fn import(replica: &Replica, shards: ShardSet, records: Vec<ChangeRecord>) -
         let order = record.order(catalog);
         (!groups.is_empty()).then_some(IndexedRecord { record, order, groups })
     };
-    replica.history.append(RecordOrigin::Peer, records.into_iter().filter_map(index).collect())
+    let records = replica.history.unknown(catalog, records.into_iter().filter_map(index).collect())?;
+    replica.history.append(RecordOrigin::Peer, shards, records)
 }
 
 pub fn finish_import(replica: &Replica) -> Result<(), DiskError> {

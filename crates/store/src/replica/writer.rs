@@ -179,7 +179,7 @@ impl<'a> Writer<'a> {
 
     fn write(&mut self, pending: PendingWrites, mark: Mark) -> Result<(), DiskError> {
         metrics::counter!("sharedview_store_changes_total").increment(pending.records.len() as u64);
-        self.replica.history.append(RecordOrigin::Log, pending.records)?;
+        self.replica.history.append(RecordOrigin::Log, self.replica.coverage().kept(), pending.records)?;
         self.write_rows(pending.rows, mark)?;
         if pending.unstorable.is_empty() {
             Ok(())
