@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sv_model::{Catalog, Group, Key, OrderedRange, Position, Row, SortKey};
+use sv_model::{Catalog, Group, Key, OrderedRange, Position, Row, SortKey, Table};
 use sv_ports::{Cursor, Item, Outage, Page, Read, StoreError, Want};
 
 use super::coverage::Footprint;
@@ -263,6 +263,8 @@ impl<'a> OrderedRead<'a> {
         (group, location): (&Group, &Location),
         (from, count): (&SortKey, usize),
     ) -> Result<(&'r SortedRun, NetChanges), Stop> {
+        let migrated_at = self.order_migrated_at(group);
+        runs.retain(|run| run.at >= migrated_at);
         let covering = runs.iter().enumerate().filter(|(_, run)| run.covers.contains(from));
         let nearest = covering.min_by_key(|(_, run)| run.at.0.abs_diff(self.at.0)).map(|(place, _)| place);
         let changes = match nearest {
@@ -289,6 +291,19 @@ impl<'a> OrderedRead<'a> {
         }
         run.read_at = self.replica.sorted_keys.now();
         Ok((run, changes))
+    }
+
+    /// The last position at which the values of one of the order's columns changed without being streamed. A run from
+    /// before it mixes migrated rows with unmigrated history, and no later change would put that right. Whoever asked
+    /// for such a run discards the answer, on hearing of the migration.
+    fn order_migrated_at(&self, group: &Group) -> Position {
+        let table = self.table_of(group);
+        let columns = self.range.order.columns.iter().filter_map(|it| table.column(it.slot));
+        columns.map(|column| column.schema_version).fold(table.schema_version, Position::max)
+    }
+
+    fn table_of(&self, group: &Group) -> &Arc<Table> {
+        &self.catalog.tables[&self.catalog.arrangements[&group.arrangement].0.table]
     }
 
     /// The group's changes between a run's position and the read's. It is `None` if they are gone, or too many.
@@ -340,7 +355,7 @@ impl<'a> OrderedRead<'a> {
     /// It keeps the `count` that the read needs even if the cache is short of memory, or the read would scan it again.
     fn sort(&mut self, group: &Group, from: &SortKey, count: usize) -> Result<SortedRun, Stop> {
         let (replica, mut run) = (self.replica, SortedRun::new(self.at));
-        let table = self.catalog.tables[&self.catalog.arrangements[&group.arrangement].0.table].clone();
+        let table = self.table_of(group).clone();
         let mut scan = Read {
             groups: vec![group.clone()],
             want: Want::Rows { at: self.at },

@@ -8,6 +8,7 @@ mod foreign_files;
 mod fuzz;
 mod handovers;
 mod many_groups;
+mod migrated_orders;
 mod model;
 mod peers;
 mod salvage;
