@@ -44,6 +44,9 @@ const FEWEST_CANDIDATE_BYTES: usize = 2048;
 const DELTA_BYTES: usize = 32;
 /// Locating this many deltas costs less than the reads that another page would need.
 const FEWEST_DELTAS: usize = 256;
+/// A page has at least this much room for each value in the views that its members reach, up to the second figure.
+const BYTES_PER_VALUE: usize = 64;
+const WIDENED_PAGE_BYTES: usize = 1 << 20;
 
 /// One client's request.
 pub struct Member {
@@ -71,6 +74,7 @@ pub struct Cohort {
 struct Reading {
     held_at: u64,
     reach: Reach,
+    page_bytes: usize,
     subscribers: Subscribers,
     end: Progress,
     stage: Stage,
@@ -186,21 +190,37 @@ impl Cohort {
         if self.start.cursor().is_some() {
             reach.span = span;
         }
-        reach.span = self.affordable(context, &reach);
+        let page_bytes = self.page_bytes(context, &reach);
+        reach.span = self.affordable(context, &reach, page_bytes);
         let plan = context.plans.get(self.task.plan);
         let mut subscribers = Subscribers::new(plan);
         for id in ids {
             context.subscriptions.get(id).iter().for_each(|it| subscribers.add(plan, id, &it.params));
         }
         let end = Progress::Through(reach.span.through);
-        Some(Reading { held_at: context.tick, reach, subscribers, end, stage: Stage::ChangedRows })
+        Some(Reading {
+            held_at: context.tick,
+            reach,
+            page_bytes,
+            subscribers,
+            end,
+            stage: Stage::ChangedRows,
+        })
+    }
+
+    /// Every page walks its members' views, and lists the groups that their values name, however few rows it then has
+    /// room for. It must have room in proportion, or a backlog would take time in the product of the two sizes.
+    fn page_bytes(&self, context: &Context, reach: &Reach) -> usize {
+        let views = reach.views().filter_map(|(_, id)| context.views.get(id));
+        let values: usize = views.map(|view| view.values.len()).sum();
+        (self.pages * context.limits.page_bytes).max(WIDENED_PAGE_BYTES.min(BYTES_PER_VALUE * values))
     }
 
     /// The first part of the span, with about as many view deltas as a page has room for. A page may fill long before
     /// its span ends, so locating the moves of a whole backlog for each page would take quadratic time.
-    fn affordable(&self, context: &Context, reach: &Reach) -> Span {
+    fn affordable(&self, context: &Context, reach: &Reach, page_bytes: usize) -> Span {
         let (plan, span) = (context.plans.get(self.task.plan), reach.span);
-        let most = FEWEST_DELTAS.max(self.pages * context.limits.page_bytes / DELTA_BYTES);
+        let most = FEWEST_DELTAS.max(page_bytes / DELTA_BYTES);
         let views = reach
             .changed_in(&context.views, span)
             .filter_map(|(path, key)| context.views.find(plan.family(path), &key));
@@ -260,7 +280,7 @@ impl Cohort {
     fn read_changes(
         &self,
         context: &mut Context,
-        Reading { reach, .. }: &Reading,
+        Reading { reach, page_bytes, .. }: &Reading,
         budget: &mut Budget,
     ) -> bool {
         let (Span { after, through }, mut groups) = (reach.span, Vec::new());
@@ -283,7 +303,7 @@ impl Cohort {
             groups: groups.into(),
             want: Want::Changes { after, through },
             after: self.start.cursor().cloned(),
-            limit_bytes: self.pages * context.limits.page_bytes,
+            limit_bytes: *page_bytes,
             priority: self.priority,
             asker: None,
         };
@@ -335,7 +355,7 @@ impl Cohort {
         let (located, failed) = locator.locate(reading.reach.changed_in(&context.views, span), budget);
         budget.charge(4 * changes.len());
         let writes = Writes::of(if located.is_empty() { &[] } else { &changes });
-        let limit = FEWEST_CANDIDATE_BYTES.max(CANDIDATE_OVERHEAD * self.pages * context.limits.page_bytes);
+        let limit = FEWEST_CANDIDATE_BYTES.max(CANDIDATE_OVERHEAD * reading.page_bytes);
         let moved = MovedRows::new(
             router,
             (self.start.clone(), reading.end.clone()),

@@ -57,6 +57,10 @@ impl<V> KeyMap<V> {
         self.0.iter_mut().for_each(|part| part.retain(|key, value| keep(key, value)));
     }
 
+    pub fn len(&self) -> usize {
+        self.0.iter().map(Map::len).sum()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.iter().all(Map::is_empty)
     }

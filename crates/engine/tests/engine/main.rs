@@ -1,3 +1,4 @@
+mod backlogs;
 mod cost;
 mod database;
 mod node;
