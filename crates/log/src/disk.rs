@@ -174,7 +174,7 @@ impl DiskRecords {
         for entry in fs::read_dir(&path)? {
             let path = entry?.path();
             let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".log"));
-            if let Some(first) = name.and_then(|name| name.parse().ok()) {
+            if let Some(first) = name.filter(|name| name.len() == 20).and_then(|name| name.parse().ok()) {
                 segments.push(RecordFile::open(path, first)?);
             }
         }

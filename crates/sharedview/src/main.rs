@@ -2,6 +2,7 @@
 
 mod arguments;
 mod cluster;
+mod data_directory;
 mod database;
 mod dev;
 mod health;

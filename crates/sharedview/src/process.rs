@@ -1,6 +1,6 @@
 //! What the engine needs from the operating system.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::mem::ManuallyDrop;
 use std::path::Path;
 use std::time::Duration;
@@ -18,7 +18,7 @@ pub struct DirectoryLock(ManuallyDrop<File>);
 
 impl DirectoryLock {
     pub fn open(directory: &Path) -> Result<DirectoryLock> {
-        let file = fs::create_dir_all(directory).and_then(|()| File::create(directory.join("lock")));
+        let file = File::create(directory.join("lock"));
         let advice = || format!("cannot write to {}: give another --data-dir", directory.display());
         Ok(DirectoryLock(ManuallyDrop::new(file.with_context(advice)?)))
     }

@@ -20,7 +20,7 @@ use crate::cluster::{self, Membership};
 use crate::health::HealthCheck;
 use crate::process::DirectoryLock;
 use crate::roles::Roles;
-use crate::{dev, process, standby, status, telemetry};
+use crate::{data_directory, dev, process, standby, status, telemetry};
 
 pub fn run(arguments: &ServeArguments) -> Result<()> {
     telemetry::start_logs(&arguments.log, arguments.log_format)?;
@@ -36,6 +36,7 @@ pub fn run(arguments: &ServeArguments) -> Result<()> {
 async fn serve(arguments: &ServeArguments) -> Result<()> {
     let ServeArguments { listen, http, .. } = arguments;
     let access = access(arguments)?;
+    data_directory::claim(&arguments.data_dir)?;
     let lock = DirectoryLock::open(&arguments.data_dir)?;
     let is_standby = !lock.try_acquire()?;
     ensure!(

@@ -5,6 +5,7 @@ mod channel;
 mod channels;
 mod client;
 mod connections;
+mod data_directory;
 mod dev;
 #[cfg(target_os = "linux")]
 mod installed;

@@ -1,0 +1,72 @@
+//! Decides whether `--data-dir` is the engine's to use. The roles empty and delete files there, so a directory that
+//! holds anything else is refused.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+
+/// An empty file, so that no damage to its contents can matter.
+const MARK: &str = "sharedview-data-dir";
+/// What a file system or a repository leaves in a directory that is meant to be empty.
+const BYSTANDERS: &[&str] =
+    &["lost+found", ".snapshot", ".zfs", ".DS_Store", ".gitignore", ".gitkeep", ".keep"];
+
+/// Makes the directory if need be, and marks it as the engine's.
+pub fn claim(directory: &Path) -> Result<()> {
+    let advice = || format!("cannot write to {}: give another --data-dir", directory.display());
+    fs::create_dir_all(directory).with_context(advice)?;
+    let stranger = first_stranger(directory).with_context(advice)?;
+    // The mark is looked for after the listing, since another process may be starting on this directory too.
+    if directory.join(MARK).exists() {
+        return Ok(());
+    }
+    ensure!(
+        stranger.is_none() || is_of_earlier_build(directory),
+        "--data-dir {} holds {:?}, which the engine did not write and might delete: give an empty directory",
+        directory.display(),
+        stranger.unwrap_or_default()
+    );
+    let mark = || File::create(directory.join(MARK))?.sync_all().and(File::open(directory)?.sync_all());
+    mark().with_context(advice)
+}
+
+fn first_stranger(directory: &Path) -> io::Result<Option<String>> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        // An earlier build that failed to start left only its lock, and a node that is emptied while it runs writes
+        // the others again.
+        let is_harmless = match &*name {
+            "lock" => has_size(&entry.path(), 0),
+            "spill" => fs::read_dir(entry.path()).is_ok_and(|mut files| files.next().is_none()),
+            "offset-ages.json" => true,
+            name => BYSTANDERS.contains(&name),
+        };
+        if !is_harmless {
+            return Ok(Some(name));
+        }
+    }
+    Ok(None)
+}
+
+/// Builds from before the mark left a store, a log or a node's id.
+fn is_of_earlier_build(directory: &Path) -> bool {
+    let has_store =
+        fs::read(directory.join("store/format")).is_ok_and(|it| it.starts_with(b"sharedview store"));
+    let has_log = has_log_segment(&directory.join("log"));
+    has_store || has_size(&directory.join("lock"), 0) && (has_log || has_size(&directory.join("node-id"), 8))
+}
+
+fn has_log_segment(log: &Path) -> bool {
+    let is_segment = |name: &str| {
+        name.strip_suffix(".log").is_some_and(|number| number.len() == 20 && number.parse::<u64>().is_ok())
+    };
+    let mut files = fs::read_dir(log).into_iter().flatten().flatten();
+    files.any(|file| file.file_name().to_str().is_some_and(is_segment))
+}
+
+fn has_size(file: &Path, bytes: u64) -> bool {
+    fs::metadata(file).is_ok_and(|it| it.is_file() && it.len() == bytes)
+}

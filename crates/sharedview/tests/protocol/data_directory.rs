@@ -1,0 +1,44 @@
+//! A node empties and deletes files in its `--data-dir`, so it takes only a directory that is empty or its own.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use sv_testbed::{Engine, EngineOptions, Postgres, Scratch, eventually};
+
+use crate::client::PATIENCE;
+use crate::options;
+
+#[tokio::test]
+async fn a_directory_that_holds_other_files_is_refused_and_left_as_it_is() -> Result<()> {
+    for file in ["lock", "log/20261231.log", "store/rows/orders.csv", "store/format", "node-id", "README"] {
+        let scratch = Scratch::new("project")?;
+        let path = scratch.join("project").join(file);
+        fs::create_dir_all(path.parent().unwrap())?;
+        fs::write(&path, "the application's")?;
+        let flags = options(&["--database-url", "postgres://127.0.0.1:1/none"]);
+        let engine = Engine::spawn(EngineOptions { data_dir: Some(scratch.join("project")), ..flags })?;
+        let outcome = async || {
+            let is_decided = |log: &String| log.contains("give an empty") || log.contains("listening");
+            Some(engine.log()).filter(is_decided).context("it is starting")
+        };
+        let log = eventually("a start or a refusal", PATIENCE, outcome).await?;
+        assert!(!log.contains("listening"), "{file}: {log}");
+        assert_eq!(fs::read_to_string(&path)?, "the application's");
+        assert_eq!(fs::read_dir(scratch.join("project"))?.count(), 1);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_fresh_mount_is_taken_and_so_is_a_directory_of_an_earlier_build() -> Result<()> {
+    let (postgres, scratch) = (Postgres::start().await?, Scratch::new("mount")?);
+    let mount = scratch.join("mount");
+    fs::create_dir_all(mount.join("lost+found"))?;
+    let flags = options(&["--database-url", &postgres.url()]);
+    let mut engine = Engine::start_with(EngineOptions { data_dir: Some(mount.clone()), ..flags }).await?;
+    engine.stop().await?;
+    // Earlier builds left no mark.
+    fs::remove_file(mount.join("sharedview-data-dir"))?;
+    fs::write(mount.join("shapes.toml"), "")?;
+    engine.restart().await
+}

@@ -1,0 +1,22 @@
+# A data directory's other files were emptied or deleted
+
+## How it showed
+
+`operations/data-directory-destroys-other-files`. With `--data-dir .` in a project, the engine emptied `lock` and `log/<number>.log`, and deleted `store/rows` and `store/history`.
+
+## Cause
+
+The engine took any directory for its own.
+
+## Fix
+
+A node marks its directory with an empty file, `sharedview-data-dir`, before it writes anything else. It refuses a directory that has no mark and is not empty. `lost+found`, `.gitignore` and a few such names do not count.
+A directory of an earlier build is known by its store's format file, or by an empty lock beside a log segment or a node's id, and is marked. The log also takes only files with a segment's full name of twenty digits.
+
+## Cost
+
+None. Earlier builds ignore the mark.
+
+## Tests
+
+`crates/sharedview/tests/protocol/data_directory.rs`.
