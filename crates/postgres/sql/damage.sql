@@ -1,7 +1,8 @@
 -- Each thing that a restore, a promotion or a grant has done to the engine's schema, and the SQL that undoes it.
 -- The doctor prints these rows and `repair` runs them. It calls none of our functions, so it works on any version.
 WITH objects AS (
-  SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = '@name@'::regnamespace
+  SELECT classid, objid FROM (
+@contents@) contents WHERE is_ours
 ), relations AS (
   SELECT c.* FROM objects JOIN pg_class c ON classid = 'pg_class'::regclass AND c.oid = objid
 ), grants AS (
@@ -45,8 +46,8 @@ UNION ALL SELECT format('the role %s may change the schema @name@, and so what c
   GROUP BY recipient
 
 UNION ALL SELECT 'pg_dump fails for the owner of the database, who may not read the schema @name@',
-    'GRANT USAGE ON SCHEMA @name@ TO pg_database_owner; GRANT SELECT ON ALL TABLES IN SCHEMA @name@ TO pg_database_owner; '
-    'GRANT SELECT ON ALL SEQUENCES IN SCHEMA @name@ TO pg_database_owner;'
+    'GRANT USAGE ON SCHEMA @name@ TO pg_database_owner; '
+    || (SELECT format('GRANT SELECT ON %s TO pg_database_owner;', string_agg('@name@.' || relname, ', ')) FROM relations)
   WHERE NOT has_schema_privilege('pg_database_owner', '@name@', 'USAGE')
     OR EXISTS (SELECT FROM relations WHERE NOT has_table_privilege('pg_database_owner', oid, 'SELECT'))
 

@@ -1,14 +1,16 @@
 -- `installation::Inventory`: what the engine's schema holds. It runs nothing that it finds there.
 SELECT json_build_object(
   'version', label[1]::int,
-  'is_as_installed', label[2] IS NOT DISTINCT FROM (
-@checksum@),
+  'is_as_installed', label[2] IS NOT DISTINCT FROM (SELECT own FROM (
+@checksum@) sums),
   'has_tables', (SELECT count(*) = 5 FROM pg_class
     WHERE relnamespace = n.oid AND relname IN ('settings', 'judged', 'facts', 'vouched', 'vouched_run')),
-  'has_foreign_objects', EXISTS (SELECT FROM pg_depend d
+  'has_foreign_objects', EXISTS (SELECT FROM (
+@contents@) contents
     LEFT JOIN pg_proc p ON classid = 'pg_proc'::regclass AND p.oid = objid
     LEFT JOIN pg_class c ON classid = 'pg_class'::regclass AND c.oid = objid
-    WHERE refclassid = 'pg_namespace'::regclass AND refobjid = n.oid
+    -- We do not know a later version's names.
+    WHERE (is_ours OR label[1]::int > @version@)
       AND (NOT pg_has_role(coalesce(proowner, relowner), nspowner, 'USAGE')
         OR EXISTS (SELECT FROM pg_trigger JOIN pg_proc f ON f.oid = tgfoid WHERE tgrelid = c.oid AND f.pronamespace <> n.oid))),
   -- As `events_publication_version` in catalog_events.sql.

@@ -53,7 +53,7 @@ DECLARE
   grantee regrole;
   obsolete regprocedure;
 BEGIN
-  -- The scripts have just written every function that this version has.
+  -- The scripts have just written every function that this version has, and began only because all were ours.
   FOR obsolete IN SELECT oid FROM pg_proc WHERE pronamespace = '@name@'::regnamespace
       AND @name@.transaction_status(xmin) <> 'in progress' LOOP
     EXECUTE format('DROP FUNCTION %s', obsolete);
@@ -71,6 +71,6 @@ BEGIN
   END IF;
   PERFORM @name@.repair();
   -- inventory.sql reads this. It is not in a table, since rows can be restored apart from the functions.
-  EXECUTE format('COMMENT ON SCHEMA @name@ IS %L', 'Installed by sharedview: version @version@, checksum ' || (
-@checksum@));
+  EXECUTE format('COMMENT ON SCHEMA @name@ IS %L', 'Installed by sharedview: version @version@, checksum ' || (SELECT whole FROM (
+@checksum@) sums));
 END $$;

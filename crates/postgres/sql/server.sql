@@ -33,6 +33,13 @@ SELECT json_build_object(
   'is_restoring', EXISTS (SELECT FROM pg_stat_get_activity(NULL)
     WHERE datid = db.oid AND application_name = 'pg_restore' AND pg_has_role(usesysid, db.datdba, 'MEMBER')),
   'all_tables_publication', (SELECT min(pubname::text) FROM pg_publication WHERE puballtables AND pubname NOT LIKE 'sharedview%'),
+  -- A role's search path begins with the schema of its own name, unless it is set otherwise.
+  'schema_captures_tables', EXISTS (SELECT FROM pg_roles r WHERE rolname = '@name@'
+    AND (r.oid = db.datdba OR EXISTS (SELECT FROM pg_class WHERE relowner = r.oid AND relkind IN ('r', 'p') AND oid >= 16384
+      AND relpersistence <> 't' AND relnamespace IS DISTINCT FROM to_regnamespace('@name@')))
+    AND coalesce((SELECT entry FROM pg_db_role_setting, unnest(setconfig) entry
+      WHERE setrole IN (0, r.oid) AND setdatabase IN (0, db.oid) AND starts_with(entry, 'search_path=')
+      ORDER BY setrole DESC, setdatabase DESC LIMIT 1), '$user') LIKE '%$user%'),
   'schema', (SELECT json_build_object(
       -- We run its functions, so its owner can do whatever we can.
       -- A hosted database has no superuser. Its administrator has its owner's rights and can make roles, unlike an application's role.

@@ -15,7 +15,7 @@ use crate::config::{Config, Target};
 use crate::error::{Error, Result};
 use crate::installation::{Condition, SchemaState, administrator_script, publication_script, upgrade_script};
 use crate::setup::Server;
-use crate::{promotion, wal_cost};
+use crate::{neighbours, promotion, wal_cost};
 
 /// The fix for a role that works without the administrator's script, which is long and which it may have nobody to
 /// run.
@@ -187,7 +187,12 @@ pub fn examine(server: &Server, installation: &Condition, target: &Target) -> Ve
     let mut findings = Findings::default();
     examine_settings(server, &mut findings);
     examine_slot(server, &mut findings);
-    examine_installation(server, installation, target, &mut findings);
+    let harms = neighbours::examine(server, installation, target);
+    // An administrator must not be given a script that would do the harm.
+    if harms.iter().all(|harm| harm.severity != Severity::Error) {
+        examine_installation(server, installation, target, &mut findings);
+    }
+    findings.0.extend(harms);
     if let Some(provider) = &server.provider {
         findings.0.iter_mut().for_each(|finding| fit_to_provider(finding, &provider.role));
     }

@@ -7,7 +7,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub mod code {
     /// Raised by our own functions, with the fix in the message.
     pub const REFUSED: &str = "SV001";
-    /// Raised by our own functions for a table that could be synced until an operator took a right away.
+    /// Raised by our own functions for what an operator must put right, such as a right that was taken away.
     pub const RIGHT_REVOKED: &str = "SV002";
     /// The class of invalid values, which includes a key that is not valid for its type.
     pub const DATA_EXCEPTION: &str = "22";

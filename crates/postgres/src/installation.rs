@@ -7,11 +7,12 @@ use sv_model::TableId;
 use crate::client::Connection;
 use crate::config::Target;
 use crate::error::{Error, Result, code};
+use crate::own_objects;
 use crate::setup::{Server, drop_slot};
 
 /// Raise this whenever a script changes. An engine that finds a lower version installed runs the scripts again, and one
 /// that finds a higher version uses it. So keep what earlier builds call: see `docs/formats.md`.
-const VERSION: u32 = 26;
+const VERSION: u32 = 27;
 const SCRIPTS: &[&str] = &[
     include_str!("../sql/schema.sql"),
     include_str!("../sql/catalog_events.sql"),
@@ -27,7 +28,10 @@ const SCRIPTS: &[&str] = &[
 ];
 const EVENT_TRIGGERS: &str = include_str!("../sql/event_triggers.sql");
 const DAMAGE: &str = include_str!("../sql/damage.sql");
-const DROP_SCHEMA: &str = "DROP SCHEMA IF EXISTS @name@ CASCADE;\n";
+const OTHERS_OBJECTS: &str = include_str!("../sql/others_objects.sql");
+/// Every script that installs, upgrades or drops the schema begins with this.
+const LEAVE_OTHERS_ALONE: &str = include_str!("../sql/leave_others_alone.sql");
+const DROP_SCHEMA: &str = include_str!("../sql/drop_schema.sql");
 /// An upgrade runs what it finds in the schema, such as a table's triggers, so its owner must not gain rights by that.
 const REQUIRE_OWN_SCHEMA: &str = "DO $$ BEGIN
   IF NOT (SELECT rolsuper OR rolname = current_user FROM pg_catalog.pg_roles
@@ -85,15 +89,24 @@ pub struct Condition {
     pub has_event_triggers: bool,
     /// The rows of `sql/damage.sql`: each a problem, and the SQL that undoes it.
     pub damage: Vec<(String, String)>,
+    /// What the engine did not make, and would have to change or drop in order to install the schema.
+    pub others_objects: Vec<String>,
     publishes_events: bool,
 }
 
 impl Condition {
     /// Leaves the database unchanged.
     pub async fn inspect(connection: &mut Connection, server: &Server, target: &Target) -> Result<Condition> {
-        let schema = SchemaState::Missing;
-        let mut condition =
-            Condition { schema, has_event_triggers: false, damage: Vec::new(), publishes_events: false };
+        let others = format!(
+            "SELECT to_json(ARRAY(SELECT pg_describe_object(classid, objid, 0) FROM (\n{OTHERS_OBJECTS}) o ORDER BY objid))"
+        );
+        let mut condition = Condition {
+            schema: SchemaState::Missing,
+            has_event_triggers: false,
+            damage: Vec::new(),
+            others_objects: connection.json(&render(server, target, &others), &[]).await?,
+            publishes_events: false,
+        };
         if !server.schema.as_ref().is_some_and(|schema| schema.is_trusted && schema.is_usable) {
             return Ok(condition);
         }
@@ -108,7 +121,9 @@ impl Condition {
             Some(VERSION..) if found.publishes_events => SchemaState::Current,
             _ => SchemaState::Outdated,
         };
-        if matches!(condition.schema, SchemaState::Outdated | SchemaState::Current) {
+        let can_be_upgraded =
+            condition.schema == SchemaState::Outdated && condition.others_objects.is_empty();
+        if can_be_upgraded || condition.schema == SchemaState::Current {
             condition.publishes_events = found.publishes_events;
             let damage =
                 format!("SELECT coalesce(json_agg(ARRAY[problem, remedy]), '[]') FROM (\n{DAMAGE}) d");
@@ -132,8 +147,11 @@ fn render(server: &Server, target: &Target, script: &str) -> String {
         "publish = 'insert, update, delete, truncate', publish_via_partition_root = true{}",
         if server.version >= 180_000 { ", publish_generated_columns = stored" } else { "" }
     );
-    let script =
-        script.replace("@damage@", DAMAGE).replace("@checksum@", include_str!("../sql/checksum.sql"));
+    let script = script
+        .replace("@damage@", DAMAGE)
+        .replace("@others_objects@", OTHERS_OBJECTS)
+        .replace("@checksum@", include_str!("../sql/checksum.sql"))
+        .replace("@contents@", &own_objects::fill_in(include_str!("../sql/contents.sql"), SCRIPTS));
     target.sql(&script).replace("@options@", &options).replace("@version@", &VERSION.to_string())
 }
 
@@ -153,6 +171,12 @@ pub fn upgrade_script(server: &Server, target: &Target) -> String {
     with_grants(server, target, &format!("{REQUIRE_OWN_SCHEMA}{}", SCRIPTS.join("\n")))
 }
 
+/// The script that removes all that the engine has made, apart from the slot.
+pub fn uninstall_script(server: &Server, target: &Target) -> String {
+    let rest = include_str!("../sql/uninstall.sql");
+    render(server, target, &format!("BEGIN;\n{LEAVE_OTHERS_ALONE}{DROP_SCHEMA}{rest}COMMIT;"))
+}
+
 fn with_grants(server: &Server, target: &Target, scripts: &str) -> String {
     let grants = format!(
         "GRANT USAGE ON SCHEMA {0} TO {1};\n\
@@ -162,7 +186,7 @@ fn with_grants(server: &Server, target: &Target, scripts: &str) -> String {
          GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA {0} TO {1};",
         target.name, server.role
     );
-    format!("BEGIN;\n{}{grants}\nCOMMIT;", render(server, target, scripts))
+    format!("BEGIN;\n{}{grants}\nCOMMIT;", render(server, target, &format!("{LEAVE_OTHERS_ALONE}{scripts}")))
 }
 
 /// Makes or repairs whatever needs it, apart from the slot.
@@ -191,12 +215,16 @@ async fn complete(connection: &mut Connection, target: &Target) -> Result<()> {
     connection.script(&target.sql(begin)).await?;
     let server = Server::inspect(connection, target).await?;
     let found = Condition::inspect(connection, &server, target).await?;
+    // These can refuse, so they come before the one step that no rollback undoes.
+    if found.schema != SchemaState::Current {
+        connection.script(&render(&server, target, LEAVE_OTHERS_ALONE)).await?;
+    }
+    if found.schema == SchemaState::Broken {
+        connection.script(&render(&server, target, DROP_SCHEMA)).await?;
+    }
     if !server.has_publication || !found.publishes_events {
         // A slot cannot decode anything from a time when one of its publications did not exist.
         drop_slot(connection, &server.slot_name).await?;
-    }
-    if found.schema == SchemaState::Broken {
-        connection.script(&target.sql(DROP_SCHEMA)).await?;
     }
     if found.schema != SchemaState::Current {
         connection.script(&render(&server, target, &SCRIPTS.concat())).await?;

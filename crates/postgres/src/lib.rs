@@ -2,8 +2,8 @@
 //! the engine promises, and `sql/` has everything that it installs, starting with `schema.sql`.
 //!
 //! **Starting.** `source` takes the slot, after `setup` has inspected the server and `installation` has made or
-//! repaired the engine's schema. `doctor` reports what would stop that, and `wal_cost` what it will cost.
-//! Holding the slot is a `session`.
+//! repaired the engine's schema, whose contents `own_objects` lists. `doctor` reports what would stop that,
+//! `neighbours` whom it would harm, and `wal_cost` what it will cost. Holding the slot is a `session`.
 //!
 //! **Streaming.** `stream` reads the slot, `pgoutput` parses it, and `decoder` turns it into changes and catalog
 //! events. `spool` sorts a large transaction while it is in progress, and `replay` and `savepoints` finish it at its
@@ -42,6 +42,8 @@ mod locks;
 mod message;
 mod money;
 mod monitor;
+mod neighbours;
+mod own_objects;
 mod pgoutput;
 mod pool;
 mod promotion;

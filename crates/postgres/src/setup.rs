@@ -9,7 +9,11 @@ use sv_ports::{IngestError, Outage};
 use crate::client::Connection;
 use crate::config::{Config, Target};
 use crate::error::{Error, Result, code};
+use crate::installation::uninstall_script;
 use crate::promotion::FAILOVER_SLOTS_VERSION;
+
+const HAS_TRACES: &str = "SELECT to_json(EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@_facts') \
+    OR EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = to_regnamespace('@name@')))";
 
 /// The answer to `sql/server.sql`.
 #[derive(Deserialize)]
@@ -39,6 +43,8 @@ pub struct Server {
     pub all_tables_publication: Option<String>,
     /// Whether an administrator is running `pg_restore` on this database.
     pub is_restoring: bool,
+    /// Whether the application's role has the schema's name, so that its unqualified names would lead there.
+    pub schema_captures_tables: bool,
     pub schema: Option<Schema>,
     pub slot_name: String,
     pub slot: Option<Slot>,
@@ -140,12 +146,15 @@ pub async fn uninstall(config: &Config) -> Result<(), IngestError> {
             false => error,
         }
     })?;
-    let script = target.sql(include_str!("../sql/uninstall.sql"));
-    match connection.script(&script).await {
-        Err(error) if error.is(code::INSUFFICIENT_PRIVILEGE) => Err(Outage::Misconfigured(format!(
-            "the slot is gone. For the rest, run as a superuser: {script}"
-        ))
-        .into()),
-        other => Ok(other?),
+    // If the engine has never been here, a schema or a publication of its name is somebody else's.
+    if !connection.json::<bool>(&target.sql(HAS_TRACES), &[]).await? && server.slot.is_none() {
+        return Ok(());
     }
+    let script = uninstall_script(&server, &target);
+    let problem = match connection.script(&script).await {
+        Err(error) if error.is(code::INSUFFICIENT_PRIVILEGE) => format!("run as a superuser:\n{script}"),
+        Err(Error::Server { code, message }) if code == code::RIGHT_REVOKED => message,
+        other => return Ok(other?),
+    };
+    Err(Outage::Misconfigured(format!("the slot is gone. For the rest, {problem}")).into())
 }

@@ -23,6 +23,7 @@ mod covered_up;
 mod follower;
 mod inferred;
 mod migrations;
+mod others_objects;
 mod providers;
 mod publications;
 mod readers;

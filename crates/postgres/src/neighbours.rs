@@ -1,0 +1,37 @@
+//! The doctor's findings on what the engine's schema would do to the application's own objects.
+
+use crate::config::Target;
+use crate::doctor::{Finding, Severity};
+use crate::installation::{Condition, SchemaState};
+use crate::setup::Server;
+
+/// How many objects a finding names.
+const LISTED_OBJECTS: usize = 10;
+
+pub fn examine(server: &Server, found: &Condition, target: &Target) -> Vec<Finding> {
+    let name = &target.name;
+    let error_if = |is_error| if is_error { Severity::Error } else { Severity::Warning };
+    let mut findings = Vec::new();
+    if !found.others_objects.is_empty() {
+        let listed = found.others_objects[..found.others_objects.len().min(LISTED_OBJECTS)].join(", ");
+        findings.push(Finding {
+            severity: error_if(found.schema != SchemaState::Current),
+            problem: format!(
+                "the engine cannot install, upgrade or remove the schema {name} without changing what it did not \
+                make: {listed}"
+            ),
+            fix: "-- move or rename that, or give the engine another --name".into(),
+        });
+    }
+    if server.schema_captures_tables {
+        findings.push(Finding {
+            severity: error_if(server.schema.is_none()),
+            problem: format!(
+                "the schema {name} comes first in the search path of the role {name}, so that role's new tables \
+                would go there, and the engine's would hide its own"
+            ),
+            fix: format!("-- give the engine another --name, or: ALTER ROLE {name} SET search_path = public;"),
+        });
+    }
+    findings
+}
