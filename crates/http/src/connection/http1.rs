@@ -83,7 +83,7 @@ async fn until_live<T: Transport>(api: &Arc<Api>, transport: T) -> Option<(RawCo
 /// A request that hyper has parsed, and whose response is to be written directly to the socket.
 struct Handover {
     request: Live,
-    /// Whether its client wants the connection closed afterwards.
+    /// Whether the connection is to be closed afterwards.
     close: bool,
     version: Version,
 }
@@ -104,14 +104,17 @@ async fn respond(
     live: HandoverCell,
 ) -> Result<Response, Infallible> {
     let version = request.version();
-    let is_plain = request.method() == Method::GET && hyper::body::Body::is_end_stream(request.body());
+    let has_body = !hyper::body::Body::is_end_stream(request.body());
+    let is_plain = request.method() == Method::GET && !has_body;
     let lacks_chunks = version == Version::HTTP_10 && request.method() != Method::HEAD;
     let close = request
         .headers()
         .get(CONNECTION)
         .is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"close"));
     let hand_over = |request| {
-        *live.lock() = Some(Handover { request, close: close || caller.should_close(), version });
+        // Only hyper knows how much of a body is unread, and the rest would be taken for the next request.
+        let close = close || has_body || caller.should_close();
+        *live.lock() = Some(Handover { request, close, version });
         pending()
     };
     let mut response = match api.route(Request::new(request, caller.clone())).await {

@@ -5,6 +5,7 @@ mod channels;
 mod database;
 mod secrets;
 mod slow_readers;
+mod smuggling;
 mod subsets;
 mod tokens;
 
