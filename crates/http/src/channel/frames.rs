@@ -25,6 +25,8 @@ pub enum ClientFrame {
         token: Option<String>,
         /// The position of the client's last checkpoint.
         cursor: Option<String>,
+        /// The handle of one of that checkpoint's members, which names the history that the position is in.
+        cursor_handle: Option<String>,
         #[serde(default)]
         shapes: Vec<ShapeEntry>,
         /// Whether another `open` follows, with shapes that did not fit in this one.

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use hyper::{StatusCode, Uri};
+use sv_model::{Position, SourceHistory};
 use sv_query::Shape;
-use sv_serve::{Admitted, ChannelShape, Resumption};
+use sv_serve::{Admitted, ChannelShape, Refusal, Resumption, Serve};
 use tokio::time::Instant;
 
 use super::frames::ShapeEntry;
@@ -13,6 +14,7 @@ use crate::access::Grant;
 use crate::api::{Api, Authorized};
 use crate::callers::Caller;
 use crate::framer::Framer;
+use crate::handle;
 use crate::offset::ReadAhead;
 use crate::problem::Problem;
 use crate::request::{Continuation, Parameters};
@@ -27,6 +29,8 @@ pub struct Member {
     wants_only_changes: bool,
     /// Set if its offset is provisional.
     pub ahead: Option<Box<ReadAhead>>,
+    /// A checkpoint of an earlier connection, before which it may not join.
+    pub not_before: Option<Arc<LastCheckpoint>>,
     /// It exists from the shape's first change until a checkpoint ends the last transaction.
     pub framer: Option<Box<Framer>>,
     pub has_joined: bool,
@@ -69,6 +73,7 @@ impl Member {
             named_url,
             wants_only_changes,
             ahead: None,
+            not_before: None,
             framer: None,
             has_joined: false,
         })
@@ -103,9 +108,40 @@ impl ChannelShape for Member {
     fn admit(&self, client: Resumption) -> BoxFuture<'static, Result<Admitted, Problem>> {
         let (api, shape, grant) = (self.api.clone(), self.shape.clone(), self.grant.clone());
         let subsets = (self.ahead.as_deref().copied(), self.wants_only_changes);
-        Box::pin(
-            async move { api.shapes()?.admit_to_channel(&shape, client, subsets, grant.as_deref()).await },
-        )
+        let not_before = self.not_before.clone().filter(|_| !self.has_joined);
+        Box::pin(async move {
+            let shapes = api.shapes()?;
+            let earliest = match not_before {
+                Some(checkpoint) => checkpoint.reach(&shapes.serve).await?,
+                None => Position::default(),
+            };
+            let admitted = shapes.admit_to_channel(&shape, client, subsets, grant.as_deref()).await?;
+            Ok(admitted.joining_from(earliest))
+        })
+    }
+}
+
+/// The checkpoint that a client had last, perhaps from a node that is ahead of this one.
+pub struct LastCheckpoint {
+    history: SourceHistory,
+    position: Position,
+}
+
+impl LastCheckpoint {
+    pub fn parse(cursor: Option<&str>, handle: Option<&str>) -> Option<Arc<LastCheckpoint>> {
+        let (history, position) = (handle::parse(handle?)?.history(), Position(cursor?.parse().ok()?));
+        Some(Arc::new(LastCheckpoint { history, position }))
+    }
+
+    /// Waits until the node has come as far, and returns the least position that the next checkpoint may have. Any
+    /// will do if the database no longer has this one, since the positions of two histories cannot be compared.
+    async fn reach(&self, serve: &Serve) -> Result<Position, Refusal> {
+        let LastCheckpoint { history: SourceHistory { epoch, incarnation }, position } = *self;
+        match serve.retrace(epoch, incarnation, position).await {
+            Ok(()) if serve.catalog().lineage.includes(incarnation, position) => Ok(position),
+            Err(refusal @ Refusal::Unavailable(_)) => Err(refusal),
+            _ => Ok(Position::default()),
+        }
     }
 }
 

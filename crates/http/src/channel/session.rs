@@ -13,7 +13,7 @@ use sv_serve::{Changes, Channel, Checkpoint, ShapeId, Update};
 use tokio::time::{Instant, sleep_until};
 
 use super::frames::{ClientFrame, Close, NodeFrame, ShapeEntry};
-use super::member::{Member, continuation};
+use super::member::{LastCheckpoint, Member, continuation};
 use crate::api::{Api, NAMED_SHAPES};
 use crate::callers::Caller;
 use crate::events::jittered;
@@ -43,6 +43,8 @@ pub struct Session {
     is_open: bool,
     /// The token of the shapes that are added without one.
     token: Option<Box<str>>,
+    /// Where the client was on an earlier connection, until this one has had a checkpoint.
+    last_checkpoint: Option<Arc<LastCheckpoint>>,
     /// A leaky bucket: the time at which all the client's frames will have been forgiven.
     forgiven_at: Instant,
     /// When the first of the shapes' tokens expires. A channel with no shapes ends at this time instead.
@@ -58,8 +60,19 @@ impl Session {
         let (deadline, outbox) =
             (Some(now + api.config.request_timeout), vec![NodeFrame::opened(api.config.channel_heartbeat)]);
         metrics::gauge!("sharedview_channels").increment(1);
-        let (is_open, token, outbox_bytes) = Default::default();
-        Ok(Session { api, caller, channel, is_open, token, forgiven_at: now, deadline, outbox, outbox_bytes })
+        let (is_open, token, last_checkpoint, outbox_bytes) = Default::default();
+        Ok(Session {
+            api,
+            caller,
+            channel,
+            is_open,
+            token,
+            last_checkpoint,
+            forgiven_at: now,
+            deadline,
+            outbox,
+            outbox_bytes,
+        })
     }
 
     pub fn is_open(&self) -> bool {
@@ -88,7 +101,8 @@ impl Session {
 
     async fn carry_out(&mut self, frame: ClientFrame) -> Result<(), Close> {
         match (frame, self.is_open) {
-            (ClientFrame::Open { token, cursor, shapes, more }, false) => {
+            (ClientFrame::Open { token, cursor, cursor_handle, shapes, more }, false) => {
+                self.last_checkpoint = LastCheckpoint::parse(cursor.as_deref(), cursor_handle.as_deref());
                 (self.token, self.is_open) = (token.map(Box::from), !more);
                 self.add(shapes, cursor.as_deref()).await?;
                 // A caller who has shown no credentials may not send any more, so it is told why now.
@@ -122,6 +136,7 @@ impl Session {
                 }
                 Ok((mut member, mut continuation)) => {
                     member.ahead = continuation.ahead.take();
+                    member.not_before = self.last_checkpoint.clone();
                     self.channel.add(entry.id, member, continuation.resumption());
                 }
                 Err(problem) => self.end(entry.id, problem),
@@ -221,6 +236,7 @@ impl Session {
             self.send_messages(id, true);
         }
         checkpoint.joined.retain(|(id, _)| self.channel.shape_mut(*id).is_some());
+        self.last_checkpoint = None;
         self.send(NodeFrame::checkpoint(&checkpoint));
     }
 

@@ -233,3 +233,29 @@ async fn a_shape_in_a_channel_moves_to_better_access_paths_under_a_new_handle() 
     world.sql("INSERT INTO tasks VALUES (3, 1, 'new')").await;
     assert_eq!(channel.changes().await.rows(), [(0, vec![3])]);
 }
+
+#[tokio::test]
+async fn no_checkpoint_is_before_the_cursor_although_no_shape_resumes_from_it() {
+    let world = World::new(SCHEMA, &["--insecure"]).await;
+    let page = world.client.get(&format!("{PROJECTS}&offset=-1")).await;
+    let first_checkpoint = async |cursor: u64| {
+        let handle = page.header("electric-handle");
+        let open = json!({ "type": "open", "cursor": cursor.to_string(), "cursor_handle": handle });
+        let frames = [open, entry(0, PROJECTS, &page)];
+        let mut channel = Channel::open(&world.client, Transport::WebSocket, &frames).await;
+        channel.until(|_, checkpoint| checkpoint).await.position
+    };
+    let source = world.postgres.connect().await.unwrap();
+    for _ in 0..5 {
+        // The node is slower to read this than Postgres is to write it, so it lags as if another had sent the cursor.
+        let burst = "BEGIN; INSERT INTO projects SELECT id, 2 FROM generate_series(10, 5000) id;
+                     DELETE FROM projects WHERE id >= 10";
+        source.batch_execute(burst).await.unwrap();
+        let written = source.query_one("SELECT (pg_current_wal_insert_lsn() - '0/0')::int8", &[]).await;
+        let cursor = written.unwrap().get::<_, i64>(0) as u64;
+        source.batch_execute("COMMIT").await.unwrap();
+        assert!(first_checkpoint(cursor).await >= cursor);
+    }
+    // A position that the database does not have, as after a restore, is not waited for.
+    assert!(first_checkpoint(1 << 60).await < 1 << 60);
+}
