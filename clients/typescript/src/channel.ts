@@ -3,14 +3,15 @@
 // A stream catches up over HTTP. Its last response is withheld while it is added to the channel, and is completed at
 // the checkpoint at which it joins. From then on its requests never leave the process.
 
-import { Absentees } from "./absentees.js"
 import { Connection } from "./connection.js"
 import type { Transport } from "./connection.js"
 import { openFrames } from "./frames.js"
-import type { EndedFrame, Message, NodeFrame } from "./frames.js"
+import type { Cursor, EndedFrame, Message, NodeFrame } from "./frames.js"
 import { Member } from "./member.js"
 import type { Start } from "./member.js"
-import { ShapeRequest } from "./request.js"
+import { ShapeRequest, emptyEvents, refetchResponse } from "./request.js"
+import { Streams } from "./streams.js"
+import type { Stream } from "./streams.js"
 
 export interface ChannelOptions {
   /** The engine's address, without `/v1/…`. */
@@ -36,6 +37,12 @@ export interface Checkpoint {
 /** Another node or a fresh token may cure these, so the channel resumes before it lets a member end with one. */
 const CURABLE_STATUSES = [401, 429, 503]
 const MAX_CURES = 3
+/** A node closes a channel that has more. */
+const MAX_SHAPES = 1000
+/** In milliseconds. A member whose new credentials take longer to check leaves, and joins again. */
+const MAX_PROBE_TIME = 2000
+/** A client that asks for this many event streams in a row will never go on with long polls. */
+const MAX_EVENT_STREAMS = 10
 
 export class Channel {
   readonly #url: string
@@ -43,16 +50,15 @@ export class Channel {
   readonly #patience: number
   readonly #connection: Connection
   readonly #members = new Map<number, Member>()
-  readonly #absentees: Absentees
+  readonly #streams: Streams
   readonly #listeners = new Set<{ listener: (checkpoint: Checkpoint) => void; partial: boolean }>()
   #lastId = 0
-  /** The position of the last checkpoint. */
+  /** The position of the last checkpoint, and the handle of one of its members. */
   #cursor?: string
+  #cursorHandle?: string
   #isDelivered = true
   /** A checkpoint that the streams have been given, and the listeners have yet to hear of. */
   #unannounced?: string
-  /** Whether the streams are sure to have read their events, which takes until the end of the task. */
-  #areEventsRead = true
   #timer?: ReturnType<typeof setTimeout>
   /** Set while every stream is away, as in a hidden tab. The channel is then disconnected. */
   #isAsleep = false
@@ -67,11 +73,11 @@ export class Channel {
     // A browser's `fetch` refuses to be called as a method of anything else.
     this.#fetch = (...request) => fetch(...request)
     this.#patience = options.patience ?? 2000
-    this.#absentees = new Absentees(this.#patience)
+    this.#streams = new Streams(this.#patience, (stream, hasEnded) => this.#noteAbort(stream, hasEnded))
     this.#connection = new Connection(
       { url: `${this.#url}/v1/channel`, fetch: this.#fetch, WebSocket, transports },
       {
-        opening: () => openFrames(this.#cursor, this.#all.map((member) => member.entry())),
+        opening: () => openFrames(this.#resumption, this.#all.map((member) => member.entry())),
         frame: (frame) => this.#receive(frame),
         refused: (response) => this.#refuse(response),
       },
@@ -81,18 +87,17 @@ export class Channel {
   /** Give this to each `ShapeStream`, `useShape` or collection that is to be on the channel. */
   readonly fetchClient: typeof fetch = async (input, init = {}) => {
     if (input instanceof Request) return this.#fetch(input, init)
-    init.signal?.throwIfAborted()
     const request = new ShapeRequest(new URL(input, globalThis.location?.href), init)
     if (this.#isClosed) return failure("the channel has been closed")
-    const member = this.#all.find((member) => !member.isWaiting && member.isShown && member.isAt(request))
-    if (!request.isForStream) {
-      // The subset is read at the stream's position, so the others should stay there until it has come.
-      if (member) member.patience = undefined
-      return this.#readSubset(request)
+    if (!request.isForStream) return this.#readSubset(request)
+    const stream = this.#streams.noteRequest(request)
+    let response
+    try {
+      init.signal?.throwIfAborted()
+      return (response = await this.#answer(stream, request))
+    } finally {
+      this.#streams.noteAnswer(stream, request, response)
     }
-    if (member && !member.isExpiredFor(request)) return this.#continue(member, request)
-    if (member) this.#remove(member)
-    return this.#sync(request)
   }
 
   /**
@@ -115,27 +120,68 @@ export class Channel {
     return [...this.#members.values()]
   }
 
+  get #resumption(): Cursor {
+    return { cursor: this.#cursor, cursor_handle: this.#cursorHandle }
+  }
+
+  async #answer(stream: Stream, request: ShapeRequest): Promise<Response> {
+    // A stream does not wait for its listeners between events, so only long polls can show where its rows are.
+    stream.eventStreams = request.wantsEvents ? stream.eventStreams + 1 : 0
+    if (stream.eventStreams > MAX_EVENT_STREAMS) {
+      return this.#turnAway(stream, failure("this client cannot use server-sent events on a channel: turn them off"))
+    }
+    if (request.wantsEvents) return emptyEvents(request)
+    const { member } = stream
+    if (member?.isContinuedBy(request)) {
+      const isSameShape = request.credentials === member.request.credentials || (await this.#probe(member, request))
+      request.init.signal?.throwIfAborted()
+      if (isSameShape && stream.member === member) return this.#continue(member, request)
+    }
+    this.#turnAway(stream, undefined)
+    return this.#sync(stream, request)
+  }
+
+  #turnAway<T>({ member }: Stream, answer: T): T {
+    if (member) this.#remove(member)
+    this.#advance()
+    return answer
+  }
+
+  /** Whether new credentials give the shape that the member has. The member is given nothing until that is known. */
+  async #probe(member: Member, request: ShapeRequest): Promise<boolean> {
+    const timeout = new AbortController()
+    const timer = setTimeout(() => timeout.abort(), Math.min(this.#patience, MAX_PROBE_TIME))
+    const response = await this.#fetch(member.probe(this.#cursor, request, timeout.signal)).catch(() => undefined)
+    clearTimeout(timer)
+    response?.body?.cancel().catch(() => {})
+    if (response?.status !== 200) return false
+    member.ticket &&= response.headers.get("sharedview-ticket") ?? member.ticket
+    return true
+  }
+
   async #readSubset(request: ShapeRequest): Promise<Response> {
-    const { response } = await this.#absentees.during(request, request.fetchWhole(this.#fetch))
-    const isMember = this.#all.some((member) => member.request.shape === request.shape)
-    if (!isMember) this.#absentees.noteEnd(request, response.status)
+    const read = request.fetchWhole(this.#fetch)
+    const streams = await this.#streams.duringSubset(request, read)
+    const { response, readAt } = await read
+    for (const stream of readAt === undefined ? [] : streams) {
+      if (BigInt(readAt!) > stream.readThrough) stream.readThrough = BigInt(readAt!)
+      // It has rows from another position than its own. Over HTTP it learns when that has been reached, or undone.
+      if (readAt !== stream.place.position) this.#turnAway(stream, undefined)
+    }
     return response
   }
 
   /** Answers a stream that is not a member. */
-  async #sync(request: ShapeRequest): Promise<Response> {
-    const outcome = await this.#absentees.during(request, this.#catchUp(request))
-    if (outcome instanceof Response) {
-      this.#absentees.noteEnd(request, outcome.status)
-      return outcome
-    }
-    this.#absentees.expect(request.shape, 0)
+  async #sync(stream: Stream, request: ShapeRequest): Promise<Response> {
+    const outcome = await this.#catchUp(request)
+    if (outcome instanceof Response) return outcome
     request.init.signal?.throwIfAborted()
     if (this.#isClosed) return failure("the channel has been closed")
-    // The members that went away together are not coming back, or the page would not be starting new streams.
+    // The members that went away together must not hold up a new stream.
     if (this.#isAsleep) this.#all.forEach((member) => this.#remove(member))
-    const member = new Member(++this.#lastId, request, outcome)
-    const response = this.#wait(member, request)
+    if (this.#members.size >= MAX_SHAPES) return failure("a channel may have at most 1,000 shapes")
+    const member = (stream.member = new Member(++this.#lastId, stream, request, outcome))
+    const response = member.wait(request)
     this.#members.set(member.id, member)
     this.#connection.send({ type: "add", ...member.entry() })
     this.#scheduleRenewal(member)
@@ -154,7 +200,8 @@ export class Channel {
         const start = { handle, offset, schema, messages: earlier.concat(messages.slice(0, -1)) }
         const ticket = header("sharedview-ticket")
         if (ticket) return { ...start, ticket }
-        if (request.shape.startsWith(`${this.#url}/v1/`)) return { ...start, path: request.shape.slice(this.#url.length) }
+        const { shape } = request.place
+        if (shape.startsWith(`${this.#url}/v1/`)) return { ...start, path: shape.slice(this.#url.length) }
         return failure(`a shape must be under ${this.#url}/v1/, or come from a proxy that passes on a ticket`)
       }
       if (!request.isLive) {
@@ -171,28 +218,33 @@ export class Channel {
   #continue(member: Member, request: ShapeRequest): Promise<Response> {
     // The patience with the others counts from when somebody first waits for them.
     if (!this.#all.some((other) => other.isWaiting)) this.#all.forEach((other) => (other.awaySince = performance.now()))
-    const response = this.#wait(member, request)
+    const response = member.wait(request)
     if (this.#isAsleep) {
       this.#isAsleep = false
       this.#all.forEach((other) => this.#scheduleRenewal(other))
       this.#connection.start()
     }
-    this.#absentees.expect(request.shape, 0)
     if (member.wantsToken) this.#sendToken(member)
     // A request that is not live asks where the shape is now.
-    if (!request.isLive && this.#isDelivered && this.#connection.isSettled) member.deliver(this.#cursor!)
+    if (!request.isLive && this.#isDelivered && this.#connection.isSettled) this.#deliver(member)
     this.#advance()
     return response
   }
 
-  #wait(member: Member, request: ShapeRequest) {
-    return member.wait(request, () => {
-      if (!member.isShown) {
-        this.#remove(member)
-        this.#absentees.noteEnd(request)
-      }
-      this.#advance()
-    })
+  #noteAbort({ member }: Stream, hasEnded: boolean) {
+    if (!member) return
+    member.fail(member.request.init.signal?.reason)
+    if (hasEnded || !member.isShown) this.#remove(member)
+    this.#advance()
+  }
+
+  #deliver(member: Member) {
+    try {
+      member.deliver(this.#cursor!)
+    } catch {
+      // The changes are more than a string can hold. A first sync comes in pages.
+      this.#remove(member, refetchResponse(member.handle))
+    }
   }
 
   #remove(member: Member, response?: Response, hasEnded = false) {
@@ -212,6 +264,7 @@ export class Channel {
     if (frame.type !== "checkpoint") return
     for (const { id, handle } of frame.joined ?? []) this.#members.get(id)?.join(handle)
     for (const member of this.#all) if (member.hasJoined) member.confirm()
+    this.#cursorHandle = this.#all.find((member) => member.hasJoined)?.handle ?? this.#cursorHandle
     ;[this.#cursor, this.#isDelivered, this.#cures] = [frame.position, false, 0]
     this.#advance()
   }
@@ -232,17 +285,14 @@ export class Channel {
 
   #leaveWith(member: Member, response: Response, hasEnded = false) {
     this.#remove(member, response, hasEnded)
-    this.#absentees.noteEnd(member.request, response.status)
     this.#advance()
   }
 
   /** The shapes that are new may be why, so they alone are refused at first. */
   #refuse(response: Response) {
     const joining = this.#all.filter((member) => !member.hasJoined)
-    for (const member of joining.length > 0 ? joining : this.#all) {
-      this.#remove(member, response.clone())
-      this.#absentees.noteEnd(member.request, response.status)
-    }
+    for (const member of joining.length > 0 ? joining : this.#all) this.#remove(member, response.clone())
+    this.#advance()
   }
 
   /**
@@ -250,10 +300,9 @@ export class Channel {
    * waiting, since its next request is what shows that it has handled its last response.
    */
   #advance(): void {
-    if (!this.#areEventsRead || this.#isAsleep) return
+    if (this.#isAsleep) return
     clearTimeout(this.#timer)
     const members = this.#all.filter((member) => member.hasJoined)
-    if (this.#unannounced === undefined) members.forEach((member) => member.isShown && member.endEventsOfOldHandle())
     const away = members.filter((member) => !member.isWaiting)
     if (away.length > 0) return this.#waitFor(away)
     if (this.#unannounced !== undefined) {
@@ -262,16 +311,12 @@ export class Channel {
     }
     if (this.#isDelivered || members.length === 0) return
     ;[this.#unannounced, this.#isDelivered] = [this.#cursor, true]
-    members.forEach((member) => member.deliver(this.#cursor!))
-    this.#areEventsRead = !members.some((member) => member.hasEventStream)
-    this.#timer = setTimeout(() => {
-      this.#areEventsRead = true
-      this.#advance()
-    }, 0)
+    members.forEach((member) => this.#deliver(member))
+    this.#timer = setTimeout(() => this.#advance(), 0)
   }
 
   #waitFor(away: Member[]) {
-    const deadline = (member: Member) => member.awaySince + (member.patience ?? this.#patience)
+    const deadline = (member: Member) => member.awaySince + this.#patience
     const late = away.filter((member) => deadline(member) <= performance.now())
     if (late.length === 0) {
       this.#timer = setTimeout(() => this.#advance(), Math.min(...away.map(deadline)) - performance.now())
@@ -282,22 +327,17 @@ export class Channel {
     } else if (away.length === this.#members.size) {
       this.#timer = setTimeout(() => this.#advance(), Math.max(...away.map(deadline)) - performance.now())
     } else {
-      for (const member of late) {
-        this.#remove(member)
-        if (member.patience === undefined) this.#absentees.expect(member.request.shape, 5 * this.#patience)
-      }
+      late.forEach((member) => this.#remove(member))
       this.#advance()
     }
   }
 
   #announce(position: string) {
     this.#unannounced = undefined
-    const shapesOf = (isShown: boolean) => this.#all.filter((it) => it.isShown === isShown).map((it) => it.request.shape)
-    const absent = [...new Set([...shapesOf(false), ...this.#absentees.list()])]
-    const checkpoint = { position: BigInt(position), shapes: shapesOf(true), absent }
+    const checkpoint = { position: BigInt(position), ...this.#streams.divide(position) }
     for (const { listener, partial } of checkpoint.shapes.length > 0 ? [...this.#listeners] : []) {
       try {
-        if (partial || absent.length === 0) listener(checkpoint)
+        if (partial || checkpoint.absent.length === 0) listener(checkpoint)
       } catch (error) {
         queueMicrotask(() => {
           throw error
@@ -319,7 +359,7 @@ export class Channel {
       if (member.wantsToken) member.prompt()
       return this.#advance()
     }
-    const response = await this.#fetch(member.ticketRequest(this.#cursor)).catch(() => undefined)
+    const response = await this.#fetch(member.probe(this.#cursor, member.request, null)).catch(() => undefined)
     const ticket = response?.headers.get("sharedview-ticket")
     if (response?.status === 409 && this.#members.has(member.id)) return this.#leaveWith(member, response)
     response?.body?.cancel().catch(() => {})

@@ -30,6 +30,8 @@ const MAX_DOUBLINGS = 5
 const MIN_LATENESS = 1000
 /** Over POST each change to the shapes takes a new request, so those that come together share one. */
 const REOPEN_DELAY = 20
+/** The codes with which a node closes a channel for what its frames say, and the statuses that a POST gets for that. */
+const REFUSALS: Record<number, number> = { 1002: 400, 1009: 413 }
 
 export class Connection {
   readonly #options: ConnectionOptions
@@ -38,7 +40,15 @@ export class Connection {
   /** While there is a link this is its deadline for the next frame, and otherwise the time of the next attempt. */
   #timer?: ReturnType<typeof setTimeout>
   #reopening?: ReturnType<typeof setTimeout>
+  /** How long the link may be silent. It is zero until the link has opened. */
   #silence = 0
+  /**
+   * How many WebSockets in a row have opened and then fallen silent. Each may have been receiving one large frame, of
+   * which it tells nothing until the end, so the next is given twice as long.
+   */
+  #silentSockets = 0
+  #isWebSocket = false
+  #position?: string
   /** The attempts since the last checkpoint that have failed. */
   #failures = 0
   #transport = 0
@@ -92,6 +102,7 @@ export class Connection {
     const first = this.#events.opening()
     const events: LinkEvents = {
       frame: (frame) => link === this.#link && this.#receive(frame),
+      progress: () => link === this.#link && this.#silence > 0 && this.#expectFrameWithin(this.#silence),
       end: (refusal) => {
         if (link !== this.#link) return
         this.retry()
@@ -100,17 +111,25 @@ export class Connection {
     }
     const isWebSocket = transports[this.#transport] === "websocket"
     const link = isWebSocket ? openWebSocket(WebSocket!, url, first, events) : openPost(fetch, url, first, events)
-    this.#link = link
+    ;[this.#link, this.#isWebSocket, this.#silence] = [link, isWebSocket, 0]
     // Each transport has two attempts before it is given longer, since one may have met the same dead node.
     this.#expectFrameWithin(CONNECT_TIME * 2 ** Math.min(this.#failures >> 2, MAX_DOUBLINGS))
   }
 
   #receive(frame: NodeFrame) {
-    if (frame.type === "closed") return this.retry()
+    if (frame.type === "closed") {
+      const status = REFUSALS[frame.code]
+      this.retry()
+      return status && this.#events.refused(Response.json({ message: frame.reason }, { status }))
+    }
     if (frame.type === "opened") this.#silence = frame.heartbeat + Math.max(frame.heartbeat / 2, MIN_LATENESS)
-    if (frame.type === "checkpoint") this.#failures = 0
+    if (frame.type === "checkpoint") {
+      // A link's first checkpoint may only repeat the cursor, with the large frame still to come.
+      if (frame.position !== this.#position || this.#isSettled) this.#silentSockets = 0
+      ;[this.#failures, this.#position] = [0, frame.position]
+    }
     if (frame.type === "checkpoint" || frame.type === "heartbeat") this.#isSettled = true
-    this.#expectFrameWithin(this.#silence)
+    this.#expectFrameWithin(this.#silence * (this.#isWebSocket ? 2 ** this.#silentSockets : 1))
     this.#reopenIfOutdated()
     this.#events.frame(frame)
   }
@@ -118,7 +137,10 @@ export class Connection {
   /** A node whose machine has died closes nothing, so silence is the only sign. */
   #expectFrameWithin(time: number) {
     clearTimeout(this.#timer)
-    this.#timer = setTimeout(() => this.retry(), time)
+    this.#timer = setTimeout(() => {
+      if (this.#isWebSocket && this.#silence > 0) this.#silentSockets++
+      this.retry()
+    }, time)
   }
 
   /** Each link is left to reach a checkpoint, or shapes that keep coming and going would starve the others. */

@@ -12,7 +12,10 @@ export interface ShapeEntry {
   expired_handle?: string
 }
 
-export type OpenFrame = { type: "open"; cursor?: string; token?: string; shapes: ShapeEntry[]; more?: boolean }
+/** The position of a checkpoint, and the handle of one of its members, which names the history that it is in. */
+export type Cursor = { cursor?: string; cursor_handle?: string }
+
+export type OpenFrame = Cursor & { type: "open"; token?: string; shapes: ShapeEntry[]; more?: boolean }
 
 export type ClientFrame =
   | OpenFrame
@@ -34,13 +37,13 @@ export type NodeFrame =
 const OPEN_LENGTH = 32_000
 
 /** Lists the shapes in as many frames as it takes. A token that shapes share is sent once in each frame. */
-export function openFrames(cursor: string | undefined, shapes: ShapeEntry[]): OpenFrame[] {
+export function openFrames(cursor: Cursor, shapes: ShapeEntry[]): OpenFrame[] {
   const frames: OpenFrame[] = []
   let length = Infinity
   for (const { token, ...shape } of shapes) {
     const added = JSON.stringify(shape).length
     if (length + added + (token?.length ?? 0) > OPEN_LENGTH) {
-      frames.push({ type: "open", cursor, token, shapes: [], more: true })
+      frames.push({ type: "open", ...cursor, token, shapes: [], more: true })
       length = token?.length ?? 0
     }
     const frame = frames.at(-1)!

@@ -2,6 +2,7 @@
 // channel, so that all shapes share one connection and change together.
 //
 //   channel.ts      takes each request, and decides when the shapes are given a checkpoint
+//   streams.ts      knows of every stream, and says which of them are at a checkpoint
 //   member.ts       one shape: its pending request, its changes and its token
 //   request.ts      reads Electric's requests, makes them over HTTP, and writes the responses
 //   connection.ts   keeps a connection to some node, by one of transports.ts

@@ -8,17 +8,26 @@ const PLACE_PARAMETERS = ["offset", "handle", "expired_handle", "cache-buster"]
 /** A response that is cut short is asked for this often. After that the client's own back-off takes over. */
 const ATTEMPTS = 3
 
-/** A response that has arrived in full. `messages` is set if it has any. */
+/** A response that has arrived in full. */
 export interface Page {
   response: Response
   messages?: Message[]
+  /** The position at which a subset was read. */
+  readAt?: string
+}
+
+/** Where a stream is. After a subset its offset is spelt differently, but its place is the same. */
+export interface Place {
+  /** The URL without the parameters that change from one request to the next. */
+  shape: string
+  handle?: string
+  position?: string
 }
 
 export class ShapeRequest {
   readonly url: URL
   readonly init: RequestInit
-  /** The URL without the parameters that change from one request to the next. */
-  readonly shape: string
+  readonly place: Place
 
   constructor(url: URL, init: RequestInit) {
     this.url = url
@@ -28,7 +37,13 @@ export class ShapeRequest {
       const isOther = LIVE_PARAMETERS.includes(name) || PLACE_PARAMETERS.includes(name) || name.startsWith("subset__")
       if (isOther) shape.searchParams.delete(name)
     }
-    this.shape = shape.href
+    this.place = { shape: shape.href, handle: this.parameter("handle"), position: positionOf(this.parameter("offset")) }
+  }
+
+  /** The place to which a success or a 409 takes the stream. */
+  placeAfter({ headers }: Response): Place {
+    const [handle, offset] = [headers.get("electric-handle") ?? undefined, headers.get("electric-offset") ?? undefined]
+    return { shape: this.place.shape, handle, position: positionOf(offset) }
   }
 
   parameter(name: string) {
@@ -49,18 +64,17 @@ export class ShapeRequest {
     return !isSubset && (this.init.method ?? "GET").toUpperCase() === "GET"
   }
 
-  /** The position in its offset. After a subset the rest of the offset differs, but the place does not. */
-  get position() {
-    return this.parameter("offset")?.match(/^(\d+)_[0s]/)?.[1]
-  }
-
-  /** Whether its abort means that the stream will be back. Electric gives a string as the reason, but not for events. */
-  get isPaused() {
-    return typeof this.init.signal?.reason === "string" || globalThis.document?.hidden === true
-  }
-
   get bearerToken() {
     return new Headers(this.init.headers).get("authorization")?.match(/^bearer +(.*)$/i)?.[1]
+  }
+
+  /** Its headers, as a text that is the same for two requests that are sure to be given the same shape. */
+  get credentials() {
+    const [headers, claims] = [new Headers(this.init.headers), claimsOf(this.bearerToken)]
+    headers.delete("accept")
+    if (claims) headers.delete("authorization")
+    // A token that has only been renewed differs only in its times.
+    return JSON.stringify([[...headers], { ...claims, exp: 0, iat: 0, nbf: 0 }])
   }
 
   /** The request that is not live, and goes on from a place. */
@@ -69,9 +83,7 @@ export class ShapeRequest {
     LIVE_PARAMETERS.forEach((name) => url.searchParams.delete(name))
     url.searchParams.set("handle", handle)
     url.searchParams.set("offset", offset)
-    const headers = new Headers(this.init.headers)
-    headers.delete("accept")
-    return new ShapeRequest(url, { ...this.init, headers })
+    return new ShapeRequest(url, this.init)
   }
 
   /**
@@ -86,11 +98,25 @@ export class ShapeRequest {
         const text = await response.text()
         // A proxy may end a body cleanly although the node did not, and then only its syntax shows that.
         const body = response.status === 200 ? JSON.parse(text) : undefined
-        return { response: new Response(text, response), messages: Array.isArray(body) ? body : undefined }
+        const messages = Array.isArray(body) ? body : undefined
+        return { response: new Response(text, response), messages, readAt: body?.metadata?.position }
       } catch (error) {
         if (attempt === ATTEMPTS || this.init.signal?.aborted) throw error
       }
     }
+  }
+}
+
+function positionOf(offset: string | undefined) {
+  return offset?.match(/^(\d+)_[0s]/)?.[1]
+}
+
+/** The claims of a JSON Web Token, if it is one. */
+export function claimsOf(token: string | undefined): { exp?: number } | undefined {
+  try {
+    return JSON.parse(atob(token!.split(".")[1]!.replace(/-/g, "+").replace(/_/g, "/")))
+  } catch {
+    return undefined
   }
 }
 
@@ -107,27 +133,17 @@ export function messagesResponse(messages: Message[], headers: Record<string, st
   return Object.assign(new Response(text, { ...init, status: 201 }), { text: async () => text })
 }
 
-/** A response of server-sent events that stays open. */
-export class EventStream {
-  readonly response: Response
-  #body?: ReadableStreamDefaultController<Uint8Array>
+/**
+ * An event stream that ends at once, and leaves its client where it was. Electric's client takes the third for the
+ * fault of a proxy, and goes on with long polls.
+ */
+export function emptyEvents(request: ShapeRequest): Response {
+  const place = ["handle", "offset", "cursor"].map((name) => [`electric-${name}`, request.parameter(name) ?? ""])
+  return new Response("", { headers: { ...Object.fromEntries(place), "content-type": "text/event-stream" } })
+}
 
-  constructor(headers: Record<string, string>) {
-    const body = new ReadableStream<Uint8Array>({
-      start: (body) => void (this.#body = body),
-      cancel: () => void (this.#body = undefined),
-    })
-    this.response = new Response(body, { headers: { ...headers, "content-type": "text/event-stream" } })
-  }
-
-  write(messages: Message[]) {
-    const events = messages.map((message) => `data: ${JSON.stringify(message)}\n\n`)
-    this.#body?.enqueue(new TextEncoder().encode(events.join("")))
-  }
-
-  end(error?: unknown) {
-    if (error === undefined) this.#body?.close()
-    else this.#body?.error(error)
-    this.#body = undefined
-  }
+/** A node takes a first sync with a handle that it did not issue for one with none, and gives it a new one. */
+export function refetchResponse(handle: string): Response {
+  const headers = { "electric-handle": `${handle}-next` }
+  return Response.json([{ headers: { control: "must-refetch" } }], { status: 409, headers })
 }

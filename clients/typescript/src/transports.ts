@@ -10,6 +10,8 @@ export interface Link {
 
 export interface LinkEvents {
   frame(frame: NodeFrame): void
+  /** Some bytes have come, which may be only a part of a frame. A WebSocket does not tell of those. */
+  progress(): void
   /** The link has ended. There is a response if the request was refused. */
   end(refusal?: Response): void
 }
@@ -19,7 +21,14 @@ export function openWebSocket(Socket: typeof WebSocket, url: string, first: Open
   const unsent: ClientFrame[] = [...first]
   const flush = () => unsent.splice(0).forEach((frame) => socket.send(JSON.stringify(frame)))
   socket.onopen = flush
-  socket.onmessage = ({ data }) => events.frame(JSON.parse(data))
+  socket.onmessage = ({ data }) => {
+    try {
+      events.frame(JSON.parse(data))
+    } catch {
+      // The next checkpoint would pass over whatever was in the frame.
+      events.end()
+    }
+  }
   socket.onerror = socket.onclose = () => events.end()
   return {
     send(frame) {
@@ -40,6 +49,7 @@ export function openPost(fetch: typeof globalThis.fetch, url: string, first: Ope
     if (!response.ok) return new Response(await response.text(), response)
     const [reader, decoder] = [response.body!.getReader(), new TextDecoder()]
     for (let partial = "", read; !(read = await reader.read()).done; ) {
+      events.progress()
       const lines = decoder.decode(read.value, { stream: true }).split("\n")
       lines[0] = partial + lines[0]
       partial = lines.pop()!

@@ -9,7 +9,7 @@ use serde_json::json;
 use sv_testbed::{Balancer, Cluster, ClusterOptions, Node, Postgres, Scratch, free_port, install};
 
 use super::small;
-use crate::electric_client::run_script;
+use crate::electric_client::{run_script, script};
 
 const SECRET: &str = "the-secret-of-the-engine";
 const KEY: &str = "the-key-that-signs-tokens-0123456789";
@@ -62,6 +62,21 @@ async fn run(name: &str, browser: Option<Command>) -> Result<()> {
         "serves": describe(&cluster.serve), "stores": describe(&cluster.store),
     });
     run_script(name, setting, browser).await
+}
+
+/// The script plays the node, so it needs no cluster.
+#[tokio::test]
+async fn a_checkpoint_is_announced_only_when_every_stream_is_at_it() -> Result<()> {
+    run_script("package.mjs", json!({ "package": package()? }), None).await
+}
+
+#[tokio::test]
+#[should_panic(expected = "a checkpoint was torn")]
+async fn known_issue_a_stream_whose_on_error_outlasts_the_longest_back_off_is_forgotten() {
+    let setting = json!({ "package": package().unwrap(), "knownIssues": true });
+    let output =
+        Command::new("node").arg(script("package.mjs").unwrap()).arg(setting.to_string()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,0 +1,187 @@
+// Every stream that uses the channel, whether or not it is a member. One rule makes a checkpoint true:
+//
+//   A stream is at a position only while it is asking the channel for what follows that position. Electric's client
+//   asks only when its listeners have finished with the last response. At any other time the stream is absent, from
+//   its first request until it has ended.
+//
+// A stream does not say that it has ended. But while it waits for a response, runs its listeners or backs off, an abort
+// reaches the signal of its last request, so it is expected back for as long as that takes. Where it could have ended
+// with no sign, it is expected back for as long as Electric's client can take to try again.
+
+import type { Member } from "./member.js"
+import type { Place, ShapeRequest } from "./request.js"
+
+/** Electric's client waits for at most this many milliseconds before it tries again. The time doubles up to the second. */
+const FIRST_BACKOFF = 1000
+const MAX_BACKOFF = 32_000
+
+export class Stream {
+  place: Place
+  member?: Member
+  /** The request that it is waiting to have answered. */
+  request?: ShapeRequest
+  /** The credentials of its latest request. */
+  credentials?: string
+  /** Whether it has made a live request. One that has not may be made to stop at its first `up-to-date`. */
+  isLive = false
+  /** Whether it has asked for a subset since its last request, whose reply can give it any other place. */
+  mayHaveMoved = false
+  /** The latest position at which one of its subsets was read. It is at no checkpoint before that. */
+  readThrough = 0n
+  /** How many of its requests in a row were for server-sent events. */
+  eventStreams = 0
+  /** How many of its requests in a row were refused before it had any rows. */
+  refusals = 0
+  /**
+   * The signals that it is sure to abort if it ends. Streams that are away at one place cannot be told apart when they
+   * come back, so they share the list. A stream that fails in some other way lets go of its signal.
+   */
+  signals: WeakRef<AbortSignal>[] = []
+  expectedUntil = 0
+  isPaused = false
+
+  constructor(place: Place) {
+    this.place = place
+  }
+
+  isAt(position: string) {
+    const isAsking = this.request?.place.position === position && this.member?.isWaiting && this.member.isShown
+    return isAsking === true && this.readThrough <= BigInt(position)
+  }
+
+  isExpectedAt(now: number) {
+    if (this.request || this.member || now < this.expectedUntil) return true
+    return this.signals.some((signal) => signal.deref()?.aborted === false)
+  }
+
+  has(signal: AbortSignal) {
+    return this.signals.some((it) => it.deref() === signal)
+  }
+}
+
+export class Streams {
+  readonly #patience: number
+  readonly #onAbort: (stream: Stream, hasEnded: boolean) => void
+  readonly #all = new Set<Stream>()
+  readonly #subsets = new Set<ShapeRequest>()
+  /** A request that is tried again has the same signal, and must not count as two streams when that is aborted. */
+  readonly #watched = new WeakMap<AbortSignal, Place>()
+
+  constructor(patience: number, onAbort: (stream: Stream, hasEnded: boolean) => void) {
+    this.#patience = patience
+    this.#onAbort = onAbort
+  }
+
+  /** Finds the stream that has made the request, or takes it for a new one. */
+  noteRequest(request: ShapeRequest): Stream {
+    const stream = this.#identify(request) ?? new Stream(request.place)
+    this.#all.add(stream)
+    // The page was hidden for a long time, so the others that it paused are coming back too.
+    if (stream.isPaused && stream.expectedUntil <= performance.now()) {
+      for (const other of this.#all) if (other.isPaused) this.expect(other)
+    }
+    Object.assign(stream, { request, place: request.place, signals: [], mayHaveMoved: false, isPaused: false })
+    stream.credentials = request.credentials
+    stream.isLive ||= request.isLive
+    const { signal } = request.init
+    // Electric's client aborts an event stream by itself, once that has ended.
+    if (!signal || request.wantsEvents) return stream
+    if (!this.#watched.has(signal)) signal.addEventListener("abort", () => this.#noteAbort(signal), { once: true })
+    this.#watched.set(signal, request.place)
+    if (signal.aborted) this.#noteAbort(signal)
+    return stream
+  }
+
+  #identify({ place, credentials, init: { signal } }: ShapeRequest) {
+    const [away, hasHandle] = [this.#away, place.handle !== undefined]
+    const ofShape = away.filter((it) => it.place.shape === place.shape)
+    const here = ofShape.filter((it) => isSamePlace(it.place, place))
+    return (
+      (signal && ofShape.find((it) => it.has(signal))) ??
+      here.find((it) => it.credentials === credentials) ??
+      here[0] ??
+      ofShape.find((it) => hasHandle && (it.mayHaveMoved || it.place.handle === place.handle)) ??
+      // Its parameters have changed.
+      away.find((it) => hasHandle && it.place.handle === place.handle && it.place.position === place.position)
+    )
+  }
+
+  /** Notes what a request has come to. It has no response if it failed. */
+  noteAnswer(stream: Stream, request: ShapeRequest, response?: Response) {
+    if (stream.request !== request) return
+    const [status, { signal }] = [response?.status ?? 500, request.init]
+    const isRefused = status >= 400 && status < 500 && status !== 409 && status !== 429
+    stream.request = undefined
+    if (response && (response.ok || status === 409)) stream.place = request.placeAfter(response)
+    if (status === 409) stream.readThrough = 0n
+    // A shape that the user may not have is soon forgotten, unless `onError` goes on asking for it.
+    stream.refusals = isRefused && status !== 401 && !request.place.handle ? stream.refusals + 1 : 0
+    this.expect(stream, stream.refusals > 0 ? FIRST_BACKOFF * 2 ** (stream.refusals - 1) : MAX_BACKOFF)
+    if (!signal || request.wantsEvents) return
+    this.#watched.set(signal, stream.place)
+    // Only `onError` knows whether a stream goes on after a refusal, and only the stream whether it is to go live.
+    if (isRefused || (stream.member && !stream.isLive)) return
+    const twin = this.#away.find((it) => it !== stream && isSamePlace(it.place, stream.place))
+    stream.signals = twin?.signals ?? []
+    stream.signals.push(new WeakRef(signal))
+  }
+
+  #noteAbort(signal: AbortSignal) {
+    const [asking, place] = [[...this.#all].find((it) => it.request?.init.signal === signal), this.#watched.get(signal)!]
+    const here = this.#away.filter((it) => isSamePlace(it.place, place))
+    const stream = asking ?? here.find((it) => it.has(signal)) ?? here[0]
+    if (!stream) return
+    // Electric's client gives a string as the reason if it means to come back.
+    const hasEnded = typeof signal.reason !== "string"
+    ;[stream.request, stream.isPaused] = [undefined, true]
+    if (hasEnded) this.#all.delete(stream)
+    else this.expect(stream)
+    this.#onAbort(stream, hasEnded)
+  }
+
+  /** Counts the shape as absent until the subset has been read. Returns the streams that may be given its rows. */
+  async duringSubset(request: ShapeRequest, read: Promise<unknown>): Promise<Stream[]> {
+    const { shape, handle } = request.place
+    const isKnown = [...this.#all].some((it) => it.place.shape === shape && (!it.request || it.place.handle === handle))
+    // Any other stream goes on meanwhile, and takes no notice of the reply.
+    const pausesStream = request.parameter("log") === "changes_only"
+    if (pausesStream && !isKnown) this.#all.add(new Stream(request.place))
+    this.#subsets.add(request)
+    await read.catch(() => {})
+    this.#subsets.delete(request)
+    const paused = this.#away.filter((it) => pausesStream && it.place.shape === shape)
+    for (const stream of paused) {
+      stream.mayHaveMoved = true
+      this.expect(stream)
+    }
+    return paused
+  }
+
+  /** Expects the stream back after a back-off, and the time that its own code takes. */
+  expect(stream: Stream, backoff = MAX_BACKOFF) {
+    stream.expectedUntil = performance.now() + Math.min(backoff, MAX_BACKOFF) + this.#patience
+  }
+
+  /** The URLs of the shapes that are at the position, and of those that are not. */
+  divide(position: string) {
+    const [now, shapes] = [performance.now(), [] as string[]]
+    const reading = new Set([...this.#subsets].map(({ place }) => place.shape))
+    const absent = new Set(reading)
+    for (const stream of this.#all) {
+      const { shape } = stream.place
+      if (reading.has(shape)) continue
+      if (stream.isAt(position)) shapes.push(shape)
+      else if (stream.isExpectedAt(now)) absent.add(shape)
+      else this.#all.delete(stream)
+    }
+    return { shapes, absent: [...absent] }
+  }
+
+  get #away() {
+    return [...this.#all].filter((stream) => !stream.request)
+  }
+}
+
+function isSamePlace(one: Place, other: Place) {
+  return one.shape === other.shape && one.handle === other.handle && one.position === other.position
+}

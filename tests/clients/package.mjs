@@ -1,0 +1,256 @@
+// The package under Electric's client, against a node that is played by this script. So each test decides when a
+// checkpoint comes, and moves the package's clock instead of waiting for it.
+//
+//   node package.mjs SETTING_JSON
+
+import assert from "node:assert/strict"
+import { after, test } from "node:test"
+import { setImmediate as nextTask } from "node:timers/promises"
+import { setFlagsFromString } from "node:v8"
+import { runInNewContext } from "node:vm"
+import { Gate, Page, passTime, token } from "./package-page.mjs"
+import { until } from "./until.mjs"
+
+const setting = JSON.parse(process.argv[2])
+const { createChannel } = await import(setting.package)
+const HOUR = 3_600_000
+let failures = 0
+
+setFlagsFromString("--expose-gc")
+const collectGarbage = runInNewContext("gc")
+
+/** Whatever else a test shows, the default listener must never see two streams at different versions. */
+function story(name, tell, options) {
+  if (name.startsWith("known issue") !== (setting.knownIssues === true)) return
+  test(name, async () => {
+    const page = new Page(createChannel, options)
+    try {
+      await tell(page)
+      assert.deepEqual(page.torn, [], "a checkpoint was torn")
+    } catch (error) {
+      failures++
+      throw error
+    } finally {
+      page.close()
+    }
+  })
+}
+
+for (const transport of ["websocket", "sse"]) {
+  story(`another user's token is given none of the old user's changes, over ${transport}`, async (page) => {
+    let [user, askedAs] = ["ada"]
+    const mine = page.follow("mine", { headers: { Authorization: () => token((askedAs = user)) } })
+    const given = []
+    mine.stream.subscribe((messages) => messages.forEach(({ value }) => value && given.push(`${askedAs} ${value.owner}`)))
+    await page.agrees()
+    user = "ben"
+    for (let commits = 0; commits < 3; commits++) await page.agrees()
+    assert.deepEqual(new Set(given), new Set(["ada ada", "ben ben"]))
+  }, { transport })
+}
+
+story("a token that is only renewed costs no request, and one with other claims costs no refetch", async (page) => {
+  let claims = { exp: 4e9 }
+  page.follow("mine", { headers: { Authorization: () => token("ada", claims) } })
+  for (const [next, requests] of [[claims, 1], [{ exp: 5e9 }, 1], [{ exp: 5e9, theme: "dark" }, 2]]) {
+    claims = next
+    await page.agrees()
+    assert.equal(page.node.requests.length, requests)
+  }
+}, { patience: HOUR })
+
+story("a delivery that no string can hold is a refetch", async (page) => {
+  const [docs, controls] = [page.follow("docs"), []]
+  docs.stream.subscribe((messages) => messages.forEach(({ headers }) => controls.push(headers.control)))
+  await page.agrees()
+  // It stands in for half a gigabyte.
+  const { stringify } = JSON
+  JSON.stringify = (value, ...rest) => {
+    if (!Array.isArray(value) || !value[0]?.headers?.lsn) return stringify(value, ...rest)
+    JSON.stringify = stringify
+    throw new RangeError("Invalid string length")
+  }
+  await page.agrees()
+  assert(controls.includes("must-refetch"))
+}, { transport: "sse" })
+
+story("a frame that cannot be read is asked for again", async (page) => {
+  page.follow("docs")
+  await page.agrees()
+  page.node.garblesNextChange = true
+  await page.agrees()
+})
+
+story("a stream that wants server-sent events holds back the checkpoint while its listener runs", async (page) => {
+  page.follow("a")
+  const b = page.follow("b", { liveSse: true })
+  await page.agrees()
+  const gate = b.stall()
+  page.node.commit()
+  await gate.reached
+  for (let commits = 0; commits < 3; commits++, await page.settle()) page.node.commit()
+  gate.open()
+  await page.agrees()
+}, { patience: HOUR })
+
+story("a client that never gives up on server-sent events is told so", async (page) => {
+  const ask = () => page.channel.fetchClient("http://node/v1/shape?table=a&handle=h&offset=1_0&live=true&live_sse=true")
+  await until("a refusal", async () => (await ask()).status === 400)
+})
+
+story("a stream is absent for as long as its listener runs", async (page) => {
+  const [, b] = [page.follow("a"), page.follow("b")]
+  await page.agrees()
+  const gate = b.stall()
+  await page.misses("b")
+  passTime(HOUR)
+  await nextTask().then(collectGarbage)
+  await page.misses("b")
+  gate.open()
+  await page.agrees()
+})
+
+story("a stream that was alone when its listener stalled is absent for a new one", async (page) => {
+  const b = page.follow("b")
+  await page.agrees()
+  const gate = b.stall()
+  page.node.commit()
+  await until("the channel sleeps", () => page.node.links.size === 0)
+  page.follow("a")
+  await page.misses("b")
+  gate.open()
+  await page.agrees()
+})
+
+story("two streams of one URL count as two", async (page) => {
+  const [, , b] = [page.follow("a"), page.follow("b"), page.follow("b")]
+  await page.agrees()
+  b.stall()
+  await page.misses("b")
+  passTime(HOUR)
+  await page.misses("b")
+  b.abort()
+  await page.agrees()
+})
+
+for (const status of [401, 403]) {
+  story(`a stream is absent while it waits out a ${status}`, async (page) => {
+    const gate = new Gate()
+    page.follow("a")
+    page.follow("b", { onError: () => gate.pass().then(() => ({})) })
+    await page.agrees()
+    page.node.refuse("b", status)
+    await gate.reached
+    await page.misses("b")
+    page.node.refuse("b", undefined)
+    gate.open()
+    await page.agrees()
+  })
+}
+
+story("a stream is absent for as long as it backs off", async (page) => {
+  page.follow("a")
+  const b = page.follow("b", { backoffOptions: { initialDelay: 1e9, maxDelay: 1e9, multiplier: 1 } })
+  await page.agrees()
+  page.node.refuse("b", 500)
+  await page.misses("b")
+  passTime(HOUR)
+  await page.misses("b")
+  b.abort()
+  await page.agrees()
+})
+
+story("streams that have ended without a sign are forgotten", async (page) => {
+  let isSignedIn = true
+  const headers = { Authorization: () => (isSignedIn ? token("ada") : assert.fail("signed out")) }
+  page.follow("a")
+  const ending = [page.follow("refused"), page.follow("once", { subscribe: false }), page.follow("failing", { headers })]
+  ending.forEach((it) => page.streams.delete(it))
+  await until("their first syncs", () => ending.every((it) => it.version !== undefined))
+  page.node.refuse("refused", 403)
+  isSignedIn = false
+  await until("they end", () => (page.node.commit(), ending[0].stream.error && ending[2].stream.error))
+  await page.agrees(async () => (passTime(HOUR), await nextTask(), collectGarbage()))
+})
+
+story("a stream whose parameters change is still one stream", async (page) => {
+  let key = 0
+  page.follow("a")
+  page.follow("b", { params: { key: () => `${key}` } })
+  for (; key < 3; key++) await page.agrees()
+})
+
+story("a subset that was read ahead keeps its stream absent until a checkpoint has come that far", async (page) => {
+  page.follow("a")
+  const b = page.follow("b", { log: "changes_only" })
+  await page.agrees()
+  page.node.holdFrames()
+  for (let commits = 0; commits < 4; commits++) page.node.commit()
+  await b.stream.requestSnapshot({ where: "true" })
+  while (page.node.releaseCheckpoint()) await page.settle()
+  await page.agrees()
+  assert(page.node.requests.some((url) => url.includes("_sahead")), "a node is to check the provisional offset")
+})
+
+story("a resume names the last checkpoint and its history, although no member is left", async (page) => {
+  const a = page.follow("a")
+  await page.agrees()
+  a.abort()
+  const cursor = `${page.node.version}`
+  page.follow("b")
+  await page.agrees()
+  assert.deepEqual([page.node.opened.at(-1).cursor, page.node.opened.at(-1).cursor_handle], [cursor, "a"])
+})
+
+story("a stream that is aborted is not absent, even if its request never ends", async (page) => {
+  page.follow("a")
+  const b = page.follow("hanging")
+  await page.misses("hanging")
+  b.abort()
+  await page.agrees()
+})
+
+for (const transport of ["websocket", "sse"]) {
+  story(`a frame that takes longer than a heartbeat arrives, over ${transport}`, async (page) => {
+    page.follow("a")
+    await page.agrees()
+    Object.assign(page.node, { heartbeat: 10, downloadTime: 1300 })
+    page.node.links.forEach((link) => link.cut())
+    await page.agrees()
+  }, { transport })
+}
+
+story("one shape too many is refused alone", async (page) => {
+  for (let number = 0; number < 1000; number++) page.follow(`t${number}`)
+  await page.agrees()
+  const last = page.follow("last")
+  await until("a refusal", () => last.stream.error?.status === 400)
+  last.abort()
+  passTime(2 * HOUR)
+  await page.agrees()
+}, { patience: HOUR })
+
+story("a shape that is too long for a frame is refused alone", async (page) => {
+  page.follow("a")
+  await page.agrees()
+  const b = page.follow("b", { params: { where: "x".repeat(80_000) } })
+  await until("a refusal", () => b.stream.error?.status === 413)
+  b.abort()
+  await page.agrees(() => passTime(2000))
+})
+
+// Such a stream makes the same calls as one that has ended for good, whose absence must not silence the listener.
+story("known issue: a stream is forgotten if its onError takes longer than the longest back-off", async (page) => {
+  const gate = new Gate()
+  page.follow("a")
+  page.follow("b", { onError: () => gate.pass().then(() => ({})) })
+  await page.agrees()
+  page.node.refuse("b", 403)
+  await gate.reached
+  passTime(HOUR)
+  page.node.commit()
+  await until("the checkpoint", () => page.last.position === BigInt(page.node.version))
+})
+
+// Electric's client leaves timers running.
+after(() => setTimeout(() => process.exit(failures > 0 ? 1 : 0), 100))
