@@ -152,6 +152,7 @@ impl ClusterNode {
                 ingest.collation(history, id).await.map_or_else(NodeReply::IngestFailed, NodeReply::Collation)
             }
             (NodeRequest::Head, _, Ok(ingest)) => position(ingest.head().await),
+            (NodeRequest::ConfirmedHead, _, Ok(ingest)) => position(ingest.confirmed_head().await),
             _ => NodeReply::IngestFailed(IngestError::NotLeader),
         }
     }

@@ -104,6 +104,10 @@ impl Ingest for Cluster {
         ask_position(self, NodeRequest::Head).await
     }
 
+    async fn confirmed_head(&self) -> Result<Position, IngestError> {
+        ask_position(self, NodeRequest::ConfirmedHead).await
+    }
+
     async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError> {
         let (first, rest) = ask_leader(self, &NodeRequest::Fill(request)).await?;
         let parts = stream::iter([Ok(first)]).chain(rest).map(|reply| match reply {

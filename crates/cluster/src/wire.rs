@@ -37,6 +37,7 @@ pub enum NodeRequest {
     DeleteShape(TableId, Option<u64>),
     Collation(SourceHistory, CollationId),
     Head,
+    ConfirmedHead,
     /// The only request that has more than one reply.
     Fill(FillRequest),
     /// Asks a store node whether the log has stopped reaching it, or an ingester whether NATS has. The call does not
@@ -49,8 +50,8 @@ pub enum NodeRequest {
 impl NodeRequest {
     /// What to ask instead of a node whose build is too old to read this request.
     pub fn fallback(&self) -> Option<NodeRequest> {
-        // Such a leader omits no column, so any position will do.
-        matches!(self, NodeRequest::UseColumns(_)).then_some(NodeRequest::Head)
+        // Such a leader omits no column, so any position will do. Nor can it confirm its head.
+        matches!(self, NodeRequest::UseColumns(_) | NodeRequest::ConfirmedHead).then_some(NodeRequest::Head)
     }
 
     /// Each priority has a connection of its own.
@@ -60,7 +61,10 @@ impl NodeRequest {
             NodeRequest::Fill(fill) => fill.priority,
             NodeRequest::Copy { priority: Priority::Background, .. } => Priority::Background,
             // Clients are waiting, and a peer that is slow to say what it has is passed over.
-            NodeRequest::Copy { .. } | NodeRequest::Silence | NodeRequest::Head => Priority::Move,
+            NodeRequest::Copy { .. }
+            | NodeRequest::Silence
+            | NodeRequest::Head
+            | NodeRequest::ConfirmedHead => Priority::Move,
             NodeRequest::IngestHealth
             | NodeRequest::StoreHealth
             | NodeRequest::Collation(..)

@@ -52,6 +52,7 @@ pub struct Ingester {
     phase: watch::Receiver<Phase>,
     failures: watch::Sender<Failures>,
     source: Arc<dyn Source>,
+    log: Arc<dyn LogWriter>,
     policy: Policy,
     _election: JoinSet<()>,
 }
@@ -61,8 +62,8 @@ impl Ingester {
         let (sender, phase) = watch::channel(Phase::Starting);
         let (policy, failures) = (config.policy.clone(), watch::Sender::default());
         let mut election = JoinSet::new();
-        election.spawn(Election::new(config, source.clone(), log, sender, failures.clone()).run());
-        Arc::new(Ingester { phase, failures, source, policy, _election: election })
+        election.spawn(Election::new(config, source.clone(), log.clone(), sender, failures.clone()).run());
+        Arc::new(Ingester { phase, failures, source, log, policy, _election: election })
     }
 
     pub fn status(&self) -> Status {
@@ -76,6 +77,11 @@ impl Ingester {
 
     pub fn is_leader(&self) -> bool {
         matches!(*self.phase.borrow(), Phase::Leading(_))
+    }
+
+    /// Whether it leads, and has yet to broadcast some of what was committed before it did.
+    pub fn is_catching_up(&self) -> bool {
+        matches!(&*self.phase.borrow(), Phase::Leading(leadership) if leadership.is_catching_up())
     }
 
     /// See [`SourceHealth::promotion_obstacles`].
@@ -138,6 +144,13 @@ impl Ingest for Ingester {
 
     async fn head(&self) -> Result<Position, IngestError> {
         self.leadership().await?.head().await
+    }
+
+    async fn confirmed_head(&self) -> Result<Position, IngestError> {
+        let leadership = self.leadership().await?;
+        let (own, head) = ((leadership.epoch, leadership.server), leadership.head().await?);
+        let current = self.log.current_writer().await.map_err(|error| Outage::Log(error.to_string()))?;
+        if current == Some(own) { Ok(head) } else { Err(IngestError::NotLeader) }
     }
 
     async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError> {

@@ -15,12 +15,14 @@ use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep_until};
 
 use crate::Config;
+use crate::acknowledgements::Acknowledgements;
 use crate::batcher::Batcher;
 use crate::continuity::Proof;
 use crate::election::{StepDown, next_events};
 use crate::ingester::Phase;
-use crate::leadership::{Leadership, Published};
+use crate::leadership::Leadership;
 use crate::netting::{Changes, Netting};
+use crate::published::Published;
 
 /// The least time between batches that have no transactions, and only advance the position.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
@@ -47,6 +49,7 @@ pub struct Leader {
     starts: Vec<IncarnationStart>,
     netting: Netting,
     batcher: Batcher,
+    acknowledgements: Acknowledgements,
     /// The transaction that is being received. It is `None` between transactions, and during one that the log
     /// already has.
     open: Option<Anchor>,
@@ -70,16 +73,19 @@ impl Leader {
         let netting = Netting::new(catalog, config.transaction_memory_bytes, config.spill_directory.clone());
         let published = watch::Sender::new(Published::new(saved));
         let previous_incarnation_end = starts.last().map(|start| start.after);
+        // An epoch that has just begun needs nothing from before its anchor.
+        let needless = if proof.is_none() { position.before() } else { Position::default() };
         Leader {
             leadership: Leadership::new(
                 config.clone(),
-                epoch,
+                saved,
                 previous_incarnation_end,
                 session,
                 published.subscribe(),
             ),
             unproven: proof.map(|proof| Unproven { proof, batches: Sorter::default() }),
             batcher: Batcher::new(epoch, position, config.batch_bytes),
+            acknowledgements: Acknowledgements::new(needless),
             open: None,
             last_batch: Instant::now(),
             alive: false,
@@ -141,8 +147,10 @@ impl Leader {
         }
     }
 
-    fn acknowledge(&self, position: Position) {
-        if self.unproven.is_none() {
+    fn acknowledge(&mut self, released: Position) {
+        if self.unproven.is_none()
+            && let Some(position) = self.acknowledgements.through(released)
+        {
             self.leadership.session.acknowledge(position);
         }
     }
@@ -164,6 +172,7 @@ impl Leader {
                 SourceEvent::Sorted(changes) if self.open.is_some() => self.netting.sorted(changes),
                 SourceEvent::Commit => self.commit().await?,
                 SourceEvent::Progress(position) if self.open.is_none() => {
+                    self.acknowledgements.progress(position);
                     self.batcher
                         .progress(self.starts.first().map_or(position, |next| position.min(next.after)));
                 }
@@ -192,6 +201,7 @@ impl Leader {
     async fn start_leading(&mut self) -> Result<(), StepDown> {
         self.leadership.session.record_broadcast_limit().await?;
         let took_over_at = self.leadership.session.head().await?;
+        self.published.send_modify(|published| published.took_over_at = took_over_at);
         if let Some(unproven) = self.unproven.take() {
             let mut batches = unproven.batches.finish().merge()?;
             while let Some(batch) = batches.next_entry()? {
@@ -202,6 +212,7 @@ impl Leader {
         tracing::info!(epoch = %self.leadership.epoch, position = %self.batcher.frontier(), "leading");
         let first_turn = self.leadership.omissions.deciding.clone().lock_owned().await;
         self.background_tasks.spawn(self.leadership.clone().omit_unused_columns(took_over_at, first_turn));
+        self.background_tasks.spawn(self.leadership.clone().reach_heads());
         self.background_tasks.spawn(self.leadership.clone().abandon_unused());
         self.background_tasks.spawn(self.leadership.clone().revise_statistics());
         self.phase.send_replace(Phase::Leading(self.leadership.clone()));
@@ -210,6 +221,7 @@ impl Leader {
 
     fn begin(&mut self, anchor: Anchor) {
         self.open = Some(anchor).filter(|anchor| anchor.position > self.batcher.frontier());
+        self.acknowledgements.begin(anchor.position);
         self.netting.begin(anchor.position);
         let passed = self.starts.partition_point(|start| start.after < anchor.position);
         // No client can know of an incarnation that had no transaction, so all but the last are skipped.
@@ -256,6 +268,7 @@ impl Leader {
 
     async fn publish(&mut self, batch: Batch) -> Result<(), StepDown> {
         let bytes = batch.bytes();
+        self.acknowledgements.note_batch();
         if let Some(unproven) = &mut self.unproven {
             unproven.batches.push(&[], &[&batch.encode()]);
             if unproven.batches.memory_bytes() > self.config.transaction_memory_bytes {
@@ -271,7 +284,7 @@ impl Leader {
             self.leadership.omissions.note_batch(&batch);
             // This must come before the broadcast. Otherwise a node could hear that a table has left, ask for it to
             // join, and be told from the old catalog that it already has.
-            self.published.send_modify(|published| published.advance(&batch));
+            self.published.send_modify(|published| published.advance(&batch, self.publisher.is_in_doubt()));
             self.publisher.publish(Arc::new(batch));
         }
         // Splitting a large transaction into batches never awaits anything, so it would starve the keepalives.

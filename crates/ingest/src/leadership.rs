@@ -13,11 +13,12 @@ use futures::future::join;
 use parking_lot::Mutex;
 use sv_model::collation::{CollationId, CollationReport};
 use sv_model::{
-    Arrangement, ArrangementId, Batch, Catalog, ColumnId, ColumnStatistics, Epoch, Position, SourceHistory,
-    TableId, TableName,
+    Arrangement, ArrangementId, Catalog, ColumnId, ColumnStatistics, Epoch, Position, SourceHistory, TableId,
+    TableName,
 };
 use sv_ports::{
-    CatalogEvent, IngestError, Outage, SavedLog, SharedReading, SingleFlight, SourceSession, watch,
+    CatalogEvent, IngestError, Outage, SavedLog, SharedReading, SingleFlight, SourceServer, SourceSession,
+    watch,
 };
 use tokio::sync::{OwnedMutexGuard, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
@@ -26,6 +27,7 @@ use crate::Config;
 use crate::catalog_events::earliest_start;
 use crate::fills::Fills;
 use crate::omissions::Omissions;
+use crate::published::Published;
 
 /// How long a request waits for its commit to come back through the stream.
 const BROADCAST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -38,49 +40,8 @@ const USUAL_JOIN_DELAY: Duration = Duration::from_millis(100);
 /// After this long without progress, the leader reports that it is not delivering.
 const STANDSTILL: Duration = Duration::from_millis(1500);
 const HEAD_INTERVAL: Duration = Duration::from_millis(10);
-
-/// How far the log has been broadcast.
-pub struct Published {
-    pub frontier: Position,
-    pub catalog: Arc<Catalog>,
-    /// The catalog has not changed since this position.
-    catalog_at: Position,
-    last_transaction: Position,
-    /// The furthest that this leader or an earlier one is known to have broadcast.
-    furthest: Position,
-    /// When this leader last got further than that, and when it last published anything.
-    advanced_at: Option<Instant>,
-    published_at: Option<Instant>,
-}
-
-impl Published {
-    pub fn new(saved: &SavedLog) -> Published {
-        let frontier = saved.checkpoint.position;
-        Published {
-            frontier,
-            catalog: saved.checkpoint.catalog.clone(),
-            catalog_at: frontier,
-            last_transaction: frontier,
-            furthest: saved.broadcast,
-            advanced_at: None,
-            published_at: None,
-        }
-    }
-
-    pub fn advance(&mut self, batch: &Batch) {
-        self.frontier = batch.to.frontier();
-        self.published_at = Some(Instant::now());
-        if self.frontier > self.furthest {
-            (self.furthest, self.advanced_at) = (self.frontier, self.published_at);
-        }
-        for transaction in &batch.transactions {
-            self.last_transaction = transaction.position;
-            if let Some(catalog) = &transaction.catalog {
-                (self.catalog, self.catalog_at) = (catalog.clone(), transaction.position);
-            }
-        }
-    }
-}
+/// The stream has this long to reach a head by itself.
+const HEAD_PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct Usage {
@@ -95,6 +56,7 @@ struct Usage {
 /// One ingester's period as the leader.
 pub struct Leadership {
     pub epoch: Epoch,
+    pub server: SourceServer,
     /// The last position of the source's previous incarnation, if the log had not passed it when this leader
     /// started.
     previous_incarnation_end: Option<Position>,
@@ -112,12 +74,14 @@ pub struct Leadership {
     collations: tokio::sync::Mutex<BTreeMap<CollationId, CollationReport>>,
     usage: Mutex<Usage>,
     head: SharedReading<Result<Position, IngestError>>,
+    /// The latest head that anybody was given.
+    given_head: watch::Sender<Position>,
 }
 
 impl Leadership {
     pub fn new(
         config: Arc<Config>,
-        epoch: Epoch,
+        saved: &SavedLog,
         previous_incarnation_end: Option<Position>,
         session: Arc<dyn SourceSession>,
         published: watch::Receiver<Published>,
@@ -133,7 +97,9 @@ impl Leadership {
             collations: Default::default(),
             usage: Mutex::default(),
             head: SharedReading::new(HEAD_INTERVAL),
-            epoch,
+            given_head: watch::Sender::default(),
+            epoch: saved.checkpoint.epoch,
+            server: saved.server,
             previous_incarnation_end,
             session,
             config,
@@ -149,7 +115,13 @@ impl Leadership {
     pub fn is_delivering(&self, source_is_idle: bool) -> bool {
         let published = self.published.borrow();
         let latest = if source_is_idle { published.published_at } else { published.advanced_at };
-        latest.is_some_and(|at| at.elapsed() < STANDSTILL)
+        !published.is_withheld && latest.is_some_and(|at| at.elapsed() < STANDSTILL)
+    }
+
+    /// Whether it has yet to broadcast some of what was committed before it began to lead.
+    pub fn is_catching_up(&self) -> bool {
+        let published = self.published.borrow();
+        published.frontier < published.took_over_at
     }
 
     /// Whether this leader has got further than the leaders before it.
@@ -320,7 +292,23 @@ impl Leadership {
 
     pub async fn head(self: Arc<Self>) -> Result<Position, IngestError> {
         let leadership = self.clone();
-        self.head.get(async move { leadership.while_leading(leadership.session.head()).await }).await
+        let head = self.head.get(async move { leadership.while_leading(leadership.session.head()).await });
+        head.await.inspect(|head| _ = self.given_head.send_replace(*head))
+    }
+
+    /// Commits an empty transaction if the stream stops short of a head. Postgres's flushed WAL can end inside a
+    /// record, which it cannot send until something commits.
+    pub async fn reach_heads(self: Arc<Self>) {
+        let mut reached = Position::default();
+        loop {
+            reached = self.given_head.until(|head| Some(*head).filter(|head| *head > reached)).await;
+            let before = self.published.borrow().last_transaction;
+            sleep(HEAD_PATIENCE).await;
+            let is_short = |it: &Published| it.frontier < reached && it.last_transaction == before;
+            if is_short(&self.published.borrow()) {
+                _ = self.session.emit(None).await;
+            }
+        }
     }
 
     /// Commits an empty transaction whenever the source has been idle for a while. The slot is kept behind the

@@ -13,6 +13,7 @@
 //!
 //! `ingester` is the handle that the rest of the process holds.
 
+mod acknowledgements;
 mod batcher;
 mod catalog_events;
 mod config;
@@ -26,6 +27,7 @@ mod leadership;
 mod netting;
 mod omissions;
 mod policy;
+mod published;
 
 pub use config::Config;
 pub use ingester::{Ingester, Status};

@@ -76,6 +76,8 @@ pub struct Appender {
     shared: Arc<LogContext>,
     epoch: Epoch,
     server: SourceServer,
+    /// When the last read or append began that found the saved log to be in this epoch and on this server.
+    confirmed: Arc<Mutex<Instant>>,
     /// The furthest that the saved log has been seen to reach.
     saved: Mark,
     end: Option<End>,
@@ -93,11 +95,12 @@ enum AppendOutcome {
 }
 
 impl Appender {
-    pub fn new(shared: Arc<LogContext>, saved: &SavedLog) -> Appender {
+    pub fn new(shared: Arc<LogContext>, saved: &SavedLog, confirmed: Arc<Mutex<Instant>>) -> Appender {
         Appender {
             shared,
             epoch: saved.checkpoint.epoch,
             server: saved.server,
+            confirmed,
             saved: Mark::whole(saved.checkpoint.position),
             end: None,
             catalog: None,
@@ -154,7 +157,7 @@ impl Appender {
         if self.shared.heard.borrow().forked == Some(self.epoch) {
             return Ok(AppendOutcome::Lost(Conflict::Forked));
         }
-        let records = self.shared.records.clone();
+        let (records, began) = (self.shared.records.clone(), Instant::now());
         let mut end = match self.end.take() {
             Some(end) => end,
             None => match replay::end(&*records, Freshness::Latest).await? {
@@ -164,7 +167,10 @@ impl Appender {
                 (_, Some(summary)) if summary.server != self.server => {
                     return Ok(AppendOutcome::Lost(Conflict::OtherServer));
                 }
-                (sequence, Some(summary)) => End { sequence, summary },
+                (sequence, Some(summary)) => {
+                    *self.confirmed.lock() = began;
+                    End { sequence, summary }
+                }
                 (_, None) => return Ok(AppendOutcome::Lost(Conflict::Emptied)),
             },
         };
@@ -198,6 +204,7 @@ impl Appender {
         let tip = envelopes.iter().fold(tip, |tip, envelope| tip.merge(envelope.tip));
         let summary = Summary { tip, catalog, ..end.summary.clone() };
         end.append(&*records, Payload::Envelopes, &envelopes, summary).await?;
+        *self.confirmed.lock() = started;
         histogram!("sharedview_log_append_seconds").record(started.elapsed());
         self.end = Some(end);
         self.trim().await;

@@ -65,10 +65,14 @@ pub struct LogContext {
     pub heard: watch::Sender<RecentBroadcasts>,
     /// Only an ingester keeps a bookmark.
     pub bookmark: Arc<OnceLock<Bookmark>>,
+    /// The epoch and the server of the last batch that a follower in this process accepted.
+    pub followed: Mutex<Option<(Epoch, SourceServer)>>,
+    /// When the network last delivered anything. It also delivers what this process sends.
+    pub last_message: Arc<Mutex<Instant>>,
     /// The latest failure to read or save the log. It is renewed for as long as the attempts go on failing.
     outage: Mutex<Option<(Instant, Outage)>>,
     keepalives: Arc<AtomicU64>,
-    current_epoch: SharedReading<Result<Option<Epoch>, LogError>>,
+    current_writer: SharedReading<Result<Option<(Epoch, SourceServer)>, LogError>>,
     _listener: JoinSet<()>,
 }
 
@@ -77,25 +81,29 @@ impl LogContext {
         let (heard, keepalives) =
             (watch::Sender::new(RecentBroadcasts::default()), Arc::<AtomicU64>::default());
         let (bookmark, mut listener) = (Arc::<OnceLock<Bookmark>>::default(), JoinSet::new());
+        let last_message = Arc::new(Mutex::new(Instant::now()));
         if let Some(network) = &network {
+            let noted = last_message.clone();
             listener.spawn(listen(
-                network.listen(),
+                network.listen().inspect(move |_| *noted.lock() = Instant::now()).boxed(),
                 config.seed,
                 heard.clone(),
                 keepalives.clone(),
                 bookmark.clone(),
             ));
         }
-        let current_epoch = SharedReading::new(EPOCH_READING_INTERVAL);
+        let current_writer = SharedReading::new(EPOCH_READING_INTERVAL);
         LogContext {
             config,
             records,
             network,
             heard,
             bookmark,
+            followed: Mutex::default(),
+            last_message,
             outage: Mutex::default(),
             keepalives,
-            current_epoch,
+            current_writer,
             _listener: listener,
         }
     }
@@ -219,12 +227,11 @@ impl Log for BatchLog {
     }
 
     async fn current_epoch(&self) -> Result<Option<Epoch>, LogError> {
-        let records = self.0.records.clone();
-        let read = async move {
-            let (_, summary) = replay::end(&*records, Freshness::Latest).await?;
-            Ok(summary.map(|summary| summary.tip.epoch))
-        };
-        self.0.current_epoch.get(read).await
+        let Some((epoch, server)) = self.current_writer().await? else { return Ok(None) };
+        if self.0.followed.lock().is_some_and(|followed| followed.0 == epoch && followed.1 != server) {
+            return Err(Outage::Stale.into());
+        }
+        Ok(Some(epoch))
     }
 }
 
@@ -248,6 +255,15 @@ impl LogWriter for BatchLog {
             was_heard,
         });
         Ok(LogEnd { revision, saved, followed })
+    }
+
+    async fn current_writer(&self) -> Result<Option<(Epoch, SourceServer)>, LogError> {
+        let records = self.0.records.clone();
+        let read = async move {
+            let (_, summary) = replay::end(&*records, Freshness::Latest).await?;
+            Ok(summary.map(|summary| (summary.tip.epoch, summary.server)))
+        };
+        self.0.current_writer.get(read).await
     }
 
     async fn begin_epoch(

@@ -179,6 +179,7 @@ impl Follower {
         };
         self.last = batch.transactions.last().map(Anchor::of).or(previous).or(self.last);
         (self.place, self.failures) = (Some((epoch, batch.to)), 0);
+        *self.shared.followed.lock() = envelope.server.map(|server| (epoch, server));
         let batch = if batch.from == mark { batch.clone() } else { Arc::new(batch.after(mark)) };
         let batch = match self.overrun.take() {
             None => batch,

@@ -12,7 +12,7 @@ const FORMAT: u8 = 3;
 /// Room for everything in a message or a record except its fragment of the payload.
 const MESSAGE_OVERHEAD_BYTES: usize = 1024;
 /// Room for everything in an encoded envelope but its batch.
-const ENVELOPE_OVERHEAD_BYTES: usize = 384;
+const ENVELOPE_OVERHEAD_BYTES: usize = 448;
 /// The largest row that Postgres allows fits in this twice, as the old and the new row of a change.
 const MAX_PAYLOAD_BYTES: usize = 3 << 30;
 
@@ -51,6 +51,9 @@ pub struct Envelope {
     /// Where the source's log ended when the writer began to lead.
     #[serde(default)]
     pub source_head: Position,
+    /// The server that the writer follows. An earlier build does not say.
+    #[serde(default)]
+    pub server: Option<SourceServer>,
     pub decoded_bytes: u32,
     pub encoded: Bytes,
 }
@@ -62,6 +65,7 @@ impl Envelope {
         anchor: Anchor,
         incarnation: Incarnation,
         source_head: Position,
+        server: SourceServer,
     ) -> Envelope {
         let tip = Tip { epoch: batch.epoch, to: batch.to, anchor };
         let decoded_bytes = batch.bytes().try_into().unwrap_or(u32::MAX);
@@ -71,6 +75,7 @@ impl Envelope {
             tip,
             incarnation,
             source_head,
+            server: Some(server),
             decoded_bytes,
             encoded: batch.encode(),
         }
@@ -287,6 +292,7 @@ mod tests {
             tip,
             incarnation,
             source_head: anchor.position,
+            server: Some(SERVER),
             decoded_bytes: u32::MAX,
             encoded,
         }
@@ -311,7 +317,8 @@ mod tests {
         let envelopes = Broadcast::Envelopes { sender: 1, tip: envelope().tip, part: part() };
         let others = (Broadcast::Pulse { sender: 1 }, Broadcast::Forked(epoch), Broadcast::Repair(part()));
         golden::check("log-broadcasts", &(envelopes, others));
-        golden::check("log-envelopes", &vec![envelope()]);
+        golden::check("log-envelopes", &vec![Envelope { server: None, ..envelope() }]);
+        golden::check("log-envelope-with-server", &envelope());
         golden::check("log-question", &RepairRequest { epoch, after, index: 2 });
         golden::check(
             "log-answers",

@@ -173,7 +173,7 @@ mod tests {
         let mut heard = RecentBroadcasts::default();
         for incarnation in [old, new] {
             heard.push(Arrival::new(
-                Envelope::new(&batch, Some(anchor), anchor, incarnation, to.position),
+                Envelope::new(&batch, Some(anchor), anchor, incarnation, to.position, Default::default()),
                 None,
             ));
         }

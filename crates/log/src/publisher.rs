@@ -1,14 +1,16 @@
 //! The leader's end of the log. It broadcasts each batch, and runs the tasks that save batches and answer followers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use metrics::counter;
 use parking_lot::Mutex;
 use sv_model::{Batch, Catalog, Position};
-use sv_ports::{Anchor, Conflict, LogError, Publisher, SavedLog, watch};
+use sv_ports::{Anchor, Conflict, LogError, Publisher, SavedLog, SourceServer, watch};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use crate::appender::Appender;
 use crate::backlog::Backlog;
@@ -17,11 +19,20 @@ use crate::format::{Broadcast, Envelope, seal, split};
 use crate::heard::Arrival;
 use crate::repairer::Repairer;
 
+/// A leader may broadcast for this long after the saved log last showed that it still leads. That outlasts an election
+/// in JetStream, during which nobody else can take the log either.
+const LEASE: Duration = Duration::from_secs(20);
+/// The lease of a leader that hears nothing from the network either, and so is probably the one that is cut off.
+const LEASE_WHEN_CUT_OFF: Duration = Duration::from_secs(3);
+
 pub struct BatchPublisher {
     shared: Arc<LogContext>,
     backlog: Arc<Mutex<Backlog>>,
     published: Arc<Notify>,
     released: watch::Receiver<Result<Position, LogError>>,
+    /// When the saved log was last known to be this publisher's.
+    confirmed: Arc<Mutex<Instant>>,
+    server: SourceServer,
     /// `anchor` is the newest transaction that any leader has broadcast, and `last` is the one that this publisher
     /// broadcast last. They differ while a new leader repeats what the old one had not saved.
     anchor: Anchor,
@@ -39,9 +50,10 @@ impl BatchPublisher {
         let (backlog, published) = (Arc::<Mutex<Backlog>>::default(), Arc::new(Notify::new()));
         let (release, released) = watch::channel(Ok(Position::default()));
         let epoch = saved.checkpoint.epoch;
+        let confirmed = Arc::new(Mutex::new(Instant::now()));
         let mut tasks = JoinSet::new();
         tasks.spawn({
-            let appender = Appender::new(shared.clone(), saved);
+            let appender = Appender::new(shared.clone(), saved, confirmed.clone());
             let (backlog, published) = (backlog.clone(), published.clone());
             async move { appender.run(&backlog, &published, release).await }
         });
@@ -54,6 +66,8 @@ impl BatchPublisher {
             backlog,
             published,
             released,
+            confirmed,
+            server: saved.server,
             anchor: saved.anchor,
             last: Some(saved.anchor).filter(|anchor| anchor.position <= saved.checkpoint.position),
             catalog: saved.checkpoint.catalog.clone(),
@@ -90,8 +104,9 @@ impl Publisher for BatchPublisher {
     fn publish(&mut self, batch: Arc<Batch>) {
         let previous = self.last;
         self.track(&batch);
+        let incarnation = self.catalog.lineage.current();
         let envelope =
-            Envelope::new(&batch, previous, self.anchor, self.catalog.lineage.current(), self.source_head);
+            Envelope::new(&batch, previous, self.anchor, incarnation, self.source_head, self.server);
         counter!("sharedview_log_published_bytes_total").increment(envelope.encoded.len() as u64);
         if batch.from < batch.to {
             if let Some(bookmark) = self.shared.bookmark.get() {
@@ -99,6 +114,10 @@ impl Publisher for BatchPublisher {
                 bookmark.write(earlier.map_or(envelope.tip, |earlier| earlier.merge(envelope.tip)));
             }
             self.backlog.lock().push(envelope.clone(), self.catalog.clone());
+            self.published.notify_one();
+        }
+        if self.is_in_doubt() {
+            return;
         }
         if let Some(network) = &self.shared.network {
             for part in split(&std::slice::from_ref(&envelope), network.max_message_bytes()) {
@@ -109,14 +128,18 @@ impl Publisher for BatchPublisher {
                 }));
             }
         }
-        if batch.from < batch.to {
-            self.published.notify_one();
-        }
         self.shared.heard.send_modify(|heard| heard.push(Arrival::new(envelope, Some(batch))));
     }
 
     fn backlog_bytes(&self) -> usize {
         self.backlog.lock().unsaved_bytes()
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        let is_cut_off = self.shared.last_message.lock().elapsed() > LEASE_WHEN_CUT_OFF;
+        // Nobody can take over the log of a single process.
+        self.shared.network.is_some()
+            && self.confirmed.lock().elapsed() > if is_cut_off { LEASE_WHEN_CUT_OFF } else { LEASE }
     }
 
     async fn released(&mut self) -> Result<Position, LogError> {

@@ -83,6 +83,12 @@ pub trait Ingest: Send + Sync + 'static {
     /// The end of the source's log, which may be ahead of what has been streamed.
     async fn head(&self) -> Result<Position, IngestError>;
 
+    /// [`Ingest::head`], from a leader that has then found in the saved log that it has not been replaced. One on an
+    /// old primary would give a position of another history.
+    async fn confirmed_head(&self) -> Result<Position, IngestError> {
+        self.head().await
+    }
+
     async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError>;
 
     /// Whether commits are reaching the log and rows can be read. It asks nothing of the source.

@@ -85,7 +85,8 @@ pub trait Log: Send + Sync + 'static {
         Box::pin(stream::empty())
     }
 
-    /// Reads the saved log, since this node may not have received a broadcast of the newest epoch yet.
+    /// Reads the saved log, since this node may not have received a broadcast of the newest epoch yet. It fails while
+    /// this process follows a leader whose server the saved log has replaced, since its history may be a dead one.
     async fn current_epoch(&self) -> Result<Option<Epoch>, LogError>;
 }
 
@@ -155,6 +156,9 @@ pub struct LogEnd {
 pub trait LogWriter: Send + Sync + 'static {
     async fn tail(&self) -> Result<LogEnd, LogError>;
 
+    /// The epoch and the server that the saved log names now. Any other leader has been replaced.
+    async fn current_writer(&self) -> Result<Option<(Epoch, SourceServer)>, LogError>;
+
     /// Begins a new epoch, provided that the log is still at `revision`. The epoch starts just after `anchor`, with
     /// an empty catalog.
     async fn begin_epoch(
@@ -187,6 +191,10 @@ pub trait Publisher: Send + Sync {
 
     /// The size of the batches that are not durable yet. The caller must bound it.
     fn backlog_bytes(&self) -> usize;
+
+    /// Whether the saved log has been out of reach for so long that a leader on another server may have taken it
+    /// over. Meanwhile batches are not broadcast, and readers get them only once they have been saved.
+    fn is_in_doubt(&self) -> bool;
 
     /// Waits until more is durable, and returns the position through which the source may discard its log. That is
     /// always before the anchor that the next leader would find. It is safe to cancel.

@@ -218,8 +218,9 @@ async fn start_afresh(
     shape: &Shape,
     client: &Resumption,
 ) -> Result<(Subscription, Handle), Refusal> {
-    if let Some(Handle { identity, .. }) = client.handle
-        && let Err(behind @ Refusal::Unavailable(_)) = serve.reach(identity.epoch, identity.since).await
+    if let Some(Handle { identity, incarnation, .. }) = client.handle
+        && let Err(behind @ Refusal::Unavailable(_)) =
+            serve.retrace(identity.epoch, incarnation, identity.since).await
     {
         return Err(behind);
     }

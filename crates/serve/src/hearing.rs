@@ -1,11 +1,14 @@
 //! Whether the node hears the log, and so whether its clients would be better off on another.
+//!
+//! The log *returns* with the first batch after a start or a silence. That batch may be the oldest of a long backlog,
+//! so the node counts as hearing only once it has caught up with what the source had committed by then.
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sv_ports::Store;
+use sv_ports::{Store, watch};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -16,7 +19,12 @@ const CHECKS: Duration = Duration::from_millis(100);
 const ASK_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Hearing {
+    /// The longest silence that is not an outage.
+    limit: Duration,
     last: Mutex<Instant>,
+    /// How often the log has returned, and the last of those returns after which the node caught up.
+    returns: watch::Sender<u64>,
+    caught_up: AtomicU64,
     /// Without it the node takes no new clients, and tells none that it is up to date.
     hears: AtomicBool,
     /// It has let its clients go, since other nodes may hear what it does not.
@@ -29,14 +37,18 @@ fn cut_off() -> Refusal {
 }
 
 impl Hearing {
-    pub fn new() -> Hearing {
-        let (hears, alone, let_go) = Default::default();
-        Hearing { last: Mutex::new(Instant::now()), hears, alone, let_go }
+    pub fn new(limit: Duration) -> Hearing {
+        let (returns, caught_up, hears, alone, let_go) = Default::default();
+        Hearing { limit, last: Mutex::new(Instant::now()), returns, caught_up, hears, alone, let_go }
     }
 
     /// The log has said something. Only a batch shows that the source is there.
     pub fn note(&self, is_batch: bool) {
-        *self.last.lock() = Instant::now();
+        let mut last = self.last.lock();
+        if is_batch && !self.is_unbroken(*last) {
+            self.returns.send_modify(|returns| *returns += 1);
+        }
+        *last = Instant::now();
         self.hears.store(is_batch, Ordering::Relaxed);
         self.alone.store(false, Ordering::Relaxed);
     }
@@ -51,7 +63,32 @@ impl Hearing {
     }
 
     pub fn hears(&self) -> Result<(), Refusal> {
-        self.hears.load(Ordering::Relaxed).then_some(()).ok_or_else(cut_off)
+        let last = self.last.lock();
+        if !self.is_unbroken(*last) {
+            Err(cut_off())
+        } else if self.caught_up.load(Ordering::Relaxed) != self.returns.get() {
+            Err(Refusal::unavailable("catching up with the database"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// It goes by the clock too, since a process that has just been resumed has not judged the silence yet.
+    fn is_unbroken(&self, last: Instant) -> bool {
+        self.hears.load(Ordering::Relaxed) && last.elapsed() <= self.limit
+    }
+
+    /// Runs `catch_up` after each return of the log, and begins again if there is another meanwhile.
+    pub async fn after_each_return<F: Future<Output = ()>>(&self, catch_up: impl Fn() -> F) -> Infallible {
+        let return_after = |known: u64| self.returns.until(move |now| Some(*now).filter(|now| *now > known));
+        loop {
+            let number = return_after(self.caught_up.load(Ordering::Relaxed)).await;
+            tokio::select! {
+                biased;
+                _ = return_after(number) => {}
+                () = catch_up() => self.caught_up.store(number, Ordering::Relaxed),
+            }
+        }
     }
 
     pub fn keeps_clients(&self) -> Result<(), Refusal> {
@@ -79,13 +116,8 @@ impl Hearing {
 
 /// While nobody hears the log, clients stay. Sent away, they would all reconnect at once and bring their
 /// subscriptions to nodes that lack them, which takes far longer to get over than the outage.
-pub(crate) async fn watch(
-    hearing: &Hearing,
-    store: &dyn Store,
-    limit: Duration,
-    wake_clients: impl Fn(),
-) -> Infallible {
-    let excused = Mutex::new(Instant::now());
+pub(crate) async fn watch(hearing: &Hearing, store: &dyn Store, wake_clients: impl Fn()) -> Infallible {
+    let (limit, excused) = (hearing.limit, Mutex::new(Instant::now()));
     let ask = async {
         loop {
             sleep(ASK_AFTER).await;

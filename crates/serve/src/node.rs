@@ -8,7 +8,7 @@ use parking_lot::RwLock;
 use sv_model::{Catalog, ColumnId, Epoch, Mark, Position};
 use sv_ports::{Ingest, Log, Store, watch};
 use tokio::sync::{Notify, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::column_leases::{ColumnLeases, LEASES_PER_RETENTION};
 use crate::config::Config;
@@ -21,6 +21,9 @@ use crate::state::State;
 
 /// How long a request waits for the log, or for its turn, before it is told to try again.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
+/// While a node catches up, it asks for the source's head this often, and sooner after a failure.
+const HEAD_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY: Duration = Duration::from_millis(50);
 /// An offset this far beyond the source's log is put down to a restore that nobody has noticed, and not to a mistake.
 const UNDONE_BYTES: u64 = 1 << 30;
 /// How many responses may be encoding a long run of rows at once.
@@ -54,13 +57,13 @@ impl Node {
         Node {
             state: RwLock::new(State::new(&config)),
             recent: RecentFrontiers::new(config.resume_grace),
+            hearing: Hearing::new(config.silence),
             config,
             log,
             store,
             ingest,
             has_work: Notify::new(),
             progress: watch::Sender::new(None),
-            hearing: Hearing::new(),
             overload: OverloadWatch::new(),
             dictionaries: Dictionaries::default(),
             column_leases: ColumnLeases::default(),
@@ -127,8 +130,29 @@ impl Node {
         self.wait(PATIENCE, |ours, mark| ours != epoch || mark.frontier() >= position).await
     }
 
+    /// Returns once the node has all that the source had committed at some moment since the call.
+    pub async fn catch_up_with_source(&self) {
+        let mut target = None;
+        loop {
+            // The head is asked for again, since a restore may take the source back before the node gets there.
+            target = target.into_iter().chain(self.ingest.confirmed_head().await.ok()).min();
+            if let Some(target) = target
+                && self.wait(HEAD_INTERVAL, |_, mark| mark.frontier() >= target).await.is_ok()
+                && self.log.current_epoch().await.is_ok_and(|current| current == self.epoch())
+            {
+                return;
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    /// Passes the source's head, and makes sure that the history in which it has done so is the current one.
     pub async fn pass_head(&self, epoch: Epoch) -> Result<(), Refusal> {
-        self.hearing.unless_let_go(async { self.pass(epoch, self.ingest.head().await?).await }).await
+        let pass = async {
+            self.pass(epoch, self.ingest.confirmed_head().await?).await?;
+            self.confirm(epoch).await
+        };
+        self.hearing.unless_let_go(pass).await
     }
 
     pub async fn between_transactions(&self) -> Result<(), Refusal> {
@@ -144,7 +168,7 @@ impl Node {
         if self.wait(Duration::from_secs(1), arrived).await.is_ok() {
             return Ok(());
         }
-        let head = self.ingest.head().await;
+        let head = self.ingest.confirmed_head().await;
         self.confirm(epoch).await?;
         if let Some(head) = head.ok().filter(|head| *head < position) {
             if position.0 - head.0 <= UNDONE_BYTES {
@@ -156,7 +180,7 @@ impl Node {
         self.wait(PATIENCE, arrived).await
     }
 
-    /// A refetch is only ordered by a node that is in the current epoch, since it names the next handle.
+    /// A refetch is only ordered by a node that is in the current history, since it names the next handle.
     async fn confirm(&self, epoch: Epoch) -> Result<(), Refusal> {
         let current = self.log.current_epoch().await?;
         if current == Some(epoch) {

@@ -42,12 +42,16 @@ impl Serve {
         tasks.spawn(driver::run(node.clone()));
         tasks.spawn(async move {
             let wake_clients = || watched.state.read().wake_all_clients();
-            hearing::watch(&watched.hearing, &*watched.store, watched.config.silence, wake_clients).await
+            hearing::watch(&watched.hearing, &*watched.store, wake_clients).await
         });
+        let returned = node.clone();
+        tasks.spawn(
+            async move { returned.hearing.after_each_return(|| returned.catch_up_with_source()).await },
+        );
         Serve { planner: Arc::new(Planner::new(node.clone())), node, _tasks: Arc::new(tasks) }
     }
 
-    /// Fails with the reason while the node is starting or cut off from the log.
+    /// Fails with the reason while the node is starting, is cut off from the log, or is catching up after either.
     pub fn health(&self) -> Result<(), Refusal> {
         self.node.health()
     }
@@ -102,7 +106,8 @@ impl Serve {
     }
 
     /// [`Serve::reach`], and then as far as it takes for [`Subscription::continues`] to judge the client: it may
-    /// come from an incarnation of the source that this node has yet to hear of.
+    /// come from an incarnation of the source that this node has yet to hear of. Or this node may be following an old
+    /// primary, so it confirms its own history before it takes the client's to have been undone.
     pub async fn retrace(
         &self,
         epoch: Epoch,
@@ -111,7 +116,7 @@ impl Serve {
     ) -> Result<(), Refusal> {
         let reached = self.reach(epoch, position).await;
         match reached {
-            Ok(()) if !self.catalog().lineage.knows(incarnation) => {
+            Ok(()) if !self.catalog().lineage.includes(incarnation, position) => {
                 Box::pin(self.node.pass_head(epoch)).await
             }
             Err(Refusal::Invalid(_)) => {

@@ -5,6 +5,7 @@
 //! also asks the leading ingester and the store, wherever they run.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -12,7 +13,7 @@ use sv_cluster::Roster;
 use sv_ingest::Status;
 use sv_jetstream::Nats;
 use sv_log::BatchLog;
-use sv_ports::{Health, Ingest, Outage, Store, StoreCopy};
+use sv_ports::{Health, Ingest, Log, Outage, Store, StoreCopy};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::roles::Roles;
@@ -22,6 +23,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// An outage elsewhere fails the health check once it has lasted this long. A failover is over sooner, and must
 /// not take every node out of the load balancer.
 const TOLERANCE: Duration = Duration::from_secs(5);
+const CATCH_UP_INTERVAL: Duration = Duration::from_millis(50);
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct HealthCheck {
@@ -31,6 +33,8 @@ pub struct HealthCheck {
     ingest: Mutex<Report>,
     store: Mutex<Report>,
     own_store: Mutex<Report>,
+    /// Whether the store role has had all that was committed before this process started.
+    has_store_caught_up: AtomicBool,
 }
 
 /// What a node of a cluster knows of the others, and of its way to them.
@@ -70,6 +74,7 @@ impl HealthCheck {
             ingest: ingest_report,
             store: store_report,
             own_store,
+            has_store_caught_up: AtomicBool::new(false),
         });
         let this = check.clone();
         tokio::spawn(async move {
@@ -92,6 +97,7 @@ impl HealthCheck {
                 poll(&this.ingest, ask_ingest),
                 poll(&this.store, ask_store),
                 poll(&this.own_store, ask_own_store),
+                this.watch_store_catch_up(&*ingest),
                 this.log_changes(),
             )
         });
@@ -139,7 +145,31 @@ impl HealthCheck {
             _ if self.roles.store.as_ref().is_some_and(|store| store.status().frontier.is_none()) => {
                 Some("the store is not open".into())
             }
-            _ => self.nats_failure(),
+            _ => {
+                self.nats_failure().or(self.is_catching_up().then(|| "catching up with the database".into()))
+            }
+        }
+    }
+
+    /// Neither role gives a stale answer meanwhile, but a deployment must not go on to stop the next node.
+    fn is_catching_up(&self) -> bool {
+        self.roles.ingester.as_ref().is_some_and(|ingester| ingester.is_catching_up())
+            || self.roles.store.is_some() && !self.has_store_caught_up.load(Ordering::Relaxed)
+    }
+
+    async fn watch_store_catch_up(&self, ingest: &dyn Ingest) {
+        let (Some(store), None) = (&self.roles.store, &self.roles.serve) else { return };
+        let mut target = None;
+        loop {
+            // The head is asked for again, since a restore may take the source back before the store gets there.
+            target = target.into_iter().chain(ingest.confirmed_head().await.ok()).min();
+            if let Some(((epoch, frontier), target)) = store.status().frontier.zip(target)
+                && frontier >= target
+                && self.log.current_epoch().await.is_ok_and(|current| current == Some(epoch))
+            {
+                return self.has_store_caught_up.store(true, Ordering::Relaxed);
+            }
+            sleep(CATCH_UP_INTERVAL).await;
         }
     }
 

@@ -53,6 +53,7 @@ fn other_builds_can_read_and_extend_every_request() {
         NodeRequest::Silence,
     ];
     golden::check("peer-requests", &requests);
+    golden::check("peer-confirmed-head", &NodeRequest::ConfirmedHead);
     golden::check("peer-use-columns", &NodeRequest::UseColumns(vec![(TableId(1), 2)]));
 }
 

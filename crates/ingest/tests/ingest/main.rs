@@ -1,5 +1,6 @@
 //! Ingest against a scripted database and a log in memory, on paused time.
 
+mod acknowledgements;
 mod batching;
 mod catalog;
 mod chaos;
@@ -8,6 +9,7 @@ mod database;
 mod election;
 mod fills;
 mod health;
+mod isolation;
 mod netting;
 mod omissions;
 mod requests;

@@ -123,3 +123,23 @@ async fn a_log_without_its_catalog_cannot_be_continued() {
     memory.medium().records = [last].into();
     assert_eq!(process(&memory, 2).tail().await.unwrap().saved, None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_process_that_follows_a_replaced_leader_cannot_confirm_its_epoch() {
+    let (memory, promoted) = (MemoryLog::new(0), SourceServer { timeline: 2, started_at: 2 });
+    let (log, readers) = (process(&memory, 1), process(&memory, 2));
+    let primary = SourceServer { timeline: 1, started_at: 1 };
+    log.begin_epoch(0, "source".into(), primary, anchor(1)).await.unwrap();
+    let mut old = Writer::take_over(&*log).await.unwrap();
+    let mut reader = Reader::new(&*readers, old.place());
+    old.save(1).await;
+    reader.reach(old.position).await;
+    assert_eq!(readers.current_epoch().await.unwrap(), Some(old.epoch));
+
+    log.change_server(log.tail().await.unwrap().revision, promoted).await.unwrap();
+    assert!(readers.current_epoch().await.is_err());
+    let mut new = Writer::take_over(&*log).await.unwrap();
+    new.save(1).await;
+    reader.reach(new.position).await;
+    assert_eq!(readers.current_epoch().await.unwrap(), Some(old.epoch));
+}

@@ -7,6 +7,7 @@ mod path_changes;
 #[path = "../../../../tools/testing/simulation/src/predicate.rs"]
 mod predicate;
 mod random;
+mod readiness;
 mod resumes;
 mod stories;
 mod world;

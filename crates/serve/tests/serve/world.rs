@@ -37,6 +37,7 @@ pub struct Inner {
     pub log_is_silent: bool,
     pub store_is_out_of_reach: bool,
     pub ingest_is_away: bool,
+    pub saved_log_is_away: bool,
     /// The batches that have yet to reach the nodes, while they lag.
     pub held_back: Option<Vec<Batch>>,
     followers: Vec<mpsc::UnboundedSender<LogEvent>>,
@@ -167,7 +168,8 @@ impl Log for World {
     }
 
     async fn current_epoch(&self) -> Result<Option<Epoch>, LogError> {
-        Ok(Some(self.0.lock().database.epoch))
+        let inner = self.0.lock();
+        if inner.saved_log_is_away { Err(Outage::Stale.into()) } else { Ok(Some(inner.database.epoch)) }
     }
 }
 

@@ -1,0 +1,33 @@
+# A leader that was cut off went on serving the old primary
+
+## How it showed
+
+A node with every role lost NATS, and a standby was promoted. Its health stayed 200. It told a client of the new primary to refetch, and then served it the old primary's rows as up to date
+(`failover/cut-off-node-serves-the-old-primary`, and simulation seeds 1581 and 14002726).
+
+## Cause
+
+A leader learnt that it had been replaced only by reading the saved log. One that could not read it went on broadcasting, and its own process heard that.
+A serve node also took a client's history to have been undone on the word of any leader, without asking whether its own history was the dead one.
+
+## Fix
+
+Two mechanisms, of which the first needs no clock:
+
+1. Before a node says `restored`, it gets the source's head from a leader that has just found itself named in the saved log. It then checks that the batches it follows come from the server that the saved log names.
+   If it cannot, the client gets a 503. The same holds for a client that comes with the handle from a 409.
+2. A leader stops broadcasting, to its own process too, 3 s after the saved log last confirmed it if it hears nothing from NATS either, and after 20 s otherwise. It goes on trying to save. Its readers then find the log silent, and answer 503.
+
+Within those seconds a client that has never seen the new primary can still get the old one's rows. They are committed there, and the client is told to refetch later.
+
+## Cost
+
+Availability: if JetStream cannot be read for 20 s, changes stop until it can. They used to flow until 128 MiB were unsaved. A refetch for a restore, and a resume from an incarnation that the node has yet to hear of, wait for JetStream.
+
+Format: an envelope has the optional field `server`, and there is a new call, `ConfirmedHead`. An earlier build skips the field, and is asked for `Head` instead.
+
+## Tests
+
+- `ingest`: `a_leader_that_cannot_confirm_its_place_falls_silent_until_it_can` and `a_leader_that_has_been_replaced_does_not_confirm_its_head`.
+- `log`: `a_process_that_follows_a_replaced_leader_cannot_confirm_its_epoch`.
+- `serve`: `a_node_that_cannot_confirm_its_history_does_not_say_that_a_clients_was_undone`.
