@@ -86,11 +86,11 @@ EXCEPTION WHEN OTHERS THEN
   NULL;
 END $$;
 
--- The table's definition, or NULL if that would have to wait. Printing an index's expression locks the table.
+-- The table's definition, or NULL if that would have to wait or fails. Printing an index's expression locks the table.
 CREATE OR REPLACE FUNCTION @name@.describe_unless_locked(root oid) RETURNS json LANGUAGE plpgsql STABLE SET lock_timeout = '50ms' AS $$
 BEGIN
   RETURN @name@.describe(root);
-EXCEPTION WHEN lock_not_available THEN
+EXCEPTION WHEN OTHERS THEN
   RETURN NULL;
 END $$;
 

@@ -248,19 +248,21 @@ BEGIN
               pg_amop, pg_operator operator
             WHERE indrelid = root AND indkey[place] = attnum AND indisvalid AND indpred IS NULL AND class.oid = indclass[place]
               AND amopfamily = opcfamily AND operator.oid = amopopr AND oprname IN ('=', '>=', '~>=~', '~~', '@>', '?') ORDER BY 1),
-          'expressions', ARRAY(SELECT pg_get_expr(indexprs, root) FROM pg_index i
+          -- An expression is NULL if the table has been dropped since the snapshot.
+          'expressions', array_remove(ARRAY(SELECT pg_get_expr(indexprs, root) FROM pg_index i
             WHERE indrelid = root AND indexprs IS NOT NULL AND indisvalid AND indpred IS NULL AND EXISTS (SELECT FROM pg_depend
-              WHERE classid = 'pg_class'::regclass AND objid = i.indexrelid AND refobjid = root AND refobjsubid = attnum) ORDER BY 1),
+              WHERE classid = 'pg_class'::regclass AND objid = i.indexrelid AND refobjid = root AND refobjsubid = attnum) ORDER BY 1), NULL),
           'unique_keys', ARRAY(SELECT to_json(ARRAY(SELECT key - 1 FROM unnest(indkey[:indnkeyatts - 1]) key))
             FROM pg_index WHERE indrelid = root AND indkey[0] = attnum AND indisunique AND NOT indisprimary
               AND indisvalid AND indpred IS NULL AND indexprs IS NULL ORDER BY indkey::int2[]),
+          -- From Postgres 18 a table's owner can make the statistics anything, such as an array that starts at 0.
           'bounds', (SELECT ARRAY[bounds[1], bounds[cardinality(bounds)]]
-            FROM pg_stats s, LATERAL (SELECT histogram_bounds::text::text[]) h(bounds)
-            WHERE schemaname = nspname AND tablename = relname AND s.attname = a.attname AND histogram_bounds IS NOT NULL
-              AND atttypid = ANY ('{int2,int4,int8,numeric,float4,float8,date,timestamp,timestamptz}'::regtype[])
+            FROM pg_stats s, LATERAL (SELECT array_remove(ARRAY(SELECT unnest(histogram_bounds::text::text[])), NULL)
+              WHERE atttypid = ANY ('{int2,int4,int8,numeric,float4,float8,date,timestamp,timestamptz}'::regtype[]) OFFSET 0) h(bounds)
+            WHERE schemaname = nspname AND tablename = relname AND s.attname = a.attname AND bounds <> '{}'
             ORDER BY inherited DESC LIMIT 1)),
         'distinct', (SELECT max(CASE WHEN n_distinct > 0 THEN least(n_distinct, 1e18)
-            WHEN reltuples > 0 AND n_distinct < 0 THEN -n_distinct * reltuples END)::int8
+            WHEN reltuples > 0 AND n_distinct < 0 THEN least(-n_distinct::float8 * reltuples, 1e18) END)::int8
           FROM pg_stats s WHERE schemaname = nspname AND tablename = relname AND s.attname = a.attname))
       FROM pg_attribute a WHERE attrelid = root AND attnum > 0 AND NOT attisdropped ORDER BY attnum))
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root);

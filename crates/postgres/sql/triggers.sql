@@ -66,6 +66,7 @@ SET lock_timeout = '500ms' AS $$
 DECLARE
   repartitioned bool;
   novelties text[];
+  definition json;
 BEGIN
   PERFORM @name@.claim_followed();
   -- This row lock orders a migration of the table and one of its types, which share no other lock and would each
@@ -80,8 +81,10 @@ BEGIN
     PERFORM @name@.stop_following(root);
     RETURN;
   END IF;
+  -- A command on a type holds no lock on the table, which may have been dropped by now.
+  SELECT described INTO STRICT definition FROM @name@.describe(root) described WHERE described IS NOT NULL;
   PERFORM @name@.emit(json_build_object('Migrated', json_build_object(
-    'table', @name@.describe(root),
+    'table', definition,
     'repartitioned', repartitioned,
     -- A definition shows an enum's labels, but not what is inside a composite or a range.
     'rewritten', ARRAY(SELECT attnum - 1 FROM pg_attribute WHERE attrelid = root AND NOT attisdropped

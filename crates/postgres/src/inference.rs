@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 use sv_model::{Position, Slot, Table, TableId, Xid};
 
-use crate::message::Migration;
+use crate::message::{Migration, definition_if_readable};
 
 /// What a check found of one table. It is kept in Postgres, so that every leader applies it at the same position.
 #[derive(Clone, Deserialize)]
@@ -21,6 +21,7 @@ pub struct InferredMigration {
     /// The transaction at which the stream stopped.
     pub writer: Xid,
     /// It is `None` if the table was dropped or locked, or if it may have joined after the migration.
+    #[serde(deserialize_with = "definition_if_readable")]
     definition: Option<Table>,
     defaulted: Vec<Slot>,
     differences: Vec<Difference>,

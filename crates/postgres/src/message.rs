@@ -1,6 +1,7 @@
 //! What our SQL functions write into the log, and what a new definition means for rows already read.
 
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
+use serde_json::Value;
 use sv_model::{Column, Slot, Table, TableId, TypeKind};
 use sv_ports::{CatalogEvent, Rewritten};
 
@@ -37,10 +38,46 @@ impl EventTable {
         };
         match Vec::from_iter(row)[..] {
             [Some(history), _] if history != self.history.as_bytes() => Ok(None),
-            [_, Some(text)] => serde_json::from_slice(text).map_err(|error| unreadable(error.to_string())),
+            [_, Some(text)] => match serde_json::from_slice(text) {
+                Ok(message) => Ok(message),
+                Err(error) => {
+                    let departure =
+                        departure_in_place_of(text).ok_or_else(|| unreadable(error.to_string()))?;
+                    tracing::warn!(%error, "cannot read an event about a table, so its clients refetch");
+                    Ok(Some(departure))
+                }
+            },
             _ => Err(unreadable("it has other columns".into())),
         }
     }
+}
+
+/// The stand-in for an unreadable event of a known kind that is about one table. The event is in the log for good, so
+/// failing on it would stop every table for good. Its table leaves instead, or all do if it does not say which.
+fn departure_in_place_of(text: &[u8]) -> Option<Message> {
+    /// Each kind of event, and where it has its table's oid.
+    const KINDS: [(&str, &str); 6] = [
+        ("/Migrated", "/table/id"),
+        ("/Checked", "/id"),
+        ("/Rewriting", "/0"),
+        ("/Fact/Joined", "/id"),
+        ("/Fact/Truncated", ""),
+        ("/Fact/Left", ""),
+    ];
+    let event: Value = serde_json::from_str(&String::from_utf8_lossy(text)).ok()?;
+    let id = KINDS.iter().find_map(|(kind, id)| Some(event.pointer(kind)?.pointer(id)))?;
+    Some(match id.and_then(|id| TableId::deserialize(id).ok()) {
+        Some(table) => Message::CatalogEvent(CatalogEvent::Left(table)),
+        None => Message::Only(Vec::new()),
+    })
+}
+
+/// Reads a definition that Postgres keeps for every leader. One that cannot be read is as good as none.
+pub fn definition_if_readable<'de, D: Deserializer<'de>>(saved: D) -> Result<Option<Table>, D::Error> {
+    Ok(serde_json::from_value(Value::deserialize(saved)?).unwrap_or_else(|error| {
+        tracing::warn!(%error, "cannot read a table's definition, so its clients refetch");
+        None
+    }))
 }
 
 #[derive(Deserialize)]

@@ -23,6 +23,7 @@ mod covered_up;
 mod follower;
 mod inferred;
 mod migrations;
+mod one_tables_trouble;
 mod others_objects;
 mod providers;
 mod publications;
