@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
+use sv_model::one_line;
 use sv_ports::IngestError;
 use tokio::time::sleep;
 
@@ -35,7 +36,13 @@ pub struct Finding {
     pub severity: Severity,
     pub problem: String,
     /// SQL to run. What is not SQL, or is not for this reader, is in a comment.
+    #[serde(deserialize_with = "line")]
     pub fix: String,
+}
+
+/// Reads text that Postgres has put names into. A line break in one would end a comment, and the rest would be run.
+fn line<'de, D: Deserializer<'de>>(text: D) -> Result<String, D::Error> {
+    Ok(one_line(&String::deserialize(text)?))
 }
 
 /// Examines the database without changing it. If there are no findings, the engine can keep all of its promises.
@@ -82,6 +89,7 @@ pub async fn doctor(config: &Config) -> Result<Vec<Finding>, IngestError> {
     }
     findings
         .extend(others_tables.into_iter().map(|(owner, tables)| owner.summarise(tables, &server, &target)));
+    findings.iter_mut().for_each(|finding| finding.problem = one_line(&finding.problem));
     findings.sort_by_key(|finding| finding.severity);
     Ok(findings)
 }
@@ -316,7 +324,7 @@ fn examine_installation(server: &Server, found: &Condition, target: &Target, fin
         );
     }
     for (problem, remedy) in &found.damage {
-        findings.warning(format!("{problem} (the engine repairs this when it runs)"), remedy);
+        findings.warning(format!("{problem} (the engine repairs this when it runs)"), one_line(remedy));
     }
     if let Some(publication) = &server.all_tables_publication {
         findings.warning(
@@ -342,6 +350,7 @@ fn examine_installation(server: &Server, found: &Condition, target: &Target, fin
 struct TableProblem {
     table: String,
     problem: String,
+    #[serde(deserialize_with = "line")]
     fix: String,
     /// It is `None` if the engine's role has the owner's rights.
     owner: Option<OtherOwner>,
@@ -349,6 +358,7 @@ struct TableProblem {
 
 #[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
 struct OtherOwner {
+    #[serde(deserialize_with = "line")]
     name: String,
     /// Whether it is one of the roles with which a provider keeps tables of its own.
     is_provider: bool,

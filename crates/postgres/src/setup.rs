@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::Deserialize;
-use sv_model::Position;
+use sv_model::{Position, one_line};
 use sv_ports::{IngestError, Outage};
 
 use crate::client::Connection;
@@ -97,7 +97,8 @@ impl Server {
     }
 
     pub async fn inspect(connection: &mut Connection, target: &Target) -> Result<Server> {
-        connection.json(&target.sql(include_str!("../sql/server.sql")), &[]).await
+        let server: Server = connection.json(&target.sql(include_str!("../sql/server.sql")), &[]).await?;
+        Ok(Server { role: one_line(&server.role), ..server })
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use sv_model::Position;
+use sv_model::{Position, one_line};
 use sv_ports::{IngestError, OpenedSource, Outage, Source, SourceHealth, SourceServer};
 
 use crate::catalog_check::Detection;
@@ -242,7 +242,7 @@ impl Source for PostgresSource {
 fn summary(finding: &Finding) -> String {
     let fix =
         if finding.fix.lines().count() > 2 { "`sharedview doctor` prints the SQL" } else { &finding.fix };
-    format!("{}. Fix: {}", finding.problem, fix.trim_start_matches("-- ").replace('\n', " "))
+    format!("{}. Fix: {}", one_line(&finding.problem), fix.trim_start_matches("-- ").replace('\n', " "))
 }
 
 pub async fn first_row<const N: usize>(connection: &mut Connection, command: &str) -> Result<[String; N]> {

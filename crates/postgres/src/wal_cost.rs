@@ -1,5 +1,7 @@
 //! The doctor's estimate of what `REPLICA IDENTITY FULL` costs each table in WAL.
 
+use sv_model::one_line;
+
 use crate::client::Connection;
 use crate::doctor::{Finding, Severity};
 use crate::error::Result;
@@ -16,8 +18,9 @@ pub async fn examine(connection: &mut Connection) -> Result<Vec<Finding>> {
     let tables: Vec<(String, f64, f64)> = connection.json(include_str!("../sql/doctor_wal.sql"), &[]).await?;
     let cost = |(table, each, a_second): &(String, f64, f64)| {
         format!(
-            "{} for each update or delete of {table}, or {} an hour at the rate so far",
+            "{} for each update or delete of {}, or {} an hour at the rate so far",
             size(*each),
+            one_line(table),
             size(a_second * 3600.0)
         )
     };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use sv_model::{JsonStep, KeyForm, KeySpec, Slot, Table};
+use sv_model::{JsonStep, KeyForm, KeySpec, Slot, Table, one_line};
 
 use crate::{AccessPath, Keys, Params, Plan, SelectId};
 
@@ -20,15 +20,17 @@ impl Plan {
             self.explain_select(id, params, &mut lines);
         }
         for table in BTreeSet::from_iter(self.tables_scanned_for(params)) {
-            lines.push(format!("\nthis query scans {table}, which --refuse-scans would not allow:"));
+            lines.push(String::new());
+            lines.push(format!("this query scans {table}, which --refuse-scans would not allow:"));
             lines.push("  the engine copies the whole table, and reads all of it for a first sync".into());
         }
         let missing = self.missing_indexes();
         if !missing.is_empty() {
-            lines.push("\nthe first read of a group scans the source's table, unless you add:".into());
+            lines.push(String::new());
+            lines.push("the first read of a group scans the source's table, unless you add:".into());
             lines.extend(missing.iter().map(|statement| format!("  {statement}")));
         }
-        lines.join("\n") + "\n"
+        lines.iter().flat_map(|line| [one_line(line), "\n".into()]).collect()
     }
 
     /// `CREATE INDEX` for each key that the query could be read by, and for which the planner knows of no index.

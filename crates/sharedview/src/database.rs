@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use sv_model::Catalog;
+use sv_model::{Catalog, one_line};
 use sv_ports::{LogEnd, LogWriter};
 use sv_postgres::{Config, Describer, Finding, Severity};
 use sv_query::{CollationChoice, Collations, Query, Shape};
@@ -29,7 +29,7 @@ impl SourceArguments {
 /// Prints each problem as an SQL comment followed by its fix, so that the output can be run.
 pub fn print_findings(findings: &[Finding]) {
     for Finding { severity, problem, fix } in findings {
-        println!("-- {severity:?}: {}\n{fix}\n", problem.replace(['\n', '\r'], "\n-- "));
+        println!("-- {severity:?}: {}\n{fix}\n", one_line(problem));
     }
 }
 

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use sv_model::one_line;
 use tracing::{Level, Metadata};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::filter_fn;
+use tracing_subscriber::fmt::format::{FormatFields, debug_fn};
 use tracing_subscriber::prelude::*;
 
 use crate::arguments::LogFormat;
@@ -23,11 +25,20 @@ pub fn start_logs(filter: &str, format: LogFormat) -> Result<()> {
         EnvFilter::try_new(format!("fjall=warn,lsm_tree=warn,{filter}")).context("cannot read --log")?;
     let logs = tracing_subscriber::fmt::layer().with_writer(stderr);
     let logs = match format {
-        LogFormat::Text => logs.with_ansi(stderr().is_terminal()).boxed(),
+        LogFormat::Text => logs.with_ansi(stderr().is_terminal()).fmt_fields(fields_on_one_line()).boxed(),
         LogFormat::Json => logs.json().flatten_event(true).boxed(),
     };
     tracing_subscriber::registry().with(filter).with(filter_fn(is_safe_to_log)).with(logs).init();
     Ok(())
+}
+
+/// Fields hold names and errors that a table's owner or a client chose, and those must not forge a line of the log.
+fn fields_on_one_line() -> impl for<'writer> FormatFields<'writer> + Send + Sync {
+    let fields = debug_fn(|writer, field, value| {
+        let value = one_line(&format!("{value:?}"));
+        if field.name() == "message" { write!(writer, "{value}") } else { write!(writer, "{field}={value}") }
+    });
+    fields.delimited(" ")
 }
 
 /// Below `info`, libraries log what passes through them: URLs, headers, credentials and rows.

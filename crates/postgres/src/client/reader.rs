@@ -1,4 +1,4 @@
-use sv_model::Cell;
+use sv_model::{Cell, one_line};
 
 use crate::error::{Error, Result};
 
@@ -60,9 +60,9 @@ impl<'a> Reader<'a> {
             .unwrap_or_default()
     }
 
-    /// Reads an ErrorResponse.
+    /// Reads an ErrorResponse. A table's owner can choose the names in its message, and even raise one.
     pub fn into_error(self) -> Error {
-        let [code, message] = [b'C', b'M'].map(|tag| String::from_utf8_lossy(self.field(tag)).into_owned());
+        let [code, message] = [b'C', b'M'].map(|tag| one_line(&String::from_utf8_lossy(self.field(tag))));
         Error::Server { code, message }
     }
 }

@@ -17,6 +17,7 @@ macro_rules! on_each_version {
     };
 }
 
+mod advice;
 mod bystanders;
 mod connections;
 mod covered_up;
