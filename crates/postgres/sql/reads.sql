@@ -29,10 +29,52 @@ BEGIN
   IF problem IS NOT NULL THEN RAISE USING ERRCODE = 'SV002', MESSAGE = problem; END IF;
 END $$;
 
+-- The roles that choose the code which a read of the table runs: the owners of its members and of its types.
+CREATE OR REPLACE FUNCTION @name@.authors(root oid) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  members oid[] := @name@.members(root);
+  types oid[] := @name@.custom_types(root);
+BEGIN
+  RETURN ARRAY(SELECT relowner FROM pg_class WHERE oid = ANY (members) UNION SELECT typowner FROM pg_type WHERE oid = ANY (types));
+END $$;
+
+-- BYPASSRLS applies to every table, and a reader has the rights of PUBLIC. This returns another table whose policies
+-- one of the `authors` could get past by running code as a reader with BYPASSRLS, or NULL if there is none.
+-- A schema that PUBLIC may not use is no defence, since views and pg_stats reach into it.
+CREATE OR REPLACE FUNCTION @name@.exposed_table(root oid) RETURNS regclass LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  authors oid[] := @name@.authors(root);
+BEGIN
+  authors := ARRAY(SELECT oid FROM pg_roles WHERE oid = ANY (authors) AND NOT rolsuper AND NOT rolbypassrls);
+  IF authors = '{}' THEN RETURN NULL; END IF;
+  RETURN (SELECT min(c.oid) FROM pg_class c WHERE CASE WHEN relrowsecurity AND relpersistence <> 't' AND c.oid <> root THEN
+    has_any_column_privilege('public', c.oid, 'SELECT') AND pg_partition_root(c.oid) IS DISTINCT FROM root
+    -- An owner can switch the policies off anyway.
+    AND EXISTS (SELECT FROM unnest(authors) author WHERE NOT pg_has_role(author, relowner, 'USAGE')) END);
+END $$;
+
+-- Whether the table's `authors` gain nothing if its reads run as this role, which is its reader or its owner.
+CREATE OR REPLACE FUNCTION @name@.is_harmless_reader(root oid, reader oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  role pg_roles := (SELECT r FROM pg_roles r WHERE oid = reader);
+BEGIN
+  IF NOT starts_with(role.rolname, 'sharedview_reader_') THEN
+    RETURN NOT role.rolsuper AND NOT role.rolbypassrls AND EXISTS (SELECT FROM pg_class WHERE oid = root AND relowner = reader)
+      AND NOT EXISTS (SELECT FROM unnest(@name@.authors(root)) author WHERE NOT pg_has_role(author, reader, 'USAGE'));
+  END IF;
+  RETURN CASE WHEN role.rolbypassrls THEN @name@.exposed_table(root) IS NULL ELSE true END;
+END $$;
+
 -- Checks the table before a read, and passes the read's query on.
 CREATE OR REPLACE FUNCTION @name@.begin_read(root oid, table_name text, statement text) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  copy oid := to_regproc('pg_temp.@name@_' || root);
 BEGIN
   PERFORM @name@.check_readable(root);
+  -- Grants and owners may have changed since `isolate_reads`. On this error the engine calls that again.
+  IF copy IS NOT NULL AND NOT @name@.is_harmless_reader(root, (SELECT proowner FROM pg_proc WHERE oid = copy)) THEN
+    RAISE insufficient_privilege USING MESSAGE = format('the reader of %s has too many rights', root::regclass);
+  END IF;
   IF to_regclass(table_name) IS DISTINCT FROM root THEN RAISE undefined_table; END IF;
   RETURN statement;
 END $$;
@@ -80,6 +122,7 @@ BEGIN
         -- Only a superuser can give a function to a role without being a member of it.
         (2, 'GRANT %I TO CURRENT_USER', role.oid IS NULL AND NOT me.rolsuper),
         (3, 'ALTER ROLE %I BYPASSRLS', relrowsecurity AND role.rolbypassrls IS NOT TRUE),
+        (3, 'ALTER ROLE %I NOBYPASSRLS', CASE WHEN role.rolbypassrls AND NOT relrowsecurity THEN @name@.exposed_table(root) IS NOT NULL END),
         (4, 'GRANT SELECT ON %2$s TO %1$I', has_table_privilege(role.oid, root, 'SELECT') IS NOT TRUE)
       ) s(step, template, needed) WHERE c.oid = root AND me.rolname = current_user AND needed ORDER BY step)
     -- A key is cast to its enum by name.
@@ -126,6 +169,7 @@ DECLARE
   copy text := 'pg_temp.@name@_' || root;
   -- The role that the session works as. `current_user` is the installer here.
   caller_name name := coalesce(nullif(current_setting('role'), 'none'), session_user);
+  exposed regclass := (SELECT @name@.exposed_table(root) FROM pg_class WHERE oid = root AND relrowsecurity);
   reader name;
 BEGIN
   -- The caller can run anything as the reader, so it must have the reader's rights already.
@@ -135,7 +179,14 @@ BEGIN
     RAISE insufficient_privilege USING MESSAGE = format('%I may not read all of %s', caller_name, root::regclass);
   END IF;
   BEGIN
-    reader := @name@.prepare_reader(root);
+    IF exposed IS NULL THEN
+      reader := @name@.prepare_reader(root);
+    ELSE
+      -- The table's owner gets past its policies, and past no others.
+      SELECT pg_get_userbyid(relowner) INTO reader FROM pg_class WHERE oid = root AND NOT relforcerowsecurity
+        AND pg_has_role(caller_name, relowner, 'USAGE') AND @name@.is_harmless_reader(root, relowner);
+      IF NOT FOUND THEN RAISE insufficient_privilege; END IF;
+    END IF;
     -- REASSIGN OWNED can give the copy to any role, so it checks whom it runs as.
     PERFORM @name@.run_without_triggers(ARRAY[
       format('CREATE OR REPLACE FUNCTION %s(query text, settings json) RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER AS %L',
@@ -146,6 +197,12 @@ BEGIN
       format('GRANT EXECUTE ON FUNCTION %s TO %I', copy, caller_name)]);
     RETURN copy;
   EXCEPTION WHEN insufficient_privilege THEN
+    IF exposed IS NOT NULL THEN
+      RAISE USING ERRCODE = 'SV002', MESSAGE = format('reading %s takes BYPASSRLS, with which its owner could get past the policies '
+        'of %s, since PUBLIC may select from that. Fix: grant that right to named roles, and REVOKE SELECT ON %2$s FROM PUBLIC. '
+        'Or give BYPASSRLS to the owner, if you trust it',
+        root::regclass, exposed);
+    END IF;
     IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN RAISE; END IF;
     RETURN NULL;
   END;

@@ -32,6 +32,7 @@ mod readers;
 mod reads;
 mod restarts;
 mod restores;
+mod row_security;
 mod rows;
 mod sessions;
 mod setup;

@@ -1,0 +1,29 @@
+# A table's owner gained BYPASSRLS
+
+## How it showed
+
+`access/table-owner-gains-bypassrls`. An owner switched row-level security on for their table, and put a function in an index. It ran as the table's reader, and read another table that `PUBLIC` may select under a policy, with the policy off.
+
+## Cause
+
+The reader of a table with row-level security has `BYPASSRLS`, which applies to every table, and every role has the rights of `PUBLIC`. The reader also kept `BYPASSRLS` after row-level security was switched off.
+
+## Fix
+
+Before each read as a reader with `BYPASSRLS`, `exposed_table` looks for another table with policies that `PUBLIC` may select from, and that the owners of this table, its partitions and its types do not own. If there is one, the read does not run as that reader:
+
+- If the table no longer has row-level security, the reader loses `BYPASSRLS`.
+- If the engine's role has the owner's rights, and the policies do not apply to the owner, the read runs as the owner, who gains nothing by it.
+- Otherwise the read is refused, and the health check gives the fix.
+
+Two other ways were rejected. A view that a role with `BYPASSRLS` owns would keep the application from altering or dropping the table. A policy for the reader would not lift restrictive policies, would change the application's table and its dumps,
+and would stop indexes from serving operators that are not leakproof.
+
+## Cost
+
+A read of a table with row-level security scans `pg_class`, unless its owners have `BYPASSRLS` themselves. In a database where `PUBLIC` may select from one owner's table with policies, an engine that owns nothing gives a 503 for other owners' tables
+with row-level security, until that grant goes to named roles. A role that can create a table can bring that about.
+
+## Tests
+
+`crates/postgres/tests/source/row_security.rs`.
