@@ -2,6 +2,11 @@
 
 use std::ops::RangeInclusive;
 
+/// Converts the steps that a filter took on one row. Its first thousand are in what every row of its plan is charged.
+pub fn filter_units(steps: usize) -> usize {
+    steps.saturating_sub(1024) / 32
+}
+
 /// How much more work something may do.
 pub struct Budget(isize);
 

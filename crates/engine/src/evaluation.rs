@@ -87,10 +87,10 @@ impl Evaluation {
                 let operation = match last_move {
                     Some((position, same)) if candidate.is_moved && position == candidate.position => same,
                     _ => {
-                        let operation = decide(reader, &mut self.memo, candidate)?;
+                        let operation = decide(reader, &mut self.memo, candidate);
                         budget
                             .charge(reader.plan.cost(1, candidate.row_bytes()) + self.memo.take_steps() / 2);
-                        operation
+                        operation?
                     }
                 };
                 last_move =

@@ -28,6 +28,8 @@ use crate::window_sync;
 const FIRST_WINDOW: usize = 512;
 /// A page ends after this fraction of a lease, so that it keeps its progress instead of losing its holds.
 const PAGE_SHARE: u32 = 16;
+/// An ordinary filter takes far less work than this on one of the store's pages.
+const COSTLY_PAGE: usize = 1 << 19;
 
 pub struct FirstSync {
     request: RequestId,
@@ -51,6 +53,8 @@ struct Reading {
     memo: Memo,
     /// A page from the store, and how many of its items have been filtered.
     answer: Option<(Answer, usize)>,
+    /// The work of filtering those.
+    work: usize,
     /// In a seek, the place after the last row of the last page that was filtered.
     sought: Option<Cursor>,
     rows: Vec<Row>,
@@ -134,6 +138,7 @@ impl FirstSync {
                     scan,
                     memo: Memo::default(),
                     answer: None,
+                    work: 0,
                     sought: None,
                     rows: Vec::new(),
                     bytes: 0,
@@ -146,6 +151,10 @@ impl FirstSync {
             .filter(reader, self.subset.as_ref(), at, context.limits.page_bytes, budget)
             .map_err(Reason::of_filter)?
         {
+            Filtered::Part if reading.work > COSTLY_PAGE => {
+                context.scheduler.postpone(task);
+                return Ok(false);
+            }
             Filtered::Part => {
                 context.scheduler.resume(task);
                 return Ok(false);
@@ -259,14 +268,17 @@ impl Reading {
             *done += 1;
             let (group, row) =
                 (&asked[item.group as usize], item.new.as_ref().expect("a page of rows has only rows"));
-            budget.charge(reader.plan.cost(1, row.encoded().len()) + self.memo.take_steps() / 2);
-            budget.charge(subset.map_or(0, |subset| subset.cost(row)));
             let probe = reader.at(at, &mut self.memo);
             let is_sent = match subset {
-                Some(subset) => subset.sends(probe, group, row)?,
-                None => probe.includes(row)? && probe.sends_under(group, row)?,
+                Some(subset) => subset.sends(probe, group, row),
+                None => probe.includes(row).and_then(|is_in| Ok(is_in && probe.sends_under(group, row)?)),
             };
-            if is_sent {
+            let work = reader.plan.cost(1, row.encoded().len())
+                + subset.map_or(0, |subset| subset.cost(row))
+                + self.memo.take_steps() / 2;
+            budget.charge(work);
+            self.work += work;
+            if is_sent? {
                 self.rows.push(row.clone());
                 self.bytes += row.encoded().len();
                 if self.bytes >= limit || subset.is_some_and(|subset| self.rows.len() as u64 >= subset.wanted)
@@ -281,7 +293,7 @@ impl Reading {
             self.sought = Some(cursor(last));
         }
         self.scan.advance(asked, page);
-        self.answer = None;
+        (self.answer, self.work) = (None, 0);
         Ok(Filtered::All)
     }
 }

@@ -5,9 +5,11 @@
 
 use std::cell::Cell;
 
+use sv_model::value::TOO_MUCH_WORK;
 use sv_model::{Group, Key, Position, Row};
 use sv_query::{EvalError, Keys, Params, Plan, SelectId, Subqueries};
 
+use crate::budget::filter_units;
 use crate::ids::{Map, PathId, Set};
 use crate::plan::{SharedPlan, groups_in};
 use crate::views::{Supports, View, Views};
@@ -20,6 +22,9 @@ pub const NOT_HYDRATED: EvalError = EvalError("a view is not hydrated at the pos
 /// steps worth remembering.
 const FEW: usize = 8;
 const MOST_ANSWERS: usize = 1 << 16;
+/// A probe cannot be interrupted, and may test any number of a subquery's rows. It gives up once costly rows have taken
+/// this much work, which is about a second. Ordinary rows do not count.
+const MOST_FILTER_WORK: usize = 1 << 25;
 
 /// Whether a value is in a subquery's result at a position.
 type Answers = Map<(SelectId, Position, Key), Result<bool, EvalError>>;
@@ -30,6 +35,8 @@ type Answers = Map<(SelectId, Position, Key), Result<bool, EvalError>>;
 pub struct Memo {
     answers: Answers,
     steps: usize,
+    /// The work of filters in the latest probe.
+    filter_work: usize,
 }
 
 impl Memo {
@@ -57,7 +64,8 @@ impl<'a> Reader<'a> {
     pub fn at(self, position: Position, memo: &'a mut Memo) -> Probe<'a> {
         assert!(position <= self.views.frontier(), "the views have not reached {position}");
         let (answers, steps) = (Cell::from_mut(&mut memo.answers), Cell::from_mut(&mut memo.steps));
-        Probe { reader: self, position, answers, steps }
+        memo.filter_work = 0;
+        Probe { reader: self, position, answers, steps, filter_work: Cell::from_mut(&mut memo.filter_work) }
     }
 }
 
@@ -67,6 +75,7 @@ pub struct Probe<'a> {
     position: Position,
     answers: &'a Cell<Answers>,
     steps: &'a Cell<usize>,
+    filter_work: &'a Cell<usize>,
 }
 
 type Test<'t, T> = &'t mut dyn FnMut(&T) -> Result<bool, EvalError>;
@@ -165,6 +174,9 @@ impl<'a> Probe<'a> {
     }
 
     fn matches(&self, select: SelectId, row: &Row) -> Result<bool, EvalError> {
+        if self.filter_work.get() > MOST_FILTER_WORK {
+            return Err(TOO_MUCH_WORK);
+        }
         self.reader.plan.plan.selects[select].matches(row, self.reader.params, self)
     }
 
@@ -240,6 +252,11 @@ impl<'a> Probe<'a> {
 }
 
 impl Subqueries for Probe<'_> {
+    fn charge(&self, steps: usize) {
+        self.steps.update(|own| own + 2 * filter_units(steps));
+        self.filter_work.update(|work| work + filter_units(steps));
+    }
+
     fn contains(&self, select: SelectId, value: &Key) -> Result<bool, EvalError> {
         let (answers, question) = (self.answers.take(), || (select, self.position, value.clone()));
         let known = if answers.is_empty() { None } else { answers.get(&question()).copied() };

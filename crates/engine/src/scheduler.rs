@@ -46,6 +46,8 @@ enum Class {
     Moves,
     CatchUps,
     FirstSyncs,
+    /// Tasks that have been [postponed](Scheduler::postpone).
+    Costly,
 }
 
 /// One of the queues.
@@ -87,6 +89,12 @@ impl Scheduler {
     /// A task whose turn ended before its work did goes on first in its lane's next turn.
     pub fn resume(&mut self, task: Task) {
         self.queue(task.lane()).push_front(task.job);
+    }
+
+    /// Resumes a task that has had far more than its share. It takes turns with others of its kind, in a lane where no
+    /// ordinary task waits behind it.
+    pub fn postpone(&mut self, task: Task) {
+        self.queue(Lane(Class::Costly, task.plan)).push_back(task.job);
     }
 
     fn queue(&mut self, lane: Lane) -> &mut VecDeque<Job> {

@@ -3,11 +3,12 @@
 //! Routing can use only conditions that have a key. Without this, each member of a scan's cohort would test every row
 //! of a bulk load that concerns none of them.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use sv_query::CommonConditions;
 
-use crate::budget::Budget;
+use crate::budget::{Budget, filter_units};
 use crate::event::Candidate;
 use crate::plan::SharedPlan;
 
@@ -30,8 +31,11 @@ impl Sifting {
                 if budget.is_spent() {
                     return false;
                 }
-                budget.charge(plan.cost(1, change.row_bytes()));
-                self.kept.extend(change.rows().any(|row| !common.rejects(row)).then(|| change.clone()));
+                let units = Cell::new(plan.cost(1, change.row_bytes()));
+                let charge = |steps| units.update(|units| units + filter_units(steps));
+                self.kept
+                    .extend(change.rows().any(|row| !common.rejects(row, &charge)).then(|| change.clone()));
+                budget.charge(units.get());
             } else {
                 self.kept.push(change.clone());
             }

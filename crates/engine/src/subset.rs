@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use sv_model::{Cursor, Edge, Group, Key, OrderedRange, Position, Row};
-use sv_query::{EvalError, Seek, SubsetPlan};
+use sv_query::{EvalError, Seek, Subqueries, SubsetPlan};
 
 use crate::probe::{Probe, Reader};
 use crate::scan::Scan;
@@ -73,7 +73,9 @@ impl SubsetRead {
             true => Ok(self.plan.first_own_group_of(row).as_ref() == Some(group)),
             false => probe.sends_under(group, row),
         };
-        let is_sent = probe.includes(row)? && is_first_group()? && self.plan.matches(row)?;
+        let is_sent = probe.includes(row)?
+            && is_first_group()?
+            && self.plan.matches(row, &|steps| probe.charge(steps))?;
         if is_sent && let Some(seek) = self.plan.seek() {
             seek.order.check(row)?;
         }

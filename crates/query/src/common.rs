@@ -3,15 +3,15 @@
 //! Planning lifts every constant out of a query, so `priority > 8 AND title LIKE $1` has two, of which the first is the
 //! same for everybody. A row that fails it need not be tested for each of them.
 
-use sv_model::{Key, Row};
+use sv_model::{Row, Slot};
 
-use crate::eval::Evaluator;
+use crate::eval::{NoSubqueries, passes};
 use crate::expr::{Expr, Op};
-use crate::value::MISTYPED;
-use crate::{EvalError, Params, Select, SelectId, Subqueries};
+use crate::{Params, Select};
 
 pub struct CommonConditions {
     conjunction: Expr,
+    reads: Vec<Slot>,
     params: Params,
 }
 
@@ -29,25 +29,15 @@ impl CommonConditions {
         let conjuncts =
             [&select.fixed, &select.varying].into_iter().flat_map(|it| it.clone().split(&Op::And));
         let common = Vec::from_iter(conjuncts.filter(|conjunct| !conjunct.has(&differs)));
-        (!others.is_empty() && !common.is_empty())
-            .then(|| CommonConditions { conjunction: Expr::all(common), params: (*first).clone() })
+        (!others.is_empty() && !common.is_empty()).then(|| CommonConditions {
+            conjunction: Expr::all(common),
+            reads: select.reads.clone(),
+            params: (*first).clone(),
+        })
     }
 
-    /// Whether the row matches for none of them, and raises no error for any.
-    pub fn rejects(&self, row: &Row) -> bool {
-        Evaluator { row, subscription: Some((&self.params, &NoSubqueries)) }.is(&self.conjunction, true)
-            == Ok(false)
-    }
-}
-
-struct NoSubqueries;
-
-impl Subqueries for NoSubqueries {
-    fn contains(&self, _: SelectId, _: &Key) -> Result<bool, EvalError> {
-        Err(MISTYPED)
-    }
-
-    fn any(&self, _: SelectId, _: &mut dyn FnMut(&Key) -> bool) -> Result<bool, EvalError> {
-        Err(MISTYPED)
+    /// Whether the row matches for none of them, and raises no error for any. `charge` is told the steps that it took.
+    pub fn rejects(&self, row: &Row, charge: &dyn Fn(usize)) -> bool {
+        passes(&[&self.conjunction], (row, &self.reads), &self.params, &NoSubqueries(charge)) == Ok(false)
     }
 }

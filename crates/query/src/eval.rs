@@ -1,19 +1,64 @@
-//! Evaluates an expression on one row, in SQL's three-valued logic.
+//! Evaluates an expression on one row, in SQL's three-valued logic, and within an [`Allowance`] of work.
 
 use smallvec::SmallVec;
-use sv_model::{Cell, Key, Row};
+use sv_model::{Cell, Key, KeyForm, Row, Slot};
 
 use crate::expr::{Comparison, Expr, Op};
-use crate::value::{Evaluated, INVALID, MISTYPED, TextOrder, Ty, Value};
+use crate::value::{Allowance, Evaluated, INVALID, MISTYPED, TextOrder, Ty, Value};
 use crate::{Params, SelectId, Subqueries};
 
 /// Up to this many columns, it is cheaper to probe for every pattern of NULLs than to walk a view.
 const MAX_PROBED_COLUMNS: usize = 4;
 
+/// A filter may take this many steps on any row, which is some tens of milliseconds.
+const STEPS_PER_ROW: usize = 32 << 20;
+/// It may take more for each byte of the columns that it reads: many up to [`LARGE_ROW_BYTES`], and then enough for an
+/// operator or two.
+const STEPS_PER_BYTE: [usize; 2] = [64, 8];
+const LARGE_ROW_BYTES: usize = 2 << 20;
+/// Smaller rows all count as this large, so that they need not be measured.
+const SMALL_ROW_BYTES: usize = 4096;
+
+/// Whether all the conditions are true of a row, of which they read only these columns. The work is charged to `views`.
+pub fn passes(
+    conditions: &[&Expr],
+    (row, reads): (&Row, &[Slot]),
+    params: &Params,
+    views: &dyn Subqueries,
+) -> Evaluated<bool> {
+    let length = |slot: &Slot| row.cell(*slot).map_or(0, <[u8]>::len);
+    let bytes = if row.encoded().len() > SMALL_ROW_BYTES { reads.iter().map(length).sum() } else { 0 };
+    let bytes = bytes.max(SMALL_ROW_BYTES);
+    let steps = STEPS_PER_ROW + STEPS_PER_BYTE[0] * bytes.min(LARGE_ROW_BYTES) + STEPS_PER_BYTE[1] * bytes;
+    let allowance = Allowance::new(steps);
+    let evaluator = Evaluator { row, subscription: Some((params, views)), allowance: &allowance };
+    let truth = evaluator.junction(conditions, false, |condition| evaluator.is(condition, true).map(Some));
+    views.charge(steps - allowance.left());
+    Ok(truth? == Some(true))
+}
+
+/// Stands for the subqueries of a filter that has none, and passes on the steps that it is charged.
+pub struct NoSubqueries<'a>(pub &'a dyn Fn(usize));
+
+impl Subqueries for NoSubqueries<'_> {
+    fn contains(&self, _: SelectId, _: &Key) -> Evaluated<bool> {
+        Err(MISTYPED)
+    }
+
+    fn any(&self, _: SelectId, _: &mut dyn FnMut(&Key) -> bool) -> Evaluated<bool> {
+        Err(MISTYPED)
+    }
+
+    fn charge(&self, steps: usize) {
+        self.0(steps);
+    }
+}
+
 pub struct Evaluator<'a> {
     pub row: &'a Row,
     /// The subscription's constants and subquery results. An expression that uses neither needs none.
     pub subscription: Option<(&'a Params, &'a dyn Subqueries)>,
+    pub allowance: &'a Allowance,
 }
 
 impl<'a> Evaluator<'a> {
@@ -26,8 +71,8 @@ impl<'a> Evaluator<'a> {
             Op::Not => self.is(&expr.arguments[0], !wanted),
             Op::And | Op::Or => {
                 let decisive = (expr.op == Op::Or) == wanted;
-                let results = expr.arguments.iter().map(|argument| self.is(argument, wanted).map(Some));
-                Ok(junction(results, decisive)? == Some(true))
+                let test = |argument| self.is(argument, wanted).map(Some);
+                Ok(self.junction(&expr.arguments, decisive, test)? == Some(true))
             }
             Op::In { select, types, .. } if wanted => {
                 let left = self.key(&expr.arguments, types)?;
@@ -43,11 +88,11 @@ impl<'a> Evaluator<'a> {
         let argument = |place: usize| self.value(&expr.arguments[place]);
         let mut arguments = expr.arguments.iter().map(|argument| self.value(argument));
         Ok(match &expr.op {
-            Op::Column { slot, ty, .. } => read(ty, self.row.cell(*slot))?,
-            Op::Literal(ty, text) => read(ty, text.as_deref().map(str::as_bytes))?,
-            Op::Constant(ty, constant) => read(ty, self.params()?.cell(*constant))?,
+            Op::Column { slot, ty, .. } => self.read(ty, self.row.cell(*slot))?,
+            Op::Literal(ty, text) => self.read(ty, text.as_deref().map(str::as_bytes))?,
+            Op::Constant(ty, constant) => self.read(ty, self.params()?.cell(*constant))?,
             Op::And | Op::Or => {
-                junction(arguments.map(|value| Ok(value?.truth())), expr.op == Op::Or)?.into()
+                self.junction(&expr.arguments, expr.op == Op::Or, |it| Ok(self.value(it)?.truth()))?.into()
             }
             Op::Not => argument(0)?.truth().map(|truth| !truth).into(),
             Op::IsNull => Value::Bool(match expr.arguments[0].op {
@@ -56,10 +101,14 @@ impl<'a> Evaluator<'a> {
             }),
             Op::IsDistinct => Value::Bool(argument(0)?.compare(&argument(1)?).is_ne()),
             Op::Compare(comparison, order) => {
-                compare(*comparison, order, &argument(0)?, &argument(1)?)?.into()
+                let (left, right) = (argument(0)?, argument(1)?);
+                self.allowance.spend(order.steps(&left) + order.steps(&right))?;
+                compare(*comparison, order, &left, &right)?.into()
             }
             Op::Quantified { comparison, all, order } => match (argument(0)?, argument(1)?) {
                 (left, Value::Array(array)) => {
+                    let each = order.steps(&left);
+                    self.allowance.spend(array.items.iter().map(|item| each + order.steps(item)).sum())?;
                     junction(array.items.iter().map(|item| compare(*comparison, order, &left, item)), !all)?
                         .into()
                 }
@@ -72,10 +121,45 @@ impl<'a> Evaluator<'a> {
             Op::Coalesce => {
                 arguments.find(|value| !matches!(value, Ok(Value::Null))).unwrap_or(Ok(Value::Null))?
             }
-            Op::Call(function) => function.apply(&mut arguments.collect::<Evaluated<SmallVec<[_; 2]>>>()?)?,
+            Op::Call(function) => {
+                function.apply(&mut arguments.collect::<Evaluated<SmallVec<[_; 2]>>>()?, self.allowance)?
+            }
             Op::Case => self.value(self.chosen(&expr.arguments)?)?,
             Op::List(..) | Op::Subquery(_) => return Err(MISTYPED),
         })
+    }
+
+    /// Evaluates `OR` or `AND`, as [`junction`] does. An eighth of the allowance is kept in equal shares for the later
+    /// operands, so that a cheap one decides even if an earlier one has taken all that it could.
+    fn junction<'o, T>(
+        &self,
+        operands: &'o [T],
+        decisive: bool,
+        test: impl Fn(&'o T) -> Evaluated<Option<bool>>,
+    ) -> Evaluated<Option<bool>> {
+        let share = self.allowance.left() / (8 * operands.len().max(1));
+        let with_later = operands.iter().zip((0..operands.len()).rev());
+        junction(
+            with_later.map(|(operand, later)| self.allowance.keeping(share * later, || test(operand))),
+            decisive,
+        )
+    }
+
+    fn read(&self, ty: &Ty, cell: Cell<'a>) -> Evaluated<Value<'a>> {
+        let Some(text) = cell else { return Ok(Value::Null) };
+        self.allowance.spend(text.len() / 4)?;
+        if ty.is_array() {
+            let commas = text.iter().filter(|byte| **byte == b',').count();
+            self.allowance.spend(2 * text.len() + Allowance::ITEM * commas)?;
+        }
+        Value::read(ty, str::from_utf8(text).map_err(|_| INVALID)?)
+    }
+
+    /// A column's text as a part of a key.
+    fn key_cell(&self, slot: Slot, form: &KeyForm) -> Evaluated<Cell<'a>> {
+        let cell = self.row.cell(slot);
+        self.allowance.spend(cell.map_or(0, <[u8]>::len) / 8)?;
+        Ok(cell.map(|text| form.canonical(text)))
     }
 
     /// Returns the result that a `CASE` chooses. The conditions after it, and the other results, are not evaluated.
@@ -100,7 +184,7 @@ impl<'a> Evaluator<'a> {
     /// Makes a key of some expressions. A plain column's text is used without being parsed.
     fn key(&self, parts: &'a [Expr], types: &[Ty]) -> Evaluated<Key> {
         let part = |(part, ty): (&'a Expr, &Ty)| match part.key_column() {
-            Some((slot, form)) => Ok(Key::new([self.row.cell(slot).map(|text| form.canonical(text))])),
+            Some((slot, form)) => Ok(Key::new([self.key_cell(slot, &form)?])),
             None => Ok(self.value(part)?.key(ty)),
         };
         if let ([only], [ty]) = (parts, types) {
@@ -113,9 +197,7 @@ impl<'a> Evaluator<'a> {
     fn member(&self, operand: &'a [Expr], ty: &Ty, constant: usize) -> Evaluated<Option<bool>> {
         let params = self.params()?;
         Ok(match operand[0].key_column() {
-            Some((slot, form)) => {
-                params.is_in_list(constant, self.row.cell(slot).map(|text| form.canonical(text)))
-            }
+            Some((slot, form)) => params.is_in_list(constant, self.key_cell(slot, &form)?),
             None => params.is_in_list(constant, self.value(&operand[0])?.key(ty).cells().next().flatten()),
         })
     }
@@ -148,10 +230,6 @@ impl<'a> Evaluator<'a> {
         }
         Ok(Some(false))
     }
-}
-
-fn read<'a>(ty: &Ty, cell: Cell<'a>) -> Evaluated<Value<'a>> {
-    cell.map_or(Ok(Value::Null), |text| Value::read(ty, str::from_utf8(text).map_err(|_| INVALID)?))
 }
 
 fn compare(

@@ -1,6 +1,8 @@
 //! The operators and functions that evaluate all of their arguments.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 
 use serde::Serialize;
 
@@ -11,7 +13,7 @@ use crate::value::array::Array;
 use crate::value::numeric::{self, Rounding};
 use crate::value::text::{self, Casing};
 use crate::value::time::Field;
-use crate::value::{Evaluated, MISTYPED, TextOrder, Ty, Value, cast, json};
+use crate::value::{Allowance, Evaluated, MISTYPED, TextOrder, Ty, Value, cast, json};
 
 /// Digests include each variant's number, so add new ones at the end.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -85,7 +87,33 @@ pub enum Function {
 }
 
 impl Function {
-    pub fn apply<'a>(&self, arguments: &mut [Value<'a>]) -> Evaluated<Value<'a>> {
+    /// Every function pays for its arguments before it starts, and for its result. Those that can take more than a
+    /// multiple of that pay the rest as they go.
+    pub fn apply<'a>(&self, arguments: &mut [Value<'a>], allowance: &Allowance) -> Evaluated<Value<'a>> {
+        allowance.spend(arguments.iter().map(|argument| self.steps(argument)).sum())?;
+        let result = self.compute(arguments, allowance)?;
+        allowance.spend(result.size()).map(|()| result)
+    }
+
+    fn steps(&self, argument: &Value<'_>) -> usize {
+        match (self, argument) {
+            (Function::Greatest(order) | Function::Least(order), _) => {
+                argument.size() + order.steps(argument)
+            }
+            (Function::Rank(labels), _) => labels.len(),
+            (Function::Lower(_) | Function::Upper(_), Value::Text(text)) if !text.is_ascii() => {
+                8 * text.len()
+            }
+            (Function::String(StringFunction::Trim { .. }), _) => 8 * argument.size(),
+            (Function::Arithmetic(..) | Function::Round(_), _) => 4 * argument.size(),
+            (Function::JsonToText | Function::JsonArrayLength | Function::JsonHas { .. }, _) => {
+                json::STEPS_PER_BYTE * argument.size()
+            }
+            _ => argument.size(),
+        }
+    }
+
+    fn compute<'a>(&self, arguments: &mut [Value<'a>], allowance: &Allowance) -> Evaluated<Value<'a>> {
         let take = |value: &mut Value<'a>| std::mem::replace(value, Value::Null);
         let array = |value: &mut Value<'a>| {
             if let Value::Array(array) = take(value) { *array } else { Array::default() }
@@ -93,13 +121,16 @@ impl Function {
         let extreme = |values: &[Value<'a>], side: Ordering, order: &TextOrder| {
             values.iter().try_for_each(|value| order.check_value(value))?;
             let known = values.iter().filter(|value| !value.is_null());
-            let best =
-                known.reduce(|best, next| if next.compare_in(best, order) == side { next } else { best });
+            let mut best: Option<&Value<'a>> = None;
+            for next in known {
+                allowance.spend(best.map_or(0, |best| order.steps(best)))?;
+                best = best.filter(|best| next.compare_in(best, order) != side).or(Some(next));
+            }
             Ok(best.cloned().unwrap_or(Value::Null))
         };
         let array = match (self, arguments) {
-            (Function::Cast { from, to }, [value]) => return cast::apply(take(value), from, to),
-            (Function::String(function), arguments) => return function.apply(arguments),
+            (Function::Cast { from, to }, [value]) => return cast::apply(take(value), from, to, allowance),
+            (Function::String(function), arguments) => return function.apply(arguments, allowance),
             (Function::Greatest(order), values) => return extreme(values, Ordering::Greater, order),
             (Function::Least(order), values) => return extreme(values, Ordering::Less, order),
             (Function::MakeArray, items) => Array::list(1, items.iter_mut().map(take).collect()),
@@ -107,12 +138,12 @@ impl Function {
             (Function::ArrayConcatenate, [a, b]) => array(a).concatenate(array(b))?,
             (Function::ArrayWith { in_front }, [list, item]) => array(list).with(take(item), *in_front)?,
             (_, arguments) if arguments.iter().any(Value::is_null) => return Ok(Value::Null),
-            (_, arguments) => return self.apply_to_known(arguments),
+            (_, arguments) => return self.apply_to_known(arguments, allowance),
         };
         Ok(Value::Array(Box::new(array)))
     }
 
-    fn apply_to_known<'a>(&self, arguments: &[Value<'a>]) -> Evaluated<Value<'a>> {
+    fn apply_to_known<'a>(&self, arguments: &[Value<'a>], allowance: &Allowance) -> Evaluated<Value<'a>> {
         use Value::{Bool, Int, Text};
         let count = |count: Option<usize>| count.map_or(Value::Null, |count| Int(count as i64));
         let text = |text: Option<String>| text.map_or(Value::Null, |text| Text(text.into()));
@@ -145,16 +176,15 @@ impl Function {
             (Function::Concatenate, [Text(a), Text(b)]) => Text(format!("{a}{b}").into()),
             (Function::StartsWith, [Text(value), Text(prefix)]) => Bool(value.starts_with(&**prefix)),
             (Function::Like { escape }, [Text(value), Text(pattern)]) => {
-                Bool(text::like(value, pattern, *escape)?)
+                Bool(text::like(value, pattern, *escape, allowance)?)
             }
             (Function::Subscript, [Value::Array(array), subscripts @ ..]) => {
                 array.get(subscripts).cloned().unwrap_or(Value::Null)
             }
-            (Function::Contains, [Value::Array(a), Value::Array(b)]) => {
-                Bool(b.items.iter().all(|item| a.has(item)))
-            }
-            (Function::Overlaps, [Value::Array(a), Value::Array(b)]) => {
-                Bool(b.items.iter().any(|item| a.has(item)))
+            (Function::Contains | Function::Overlaps, [Value::Array(a), Value::Array(b)]) => {
+                allowance.spend(Allowance::ITEM * (a.items.len() + b.items.len()))?;
+                let mut found = a.has_each(b);
+                Bool(if *self == Function::Contains { found.all(|has| has) } else { found.any(|has| has) })
             }
             (Function::Cardinality, [Value::Array(array)]) => count(Some(array.items.len())),
             (Function::Dimensions, [Value::Array(array)]) => {
@@ -163,35 +193,38 @@ impl Function {
             (Function::ArrayLength, [Value::Array(array), Int(number)]) => {
                 count((1..).zip(&array.dimensions).find(|(it, _)| it == number).map(|(_, it)| it.length))
             }
-            (Function::JsonGet, [Text(value), place]) => text(json_get(value, place)?.map(String::from)),
+            (Function::JsonGet, [Text(value), place]) => {
+                text(json_get(value, place, allowance)?.map(String::from))
+            }
             (Function::JsonToText, [Text(value)]) => text(json::to_text(value)?),
             (Function::JsonType, [Text(value)]) => Text(json::type_name(value).into()),
             (Function::JsonArrayLength, [Text(value)]) => count(Some(json::array_length(value)?)),
             (Function::JsonKey, [Text(value)]) => {
-                Text(json::normalise(value, json::Numbers::Trimmed)?.into())
+                Text(json::normalise(value, json::Numbers::Trimmed, allowance)?.into())
             }
-            (Function::JsonContains, [Text(whole), Text(part)]) => Bool(json::contains(whole, part)?),
+            (Function::JsonContains, [Text(whole), Text(part)]) => {
+                Bool(json::contains(whole, part, allowance)?)
+            }
             (Function::JsonHas { .. }, [Text(value), Text(name)]) => Bool(json::has(value, name)?),
             (Function::JsonHas { all }, [Text(value), Value::Array(names)]) => {
-                let names = names.items.iter().filter_map(|name| name.print(&Ty::Text));
-                Bool(
-                    names
-                        .map(|name| json::has(value, &name))
-                        .find(|has| *has != Ok(*all))
-                        .unwrap_or(Ok(*all))?,
-                )
+                allowance.spend(json::STEPS_PER_BYTE * value.len())?;
+                let present = BTreeSet::from_iter(json::names(value));
+                let mut names = names.items.iter().filter_map(|name| name.print(&Ty::Text));
+                let has = |name: Cow<'_, str>| present.contains(&*name);
+                Bool(if *all { names.all(has) } else { names.any(has) })
             }
             _ => return Err(MISTYPED),
         })
     }
 }
 
-fn json_get<'a>(value: &'a str, place: &Value<'_>) -> Evaluated<Option<&'a str>> {
+fn json_get<'a>(value: &'a str, place: &Value<'_>, allowance: &Allowance) -> Evaluated<Option<&'a str>> {
+    let paid = |value: &'a str| allowance.spend(json::STEPS_PER_BYTE * value.len()).map(|()| value);
     match place {
-        Value::Text(name) => json::field(value, name),
-        Value::Int(place) => json::item(value, *place),
+        Value::Text(name) => json::field(paid(value)?, name),
+        Value::Int(place) => json::item(paid(value)?, *place),
         Value::Array(path) => path.items.iter().try_fold(Some(value), |value, step| match (value, step) {
-            (Some(value), Value::Text(step)) => json::step(value, step),
+            (Some(value), Value::Text(step)) => json::step(paid(value)?, step),
             _ => Ok(None),
         }),
         _ => Err(MISTYPED),

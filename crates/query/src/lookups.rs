@@ -10,7 +10,7 @@ use sv_model::{Axis, Grid, JsonStep, Key, KeyForm, Slot, SortColumn, Table};
 use crate::expr::{Comparison, Expr, Op};
 use crate::function::Function;
 use crate::value::text::Casing;
-use crate::value::{Ty, Value};
+use crate::value::{Ty, Value, printed};
 
 /// Prefixes are cut to one of these lengths, since every length that is in use is an arrangement.
 const PREFIX_LENGTHS: [u8; 10] = [1, 2, 3, 4, 6, 8, 12, 16, 24, 32];
@@ -103,7 +103,13 @@ impl Recognizer<'_> {
                 return Some((jsonb(left)?, KeyForm::JsonNames, vec![name.to_string()], true));
             }
             (Function::JsonContains, Value::Text(document)) => {
-                (jsonb(left)?, KeyForm::JsonLeaves, KeyForm::JsonLeaves.derive(document), true)
+                // Each leaf repeats the way to it, so together they can be a hundred times as long as the document.
+                let (slot, mut best) = (jsonb(left)?, None);
+                printed::each_leaf(document.as_bytes(), |leaf| {
+                    best =
+                        rarest(best.take().into_iter().chain([String::from_utf8_lossy(leaf).into_owned()]));
+                });
+                (slot, KeyForm::JsonLeaves, Vec::from_iter(best), true)
             }
             (Function::StartsWith, Value::Text(prefix)) => return prefix_of(text_column(left)?, prefix),
             (Function::Like { escape }, Value::Text(pattern)) => {
@@ -270,7 +276,7 @@ fn prefix_of(slot: Slot, prefix: &str) -> Option<(Slot, KeyForm, Vec<String>, bo
 }
 
 /// A guess at which of them the fewest rows have: an id is rarer than a word, and a word than `true`.
-fn rarest(texts: Vec<String>) -> Option<String> {
+fn rarest(texts: impl IntoIterator<Item = String>) -> Option<String> {
     let is_constant = |text: &str| {
         ["true", "false", "null"].iter().any(|word| text.trim_end_matches([']', '}']).ends_with(word))
     };

@@ -15,6 +15,7 @@ use sv_model::{Column, Key, KeyForm, KeySpec, SortColumn, Table, TypeKind};
 use crate::estimates::{expected_values, fewest_rows, rows, rows_per_key};
 use crate::expr::{Expr, Op};
 use crate::lookups::{Lookup, Recognizer};
+use crate::value::Allowance;
 use crate::{Keys, Origin, Select, SelectId};
 
 /// An `OR` that would need more access paths than this is served by a scan.
@@ -121,6 +122,8 @@ pub struct AccessPathChooser<'a> {
     pub origins: Option<&'a mut Origins>,
     /// If the select is a window, the first column of its order.
     pub leading: Option<&'a SortColumn>,
+    /// If this is used up, the choice must be discarded.
+    pub allowance: &'a Allowance,
 }
 
 impl AccessPathChooser<'_> {
@@ -307,12 +310,18 @@ impl AccessPathChooser<'_> {
             // The order of the conditions in the query must not make another arrangement.
             chosen.sort_by(|a, b| (a.slot, &a.form).cmp(&(b.slot, &b.form)));
             let longer = |keys: Vec<Key>, lookup: &Lookup| {
+                let bytes = |keys: &[Key]| {
+                    keys.iter().map(|key| Allowance::ITEM + key.encoded().len()).sum::<usize>()
+                };
+                self.allowance
+                    .spend(bytes(&keys) * lookup.keys.len() + bytes(&lookup.keys) * keys.len())
+                    .ok()?;
                 let with_each = |key: &Key| {
                     Vec::from_iter(lookup.keys.iter().map(|part| Key::new(key.cells().chain(part.cells()))))
                 };
-                keys.iter().flat_map(with_each).collect()
+                Some(keys.iter().flat_map(with_each).collect())
             };
-            let keys = chosen.iter().fold(vec![Key::default()], longer);
+            let keys = chosen.iter().try_fold(vec![Key::default()], longer)?;
             whole.ways = vec![(
                 KeySpec(chosen.into_iter().map(|it| (it.slot, it.form)).collect()),
                 Source::Computed(keys),

@@ -10,8 +10,9 @@ use sv_model::{
 };
 
 use crate::dependencies::Dependencies;
-use crate::eval::Evaluator;
+use crate::eval::{Evaluator, passes};
 use crate::expr::Expr;
+use crate::value::Allowance;
 use crate::{Digest, EvalError, Params, ReplicaMode};
 
 /// An index into [`Plan::selects`].
@@ -177,7 +178,8 @@ impl Select {
     /// Whether the row passes the part of the filter that is the same for every subscriber. A row that fails
     /// it matches for nobody.
     pub fn admits(&self, row: &Row) -> bool {
-        Evaluator { row, subscription: None }.is(&self.fixed, true) == Ok(true)
+        Evaluator { row, subscription: None, allowance: &Allowance::unlimited() }.is(&self.fixed, true)
+            == Ok(true)
     }
 
     /// How many operators and operands the filter has, as a measure of what it costs to evaluate.
@@ -188,10 +190,9 @@ impl Select {
         size(&self.fixed) + size(&self.varying)
     }
 
-    /// Whether the whole filter is true of the row, for one subscription.
+    /// Whether the whole filter is true of the row, for one subscription. It fails if that takes too much work.
     pub fn matches(&self, row: &Row, params: &Params, views: &dyn Subqueries) -> Result<bool, EvalError> {
-        Ok(self.admits(row)
-            && Evaluator { row, subscription: Some((params, views)) }.is(&self.varying, true)?)
+        passes(&[&self.fixed, &self.varying], (row, &self.reads), params, views)
     }
 }
 
@@ -257,4 +258,7 @@ pub trait Subqueries {
     /// Whether any value of the result passes the test. It walks the whole result, and only SQL's NULL rules
     /// need it.
     fn any(&self, select: SelectId, test: &mut dyn FnMut(&Key) -> bool) -> Result<bool, EvalError>;
+
+    /// Is told how many steps of its [`Allowance`] a filter has taken on one row.
+    fn charge(&self, _steps: usize) {}
 }

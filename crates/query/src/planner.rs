@@ -11,7 +11,7 @@ use crate::expr::{Expr, Op};
 use crate::function::Function;
 use crate::parse::Checked;
 use crate::paths::{AccessPathChooser, Choice, Origins};
-use crate::value::Ty;
+use crate::value::{Allowance, TOO_MUCH_WORK, Ty};
 use crate::{AccessPath, Index, Keys, Params, Plan, Query, ReplicaMode, Select, SelectId, Term, digest};
 
 /// The parser allows fewer subqueries than this, but `BETWEEN` and `IN` repeat their operand with any that it
@@ -29,12 +29,17 @@ pub fn plan(
     (columns, window): (Vec<Slot>, Option<Order>),
     filter: Expr,
     dependencies: Dependencies,
+    allowance: &Allowance,
 ) -> Checked<(Plan, Params)> {
     let (selects, tables, constants, nodes) = Default::default();
     let origins = query.has_client_params().then(Origins::default);
     let leading = window.as_ref().map(|order| order.columns[0].clone());
-    let mut planner = Planner { selects, tables, constants, nodes, origins, dependencies, leading };
+    let mut planner =
+        Planner { selects, tables, constants, nodes, origins, dependencies, leading, allowance };
     planner.select(&table, filter, KeySpec::default(), None);
+    if allowance.left() == 0 {
+        return Err(TOO_MUCH_WORK.to_string());
+    }
     let Planner { selects, tables, mut constants, nodes, mut dependencies, .. } = planner;
     constants.extend(query.limit().map(|limit| vec![Key::new([Some(limit.to_string().as_bytes())])]));
     let params = Params::new(constants);
@@ -127,7 +132,8 @@ fn slots(spec: &KeySpec) -> impl Iterator<Item = Slot> {
     spec.0.iter().map(|(slot, _)| *slot)
 }
 
-struct Planner {
+struct Planner<'a> {
+    allowance: &'a Allowance,
     dependencies: Dependencies,
     selects: Vec<Select>,
     tables: Vec<Arc<Table>>,
@@ -140,7 +146,7 @@ struct Planner {
     leading: Option<SortColumn>,
 }
 
-impl Planner {
+impl Planner<'_> {
     /// Plans the outer query or a subquery, and the subqueries in its filter.
     fn select(
         &mut self,
@@ -170,11 +176,18 @@ impl Planner {
         self.lift(&mut filter, id, true);
         let (fixed, varying): (Vec<_>, Vec<_>) =
             Expr::all([filter]).split(&Op::And).into_iter().partition(is_fixed);
-        let Planner { selects, tables, constants, origins, leading, .. } = self;
+        let Planner { selects, tables, constants, origins, leading, allowance, .. } = self;
         let leading = leading.as_ref().filter(|_| id == Plan::OUTER);
-        let Choice { paths, keyed, routes } =
-            AccessPathChooser { table, selects, tables, constants, origins: origins.as_mut(), leading }
-                .choose(id, &fixed, &varying);
+        let Choice { paths, keyed, routes } = AccessPathChooser {
+            table,
+            selects,
+            tables,
+            constants,
+            origins: origins.as_mut(),
+            leading,
+            allowance,
+        }
+        .choose(id, &fixed, &varying);
 
         for (by, keys) in paths.iter().filter(|(by, _)| by.is_whole_table()) {
             // A guard's one value names the whole table. Only as a path is that worth an arrangement.

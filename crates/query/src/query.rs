@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -10,7 +11,13 @@ use sv_model::{Catalog, Order, Position, Revision, Slot, Table, TableName};
 
 use crate::dependencies::Dependencies;
 use crate::parse::{self, Node};
+use crate::value::Allowance;
 use crate::{Collations, OrderBy, Params, Plan, bind, planner};
+
+/// Working out a filter's constants and keys may take this many steps, and so many more for each byte of its text and
+/// parameters.
+const PLANNING_STEPS: usize = 16 << 20;
+const PLANNING_STEPS_PER_BYTE: usize = 256;
 
 /// Some rows and columns of a table, as the client's request describes it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,6 +35,10 @@ pub struct Shape {
 }
 
 impl Shape {
+    fn filter_bytes(&self) -> usize {
+        self.filter.iter().chain(self.params.values()).map(String::len).sum()
+    }
+
     /// Whether one of its values is a claim of a token.
     pub fn has_claims(&self) -> bool {
         self.origins.values().any(|origin| origin.is_claim())
@@ -131,6 +142,7 @@ struct Parsed {
     /// The outer table first.
     tables: Vec<TableName>,
     filter: Node,
+    filter_bytes: usize,
     columns: Option<BTreeSet<String>>,
     replica: ReplicaMode,
     window: Option<(OrderBy, NonZeroU32)>,
@@ -158,6 +170,7 @@ impl Query {
         Ok(Query(Arc::new(Parsed {
             tables,
             filter,
+            filter_bytes: shape.filter_bytes(),
             columns,
             replica: shape.replica,
             window,
@@ -172,7 +185,10 @@ impl Query {
         filter: Option<&str>,
         params: &BTreeMap<u32, String>,
     ) -> Result<Query, QueryError> {
-        let (shape, mut tables) = (Shape { params: params.clone(), ..Shape::default() }, Vec::new());
+        let (shape, mut tables) = (
+            Shape { filter: filter.map(String::from), params: params.clone(), ..Shape::default() },
+            Vec::new(),
+        );
         let filter = parse::filter(filter.unwrap_or("true"), &shape, &mut tables)?;
         if !tables.is_empty() {
             let message = "a subset cannot have a subquery: put that in the shape's own filter";
@@ -182,6 +198,7 @@ impl Query {
         Ok(Query(Arc::new(Parsed {
             tables: vec![table.name.clone()],
             filter,
+            filter_bytes: shape.filter_bytes(),
             columns: Some(key.collect()),
             replica: ReplicaMode::Default,
             window: None,
@@ -246,8 +263,12 @@ impl Query {
                 format!("a window must return the columns of its order: add \"{name}\" to `columns`");
             return Err(QueryError { parameter: "order_by", message });
         }
-        bind::filter(&self.0.filter, &tables, collations, &mut dependencies)
-            .and_then(|filter| planner::plan(self, tables[0].clone(), (columns, order), filter, dependencies))
+        let allowance =
+            Rc::new(Allowance::new(PLANNING_STEPS + PLANNING_STEPS_PER_BYTE * self.0.filter_bytes));
+        bind::filter(&self.0.filter, &tables, collations, &mut dependencies, allowance.clone())
+            .and_then(|filter| {
+                planner::plan(self, tables[0].clone(), (columns, order), filter, dependencies, &allowance)
+            })
             .map_err(QueryError::about("where"))
     }
 

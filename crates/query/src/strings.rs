@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use crate::EvalError;
 use crate::value::array::Array;
-use crate::value::{Evaluated, MISTYPED, Ty, Value};
+use crate::value::{Allowance, Evaluated, MISTYPED, Ty, Value};
 
 /// How much `replace` or a separator may add to its input. Nested calls would otherwise grow exponentially.
 const MAX_GROWTH_BYTES: usize = 16 << 10;
@@ -31,7 +31,7 @@ pub enum StringFunction {
 }
 
 impl StringFunction {
-    pub fn apply(self, arguments: &[Value<'_>]) -> Evaluated<Value<'static>> {
+    pub fn apply(self, arguments: &[Value<'_>], allowance: &Allowance) -> Evaluated<Value<'static>> {
         use Value::{Int, Null, Text};
         let text: String = match (self, arguments) {
             (StringFunction::Join, [Text(separator), items @ ..]) => {
@@ -39,10 +39,13 @@ impl StringFunction {
                 check_growth(items.len().saturating_sub(1), separator.len())?;
                 items.join(separator)
             }
-            (StringFunction::Split, [Text(text), Null]) => return Ok(array(text.matches(|_| true))),
+            (StringFunction::Split, [Text(text), Null]) => {
+                allowance.spend(2 * Allowance::ITEM * length(text) as usize)?;
+                return Ok(array(text.matches(|_| true)));
+            }
             (_, arguments) if arguments.iter().any(Value::is_null) => return Ok(Null),
             (StringFunction::Split, [Text(text), Text(delimiter)]) => {
-                return Ok(array(split(text, delimiter)));
+                return Ok(array(split(text, delimiter, allowance)?));
             }
             (StringFunction::Substring, [Text(text), Int(start)]) => between(text, *start, i64::MAX),
             (StringFunction::Substring, [_, _, Int(..0)]) => {
@@ -62,7 +65,7 @@ impl StringFunction {
                 between(text, 1 - count + if *count < 0 { 0 } else { length(text) }, i64::MAX)
             }
             (StringFunction::SplitPart, [Text(text), Text(delimiter), Int(number)]) => {
-                let parts = split(text, delimiter);
+                let parts = split(text, delimiter, allowance)?;
                 let skipped = number.unsigned_abs().checked_sub(1);
                 let skipped = skipped.ok_or(EvalError("field position must not be zero"))? as usize;
                 let part = if *number > 0 { parts.get(skipped) } else { parts.iter().nth_back(skipped) };
@@ -76,7 +79,7 @@ impl StringFunction {
                 if end { text.trim_end_matches(is_listed) } else { text }.into()
             }
             (StringFunction::Replace, [Text(text), Text(from), Text(to)]) => {
-                let parts = split(text, from);
+                let parts = split(text, from, allowance)?;
                 check_growth(parts.len().saturating_sub(1), to.len().saturating_sub(from.len()))?;
                 parts.join(to)
             }
@@ -100,11 +103,11 @@ fn between(text: &str, start: i64, end: i64) -> String {
 }
 
 /// As in Postgres, empty text has no parts, and an empty delimiter matches nowhere.
-fn split<'a>(text: &'a str, delimiter: &str) -> Vec<&'a str> {
+fn split<'a>(text: &'a str, delimiter: &str, allowance: &Allowance) -> Evaluated<Vec<&'a str>> {
     match (text, delimiter) {
-        ("", _) => Vec::new(),
-        (_, "") => vec![text],
-        _ => text.split(delimiter).collect(),
+        ("", _) => Ok(Vec::new()),
+        (_, "") => Ok(vec![text]),
+        _ => text.split(delimiter).map(|part| allowance.spend(2 * Allowance::ITEM).map(|()| part)).collect(),
     }
 }
 

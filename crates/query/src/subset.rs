@@ -9,11 +9,12 @@ use std::sync::Arc;
 
 use sv_model::{Arrangement, Catalog, ColumnId, Group, Key, Order, Position, Row, Table};
 
+use crate::eval::NoSubqueries;
 use crate::seek::{Seek, SeekPlanner};
 use crate::value::Ty;
 use crate::{
     AccessPath, Collations, EvalError, KeyChoice, Keys, OrderBy, Params, Plan, Query, QueryError, Select,
-    SelectId, Subqueries, parse,
+    parse,
 };
 
 /// A subset, as the client's request describes it.
@@ -113,9 +114,9 @@ impl SubsetPlan {
     }
 
     /// Whether the subset's filter is true of a row. The shape must have admitted the row first, since an error or a
-    /// delay would otherwise tell the client something about it.
-    pub fn matches(&self, row: &Row) -> Result<bool, EvalError> {
-        self.select().matches(row, &self.params, &NoSubqueries)
+    /// delay would otherwise tell the client something about it. `charge` is told the steps that it took.
+    pub fn matches(&self, row: &Row, charge: &dyn Fn(usize)) -> Result<bool, EvalError> {
+        self.select().matches(row, &self.params, &NoSubqueries(charge))
     }
 
     /// How many operators and operands the filter has.
@@ -181,17 +182,5 @@ impl SubsetPlan {
 
     fn select(&self) -> &Select {
         &self.plan.selects[Plan::OUTER]
-    }
-}
-
-struct NoSubqueries;
-
-impl Subqueries for NoSubqueries {
-    fn contains(&self, _: SelectId, _: &Key) -> Result<bool, EvalError> {
-        unreachable!("a subset has no subqueries")
-    }
-
-    fn any(&self, _: SelectId, _: &mut dyn FnMut(&Key) -> bool) -> Result<bool, EvalError> {
-        unreachable!("a subset has no subqueries")
     }
 }

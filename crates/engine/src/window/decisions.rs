@@ -122,11 +122,12 @@ impl Decisions {
         candidate: &Arc<Candidate>,
         budget: &mut Budget,
     ) -> Result<(), EvalError> {
-        if let Some(operation) = decide(reader, &mut self.memo, candidate)? {
+        let operation = decide(reader, &mut self.memo, candidate);
+        budget.charge(reader.plan.cost(1, candidate.row_bytes()) + self.memo.take_steps() / 2);
+        if let Some(operation) = operation? {
             let event = Event { operation, candidate: candidate.clone() };
             self.transaction(candidate.position, candidate.xid).events.push(event);
         }
-        budget.charge(reader.plan.cost(1, candidate.row_bytes()) + self.memo.take_steps() / 2);
         Ok(())
     }
 

@@ -214,10 +214,11 @@ impl FirstRows {
         stream.taken += 1;
         let (key, row) = &stream.arrived().expect("the row was just seen").rows[stream.taken - 1];
         let reader = context.reader(self.subscription).expect("it was just seen");
-        budget.charge(reader.plan.cost(1, row.encoded().len()) + self.memo.take_steps() / 2);
         // A row that is in several of the groups comes once for each.
         let is_new = self.rows.last().is_none_or(|last| last.key != *key);
-        if is_new && reader.at(self.at, &mut self.memo).includes(row)? {
+        let is_included = if is_new { reader.at(self.at, &mut self.memo).includes(row) } else { Ok(false) };
+        budget.charge(reader.plan.cost(1, row.encoded().len()) + self.memo.take_steps() / 2);
+        if is_included? {
             stream.request.range.order.check(row)?;
             let primary_key = reader.plan.plan.table.primary_key_of(row);
             self.rows.push(context.windows.share_row(self.asker.task.plan, key, &primary_key, row));

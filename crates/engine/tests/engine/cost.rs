@@ -1,6 +1,7 @@
 //! The engine counts its work, so a test can see how that grows without a clock.
 
-use sv_engine::{Effect, Input};
+use sv_engine::{Effect, Input, Reason};
+use sv_model::value::TOO_MUCH_WORK;
 
 use crate::database::{Database, Write};
 use crate::node::{LIMITS, Node};
@@ -42,4 +43,41 @@ fn turns_to_share_projects(teams: i64) -> usize {
 fn a_row_that_many_views_move_together_is_not_decided_once_for_each() {
     let (few, many) = (turns_to_share_projects(16), turns_to_share_projects(256));
     assert!(many <= 4 * few, "{few} turns with 16 teams, and {many} with 256");
+}
+
+#[test]
+fn a_costly_first_sync_does_not_keep_the_others_of_its_plan_waiting() {
+    let mut node = Node::new(Database::new(&TABLES), LIMITS);
+    node.log.extend(node.database.commit(pairs(0, 2, 500), usize::MAX));
+    node.follow_all();
+    let long = Vec::from_iter((1000..11_000).map(|it| it.to_string())).join(",");
+    let [_, cheap] = [(0, &*long), (1, "1")].map(|(project, list)| {
+        let subscription =
+            node.subscribe("tasks", &format!("project = {project} AND assignee > ANY ('{{{list}}}')"));
+        let (request, at) = (node.new_request(), node.engine.mark().frontier());
+        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        request
+    });
+    node.work_until_idle();
+    while !node.reads.is_empty() {
+        node.answer(0);
+    }
+    node.settle();
+    let first = node.effects.iter().find(|effect| matches!(effect, Effect::Synced { .. }));
+    assert!(matches!(first, Some(Effect::Synced { request, .. }) if *request == cheap));
+}
+
+#[test]
+fn a_subquery_that_is_costly_on_each_of_many_rows_fails_and_does_not_stop_the_engine() {
+    let mut node = Node::new(Database::new(&TABLES), LIMITS);
+    node.log.extend(node.database.commit(pairs(1, 1, 3000), usize::MAX));
+    node.follow_all();
+    let long = Vec::from_iter((10_000..20_000).map(|it| it.to_string())).join(",");
+    let projects = format!("SELECT project FROM team_projects WHERE team = 0 AND id > ANY ('{{{long}}}')");
+    let subscription = node.subscribe("tasks", &format!("project IN ({projects})"));
+    let (request, at) = (node.new_request(), node.engine.mark().frontier());
+    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.settle();
+    let too_much = Reason::FilterFailed(TOO_MUCH_WORK);
+    assert!(matches!(node.effects.pop(), Some(Effect::Refused { reason, .. }) if reason == too_much));
 }

@@ -1,14 +1,17 @@
 //! Arrays of any number of dimensions.
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use super::time::Scanner;
 use super::{Evaluated, OUT_OF_RANGE, TextOrder, Ty, Value};
-use crate::EvalError;
+use crate::{EvalError, KeyForm};
 
 const MALFORMED: EvalError = EvalError("malformed array");
 const MAX_DIMENSIONS: usize = 6;
+/// To look for more items than this, it is worth sorting an array.
+const FEW_ITEMS: usize = 4;
 
 #[derive(Clone, Debug, Default)]
 pub struct Array<'a> {
@@ -109,9 +112,16 @@ impl<'a> Array<'a> {
         orders.find(|order| order.is_ne()).unwrap_or_else(|| shape(self).cmp(&shape(other)))
     }
 
-    /// Whether the array contains the value. As in `@>`, no array contains NULL.
-    pub fn has(&self, value: &Value<'_>) -> bool {
-        !value.is_null() && self.items.iter().any(|item| item.compare(value).is_eq())
+    /// For each item of another array, whether this one contains it. As in `@>`, no array contains NULL.
+    pub fn has_each(&self, other: &Array<'_>) -> impl Iterator<Item = bool> {
+        let is_large = other.items.len() > FEW_ITEMS;
+        let all = is_large.then(|| BTreeSet::from_iter(self.items.iter().filter_map(identity)));
+        other.items.iter().map(move |item| {
+            identity(item).is_some_and(|wanted| match &all {
+                Some(all) => all.contains(&wanted),
+                None => self.items.iter().any(|own| identity(own) == Some(wanted)),
+            })
+        })
     }
 
     pub fn get(&self, subscripts: &[Value<'_>]) -> Option<&Value<'a>> {
@@ -151,6 +161,22 @@ impl<'a> Array<'a> {
         self.items.extend(other.items);
         Ok(Array { dimensions, items: self.items })
     }
+}
+
+/// Something that is the same for two items of one type exactly if they are equal, and that is quick to compare.
+fn identity<'v>(item: &'v Value<'_>) -> Option<(i128, &'v [u8])> {
+    Some(match item {
+        Value::Null | Value::Array(_) => return None,
+        Value::Bool(value) => ((*value).into(), &[]),
+        Value::Int(value) => ((*value).into(), &[]),
+        Value::Float(value) if value.is_nan() => (-1, &[]),
+        // Adding zero takes the sign from a negative zero.
+        Value::Float(value) => ((value + 0.0).to_bits().into(), &[]),
+        Value::Numeric(text) => (0, KeyForm::Numeric.canonical(text.as_bytes())),
+        Value::Text(text) => (0, text.as_bytes()),
+        Value::Micros(micros) => (*micros, &[]),
+        Value::Interval(interval) => (interval.span(), &[]),
+    })
 }
 
 fn is_space(character: char) -> bool {

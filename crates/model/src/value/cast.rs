@@ -2,7 +2,7 @@
 
 use super::array::Array;
 use super::time::{self, DAY};
-use super::{Evaluated, MISTYPED, OUT_OF_RANGE, Ty, Value, numeric};
+use super::{Allowance, Evaluated, MISTYPED, OUT_OF_RANGE, Ty, Value, numeric};
 use crate::EvalError;
 
 /// Whether [`apply`] does what Postgres would for every value.
@@ -22,22 +22,24 @@ pub fn is_supported(from: &Ty, to: &Ty) -> bool {
     }
 }
 
-pub fn apply<'a>(value: Value<'a>, from: &Ty, to: &Ty) -> Evaluated<Value<'a>> {
+pub fn apply<'a>(value: Value<'a>, from: &Ty, to: &Ty, allowance: &Allowance) -> Evaluated<Value<'a>> {
     match value {
         Value::Null => Ok(Value::Null),
         value if from == to => Ok(value),
         Value::Array(array) => {
-            let items = array.items.into_iter().map(|item| apply(item, from.element(), to.element()));
+            allowance.spend(Allowance::ITEM * array.items.len())?;
+            let items =
+                array.items.into_iter().map(|item| apply(item, from.element(), to.element(), allowance));
             Ok(Value::Array(Box::new(Array {
                 dimensions: array.dimensions,
                 items: items.collect::<Evaluated<_>>()?,
             })))
         }
         Value::Text(text) if matches!(to, Ty::Text | Ty::Varchar) => Ok(Value::Text(text)),
-        Value::Text(text) if *from == Ty::Jsonb && !to.is_text() => from_json(&text, to),
-        Value::Text(text) => Value::input(to, &text),
+        Value::Text(text) if *from == Ty::Jsonb && !to.is_text() => from_json(&text, to, allowance),
+        Value::Text(text) => Value::input(to, &text, allowance),
         Value::Bool(value) if to.is_text() => Ok(Value::Text(if value { "true" } else { "false" }.into())),
-        value if to.is_text() => Value::input(to, &value.print(from).ok_or(MISTYPED)?),
+        value if to.is_text() => Value::input(to, &value.print(from).ok_or(MISTYPED)?, allowance),
         Value::Bool(value) => Ok(Value::Int(value.into())),
         Value::Int(value) => match to {
             Ty::Bool => Ok(Value::Bool(value != 0)),
@@ -46,9 +48,9 @@ pub fn apply<'a>(value: Value<'a>, from: &Ty, to: &Ty) -> Evaluated<Value<'a>> {
             Ty::Float8 => Ok(Value::Float(value as f64)),
             _ => integer(to, value.into()),
         },
-        Value::Numeric(text) if to.is_float() => Value::input(to, &text),
+        Value::Numeric(text) if to.is_float() => Value::input(to, &text, allowance),
         Value::Numeric(text) => integer(to, numeric::round(&text).ok_or(OUT_OF_RANGE)?),
-        Value::Float(value) => from_float(value, from, to),
+        Value::Float(value) => from_float(value, from, to, allowance),
         Value::Micros(micros) => match to {
             Ty::Time if time::is_infinite(micros) => Ok(Value::Null),
             Ty::Time => Ok(Value::Micros(micros.rem_euclid(DAY))),
@@ -68,7 +70,7 @@ pub fn integer(ty: &Ty, value: i128) -> Evaluated<Value<'static>> {
     fitted.map(Value::Int).map_err(|_| EvalError("integer out of range"))
 }
 
-fn from_float(value: f64, from: &Ty, to: &Ty) -> Evaluated<Value<'static>> {
+fn from_float(value: f64, from: &Ty, to: &Ty, allowance: &Allowance) -> Evaluated<Value<'static>> {
     match to {
         Ty::Float8 => Ok(Value::Float(value)),
         Ty::Float4 => {
@@ -81,9 +83,9 @@ fn from_float(value: f64, from: &Ty, to: &Ty) -> Evaluated<Value<'static>> {
             let text = format!("{value:.*e}", if *from == Ty::Float4 { 5 } else { 14 });
             match text.split_once('e') {
                 Some((digits, exponent)) => {
-                    Value::input(to, &format!("{}e{exponent}", digits.trim_end_matches('0')))
+                    Value::input(to, &format!("{}e{exponent}", digits.trim_end_matches('0')), allowance)
                 }
-                None => Value::input(to, &text),
+                None => Value::input(to, &text, allowance),
             }
         }
         _ if value.is_nan() => Err(OUT_OF_RANGE),
@@ -91,14 +93,14 @@ fn from_float(value: f64, from: &Ty, to: &Ty) -> Evaluated<Value<'static>> {
     }
 }
 
-fn from_json(text: &str, to: &Ty) -> Evaluated<Value<'static>> {
+fn from_json(text: &str, to: &Ty, allowance: &Allowance) -> Evaluated<Value<'static>> {
     let is_number = text.starts_with(|first: char| first == '-' || first.is_ascii_digit());
     match text {
         // Before version 18 this was an error.
         "null" => Ok(Value::Null),
         "true" | "false" if *to == Ty::Bool => Ok(Value::Bool(text == "true")),
         _ if is_number && to.is_number() => {
-            apply(Value::Numeric(text.into()), &Ty::Numeric, to).map(Value::owned)
+            apply(Value::Numeric(text.into()), &Ty::Numeric, to, allowance).map(Value::owned)
         }
         _ => Err(EvalError("the jsonb value cannot be cast to that type")),
     }

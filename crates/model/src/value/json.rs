@@ -7,9 +7,11 @@ use crate::KeyForm;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use super::{Evaluated, numeric};
+use super::{Allowance, Evaluated, numeric};
 use crate::EvalError;
 
+/// What it costs to find the parts of a value's outermost level.
+pub const STEPS_PER_BYTE: usize = 4;
 const MAX_DEPTH: usize = 64;
 const TOO_DEEP: EvalError = EvalError("comparing jsonb that is nested over 64 deep is not supported");
 const MALFORMED: EvalError = EvalError("malformed JSON");
@@ -46,15 +48,16 @@ pub enum Numbers {
 }
 
 /// Returns the text that Postgres would print for this JSON as jsonb.
-pub fn normalise(text: &str, numbers: Numbers) -> Evaluated<String> {
-    normalise_at(parse::<&RawValue>(text)?.get(), numbers, 0)
+pub fn normalise(text: &str, numbers: Numbers, allowance: &Allowance) -> Evaluated<String> {
+    normalise_at(parse::<&RawValue>(text)?.get(), numbers, 0, allowance)
 }
 
-fn normalise_at(text: &str, numbers: Numbers, depth: usize) -> Evaluated<String> {
+fn normalise_at(text: &str, numbers: Numbers, depth: usize, allowance: &Allowance) -> Evaluated<String> {
     if depth > MAX_DEPTH {
         return Err(TOO_DEEP);
     }
-    let inner = |value: &RawValue| normalise_at(value.get(), numbers, depth + 1);
+    allowance.spend(Allowance::ITEM + STEPS_PER_BYTE * text.len())?;
+    let inner = |value: &RawValue| normalise_at(value.get(), numbers, depth + 1, allowance);
     let quote =
         |text: &str| serde_json::to_string(text).ok().filter(|_| !text.contains('\0')).ok_or(MALFORMED);
     Ok(match open(text)? {
@@ -69,7 +72,7 @@ fn normalise_at(text: &str, numbers: Numbers, depth: usize) -> Evaluated<String>
             format!("[{}]", items.into_iter().map(inner).collect::<Evaluated<Vec<_>>>()?.join(", "))
         }
         Json::String(text) => quote(&text)?,
-        Json::Number(text) if numbers == Numbers::AsWritten => numeric::input(text)?,
+        Json::Number(text) if numbers == Numbers::AsWritten => numeric::input(text, allowance)?,
         Json::Number(text) => text[..KeyForm::Numeric.canonical(text.as_bytes()).len()].into(),
         Json::Word(text) => text.into(),
     })
@@ -146,19 +149,28 @@ pub fn names(text: &str) -> Vec<String> {
 }
 
 /// Evaluates `@>`. An array contains a bare scalar only at the outermost level.
-pub fn contains(whole: &str, part: &str) -> Evaluated<bool> {
+pub fn contains(whole: &str, part: &str, allowance: &Allowance) -> Evaluated<bool> {
     if whole.starts_with('[') && !part.starts_with(['[', '{']) {
-        return contains_at(whole, &format!("[{part}]"), 0);
+        return contains_at(whole, &format!("[{part}]"), 0, allowance);
     }
-    contains_at(whole, part, 0)
+    contains_at(whole, part, 0, allowance)
 }
 
-fn contains_at(whole: &str, part: &str, depth: usize) -> Evaluated<bool> {
+fn contains_at(whole: &str, part: &str, depth: usize, allowance: &Allowance) -> Evaluated<bool> {
     if depth > MAX_DEPTH {
         return Err(TOO_DEEP);
     }
+    if ![whole, part].iter().all(|text| text.starts_with(['[', '{'])) {
+        let are_numbers = type_name(whole) == "number" && type_name(part) == "number";
+        allowance.spend(
+            8 + if are_numbers { whole.len() + part.len() } else { whole.len().min(part.len()) / 8 },
+        )?;
+        return Ok(if are_numbers { numeric::compare(whole, part).is_eq() } else { whole == part });
+    }
+    allowance.spend(2 * Allowance::ITEM + STEPS_PER_BYTE * (whole.len() + part.len()))?;
     let in_any = |wholes: &[&RawValue], part: &RawValue| {
-        let mut results = wholes.iter().map(|whole| contains_at(whole.get(), part.get(), depth + 1));
+        let mut results =
+            wholes.iter().map(|whole| contains_at(whole.get(), part.get(), depth + 1, allowance));
         results.find(|result| *result != Ok(false)).unwrap_or(Ok(false))
     };
     let failure = match (open(whole)?, open(part)?) {
@@ -168,8 +180,7 @@ fn contains_at(whole: &str, part: &str, depth: usize) -> Evaluated<bool> {
         (Json::Array(whole), Json::Array(part)) => {
             part.iter().map(|part| in_any(&whole, part)).find(|result| *result != Ok(true))
         }
-        (Json::Number(a), Json::Number(b)) => return Ok(numeric::compare(a, b).is_eq()),
-        _ => return Ok(whole == part),
+        _ => return Ok(false),
     };
     failure.unwrap_or(Ok(true))
 }

@@ -1,5 +1,6 @@
 //! Values: read from Postgres's text, compared as it compares them, and printed as it prints them.
 
+mod allowance;
 pub mod arithmetic;
 pub mod array;
 pub mod cast;
@@ -16,6 +17,7 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 
 use crate::Key;
+pub use allowance::{Allowance, TOO_MUCH_WORK};
 use array::Array;
 use interval::Interval;
 pub(crate) use text_order::TOO_COSTLY;
@@ -69,19 +71,20 @@ impl<'a> Value<'a> {
     }
 
     /// Reads what a person wrote, as the type's input function does.
-    pub fn input(ty: &Ty, text: &str) -> Evaluated<Value<'static>> {
+    pub fn input(ty: &Ty, text: &str, allowance: &Allowance) -> Evaluated<Value<'static>> {
+        allowance.spend(Allowance::ITEM + text.len())?;
         let trimmed = text.trim_ascii();
         Ok(match ty {
             Ty::Bool => Value::Bool(input_bool(trimmed)?),
             Ty::Int2 | Ty::Int4 | Ty::Int8 => cast::integer(ty, trimmed.parse().map_err(|_| INVALID)?)?,
-            Ty::Numeric => Value::Numeric(numeric::input(trimmed)?.into()),
+            Ty::Numeric => Value::Numeric(numeric::input(trimmed, allowance)?.into()),
             Ty::Float4 | Ty::Float8 => input_float(ty, trimmed)?,
             Ty::Uuid => Value::Text(input_uuid(text).ok_or(INVALID)?.into()),
-            Ty::Jsonb => Value::Text(json::normalise(text, json::Numbers::AsWritten)?.into()),
+            Ty::Jsonb => Value::Text(json::normalise(text, json::Numbers::AsWritten, allowance)?.into()),
             Ty::Enum(ty) if !ty.labels.iter().any(|label| label == text) => {
                 return Err(EvalError("the enum has no such label"));
             }
-            Ty::Array(element) => Array::parse(text, |text| Value::input(element, text))?,
+            Ty::Array(element) => Array::parse(text, |text| Value::input(element, text, allowance))?,
             Ty::Opaque(_) => return Err(EvalError("the type is not supported in filters")),
             _ => Value::read(ty, text)?.owned(),
         })
@@ -106,6 +109,16 @@ impl<'a> Value<'a> {
     pub fn key(&self, ty: &Ty) -> Key {
         let form = ty.key_form().unwrap_or(crate::KeyForm::Verbatim);
         Key::new([self.print(ty).as_ref().map(|text| form.canonical(text.as_bytes()))])
+    }
+
+    /// The steps that it takes to copy the value or to walk through it. Those of a `numeric` cover arithmetic.
+    pub fn size(&self) -> usize {
+        match self {
+            Value::Text(text) => text.len(),
+            Value::Numeric(text) => numeric::STEPS_PER_DIGIT * text.len(),
+            Value::Array(array) => array.items.iter().map(|item| 4 + item.size()).sum(),
+            _ => 0,
+        }
     }
 
     pub fn into_text(self) -> Option<String> {

@@ -6,7 +6,7 @@ use num_bigint::{BigInt, BigUint, Sign};
 use serde::Serialize;
 
 use super::arithmetic::Arithmetic;
-use super::{DIVISION_BY_ZERO, Evaluated, INVALID};
+use super::{Allowance, DIVISION_BY_ZERO, Evaluated, INVALID};
 use crate::EvalError;
 
 /// The most digits that arithmetic accepts. With Postgres's 131,072, a hostile filter could take seconds for
@@ -15,10 +15,11 @@ const MAX_LENGTH: usize = 2000;
 /// The largest exponent in a constant. It is enough for every float, and keeps a short constant from becoming
 /// a huge one.
 const MAX_EXPONENT: i32 = 400;
+pub(crate) const STEPS_PER_DIGIT: usize = 16;
 const TOO_LONG: EvalError =
     EvalError("numbers of over 2,000 digits or with an exponent over 400 are not supported");
 
-pub fn input(text: &str) -> Evaluated<String> {
+pub fn input(text: &str, allowance: &Allowance) -> Evaluated<String> {
     let (negative, unsigned) = match text.strip_prefix('-') {
         Some(unsigned) => (true, unsigned),
         None => (false, text.strip_prefix('+').unwrap_or(text)),
@@ -35,6 +36,8 @@ pub fn input(text: &str) -> Evaluated<String> {
         return Err(TOO_LONG);
     }
     let Decimal { units, scale } = Decimal::unsigned(digits)?;
+    allowance
+        .spend(4 * Allowance::ITEM + STEPS_PER_DIGIT * (digits.len() + exponent.unsigned_abs() as usize))?;
     let units = if negative { -units } else { units };
     Ok(Decimal { units, scale: scale - exponent }.print())
 }

@@ -1,9 +1,11 @@
 //! Changing the case of text, and `LIKE`.
 
+use std::sync::LazyLock;
+
 use crate::Collation;
 use serde::{Deserialize, Serialize};
 
-use super::Evaluated;
+use super::{Allowance, Evaluated};
 use crate::EvalError;
 
 const UNSETTLED: EvalError =
@@ -111,10 +113,14 @@ fn is_settled_neighbour(character: char) -> bool {
         || (has_other_case() && !has_recent_case(character))
 }
 
-/// The standard library shows Unicode's `Case_Ignorable` only by what it does to a sigma.
+/// Unicode's `Case_Ignorable` for a settled neighbour. The standard library shows it only by what it does to a sigma.
 fn is_case_ignorable(character: char) -> bool {
-    let ends_word = |start| format!("{start}{character}Σ").to_lowercase().ends_with('ς');
-    !matches!(character, ' ' | 'A'..='Z' | 'a'..='z' | 'Α'..='ώ') && ends_word("a") && !ends_word("")
+    static FIRST_BLOCKS: LazyLock<Vec<bool>> = LazyLock::new(|| {
+        let ends_word = |start, character| format!("{start}{character}Σ").to_lowercase().ends_with('ς');
+        ('\0'..='\u{30ff}').map(|character| ends_word("a", character) && !ends_word("", character)).collect()
+    });
+    let is_variation = matches!(u32::from(character), 0xfe00..=0xfe0f | 0x1f3fb..=0x1f3ff);
+    FIRST_BLOCKS.get(character as usize).copied().unwrap_or(is_variation)
 }
 
 fn simple_upper(letter: char) -> char {
@@ -132,11 +138,12 @@ fn simple_upper(letter: char) -> char {
 /// Evaluates `LIKE`. On a mismatch only the last `%` needs to take another character, so no pattern takes
 /// exponential time. One that nearly matches everywhere would still take quadratic time while other
 /// subscribers wait, so it fails with an error.
-pub fn like(text: &str, pattern: &str, escape: Option<char>) -> Evaluated<bool> {
+pub fn like(text: &str, pattern: &str, escape: Option<char>, allowance: &Allowance) -> Evaluated<bool> {
     let steps = LIKE_STEPS_PER_BYTE * (text.len() + pattern.len()) + LIKE_SPARE_STEPS;
     let (mut text, mut pattern) = (text.chars(), pattern.chars());
     let mut last_wildcard = None;
     for _ in 0..steps {
+        allowance.spend(2)?;
         let matched = match pattern.next() {
             None if text.as_str().is_empty() => return Ok(true),
             None => false,
@@ -169,7 +176,9 @@ mod tests {
     #[test]
     fn only_a_long_pattern_that_nearly_matches_everywhere_fails() {
         let text = "a".repeat(20_000);
-        let run = |letter: &str, length| like(&text, &format!("%{}b%", letter.repeat(length)), None);
+        let run = |letter: &str, length| {
+            like(&text, &format!("%{}b%", letter.repeat(length)), None, &Allowance::unlimited())
+        };
         assert_eq!((run("a", 60), run("_", 60), run("c", 5000)), (Ok(false), Ok(false), Ok(false)));
         assert_eq!(run("a", 5000), Err(TOO_COSTLY));
     }

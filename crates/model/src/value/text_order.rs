@@ -12,6 +12,8 @@ use crate::EvalError;
 
 /// A text is refused if a whole block of this many bytes has only characters that are slow.
 const BLOCK_BYTES: usize = 2048;
+/// It is not worth looking for slow characters in a text that has no more bytes than this.
+const SHORT_TEXT_BYTES: usize = 64;
 pub(crate) const TOO_COSTLY: EvalError = EvalError(
     "a text has over 2 KiB of symbols or marks in a row, which is too costly to order in its collation",
 );
@@ -82,6 +84,22 @@ impl TextOrder {
             Value::Text(text) => self.check(text),
             Value::Array(array) => array.items.iter().try_for_each(|item| self.check_value(item)),
             _ => Ok(()),
+        }
+    }
+
+    /// The steps that one comparison with the value may take, beyond those of reading it once.
+    pub fn steps(&self, value: &Value<'_>) -> usize {
+        match (value, self.0.as_ref().and_then(|library| library.collator.as_ref())) {
+            (Value::Text(text), Some(collator)) => {
+                let runs =
+                    text.split(|character| !collator.is_slow(character)).map(|run| run.chars().count());
+                let is_long = text.len() > SHORT_TEXT_BYTES;
+                16 * text.len()
+                    + if is_long { runs.map(|run| 2 * run.min(2 * BLOCK_BYTES) * run).sum() } else { 0 }
+            }
+            (Value::Array(array), Some(_)) => array.items.iter().map(|item| self.steps(item)).sum(),
+            (Value::Numeric(text), _) => text.len(),
+            _ => 0,
         }
     }
 

@@ -10,7 +10,7 @@ use crate::Origin;
 use crate::expr::{Comparison, Expr, Op};
 use crate::function::Function;
 use crate::parse::{Checked, Node};
-use crate::value::{TextOrder, Ty, Value, cast};
+use crate::value::{Allowance, TextOrder, Ty, Value, cast};
 
 /// Each item nests the expression two levels deeper.
 const MAX_ORDERED_COLUMNS: usize = 8;
@@ -222,8 +222,10 @@ fn list(operand: Typed, ty: &Ty, values: &[Value<'_>], origin: Origin) -> Checke
         if !narrows {
             return Some(value.key(ty));
         }
-        let narrow = cast::apply(value.clone(), ty, &own).ok()?;
-        cast::apply(narrow.clone(), &own, ty).ok()?.compare(value).is_eq().then(|| narrow.key(&own))
+        // An error here means that no value of the operand can be equal, so it must not come from the allowance.
+        let free = Allowance::unlimited();
+        let narrow = cast::apply(value.clone(), ty, &own, &free).ok()?;
+        cast::apply(narrow.clone(), &own, ty, &free).ok()?.compare(value).is_eq().then(|| narrow.key(&own))
     };
     let keys = values.iter().filter_map(key).collect();
     Ok(Expr::new(Op::List(own, keys, origin), [operand.expr]))

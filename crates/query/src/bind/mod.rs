@@ -10,6 +10,7 @@ mod scalar;
 mod subquery;
 mod typed;
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use sv_model::{Column, Order, Table, TypeKind};
@@ -18,7 +19,7 @@ use typed::Typed;
 use crate::dependencies::Dependencies;
 use crate::expr::{Comparison, Expr, Op};
 use crate::parse::{Checked, Node, SortItem, TypeName};
-use crate::value::{Ty, Value};
+use crate::value::{Allowance, Ty, Value};
 use crate::{Collations, Origin};
 
 /// `BETWEEN` and `IN` repeat their operand, so that nesting them multiplies it. This bounds the result,
@@ -32,8 +33,9 @@ pub fn filter(
     tables: &[Arc<Table>],
     collations: &Collations,
     dependencies: &mut Dependencies,
+    allowance: Rc<Allowance>,
 ) -> Checked<Expr> {
-    Binder::new(tables, collations, dependencies).filter(node)
+    Binder { allowance, ..Binder::new(tables, collations, dependencies) }.filter(node)
 }
 
 pub fn order(
@@ -84,6 +86,7 @@ struct Binder<'a> {
     /// The relations of each enclosing select, the innermost last.
     scopes: Vec<std::ops::Range<usize>>,
     weight: usize,
+    allowance: Rc<Allowance>,
     /// Who chose the parameters that have been seen so far under the node that is being bound.
     origin: Origin,
 }
@@ -101,6 +104,7 @@ impl<'a> Binder<'a> {
             relations: vec![Relation { table: &tables[0], alias: None }],
             scopes: std::iter::once(0..1).collect(),
             weight: 0,
+            allowance: Allowance::new(0).into(),
             origin: Origin::Author,
         }
     }
@@ -123,13 +127,13 @@ impl<'a> Binder<'a> {
         let typed = self.bind_node(node, context)?;
         let origin = self.origin;
         self.origin = origin.max(siblings);
-        Ok(Typed { origin, ..typed })
+        Ok(Typed { origin, allowance: Some(self.allowance.clone()), ..typed })
     }
 
     fn bind_node(&mut self, node: &'a Node, context: Context) -> Checked<Typed> {
         let typed = match node {
             Node::Column(names) => self.column(names)?,
-            Node::Number(digits) => number(digits)?,
+            Node::Number(digits) => number(digits, &self.allowance)?,
             Node::Untyped(text) => {
                 Typed::new(Expr::new(Op::Literal(Ty::Unknown, text.clone()), []), Ty::Unknown)
             }
@@ -270,13 +274,13 @@ impl<'a> Binder<'a> {
 }
 
 /// Binds a number. As in Postgres, its type is the first of `int4`, `int8` and `numeric` that can hold it.
-fn number(digits: &str) -> Checked<Typed> {
+fn number(digits: &str, allowance: &Allowance) -> Checked<Typed> {
     let ty = match digits.parse::<i64>() {
         Ok(value) if i32::try_from(value).is_ok() => Ty::Int4,
         Ok(_) => Ty::Int8,
         Err(_) => Ty::Numeric,
     };
-    let value =
-        Value::input(&ty, digits).map_err(|error| format!("{digits} is not a valid number: {error}"))?;
+    let value = Value::input(&ty, digits, allowance)
+        .map_err(|error| format!("{digits} is not a valid number: {error}"))?;
     Ok(Typed::constant(&value, ty))
 }

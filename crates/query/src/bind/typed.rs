@@ -1,5 +1,7 @@
 //! An expression with its type, and conversions to other types.
 
+use std::rc::Rc;
+
 use sv_model::{Column, Row, TypeKind};
 
 use super::collation::Derivation;
@@ -8,7 +10,7 @@ use crate::eval::Evaluator;
 use crate::expr::{Expr, Op};
 use crate::function::Function;
 use crate::parse::Checked;
-use crate::value::{Ty, Value, cast};
+use crate::value::{Allowance, Ty, Value, cast};
 
 #[derive(Clone)]
 pub struct Typed {
@@ -16,11 +18,14 @@ pub struct Typed {
     pub ty: Ty,
     pub collation: Derivation,
     pub origin: Origin,
+    /// What is left for working out the query's constants. It passes from operands to results. A constant that binding
+    /// itself has made up has none, and is small.
+    pub allowance: Option<Rc<Allowance>>,
 }
 
 impl Typed {
     pub fn new(expr: Expr, ty: Ty) -> Typed {
-        Typed { expr, ty, collation: Derivation::default(), origin: Origin::Author }
+        Typed { expr, ty, collation: Derivation::default(), origin: Origin::Author, allowance: None }
     }
 
     pub fn boolean(expr: Expr) -> Typed {
@@ -49,6 +54,7 @@ impl Typed {
             ty,
             collation,
             origin: Origin::Author,
+            allowance: None,
         };
         // The source looks a key up in the column's own collation, whatever `COLLATE` the filter has.
         Ok(if column.collation.deterministic { typed } else { typed.computed() })
@@ -65,14 +71,15 @@ impl Typed {
         let collation =
             if ty.element().is_text() { Derivation::among(&arguments) } else { Derivation::default() };
         let is_constant = arguments.iter().all(|argument| argument.literal().is_some());
+        let allowance = arguments.iter().find_map(|argument| argument.allowance.clone());
         let expr = Expr::new(op, arguments.into_iter().map(|argument| argument.expr));
-        let typed = Typed::new(expr, ty);
+        let typed = Typed { allowance: allowance.clone(), ..Typed::new(expr, ty) };
         let typed = if is_constant {
             typed.with_value(|value| Typed::constant(&value, typed.ty.clone()))?
         } else {
             typed
         };
-        Ok(Typed { collation, ..typed })
+        Ok(Typed { collation, allowance, ..typed })
     }
 
     pub fn call(function: Function, arguments: impl IntoIterator<Item = Typed>, ty: Ty) -> Checked<Typed> {
@@ -86,11 +93,15 @@ impl Typed {
 
     /// Evaluates an expression that reads no column.
     pub fn with_value<T>(&self, then: impl FnOnce(Value<'_>) -> T) -> Checked<T> {
-        let evaluator = Evaluator { row: &Row::default(), subscription: None };
+        let evaluator = Evaluator { row: &Row::default(), subscription: None, allowance: &self.allowance() };
         evaluator
             .value(&self.expr)
             .map(then)
             .map_err(|error| format!("a constant in the filter has no value: {error}"))
+    }
+
+    fn allowance(&self) -> Rc<Allowance> {
+        self.allowance.clone().unwrap_or_else(|| Allowance::unlimited().into())
     }
 
     /// Makes a quoted constant or a parameter text, as Postgres does where nothing else gives it a type.
@@ -133,10 +144,15 @@ impl Typed {
             }
             let value = text.map_or(Ok(Value::Null), |text| {
                 let shown: String = text.chars().take(100).collect();
-                Value::input(to, text).map_err(|error| format!("'{shown}' is not a valid {to}: {error}"))
+                Value::input(to, text, &self.allowance())
+                    .map_err(|error| format!("'{shown}' is not a valid {to}: {error}"))
             });
             let collation = if to.element().is_text() { self.collation } else { Derivation::default() };
-            return Ok(Typed { collation, ..Typed::constant(&value?, to.clone()) });
+            return Ok(Typed {
+                collation,
+                allowance: self.allowance,
+                ..Typed::constant(&value?, to.clone())
+            });
         }
         // These change neither the value nor its key, so a column stays a plain column.
         let is_text = |ty: &Ty| matches!(ty, Ty::Text | Ty::Varchar);

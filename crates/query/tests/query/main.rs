@@ -1,3 +1,4 @@
+mod allowances;
 mod casing;
 #[cfg(target_os = "linux")]
 mod collations;

@@ -1,0 +1,33 @@
+# One filter could freeze a node, or use up its memory
+
+## How it showed
+
+One subset, or one long list for a named shape's parameter, stopped every delivery on a node or took gigabytes: `query/one-subset-request-freezes-the-node`, `access/one-subset-freezes-the-node`, `access/one-subset-exhausts-memory` and `query/one-request-allocates-gigabytes-while-planning`.
+
+## Cause
+
+Only the size of a filter was bounded, and not its work. `&&` and `@>` were quadratic, `concat` could make a text of any size, and a composite key copied a long constant for each item of a list. The engine charged every row of a plan the same, so a turn could last for minutes.
+
+## Fix
+
+Planning a filter, and testing it on a row, each have an `Allowance` of steps that covers memory too. Every function pays for its arguments before it starts, and those that can take more than linear time pay as they go. The count depends only on the filter and the row.
+
+- An `AND` or an `OR` keeps a share for each later operand, so a cheap condition still rejects a row on which another has failed.
+- `&&`, `@>` and `<@` on arrays, and `?|` and `?&` on jsonb, are no longer quadratic, so long lists are still answered.
+- The steps are charged to the engine's turn. A first sync that has taken far more than its share moves to a lane of its own.
+- One walk through a subquery's rows has a bound too.
+
+## Cost
+
+A filter beyond [the bounds](../../docs/queries.md#the-work-of-one-filter) gets a 400. Counting adds a few instructions to each operator, which has not been measured.
+
+The bound on a subquery's rows is about a second, for which the node does nothing else. How many of those rows a node tests depends on its views, so close to that bound two nodes can differ on whether they refuse.
+The part of a subquery's filter that has no constants is tested without a bound when a view is kept up. Only whoever writes a shape can make that costly.
+
+## Tests
+
+`allowances.rs` in `sv-query`, and the last two tests of `cost.rs` in `sv-engine`.
+
+## Tests that changed
+
+The test of `like` passes it an unlimited allowance.
