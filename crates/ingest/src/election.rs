@@ -262,7 +262,7 @@ impl Election {
         let proof =
             Proof::begin(saved, &opened.identity, opened.start, head).map_err(StepDown::Discontinuous)?;
         let starts = incarnations::ahead(&*opened.session, saved).await?;
-        opened.session.follow(saved.checkpoint.catalog.clone());
+        opened.session.resume(saved.checkpoint.catalog.clone(), saved.checkpoint.position);
         self.leader(opened, saved, head, Some(proof), starts).run(opened, Vec::new()).await
     }
 

@@ -149,6 +149,12 @@ pub trait SourceSession: Send + Sync + 'static {
     /// every change. The source checks that they are still as described, and emits catalog events where not.
     fn follow(&self, catalog: Arc<Catalog>);
 
+    /// Takes the place of the first call of `follow`, for a catalog that is the result of the log up to `position`. The
+    /// stream may start long before that. Of the transactions up to there, the source need give only the anchors.
+    fn resume(&self, catalog: Arc<Catalog>, _position: Position) {
+        self.follow(catalog);
+    }
+
     /// Lets the source forget its log up to and including `position`.
     fn acknowledge(&self, position: Position);
 

@@ -235,11 +235,13 @@ BEGIN
     END IF;
   ELSIF writer = '{}' OR pg_visible_in_snapshot(writer_id, checking) AND pg_visible_in_snapshot(writer_id, checked) IS NOT TRUE THEN
     -- This row lock is taken before the slot is tested, so that `begin_checks` waits for a predecessor.
-    UPDATE @name@.judged SET snapshot = checking, timeline = CASE WHEN writer <> '{}' THEN this_timeline END;
+    UPDATE @name@.judged SET snapshot = checking, timeline = CASE WHEN writer <> '{}' THEN this_timeline END,
+      written_by = pg_current_xact_id()::xid;
     PERFORM @name@.require_slot(slot, walsender);
     DELETE FROM @name@.harmless_writers WHERE pg_visible_in_snapshot(id, checking);
     PERFORM @name@.await_invalidations(checking);
     PERFORM @name@.forget_departed();
+    PERFORM @name@.find_passing_children(writer_id < nullif(current_setting('@name@.probe', true), '')::xid8);
     changed := @name@.changed_tables(@name@.changed_buckets());
     inferred := @name@.examine_tables(changed, writer, checked, after, slot, has_position);
     checked := checking;
@@ -259,7 +261,9 @@ BEGIN
   RETURN (SELECT json_build_object('snapshot', pg_current_snapshot()::text,
       'digest', md5(concat((SELECT secret FROM @name@.settings), array_agg(made), ARRAY(SELECT xmin FROM @name@.lapses),
         -- A table that has just joined is not among the objects yet.
-        ARRAY(SELECT xmin FROM @name@.followed WHERE member = root))),
+        ARRAY(SELECT xmin FROM @name@.followed WHERE member = root),
+        ARRAY(SELECT counted FROM @name@.tables_with_dead_links(ARRAY(SELECT oid FROM pg_class
+          WHERE oid = ANY (objects) AND (relhassubclass OR relkind = 'p') AND NOT relispartition ORDER BY 1)) counted))),
       'changing', coalesce(array_agg(ended) FILTER (WHERE ended <> '0'::xid), '{}')::text[]::int8[],
       'has_parents', EXISTS (SELECT FROM pg_class WHERE oid = ANY (objects) AND (relhassubclass OR relkind = 'p')),
       'is_large', @name@.is_large_schema(), 'seconds', date_part('epoch', clock_timestamp() - now()))
@@ -286,6 +290,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.begin_checks() RETURNS json LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM FROM @name@.judged FOR SHARE;
+  PERFORM set_config('@name@.probe', pg_current_xact_id()::text, false);
   PERFORM @name@.request_check(), pg_logical_emit_message(true, '@name@', '');
   RETURN json_build_object('probe', pg_current_xact_id()::xid::text::int8,
     'inferred', ARRAY(SELECT migration FROM @name@.inferred ORDER BY noted));

@@ -26,6 +26,9 @@ SELECT 'a dump was restored into the schema @name@, or its tables were emptied, 
     'DELETE FROM @name@.harmless_writers; INSERT INTO @name@.judged DEFAULT VALUES; '
     'INSERT INTO @name@.settings VALUES (gen_random_uuid()::text || gen_random_uuid(), @version@, @name@.events_publication_version());' AS remedy
   WHERE (SELECT count(*) FROM @name@.settings) <> 1 OR (SELECT count(*) FROM @name@.judged) <> 1
+    -- The rows of a copy name another database's transactions, positions and objects. Early versions lack these columns.
+    OR EXISTS (SELECT FROM @name@.judged j, to_jsonb(j) fields WHERE fields ->> 'written_by' <> j.xmin::text
+      OR pg_snapshot_xmax((fields ->> 'snapshot')::pg_snapshot) > pg_snapshot_xmax(pg_current_snapshot()))
 
 -- Postgres 15 can leave an unlogged sequence without its one row on a standby that it promotes.
 UNION ALL SELECT format('the sequence %s is unreadable, as can happen after a promotion', name),

@@ -20,6 +20,11 @@ CREATE OR REPLACE FUNCTION @name@.head() RETURNS int8 LANGUAGE sql AS $$
   SELECT (pg_current_wal_flush_lsn() - '0/0')::int8 - 1
 $$;
 
+-- Every transaction that has committed did so before this position, and every other will at or after it.
+CREATE OR REPLACE FUNCTION @name@.wal_end() RETURNS int8 LANGUAGE sql AS $$
+  SELECT (pg_current_wal_insert_lsn() - '0/0')::int8
+$$;
+
 -- Raises an error unless the walsender has the slot, as on a server that is not the one being followed.
 CREATE OR REPLACE FUNCTION @name@.require_slot(slot text, walsender int) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

@@ -60,7 +60,8 @@ BEGIN
 END $$;
 
 -- Whether the partitions can be followed, and have never had a row. A row that was deleted leaves its page, until a
--- vacuum, which sets `reltuples`, or a truncation, which makes another file.
+-- vacuum, which sets `reltuples`, or a truncation, which makes another file. The transaction that made a partition
+-- truncates it in place, and `check_partitions` finds what it wrote before that.
 CREATE OR REPLACE FUNCTION @name@.are_unused_partitions(partitions oid[]) RETURNS bool LANGUAGE sql AS $$
   SELECT bool_and(relispartition AND (relkind = 'p' OR relkind = 'r' AND relpersistence = 'p' AND relfilenode = oid AND reltuples < 0
       AND relam = (SELECT oid FROM pg_am WHERE amname = 'heap') AND pg_relation_size(oid) = 0))
@@ -77,7 +78,7 @@ BEGIN
   PERFORM @name@.run_without_triggers(ARRAY(SELECT format('LOCK ONLY %s', relation::regclass) FROM unnest(added) relation)
     || ARRAY(SELECT statement FROM @name@.relation_preparations(added)));
   IF NOT @name@.are_unused_partitions(added) THEN RAISE object_in_use; END IF;
-  INSERT INTO @name@.followed (member, root) SELECT unnest(added), parent;
+  INSERT INTO @name@.followed (member, root, since) SELECT unnest(added), parent, @name@.wal_end();
   UPDATE @name@.followed SET row_versions = row_versions || (SELECT jsonb_object_agg(key, value)
       FROM jsonb_each(@name@.current_row_versions(parent))
       WHERE key IN (SELECT unnest(ARRAY['partition ' || relation, 'storage ' || relation]) FROM unnest(added) relation))
@@ -111,6 +112,7 @@ BEGIN
   -- The lock waits for a join that is under way.
   FOR table_root IN SELECT member FROM @name@.followed WHERE member = ANY (roots) AND row_versions IS NOT NULL ORDER BY 1 FOR UPDATE LOOP
     PERFORM @name@.adopt_partitions(table_root);
+    PERFORM @name@.find_passing_schema_names(table_root, writer);
     -- This is one statement, so that the definition and the new versions are of the very snapshot that was compared.
     WITH now AS MATERIALIZED (SELECT *, jsonb_build_array(kind, part.slot, content, version) AS entry FROM @name@.catalog_parts(table_root) part),
       compared AS (
@@ -128,7 +130,7 @@ BEGIN
       RETURNING listed, @name@.describe_unless_locked(member), @name@.defaulted_slots(member), pg_visible_in_snapshot(joined_by, checked)
       INTO differences, definition, defaulted, is_join_checked;
     CONTINUE WHEN differences IS NULL;
-    noted := pg_current_wal_insert_lsn() - '0/0';
+    noted := @name@.wal_end();
     migration := json_build_object('id', table_root::int8, 'after', after, 'noted', noted, 'writer', writer[1]::text::int8,
       'definition', CASE WHEN is_join_checked THEN definition END, 'defaulted', defaulted, 'differences', differences);
     INSERT INTO @name@.inferred VALUES (noted, migration);
@@ -143,18 +145,38 @@ BEGIN
   RETURN migrations;
 END $$;
 
--- Returns false, and ends the history, if an `inference::PartitionWrite` was to a partition that came and went between
--- two checks. A partition that has gone since the write is excused by the record of that, which makes its table leave.
+-- Whether the engine knew of the partition when the transaction `writer`, which committed at `position`, wrote to it. The
+-- write is also excused if its table has left since, or has a record that makes it leave.
+CREATE OR REPLACE FUNCTION @name@.is_known_write(parent oid, partition oid, "position" int8, writer int8) RETURNS bool
+LANGUAGE sql STABLE AS $$
+  SELECT NOT EXISTS (SELECT FROM @name@.followed WHERE member = parent AND (since > "position") IS NOT TRUE
+      AND (row_versions IS NOT NULL OR premises IS NOT NULL AND NOT @name@.has_departed(parent)))
+    OR EXISTS (SELECT FROM @name@.followed WHERE member = partition AND root = parent AND (since > "position") IS NOT TRUE)
+    -- Removing a partition waits for its other writers.
+    OR EXISTS (SELECT FROM @name@.followed, jsonb_to_recordset(former_members) former(member oid, since int8, until int8, remover int8)
+      WHERE followed.member = parent AND former.member = partition AND (former.since > "position") IS NOT TRUE
+        AND ("position" < until OR writer = remover))
+    OR EXISTS (SELECT FROM @name@.inferred WHERE noted >= "position"
+      AND migration::jsonb @> jsonb_build_object('id', parent::int8, 'differences', '[{"kind": "Structure"}]'::jsonb))
+$$;
+
+-- Whether every `inference::PartitionWrite` was to a known partition. It is NULL if that depends on a transaction which
+-- is not visible yet, and which may have announced the partition itself.
+CREATE OR REPLACE FUNCTION @name@.are_known_writes(writes json) RETURNS bool LANGUAGE sql STABLE AS $$
+  SELECT CASE WHEN count(*) = 0 THEN true WHEN bool_or(writer IS NULL OR pg_visible_in_snapshot(
+      @name@.full_xid(writer::text::xid, pg_snapshot_xmax(pg_current_snapshot())), pg_current_snapshot())) THEN false END
+    FROM json_to_recordset(writes) w(root oid, partition oid, "position" int8, writer int8)
+    WHERE NOT @name@.is_known_write(root, partition, "position", writer)
+$$;
+
+-- The same, but it also ends the history if the answer is false. The stream then has rows that the table may not have.
 CREATE OR REPLACE FUNCTION @name@.check_partitions(slot text, walsender int, writes json) RETURNS bool LANGUAGE plpgsql AS $$
+DECLARE
+  are_known bool := @name@.are_known_writes(writes);
 BEGIN
-  IF NOT EXISTS (SELECT FROM json_to_recordset(writes) w(root oid, partition oid, "position" int8)
-      WHERE (SELECT row_versions IS NOT NULL FROM @name@.followed WHERE member = w.root)
-        AND (SELECT f.root FROM @name@.followed f WHERE member = w.partition) IS DISTINCT FROM w.root
-        AND NOT EXISTS (SELECT FROM @name@.inferred WHERE noted >= w.position
-          AND migration::jsonb @> jsonb_build_object('id', w.root::int8, 'differences', '[{"kind": "Structure"}]'::jsonb))) THEN
-    RETURN true;
+  IF NOT are_known THEN
+    PERFORM @name@.require_slot(slot, walsender);
+    PERFORM @name@.begin_new_history();
   END IF;
-  PERFORM @name@.require_slot(slot, walsender);
-  PERFORM @name@.begin_new_history();
-  RETURN false;
+  RETURN are_known;
 END $$;

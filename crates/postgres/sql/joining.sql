@@ -173,9 +173,10 @@ BEGIN
     UPDATE @name@.followed SET stamp = stamp WHERE member = announce_join.root AND premises IS NULL;
     IF FOUND THEN
       PERFORM @name@.remember_storage(root);
-      UPDATE @name@.followed SET premises = @name@.current_baseline(member) WHERE member = announce_join.root;
+      UPDATE @name@.followed SET premises = @name@.current_baseline(member), dead_links = NULL WHERE member = announce_join.root;
     END IF;
   END IF;
+  PERFORM @name@.begin_counting_dead_rows(root);
   -- An unannounced migration may commit before this does, and be checked while the table is not watched yet.
   PERFORM @name@.request_check();
   PERFORM @name@.emit_event('Joined', @name@.describe(root));

@@ -29,6 +29,11 @@ CREATE TABLE IF NOT EXISTS @name@.followed (member oid PRIMARY KEY, root oid NOT
 ALTER TABLE @name@.followed ADD IF NOT EXISTS storage oid, ADD IF NOT EXISTS columns text[], ADD IF NOT EXISTS premises text[];
 -- A root that joins without event triggers gets `row_versions` instead, for inference.sql, and the id of its join.
 ALTER TABLE @name@.followed ADD IF NOT EXISTS row_versions jsonb, ADD IF NOT EXISTS joined_by xid8;
+-- What dead_rows.sql compares a root with.
+ALTER TABLE @name@.followed ADD IF NOT EXISTS dead_links int, ADD IF NOT EXISTS schema_versions jsonb;
+-- For `check_partitions`. `since` is how far the WAL had come when the root joined, or when a later partition was
+-- prepared. A root's `former_members` are the partitions whose removal the triggers saw. See `remove_members`.
+ALTER TABLE @name@.followed ADD IF NOT EXISTS since int8, ADD IF NOT EXISTS former_members jsonb;
 CREATE INDEX IF NOT EXISTS followed_root ON @name@.followed (root);
 
 -- Notes from the triggers to the engine. Each says one of three things: the table `leaving` has left, all tables but
@@ -37,9 +42,9 @@ CREATE INDEX IF NOT EXISTS followed_root ON @name@.followed (root);
 CREATE TABLE IF NOT EXISTS @name@.lapses (leaving oid, kept oid[], misled text);
 
 -- This table has one row. Every transaction that the snapshot sees has been through catalog_check.sql, which last ran
--- on `timeline`. That is NULL if it ran for a session that polls.
+-- on `timeline`. That is NULL if it ran for a session that polls. `written_by` differs from the row's `xmin` in a copy.
 CREATE TABLE IF NOT EXISTS @name@.judged ();
-ALTER TABLE @name@.judged ADD IF NOT EXISTS snapshot pg_snapshot, ADD IF NOT EXISTS timeline text,
+ALTER TABLE @name@.judged ADD IF NOT EXISTS snapshot pg_snapshot, ADD IF NOT EXISTS timeline text, ADD IF NOT EXISTS written_by xid,
   DROP IF EXISTS relations, DROP IF EXISTS types, DROP IF EXISTS schemas, DROP IF EXISTS has_parents, DROP IF EXISTS versions, DROP IF EXISTS objects;
 INSERT INTO @name@.judged SELECT WHERE NOT EXISTS (SELECT FROM @name@.judged);
 

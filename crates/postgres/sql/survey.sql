@@ -3,6 +3,7 @@ SELECT json_build_object(
   'snapshot', pg_current_snapshot()::text,
   'installation', (@installation@),
   'repairs', @name@.repair(),
+  'recounted', @name@.lower_dead_links(),
   'money', @money@,
   'synchronous_standbys', current_setting('synchronous_standby_names'),
   'retained_bytes', (SELECT pg_current_wal_lsn() - restart_lsn FROM pg_replication_slots WHERE slot_name = $1),

@@ -38,19 +38,38 @@ BEGIN
   END;
 END $$;
 
+-- Makes these partitions `former_members`, and forgets those that were removed before anything that the slot still has.
+CREATE OR REPLACE FUNCTION @name@.remove_members(parent oid, removed oid[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  oldest int8 := (SELECT min(restart_lsn) - '0/0' FROM pg_get_replication_slots() WHERE starts_with(slot_name, '@name@_'));
+BEGIN
+  IF removed = '{}' THEN RETURN; END IF;
+  WITH gone AS (DELETE FROM @name@.followed WHERE root = parent AND member IN (SELECT unnest(removed)) RETURNING member, since)
+  UPDATE @name@.followed SET former_members = (SELECT jsonb_agg(entry) FROM (
+      SELECT entry FROM jsonb_array_elements(former_members) entry WHERE (entry ->> 'until')::int8 >= oldest
+      UNION ALL SELECT jsonb_build_object('member', gone.member::int8, 'since', gone.since, 'until', @name@.wal_end(),
+        'remover', pg_current_xact_id()::xid::text::int8) FROM gone) entries)
+    WHERE member = parent;
+END $$;
+
 -- Prepares the table's new partitions and forgets those that have gone. Returns whether rows came or went with them.
 CREATE OR REPLACE FUNCTION @name@.update_partitions(parent oid) RETURNS bool LANGUAGE plpgsql AS $$
 DECLARE
   members oid[] := @name@.members(parent);
   added oid[] := ARRAY(SELECT unnest(members) EXCEPT SELECT member FROM @name@.followed WHERE root = parent);
+  removed oid[] := ARRAY(SELECT member FROM @name@.followed WHERE root = parent EXCEPT SELECT unnest(members));
 BEGIN
+  IF added || removed = '{}' THEN RETURN false; END IF;
   IF added <> '{}' THEN
     PERFORM @name@.run_without_triggers(ARRAY(SELECT statement FROM @name@.relation_preparations(added)));
-    INSERT INTO @name@.followed SELECT relation, parent, NULL, storage, columns FROM @name@.rewrite_signs() WHERE relation = ANY (added)
-      ON CONFLICT (member) DO UPDATE SET root = parent, stamp = NULL, storage = excluded.storage, columns = excluded.columns;
+    INSERT INTO @name@.followed (member, root, storage, columns, since)
+      SELECT relation, parent, storage, columns, @name@.wal_end() FROM @name@.rewrite_signs() WHERE relation = ANY (added)
+      ON CONFLICT (member) DO UPDATE SET root = parent, stamp = NULL, storage = excluded.storage, columns = excluded.columns,
+        since = excluded.since;
   END IF;
-  DELETE FROM @name@.followed WHERE root = parent AND member NOT IN (SELECT unnest(members));
-  RETURN FOUND OR EXISTS (SELECT FROM unnest(added) member WHERE pg_relation_size(member) > 0);
+  PERFORM @name@.remove_members(parent, removed);
+  PERFORM @name@.account_for_links(parent, added, removed);
+  RETURN removed <> '{}' OR EXISTS (SELECT FROM unnest(added) member WHERE pg_relation_size(member) > 0);
 END $$;
 
 -- The columns that were added with a default which older rows do not store.
@@ -77,7 +96,7 @@ BEGIN
   IF @name@.why_unsupported(root) IS NULL THEN repartitioned := @name@.update_partitions(root); END IF;
   novelties := @name@.update_baseline(root, true);
   -- If a partition's TRUNCATE trigger has changed, it may have been disabled, and so have missed a truncation.
-  IF NOT @name@.is_intact(root) OR EXISTS (SELECT FROM unnest(novelties) subject WHERE subject LIKE 'trigger %') THEN
+  IF repartitioned IS NULL OR NOT @name@.is_intact(root) OR EXISTS (SELECT FROM unnest(novelties) subject WHERE subject LIKE 'trigger %') THEN
     PERFORM @name@.stop_following(root);
     RETURN;
   END IF;
@@ -309,7 +328,8 @@ SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
 DECLARE
   root oid := pg_partition_root(TG_RELID);
 BEGIN
-  PERFORM @name@.emit_event('Truncated', to_json(root::int8)) WHERE root IS NOT NULL;
+  -- The event is for any history, since an old snapshot may see the secret of one that has ended.
+  PERFORM @name@.emit_in(NULL, json_build_object('Fact', json_build_object('Truncated', root::int8))) WHERE root IS NOT NULL;
   RETURN NULL;
 EXCEPTION WHEN OTHERS THEN
   PERFORM @name@.give_up(root, SQLERRM);

@@ -118,13 +118,29 @@ pub async fn check(session: &SessionState, writer: &[Xid], position: Position) -
     }
 }
 
-/// It is an error, and the history has ended, if one of the writes was to a partition that no check has seen.
+/// It is an error, and the history has ended, if one of the writes was to a partition that the engine did not know.
 pub async fn check_partitions(session: &SessionState, writes: &[PartitionWrite]) -> Result<()> {
     let AcquiredSlot { slot, walsender, .. } = &session.acquired;
     let writes = serde_json::to_string(writes).expect("they are only numbers");
-    let sql = "SELECT to_json(@name@.check_partitions($1, $2, $3))";
-    let are_known: bool = call(session, sql, &[slot, walsender, &writes]).await?;
-    if are_known { Ok(()) } else { Err(Error::UnannouncedMigration) }
+    let sql = "SELECT coalesce(to_json(@name@.check_partitions($1, $2, $3)), 'null')";
+    loop {
+        let are_known: Option<bool> = call(session, sql, &[slot, walsender, &writes]).await?;
+        session.symptoms.lock().catalog_check = are_known.is_none().then_some(COMMIT_INVISIBLE);
+        match are_known {
+            Some(true) => return Ok(()),
+            Some(false) => return Err(Error::UnannouncedMigration),
+            None => sleep(RETRY).await,
+        }
+    }
+}
+
+/// Whether the writes would certainly pass [`check_partitions`]. It changes nothing.
+pub async fn are_known(session: &SessionState, writes: &[PartitionWrite]) -> Result<bool> {
+    if writes.is_empty() {
+        return Ok(true);
+    }
+    let writes = serde_json::to_string(writes).expect("they are only numbers");
+    call(session, "SELECT to_json(@name@.are_known_writes($1) IS TRUE)", &[&writes]).await
 }
 
 /// Waits out any lock, such as that of a `VACUUM FULL` of the catalog.

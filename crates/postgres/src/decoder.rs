@@ -26,6 +26,8 @@ pub struct Decoder {
     event_table: EventTable,
     relations: HashMap<TableId, Relation>,
     transaction: Option<Anchor>,
+    /// The definitions that the decoder started with are the result of every transaction up to here.
+    catalog_at: Position,
     /// The position of the last transaction, or that at which the stream started.
     last_commit: Position,
     /// The migrations without an event trigger that may yet take effect, in the order in which they were found.
@@ -120,16 +122,16 @@ impl Layout {
 }
 
 impl Decoder {
-    /// The stream may start before the catalog's position. Changes up to that position may then be decoded with the
-    /// wrong definition, but ingest drops them. The definitions are right from there on, because each message
-    /// carries its table's whole definition.
-    pub fn new(event_table: EventTable, catalog: &Catalog, start: Position) -> Decoder {
+    /// The stream may start long before the catalog's position, where Postgres no longer has the records of inferred
+    /// migrations. So the transactions up to that position give only their anchors, and change no definition.
+    pub fn new(event_table: EventTable, catalog: &Catalog, catalog_at: Position, start: Position) -> Decoder {
         let relation = |table: &Table| Relation { table: Some(table.clone()), ..Relation::default() };
         let relations = catalog.tables.iter().map(|(id, table)| (*id, relation(table))).collect();
         Decoder {
             event_table,
             relations,
             transaction: None,
+            catalog_at,
             last_commit: start,
             inferred: Vec::new(),
             touched: BTreeMap::new(),
@@ -148,10 +150,21 @@ impl Decoder {
         self.transaction
     }
 
+    /// Whether the catalog that the decoder started with already has the effects of this transaction.
+    pub fn is_in_catalog(&self, anchor: Anchor) -> bool {
+        anchor.position <= self.catalog_at
+    }
+
+    fn is_repeating(&self) -> bool {
+        self.transaction.is_some_and(|anchor| self.is_in_catalog(anchor))
+    }
+
     pub fn begin(&mut self, anchor: Anchor, events: &mut Vec<SourceEvent>) {
         self.transaction = Some(anchor);
         events.push(SourceEvent::Begin(anchor));
-        self.apply_inferred(anchor, events);
+        if !self.is_repeating() {
+            self.apply_inferred(anchor, events);
+        }
     }
 
     /// Must be told of each migration before any transaction that comes after it.
@@ -211,6 +224,14 @@ impl Decoder {
         self.last_announced = None;
     }
 
+    /// The partition that the next change to this followed table is to, if it has just been announced, and whether it
+    /// lacks `REPLICA IDENTITY FULL`.
+    pub fn announced_partition(&self, root: TableId) -> Option<(TableId, bool)> {
+        let partition =
+            self.last_announced.filter(|announced| *announced != root && self.table(root).is_some());
+        partition.map(|partition| (partition, self.is_unprepared))
+    }
+
     /// The partitions that have been announced and written to since the last call.
     pub fn take_partition_writes(&mut self) -> Vec<PartitionWrite> {
         std::mem::take(&mut self.partition_writes)
@@ -248,6 +269,7 @@ impl Decoder {
                 relation.streamed = columns;
                 relation.compare();
             }
+            Output::Change(..) | Output::Truncate(_) if self.is_repeating() => {}
             Output::Change(table, change) if self.is_event_table(table) => {
                 self.event_table.read(change)?.into_iter().for_each(|message| self.message(message, events));
             }
@@ -278,6 +300,9 @@ impl Decoder {
     ) -> Option<&Arc<Layout>> {
         let is_unprepared = std::mem::take(&mut self.is_unprepared);
         let partition = self.last_announced.take().filter(|announced| *announced != id);
+        if self.is_repeating() {
+            return None;
+        }
         let Relation { table: Some(table), layout, .. } = self.relations.get(&id)? else { return None };
         if let Some(slots) = self.touched.remove(&id) {
             events.push(SourceEvent::CatalogEvent(CatalogEvent::Altered(
@@ -287,16 +312,15 @@ impl Decoder {
         }
         self.transaction_bytes += bytes;
         if layout.is_none() || is_unprepared {
-            // The definition is kept, since this may be a replay from before the catalog's position, which ingest
-            // drops.
+            // The definition is kept, since a caller that gave no position may be reading what its catalog already has.
             if !self.unreadable.contains(&id) {
                 self.unreadable.push(id);
                 events.push(SourceEvent::CatalogEvent(CatalogEvent::Left(id)));
             }
             return None;
         }
-        if let (Some(partition), Some(Anchor { position, .. })) = (partition, self.transaction) {
-            self.partition_writes.push(PartitionWrite { root: id, partition, position });
+        if let (Some(partition), Some(Anchor { position, xid, .. })) = (partition, self.transaction) {
+            self.partition_writes.push(PartitionWrite { root: id, partition, position, writer: xid });
         }
         if self.transaction_bytes > MAX_TRANSACTION_BYTES && !self.overflowed.contains(&id) {
             tracing::warn!(table = %table.name, "a transaction is too large to follow, so clients will refetch");

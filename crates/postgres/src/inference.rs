@@ -64,13 +64,14 @@ enum Change {
     Reverted,
 }
 
-/// A transaction's write to a partition. One that was attached and detached between two checks leaves no trace in the
-/// catalog, so this is the only evidence that the stream has rows which the table does not.
+/// A transaction's write to a partition. If the engine had not prepared that partition, the rows can have left the table
+/// again with no sign in the stream, as by a truncation.
 #[derive(Serialize)]
 pub struct PartitionWrite {
     pub root: TableId,
     pub partition: TableId,
     pub position: Position,
+    pub writer: Xid,
 }
 
 pub enum Verdict {

@@ -23,6 +23,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("../sql/identity.sql"),
     include_str!("../sql/triggers.sql"),
     include_str!("../sql/inference.sql"),
+    include_str!("../sql/dead_rows.sql"),
     include_str!("../sql/reads.sql"),
     include_str!("../sql/repair.sql"),
 ];

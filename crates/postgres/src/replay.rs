@@ -19,6 +19,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use crate::client::Reader;
 use crate::decoder::{Decoder, Layout};
 use crate::error::{Error, Result};
+use crate::inference::PartitionWrite;
 use crate::pgoutput::Output;
 use crate::savepoints::Savepoints;
 use crate::spool::{ChangeRun, Content, MEMORY_BYTES, Record, SpooledChange};
@@ -51,6 +52,14 @@ impl Outline {
     }
 }
 
+/// The partitions that were announced for changes which were then rolled back.
+#[derive(Default)]
+pub struct RolledBackWrites {
+    pub writes: BTreeMap<TableId, PartitionWrite>,
+    /// Whether any of them lacked `REPLICA IDENTITY FULL`.
+    pub has_unprepared: bool,
+}
+
 /// A transaction's changes, and what its outline has shown about them.
 pub struct Replay {
     anchor: Anchor,
@@ -61,6 +70,7 @@ pub struct Replay {
     /// The layouts that each table has had, each with the number of the first change that is decoded with it.
     layouts: BTreeMap<TableId, Vec<(u64, Arc<Layout>)>>,
     first_writes: BTreeMap<TableId, Position>,
+    rolled_back: RolledBackWrites,
     /// Whether any change that counts was sorted by other columns than its primary key.
     is_missorted: bool,
     /// Where the changes are then sorted again.
@@ -71,13 +81,14 @@ pub struct Replay {
 
 impl Replay {
     pub fn new(anchor: Anchor, spooled: Sorted, directory: PathBuf, turn: OwnedSemaphorePermit) -> Replay {
-        let (dropped, layouts, first_writes) = Default::default();
+        let (dropped, layouts, first_writes, rolled_back) = Default::default();
         Replay {
             anchor,
             spooled,
             dropped,
             layouts,
             first_writes,
+            rolled_back,
             is_missorted: false,
             directory,
             _turn: turn,
@@ -101,6 +112,7 @@ impl Replay {
         }
         let is_rolled_back = origin.writer != self.anchor.xid && savepoints.is_rolled_back(origin.writer);
         if is_rolled_back {
+            self.note_rolled_back(&content, decoder)?;
             decoder.skip_change();
         } else if decoder.transaction().is_none() {
             decoder.begin(self.anchor, events);
@@ -117,6 +129,27 @@ impl Replay {
             },
         }
         Ok(None)
+    }
+
+    fn note_rolled_back(&mut self, content: &Content, decoder: &Decoder) -> Result<()> {
+        let root = match content {
+            Content::Changes(run) => run.table,
+            Content::Message(message) => match Output::parse(Reader(message))? {
+                Output::Change(table, _) => table,
+                _ => return Ok(()),
+            },
+        };
+        let announced = decoder.announced_partition(root).filter(|_| !decoder.is_in_catalog(self.anchor));
+        if let Some((partition, is_unprepared)) = announced {
+            let Anchor { position, xid: writer, .. } = self.anchor;
+            self.rolled_back.has_unprepared |= is_unprepared;
+            self.rolled_back.writes.insert(partition, PartitionWrite { root, partition, position, writer });
+        }
+        Ok(())
+    }
+
+    pub fn take_rolled_back_writes(&mut self) -> RolledBackWrites {
+        std::mem::take(&mut self.rolled_back)
     }
 
     fn keep_run(&mut self, run: ChangeRun, written_at: Position, layout: &Arc<Layout>) {

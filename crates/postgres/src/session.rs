@@ -64,8 +64,8 @@ pub struct SessionState {
     pub acquired: AcquiredSlot,
     pub pool: Pool,
     pub catalog: watch::Sender<Option<Arc<Catalog>>>,
-    /// The decoder starts from the first catalog, however soon another follows it.
-    pub first_catalog: OnceLock<Arc<Catalog>>,
+    /// The decoder starts from the first catalog, however soon another follows it. It comes with its position.
+    pub first_catalog: OnceLock<(Arc<Catalog>, Position)>,
     pub acknowledged: AtomicU64,
     pub decoded: watch::Sender<Position>,
     pub pending_commits: Mutex<PendingCommits>,
@@ -216,7 +216,11 @@ impl SessionState {
 #[async_trait]
 impl SourceSession for Session {
     fn follow(&self, catalog: Arc<Catalog>) {
-        self.0.first_catalog.get_or_init(|| catalog.clone());
+        self.resume(catalog, self.0.acquired.start);
+    }
+
+    fn resume(&self, catalog: Arc<Catalog>, position: Position) {
+        self.0.first_catalog.get_or_init(|| (catalog.clone(), position));
         self.0.catalog.send_replace(Some(catalog));
     }
 

@@ -23,7 +23,7 @@ use crate::error::{Error, Result};
 use crate::gate::{self, Decoded};
 use crate::message::EventTable;
 use crate::pgoutput::{Announcement, Frame, Output, POSTGRES_EPOCH_MICROS};
-use crate::replay::{Outline, Replay};
+use crate::replay::{Outline, Replay, RolledBackWrites};
 use crate::savepoints::Savepoints;
 use crate::session::SessionState;
 use crate::spool::{Origin, Spools};
@@ -114,11 +114,8 @@ impl Stream<'_> {
         let installation = &session.acquired.installation;
         let event_table =
             EventTable { table: installation.catalog_events, history: installation.secret.clone() };
-        let mut decoder = Decoder::new(
-            event_table,
-            session.first_catalog.get().expect("it has been followed"),
-            self.position,
-        );
+        let (catalog, catalog_at) = session.first_catalog.get().expect("it has been followed");
+        let mut decoder = Decoder::new(event_table, catalog, *catalog_at, self.position);
         let Beginning { probe, inferred } = self.checking(catalog_check::begin(session)).await?;
         let mut notices = CatalogNotices::new(session, probe);
         decoder.expect(inferred);
@@ -171,7 +168,7 @@ impl Stream<'_> {
     async fn hand_on(&mut self, decoder: &mut Decoder) -> Result<()> {
         let (session, sender) = (self.session, self.sender);
         let partition_writes = decoder.take_partition_writes();
-        if !partition_writes.is_empty() && session.acquired.installation.watchers.is_none() {
+        if !partition_writes.is_empty() {
             self.checking(catalog_check::check_partitions(session, &partition_writes)).await?;
         }
         session.pending_commits.lock().advance(self.position, self.commits.drain(..));
@@ -280,6 +277,13 @@ impl Stream<'_> {
             }
             // The queue may never be full, and Postgres must still hear from us.
             self.keeping_alive(tokio::task::yield_now()).await?;
+        }
+        // Postgres may not announce these partitions again, so it is not known which later changes are to them.
+        let RolledBackWrites { writes, has_unprepared } = replay.take_rolled_back_writes();
+        let writes = Vec::from_iter(writes.into_values());
+        if has_unprepared || !self.checking(catalog_check::are_known(session, &writes)).await? {
+            let problem = "a savepoint that was rolled back wrote to a partition that is not known";
+            return Err(Error::Spool(std::io::Error::other(problem)));
         }
         // A rolled-back write gives up its lock, so the table may have been altered and announced again since.
         for table in tables {

@@ -25,7 +25,7 @@ const PAUSE: &str = "CREATE FUNCTION pause() RETURNS event_trigger LANGUAGE plpg
     CREATE EVENT TRIGGER z ON ddl_command_start EXECUTE FUNCTION pause()";
 
 impl World {
-    async fn follow_and_stop(&self) -> Result<Catalog> {
+    pub async fn follow_and_stop(&self) -> Result<Catalog> {
         let mut follower = self.follow().await?;
         follower.news().await?;
         follower.acknowledge(&self.postgres, follower.position).await?;
@@ -35,7 +35,7 @@ impl World {
         Ok(catalog)
     }
 
-    async fn resume(&self, catalog: Catalog) -> Result<Follower> {
+    pub async fn resume(&self, catalog: Catalog) -> Result<Follower> {
         Follower::open(&self.postgres.url(), catalog).await
     }
 
@@ -112,17 +112,20 @@ async fn a_command_that_mends_the_trigger_does_not_hide_a_truncation(options: Po
 
 async fn a_partition_that_was_not_prepared_gives_no_change(options: PostgresOptions) -> Result<()> {
     let world = World::start(options).await?;
-    for sql in [
-        "CREATE TABLE brief PARTITION OF parted DEFAULT; INSERT INTO parted VALUES (20); DROP TABLE brief",
-        "ALTER TABLE leaf REPLICA IDENTITY DEFAULT; DELETE FROM parted; ALTER TABLE leaf REPLICA IDENTITY FULL",
-    ] {
-        let catalog = world.follow_and_stop().await?;
-        world.postgres.execute(&world.switched_off(sql)).await?;
-        let mut follower = world.resume(catalog).await?;
-        let news = follower.news().await?;
-        assert!(news.contains(&"left".into()) && follower.changes.is_empty(), "{sql}: {news:?}");
-    }
-    Ok(())
+    let sql = "ALTER TABLE leaf REPLICA IDENTITY DEFAULT; DELETE FROM parted; ALTER TABLE leaf REPLICA IDENTITY FULL";
+    let catalog = world.follow_and_stop().await?;
+    world.postgres.execute(&world.switched_off(sql)).await?;
+    let mut follower = world.resume(catalog).await?;
+    let news = follower.news().await?;
+    assert!(news.contains(&"left".into()) && follower.changes.is_empty(), "{sql}: {news:?}");
+    drop(follower);
+
+    // The catalog shows that this one came and went, but not that it did so in one transaction.
+    let sql =
+        "CREATE TABLE brief PARTITION OF parted DEFAULT; INSERT INTO parted VALUES (20); DROP TABLE brief";
+    let catalog = world.follow_and_stop().await?;
+    world.postgres.execute(&world.switched_off(sql)).await?;
+    world.assert_starts_over(world.resume(catalog).await?, sql).await
 }
 
 async fn what_is_harmless_is_not_taken_for_either(options: PostgresOptions) -> Result<()> {

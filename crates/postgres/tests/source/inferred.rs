@@ -34,19 +34,19 @@ const TABLES: &str = "SET ROLE app; DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHE
     CREATE TABLE leaf PARTITION OF parted FOR VALUES FROM (0) TO (10); INSERT INTO parted VALUES (1);
     CREATE TABLE loose (LIKE parted); INSERT INTO loose VALUES (10);
     CREATE TABLE witness (id int PRIMARY KEY)";
-const WITNESS: &str = "INSERT INTO witness VALUES (7)";
-const REWRITE: &str = "ALTER TABLE t ALTER a TYPE int USING 5";
+pub const WITNESS: &str = "INSERT INTO witness VALUES (7)";
+pub const REWRITE: &str = "ALTER TABLE t ALTER a TYPE int USING 5";
 const SWAP: &str = "ALTER TABLE t RENAME a TO x; ALTER TABLE t RENAME z TO a; ALTER TABLE t RENAME x TO z";
 const HIGH: &str = "CREATE TABLE high PARTITION OF parted DEFAULT";
 
-struct Owner {
-    postgres: Postgres,
-    url: String,
+pub struct Owner {
+    pub postgres: Postgres,
+    pub url: String,
 }
 
 impl Owner {
     /// An `ANALYZE` just before a migration would make that cost its whole table.
-    async fn start(options: PostgresOptions) -> Result<Owner> {
+    pub async fn start(options: PostgresOptions) -> Result<Owner> {
         let postgres = Postgres::start_with(options.set("autovacuum", "off")).await?;
         let role =
             "CREATE ROLE app LOGIN REPLICATION PASSWORD 'password'; ALTER DATABASE postgres OWNER TO app";
@@ -54,12 +54,12 @@ impl Owner {
         Ok(Owner { url: url_as(&postgres, "app"), postgres })
     }
 
-    async fn run(&self, sql: &str) -> Result<()> {
+    pub async fn run(&self, sql: &str) -> Result<()> {
         self.postgres.execute(&format!("SET ROLE app; SET search_path = s; SET timezone = UTC; {sql}")).await
     }
 
     /// Makes the tables anew, and follows them.
-    async fn renew(&self, follower: &mut Follower) -> Result<()> {
+    pub async fn renew(&self, follower: &mut Follower) -> Result<()> {
         self.postgres.execute(TABLES).await?;
         for table in ["s.t", "s.parted", "s.witness"] {
             follower.join(table).await?;
@@ -67,18 +67,18 @@ impl Owner {
         follower.acknowledge(&self.postgres, follower.position).await
     }
 
-    async fn follow(&self) -> Result<Follower> {
+    pub async fn follow(&self) -> Result<Follower> {
         let mut follower = self.resume(Catalog::default()).await?;
         self.renew(&mut follower).await?;
         Ok(follower)
     }
 
-    async fn resume(&self, catalog: Catalog) -> Result<Follower> {
+    pub async fn resume(&self, catalog: Catalog) -> Result<Follower> {
         Follower::open(&self.url, catalog).await
     }
 
     /// Commits each step while there is no leader, so that all are checked together.
-    async fn unattended(&self, follower: Follower, steps: &[&str]) -> Result<Follower> {
+    pub async fn unattended(&self, follower: Follower, steps: &[&str]) -> Result<Follower> {
         let catalog = follower.catalog.clone();
         let identity = follower.stop(&self.postgres).await?;
         for step in steps {
@@ -347,8 +347,7 @@ async fn nothing_is_passed_on_of_a_partition_that_comes_and_goes(options: Postgr
         owner
             .run(&format!("{attach}; INSERT INTO parted SELECT generate_series(11, 10 + {rows}); {removal}"))
             .await?;
-        let reason = follower.end().await?;
-        assert!(reason.contains("every client must refetch"), "{reason}");
+        assert_eq!(follower.news().await?, ["left"]);
         assert_eq!(follower.changes, []);
     }
 
@@ -381,6 +380,8 @@ async fn a_read_fails_if_it_saw_a_partition_that_no_check_has(options: PostgresO
     let (read, detached) = tokio::join!(follower.scan("s.parted"), detach);
     detached?;
     assert!(read.is_err(), "{read:?}");
+    assert_eq!(follower.news().await?, ["left"]);
+    follower.join("s.parted").await?;
     assert_eq!(follower.scan("s.parted").await?, ["1|~"]);
     Ok(())
 }

@@ -1,0 +1,217 @@
+//! Partitions, children and names that come and go between two checks, and so leave no visible row in the catalog.
+
+use anyhow::Result;
+use sv_postgres::{Config, PostgresSource};
+use sv_testbed::PostgresOptions;
+
+use crate::follower::{Follower, start, until};
+use crate::inferred::{Owner, WITNESS};
+use crate::switched_off::World;
+
+on_each_version!(
+    what_came_and_went_costs_its_table,
+    a_partition_that_went_earlier_does_not_hide_one_that_comes_and_goes,
+    what_has_not_committed_or_was_seen_to_go_costs_nothing,
+    rows_that_were_truncated_with_their_new_partition_are_not_passed_on,
+    nothing_is_passed_on_of_a_partition_that_the_triggers_did_not_see,
+    a_partition_that_the_triggers_saw_come_and_go_costs_only_its_table,
+    a_partition_that_is_announced_in_a_rolled_back_savepoint_is_still_checked,
+    a_table_that_is_unfit_for_a_moment_during_a_command_leaves,
+);
+
+const ATTACH: &str = "ALTER TABLE parted ATTACH PARTITION loose DEFAULT";
+const DETACH: &str = "ALTER TABLE parted DETACH PARTITION loose";
+
+async fn what_came_and_went_costs_its_table(options: PostgresOptions) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    let mut follower = owner.follow().await?;
+    let load = "CREATE TABLE brief AS TABLE loose; ALTER TABLE brief ALTER id SET NOT NULL;
+        ALTER TABLE parted ATTACH PARTITION brief DEFAULT";
+    let inherit =
+        "CREATE TABLE child (LIKE t); INSERT INTO child (id, a) VALUES (2, 2); ALTER TABLE child INHERIT t";
+    for (sql, undo, tables) in [
+        (ATTACH, DETACH, 1),
+        (ATTACH, "ALTER TABLE parted DETACH PARTITION loose; DROP TABLE loose", 1),
+        (load, "DROP TABLE brief", 1),
+        (inherit, "ALTER TABLE child NO INHERIT t", 1),
+        // This makes Postgres forget that the table has had a child.
+        (inherit, "DROP TABLE child; ANALYZE t", 1),
+        ("ALTER SCHEMA s RENAME TO old", "ALTER SCHEMA old RENAME TO s", 3),
+        (
+            "ALTER SCHEMA s RENAME TO old",
+            "ALTER SCHEMA old RENAME TO s; GRANT USAGE ON SCHEMA s TO PUBLIC",
+            3,
+        ),
+    ] {
+        owner.renew(&mut follower).await?;
+        follower = owner.unattended(follower, &[sql, "SELECT pg_current_xact_id()", undo]).await?;
+        assert_eq!(follower.news().await?, vec!["left"; tables], "{sql}; {undo}");
+    }
+
+    // The same below the root.
+    owner.renew(&mut follower).await?;
+    owner.run("CREATE TABLE middle PARTITION OF parted DEFAULT PARTITION BY RANGE (id)").await?;
+    assert_eq!(follower.news().await?, [""; 0]);
+    let [attach, detach] = [ATTACH, DETACH].map(|sql| sql.replace("parted", "middle"));
+    follower = owner.unattended(follower, &[&attach, WITNESS, &detach]).await?;
+    assert_eq!(follower.news().await?, ["left", "> 7"]);
+    Ok(())
+}
+
+async fn a_partition_that_went_earlier_does_not_hide_one_that_comes_and_goes(
+    options: PostgresOptions,
+) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    let mut follower = owner.follow().await?;
+    owner.run("DROP TABLE leaf").await?;
+    assert_eq!(follower.news().await?, ["left"]);
+    follower.join("s.parted").await?;
+    follower.acknowledge(&owner.postgres, follower.position).await?;
+    // This is as if a vacuum had removed as many dead rows as the next steps leave.
+    let vacuumed = "UPDATE sharedview.followed SET dead_links = 2 WHERE dead_links = 1";
+    follower = owner.unattended(follower, &[vacuumed, ATTACH, WITNESS, DETACH]).await?;
+    assert_eq!(follower.news().await?, ["left", "> 7"]);
+    Ok(())
+}
+
+async fn what_has_not_committed_or_was_seen_to_go_costs_nothing(options: PostgresOptions) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    let mut follower = owner.follow().await?;
+    owner.run("DROP TABLE leaf").await?;
+    assert_eq!(follower.news().await?, ["left"]);
+    follower.join("s.parted").await?;
+    let client = owner.postgres.connect().await?;
+    client.batch_execute("SET ROLE app; SET search_path = s").await?;
+    for sql in [
+        &*format!("BEGIN; {ATTACH}"),
+        "ROLLBACK",
+        "BEGIN; CREATE TABLE high PARTITION OF parted DEFAULT",
+        "COMMIT",
+    ] {
+        client.batch_execute(sql).await?;
+        owner.run("CREATE TEMP TABLE scratch ()").await?;
+        assert_eq!(follower.news().await?, [""; 0], "{sql}");
+    }
+
+    owner.renew(&mut follower).await?;
+    let grant = "GRANT USAGE ON SCHEMA s TO PUBLIC";
+    follower = owner.unattended(follower, &["CREATE TEMP TABLE scratch ()", grant, WITNESS, grant]).await?;
+    assert_eq!(follower.news().await?, ["> 7"]);
+    Ok(())
+}
+
+async fn rows_that_were_truncated_with_their_new_partition_are_not_passed_on(
+    options: PostgresOptions,
+) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    let mut follower = owner.follow().await?;
+    let load = "CREATE TABLE high PARTITION OF parted DEFAULT; ALTER TABLE high REPLICA IDENTITY FULL;
+        INSERT INTO parted VALUES (20); TRUNCATE high";
+    owner.run(load).await?;
+    assert!(follower.news().await.is_err());
+    assert_eq!(follower.changes, []);
+    Ok(())
+}
+
+async fn nothing_is_passed_on_of_a_partition_that_the_triggers_did_not_see(
+    options: PostgresOptions,
+) -> Result<()> {
+    let world = World::start(options).await?;
+    // This partition is not written to, and has rows of its own.
+    for after in ["", "DROP TABLE s.leaf"] {
+        let catalog = world.follow_and_stop().await?;
+        let witness = "INSERT INTO s.witness DEFAULT VALUES";
+        for step in [&world.switched_off(ATTACH), witness, &world.switched_off(DETACH), after] {
+            world.postgres.execute(step).await?;
+        }
+        world.assert_starts_over(world.resume(catalog).await?, after).await?;
+    }
+
+    let write = format!("{ATTACH}; INSERT INTO parted VALUES (11); {DETACH}");
+    let whole = "ALTER TABLE loose REPLICA IDENTITY FULL";
+    // In the second the partition has been a member before, and in the third it becomes one afterwards.
+    for (before, after) in [(whole, ""), (&*format!("{ATTACH}; {DETACH}"), ""), (whole, ATTACH)] {
+        let catalog = world.follow_and_stop().await?;
+        for step in [before, &world.switched_off(&write), after] {
+            world.postgres.execute(&format!("SET search_path = s; {step}")).await?;
+        }
+        world.assert_starts_over(world.resume(catalog).await?, before).await?;
+    }
+    Ok(())
+}
+
+async fn a_partition_that_the_triggers_saw_come_and_go_costs_only_its_table(
+    options: PostgresOptions,
+) -> Result<()> {
+    let world = World::start(options).await?;
+    let write = "INSERT INTO parted VALUES (11)";
+    for steps in [
+        &[ATTACH, write, DETACH][..],
+        &[ATTACH, write, "DROP TABLE loose"],
+        &[&format!("{ATTACH}; {write}; {DETACH}")],
+        &[ATTACH, write, DETACH, ATTACH, "UPDATE parted SET a = 1", DETACH, ATTACH],
+        &[ATTACH, write, "DROP TABLE parted"],
+    ] {
+        let catalog = world.follow_and_stop().await?;
+        for step in steps {
+            world.postgres.execute(&format!("SET search_path = s; {step}")).await?;
+        }
+        let news = world.resume(catalog).await?.news().await?;
+        assert!(news.contains(&"> 11|~".into()), "{steps:?}: {news:?}");
+    }
+    Ok(())
+}
+
+/// Postgres spills a savepoint while it is in the middle of a wide value. It then sends no abort for it, and so goes on
+/// thinking that the partition has been announced.
+async fn a_partition_that_is_announced_in_a_rolled_back_savepoint_is_still_checked(
+    options: PostgresOptions,
+) -> Result<()> {
+    let owner = Owner::start(options.set("logical_decoding_work_mem", "64kB")).await?;
+    let follower = owner.follow().await?;
+    let (postgres, catalog) = (&owner.postgres, follower.catalog.clone());
+    follower.stop(postgres).await?;
+    let source = PostgresSource::new(Config::new(&owner.url))?;
+    let mut follower = Follower::take(&source, catalog.clone()).await?;
+    owner
+        .run("CREATE TABLE unsynced (wide text); ALTER TABLE unsynced ALTER wide SET STORAGE EXTERNAL")
+        .await?;
+    follower.news().await?;
+
+    // This lock keeps the check waiting until the partition is as it was.
+    let (holder, writer) = (postgres.connect().await?, postgres.connect().await?);
+    holder.batch_execute("BEGIN; SELECT FROM sharedview.judged FOR UPDATE").await?;
+    owner.run("ALTER TABLE leaf REPLICA IDENTITY DEFAULT").await?;
+    let begin = "SET search_path = s; BEGIN; SAVEPOINT s; INSERT INTO parted VALUES (2);
+        INSERT INTO unsynced VALUES (repeat('x', 10000000))";
+    writer.batch_execute(begin).await?;
+    owner.run("SELECT pg_logical_emit_message(true, 'flush', '')").await?;
+    until(postgres, "SELECT sent_lsn >= pg_current_wal_flush_lsn() FROM pg_stat_replication").await?;
+    writer.batch_execute("ROLLBACK TO s; DELETE FROM parted; COMMIT").await?;
+    owner.run("ALTER TABLE leaf REPLICA IDENTITY FULL").await?;
+    holder.batch_execute("COMMIT").await?;
+
+    let news = match follower.news().await {
+        Ok(news) => news,
+        Err(_) => {
+            drop(follower);
+            Follower::take(&source, catalog).await?.news().await?
+        }
+    };
+    assert_eq!(news, ["left"]);
+    Ok(())
+}
+
+async fn a_table_that_is_unfit_for_a_moment_during_a_command_leaves(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start(options, "CREATE TABLE t (id int PRIMARY KEY)").await?;
+    follower.join("t").await?;
+    // This stands for another transaction that mends the table just after the trigger's first look.
+    let unfit_once =
+        "CREATE OR REPLACE FUNCTION sharedview.why_unsupported(root oid) RETURNS text LANGUAGE plpgsql AS $$
+        DECLARE problem text := nullif(current_setting('test.problem', true), '');
+        BEGIN PERFORM set_config('test.problem', '', false); RETURN problem; END $$";
+    postgres.execute(unfit_once).await?;
+    postgres.execute("SET test.problem = 'unfit'; ALTER TABLE t ADD a int").await?;
+    assert_eq!(follower.news().await?, ["left"]);
+    Ok(())
+}

@@ -1,0 +1,46 @@
+# A migration that was undone between two checks gave wrong states
+
+## How it showed
+
+`source/undone-migration-gives-wrong-states`. While the engine was down, an owner attached and detached a partition, made and unmade a child, or swapped two schemas and back. The commits in between reached clients as
+states that the query never had.
+
+## Cause
+
+The check compared visible catalog rows. A partition that comes and goes writes no row of its parent, and if it is dropped it leaves no row at all. A schema's row was compared only by name, since every `GRANT` writes it.
+
+## Fix
+
+All of these leave dead rows, which the slot's `catalog_xmin` keeps until the stream has passed them. No query can read those, but `EXPLAIN ANALYZE` reports how many index entries a bitmap scan found, and how many
+rows were visible. `dead_rows.sql` takes the difference.
+
+- A table that has more dead rows in `pg_inherits` than are accounted for leaves. With event triggers it is an unannounced migration. Rows that an open transaction is making are told from its locks.
+- Without event triggers, a table also leaves if a later transaction than the one at which the stream stopped wrote its schema's row, and that row has two dead index entries. A rename always makes one, and a `GRANT` seldom does.
+
+A count cannot tell one dead row from another, so a new one could hide in the place of an old one that Postgres has removed. The monitor therefore lowers the counts every second. Without event triggers, a check that covers
+a time with no leader takes no dead row to be accounted for. What remains needs an old row of the same table to be removed within the same second, or an open transaction that is adding partitions to
+several tables at the moment of the check. With event triggers it needs a superuser too, and the second lasts for as long as there is no leader.
+
+| option | why not |
+|---|---|
+| Make every partitioned table leave when one check covers two writers | A temporary table or an `ANALYZE` would then cost a refetch. |
+| Look for the child's own rows | A child that is dropped has none. |
+| The statistics of `pg_inherits` | They are late by up to a minute, and are lost in a crash. |
+| Pass on everything between two checks as one transaction | It hides commits from clients, and the last position is not known at the first. |
+
+## Cost
+
+Each check scans the followed tables' entries in `pg_inherits` twice, and so does each poll while a followed table has children. That was not timed. Without event triggers, a table's clients refetch needlessly if a catalog is
+written to while no ingester leads and the dead row of an earlier partition remains. With the triggers switched off, a partition that comes and goes in one transaction now costs every client a refetch, and not only its table's.
+
+## Tests
+
+In `crates/postgres/tests/source/passing.rs`: `what_came_and_went_costs_its_table`, `a_partition_that_went_earlier_does_not_hide_one_that_comes_and_goes`, `nothing_is_passed_on_of_a_partition_that_the_triggers_did_not_see` and, against needless
+refetches, `what_has_not_committed_or_was_seen_to_go_costs_nothing`.
+
+## Tests that changed
+
+- `inferred::nothing_is_passed_on_of_a_partition_that_comes_and_goes` expected every client to refetch. Only the table now leaves, and the test expects exactly that, still with no change passed on.
+- `inferred::a_read_fails_if_it_saw_a_partition_that_no_check_has` now expects the table to leave, and joins it again before its last read.
+- `covered_up::a_partition_that_was_not_prepared_gives_no_change` expected only the table to leave when a partition was made, written to and dropped with the triggers off. That now ends the history, still with no change passed on.
+  The catalog does not show whether commits came in between, and a session that polls has no position at which to make the table leave.
