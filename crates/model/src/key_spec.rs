@@ -197,6 +197,23 @@ fn trim_end(text: &[u8], byte: u8) -> &[u8] {
 pub struct KeySpec(pub Vec<(Slot, KeyForm)>);
 
 impl KeySpec {
+    /// Where one part of a key has many values, each of the row's keys repeats the other parts. If one of those is longer
+    /// than this, the row has no keys, or a row of 400 KB could have gigabytes of them. So such a key is never looked up.
+    pub const MAX_REPEATED_BYTES: usize = 256;
+    pub const LEFT_OUT: &str = "an array or a jsonb value cannot be looked up together with a value of over 256 bytes. \
+                                A newer serve node finds these rows in another way: upgrade the serve nodes";
+
+    /// Whether no row is given this key, because a part that it would repeat is too long.
+    pub fn leaves_out(&self, key: &Key) -> bool {
+        let mut parts = self.0.iter().zip(key.cells());
+        parts.any(|((_, form), part)| self.is_too_long(form, part.unwrap_or_default()))
+    }
+
+    #[inline]
+    fn is_too_long(&self, form: &KeyForm, part: &[u8]) -> bool {
+        part.len() > KeySpec::MAX_REPEATED_BYTES && !form.is_multivalued() && self.is_multivalued()
+    }
+
     /// Whether the one group is the whole table.
     pub fn is_whole_table(&self) -> bool {
         self.0.is_empty()
@@ -230,8 +247,21 @@ impl KeySpec {
             [(slot, KeyForm::Verbatim)] => {
                 Some(row.encoded_cell(slot)).filter(|it| *it != NULL).into_iter().for_each(visit)
             }
-            _ => each_key_after(&mut KeyBuffer::new(), &self.0, row, &mut visit),
+            _ => self.each_key_after(&mut KeyBuffer::new(), 0, row, &mut visit),
         }
+    }
+
+    /// Visits the key's first so many parts, followed by each combination of the others.
+    fn each_key_after(&self, key: &mut KeyBuffer, parts: usize, row: &Row, visit: &mut dyn FnMut(&[u8])) {
+        let Some((slot, form)) = self.0.get(parts) else { return visit(key) };
+        let (Some(cell), length) = (row.cell(*slot), key.len()) else { return };
+        form.each_part(cell, &mut |part| {
+            if !self.is_too_long(form, part) {
+                key.truncate(length);
+                write_cell(Some(part), |bytes| key.extend_from_slice(bytes));
+                self.each_key_after(key, parts + 1, row, visit);
+            }
+        });
     }
 
     /// The same keys, ascending and distinct.
@@ -266,17 +296,6 @@ pub(crate) fn distinct_keys(each: impl FnOnce(&mut dyn FnMut(&[u8]))) -> SmallVe
     keys
 }
 
-/// Visits the key's first parts followed by each combination of the others.
-fn each_key_after(key: &mut KeyBuffer, parts: &[(Slot, KeyForm)], row: &Row, visit: &mut dyn FnMut(&[u8])) {
-    let Some(((slot, form), later)) = parts.split_first() else { return visit(key) };
-    let (Some(cell), length) = (row.cell(*slot), key.len()) else { return };
-    form.each_part(cell, &mut |part| {
-        key.truncate(length);
-        write_cell(Some(part), |bytes| key.extend_from_slice(bytes));
-        each_key_after(key, later, row, visit);
-    });
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -307,5 +326,22 @@ mod tests {
             [keys([None, Some("{1}")]), keys([Some("7"), Some("{}")]), keys([Some("7"), None])],
             ["[]"; 3]
         );
+    }
+
+    #[test]
+    fn a_long_value_is_not_repeated_for_each_element() {
+        let elements = (1, KeyForm::Elements(KeyForm::Verbatim.into()));
+        let (plain, long) = ((0, KeyForm::Verbatim), "y".repeat(1000));
+        for by in [vec![plain.clone(), elements.clone()], vec![elements, plain.clone()]].map(KeySpec) {
+            for (bytes, count) in [(256, 2), (257, 0)] {
+                let (folder, tags) = ("x".repeat(bytes), format!("{{1,{long}}}"));
+                assert_eq!(by.keys(&Row::new([Some(folder.as_bytes()), Some(tags.as_bytes())])).len(), count);
+                let key =
+                    Key::new(by.0.iter().map(|(slot, _)| Some([&folder, &long][*slot as usize].as_bytes())));
+                assert_eq!(by.leaves_out(&key), count == 0);
+            }
+        }
+        let row = Row::new([Some(long.as_bytes()); 2]);
+        assert_eq!(KeySpec(vec![plain, (1, KeyForm::Verbatim)]).keys(&row).len(), 1);
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use sv_model::{Axis, Grid, JsonStep, Key, KeyForm, Slot, SortColumn, Table};
+use sv_model::{Axis, Grid, JsonStep, Key, KeyForm, KeySpec, Slot, SortColumn, Table};
 
 use crate::expr::{Comparison, Expr, Op};
 use crate::function::Function;
@@ -27,6 +27,14 @@ pub struct Lookup {
     pub replaces: Option<usize>,
     /// Whether it is a range with an open end, or one that spans over half of the column's values.
     pub is_broad: bool,
+}
+
+impl Lookup {
+    /// Whether it can be in one key with a part of which a row has many values.
+    pub fn can_be_repeated(&self) -> bool {
+        let mut values = self.keys.iter().flat_map(Key::cells).flatten();
+        self.form.is_multivalued() || values.all(|value| value.len() <= KeySpec::MAX_REPEATED_BYTES)
+    }
 }
 
 pub struct Recognizer<'a> {

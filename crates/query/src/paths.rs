@@ -297,7 +297,8 @@ impl AccessPathChooser<'_> {
             let longest = chosen.iter().map(|it| it.keys.len()).max().unwrap_or(0);
             if is_cheap
                 && combinations <= MAX_COMBINATIONS.max(longest)
-                && count(KeyForm::is_multivalued) <= 1
+                && count(KeyForm::is_multivalued)
+                    <= usize::from(chosen.iter().chain([&lookup]).all(Lookup::can_be_repeated))
                 && count(|form| matches!(form, KeyForm::Bucket(_))) <= 2
                 && !chosen.iter().any(|it| (it.slot, &it.form) == (lookup.slot, &lookup.form))
             {

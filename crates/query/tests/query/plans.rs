@@ -147,6 +147,22 @@ fn a_filter_that_postgres_has_an_index_for_is_not_a_scan() {
 }
 
 #[test]
+fn a_long_value_is_never_in_one_key_with_the_elements_of_an_array() {
+    let plain = schema::catalog([schema::table(1, "tasks", &["id int4", "folder text", "tags int4[]"])]);
+    let catalog = altered(&plain, 1, |tasks| {
+        for column in &mut tasks.columns {
+            (column.indexed, column.hints.operators) = (true, ["=", "@>"].map(String::from).into());
+        }
+    });
+    for (bytes, parts) in [(256, 2), (257, 1)] {
+        let filter = format!("folder IN ('a', '{}') AND $1 = ANY (tags)", "x".repeat(bytes));
+        let (plan, _) = plan(&catalog, &filter);
+        let mut paths = plan.selects[0].paths.iter().chain(plan.selects[0].routes.iter().flatten());
+        assert!(paths.all(|path| path.index.by.0.len() == parts), "{bytes} bytes");
+    }
+}
+
+#[test]
 fn a_range_is_not_preferred_to_a_subquery_that_finds_fewer_rows() {
     let members = schema::table(1, "tasks", &["team_id int4", "user_id int4"]);
     let with = |teams, bounds: Option<[&str; 2]>| {

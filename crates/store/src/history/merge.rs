@@ -19,6 +19,9 @@ use crate::disk::DiskError;
 /// A group's clustered block spans much of its segment, so every page that ends in that segment reads it again. For
 /// more groups than this, that costs more than reading the shared blocks, many of whose records are then wanted.
 const MAX_CLUSTERED_GROUPS: usize = 4096;
+/// A change of this size to a row that can be in many groups is not copied out of its block before its turn, since every
+/// one of those groups would hold a copy meanwhile.
+const LARGE_CHANGE_BYTES: usize = 1024;
 
 #[derive(Clone, Copy)]
 pub struct HistoryQuery<'a> {
@@ -160,7 +163,7 @@ impl<'a> MergedChanges<'a> {
             Block::Clustered(_) => self.segments[segment].read(self.files, &block)?,
         };
         // A key can be dear to compute, as from a jsonb, and a group's rows often have the same text for it.
-        let mut member: Option<&Row> = None;
+        let (mut member, turn): (Option<&Row>, _) = (None, reached.0);
         for record in records.iter().filter(|record| record.change.table == arrangement.table) {
             let is_member = |row: &&Row| {
                 member.is_some_and(|member| arrangement.by.is_same_in(member, row))
@@ -168,6 +171,13 @@ impl<'a> MergedChanges<'a> {
             };
             if record.position < reached.0 {
                 continue;
+            }
+            if record.position > turn
+                && record.change.bytes() >= LARGE_CHANGE_BYTES
+                && arrangement.by.is_multivalued()
+            {
+                blocks.push((block, record.position));
+                break;
             }
             let Some(row) = record.change.rows().find(is_member) else { continue };
             member = Some(row);
@@ -211,4 +221,57 @@ impl Iterator for MergedChanges<'_> {
 
 pub(super) fn next(position: Position) -> Position {
     Position(position.0.saturating_add(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use sv_model::{Arrangement, Change, KeyForm, KeySpec};
+    use sv_ports::ShardSet;
+
+    use super::*;
+    use crate::history::{ChangeRecord, History, IndexedGroup, IndexedRecord, Manifest, RecordOrigin};
+    use crate::memory_disk::MemoryDisk;
+    use crate::{Config, Disk};
+
+    #[test]
+    fn a_large_row_is_copied_for_a_group_only_when_that_group_s_turn_comes() {
+        let mut catalog = Catalog::clone(&sv_fixtures::sample::catalog());
+        let table = *catalog.tables.keys().next().unwrap();
+        let arrangement =
+            Arrangement { table, by: KeySpec(vec![(1, KeyForm::Elements(KeyForm::Verbatim.into()))]) };
+        catalog.arrangements.insert(arrangement.id(), (arrangement.clone(), Position(0)));
+        let members = format!("{{{}}}", Vec::from_iter((0..500).map(|it| format!("{it:05}"))).join(","));
+        let rows = ["{00000}", &members].map(|array| Row::new([Some(&b"1"[..]), Some(array.as_bytes())]));
+        let groups_of = |row| {
+            arrangement.by.keys(row).into_iter().map(|key| Group { arrangement: arrangement.id(), key })
+        };
+        // Both records are in one block, which every group therefore reaches at the position of the first.
+        let records = (1..).map(Position).zip(&rows).map(|(position, row)| {
+            let record = ChangeRecord {
+                position,
+                xid: 7,
+                change: Change { table, old: None, new: Some(row.clone()) },
+            };
+            let groups =
+                groups_of(row).map(|group| IndexedGroup { hash: group_hash(&group), is_resident: false });
+            IndexedRecord { order: record.order(&catalog), record, groups: groups.collect() }
+        });
+        let volume = MemoryDisk::default().open().unwrap();
+        let history =
+            History::open(volume, &Config::default(), Manifest::default(), &catalog, Duration::ZERO).unwrap();
+        history.append(RecordOrigin::Log, ShardSet::ALL, records.collect()).unwrap();
+
+        let groups = &Vec::from_iter(groups_of(&rows[1]));
+        let (after, through) = (Position(0), Position(2));
+        let mut changes =
+            history.changes(HistoryQuery { catalog: &catalog, groups, after, through, cursor: None });
+        for _ in 0..=groups.len() {
+            changes.next().unwrap().unwrap();
+            let copies = changes.heap.iter().filter(|step| matches!(step.0.1, MergeStep::Yield(_))).count();
+            assert!(copies <= 1, "{copies} copies are waiting");
+        }
+        assert!(changes.next().is_none());
+    }
 }

@@ -142,7 +142,7 @@ async fn copy_rows(
     loop {
         let page = read.in_windows(read_page).await?;
         intake =
-            session.take_rows(intake, page.items.into_iter().filter_map(|item| item.new).collect()).await?;
+            session.work(move |replica| intake.take_items(replica, &page.items).map(|()| intake)).await?;
         read.after = page.more;
         if read.after.is_none() || intake.is_refused() {
             break;

@@ -16,7 +16,7 @@ use super::applied::AppliedMark;
 use super::fill_queue::FillQueue;
 use super::wide_reads::WideReads;
 use crate::DiskError;
-use crate::replica::{Intake, PageBuilder, ReadOutcome, Replica, ReplicaError, ShardRange};
+use crate::replica::{Intake, PageBuilder, ReadOutcome, Replica, ReplicaError, ShardRange, long_key_bytes};
 
 /// For up to this many groups, a look in memory takes less time than handing the read to another thread.
 const INLINE_GROUPS: usize = 256;
@@ -210,6 +210,7 @@ impl StoreSession {
             if !read.is_within(&self.replica.coverage().catalog.lineage) {
                 return Err(Outage::Stale.into());
             }
+            self.replica.check_keys(&read.groups)?;
             if read.groups.len() <= INLINE_GROUPS
                 && PageBuilder::new(&self.replica, &read, false).is_known_to_be_empty()
             {
@@ -239,6 +240,7 @@ impl StoreSession {
                     timeout_at(deadline, filled).await.map_err(late)??;
                     let locations = groups.iter().filter_map(|group| self.replica.resident.get(group));
                     filled_bytes += locations.map(|location| location.bytes).sum::<u64>();
+                    filled_bytes += groups.iter().map(long_key_bytes).sum::<u64>();
                     fills += 1;
                 }
                 ReadOutcome::Missing(_) => return Err(Outage::NotResident.into()),

@@ -10,12 +10,13 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use smallvec::SmallVec;
-use sv_model::{Arrangement, ArrangementId, Group, Position, Row, Table};
+use sv_model::{Arrangement, ArrangementId, Group, Item, Position, Row, Table};
 use sv_ports::{Outage, StoreError};
 
 use super::coverage::Footprint;
 use super::resident::{Location, stored_bytes};
-use super::space::{Space, SpaceLease, row_key, row_value};
+use super::shared::{Placer, References};
+use super::space::{Space, SpaceLease, row_key};
 use super::writer::RowsVersion;
 use super::{Replica, ReplicaError};
 use crate::disk::{ChunkedWrites, DiskError};
@@ -30,11 +31,14 @@ const GROUPS_AT_ONCE: usize = 1024;
 
 pub struct Intake {
     pub arrangement: Arrangement,
-    /// In ascending order. The sizes, the refusals and the spaces are in the same order.
+    /// In ascending order. The other lists and the spaces are in the same order.
     pub groups: Vec<Group>,
     /// See [`Location::bytes`].
     sizes: Vec<u64>,
-    /// The size of the groups that have not been refused. The parts of one fill share it.
+    /// What each group has added to the disk, which is less than its size if it shares rows.
+    added_bytes: Vec<u64>,
+    references: Vec<References>,
+    /// What the groups that have not been refused have added. The parts of one fill share it.
     pub accepted_bytes: Arc<AtomicU64>,
     refusals: Vec<Option<StoreError>>,
     refused_count: usize,
@@ -57,6 +61,8 @@ impl Intake {
         Ok(Intake {
             table: catalog.tables[&arrangement.table].clone(),
             sizes: vec![0; groups.len()],
+            added_bytes: vec![0; groups.len()],
+            references: groups.iter().map(|_| References::default()).collect(),
             accepted_bytes: Arc::default(),
             refusals: vec![None; groups.len()],
             refused_count: 0,
@@ -82,7 +88,8 @@ impl Intake {
     fn refuse(&mut self, group: usize, why: StoreError) {
         self.refusals[group] = Some(why);
         self.refused_count += 1;
-        self.accepted_bytes.fetch_sub(self.sizes[group], Relaxed);
+        self.accepted_bytes.fetch_sub(self.added_bytes[group], Relaxed);
+        self.references[group] = References::default();
     }
 
     fn groups_of(&self, row: &Row) -> SmallVec<[usize; 1]> {
@@ -90,34 +97,61 @@ impl Intake {
         keys.filter_map(|key| self.groups.binary_search_by(|group| group.key.cmp(&key)).ok()).collect()
     }
 
-    /// Writes the row to the group's space, or deletes it there. The group grows by `bytes`.
+    /// Writes the row to the group's space, or without a placer deletes it there. Returns what that adds to the disk.
     fn put(
         &mut self,
         group: usize,
         row: &Row,
-        is_present: bool,
-        bytes: u64,
+        placer: Option<&mut Placer>,
         writes: &mut ChunkedWrites,
-    ) -> Result<(), DiskError> {
+    ) -> Result<u64, DiskError> {
         if self.refusals[group].is_some() {
-            return Ok(());
+            return Ok(0);
         }
-        let size = (self.sizes[group] + bytes).max(1);
-        self.accepted_bytes.fetch_add(size - std::mem::replace(&mut self.sizes[group], size), Relaxed);
-        match row_key(self.first_space + group as u64, &self.table.primary_key_of(row)) {
-            Ok(key) => writes.push(key, is_present.then(|| row_value(row)))?,
-            Err(why) => self.refuse(group, why),
-        }
-        Ok(())
+        self.sizes[group] = self.sizes[group].max(1);
+        let primary_key = self.table.primary_key_of(row);
+        let key = row_key(self.first_space + group as u64, &primary_key);
+        let Ok(key) = key.map_err(|why| self.refuse(group, why)) else { return Ok(0) };
+        let placed =
+            placer.map(|placer| placer.place(|| self.arrangement.by.is_multivalued())).transpose()?;
+        let (value, shared, added_bytes) =
+            placed.map_or((None, None, 0), |it| (Some(it.value), it.shared, it.added_bytes));
+        self.references[group].replace(&primary_key, shared);
+        writes.push(key, value).map(|()| added_bytes)
     }
 
+    /// Takes rows from the source, which sends each once, however many of the groups it is in.
     pub fn take_rows(&mut self, replica: &Replica, rows: &[Row]) -> Result<(), ReplicaError> {
-        let limit = replica.config.max_group_bytes.min(replica.config.max_resident_bytes);
         let mut writes = ChunkedWrites::new(&*replica.volume, WRITE_BYTES);
-        let placed =
-            rows.iter().flat_map(|row| self.groups_of(row).into_iter().map(move |group| (row, group)));
-        for (row, group) in Vec::from_iter(placed) {
-            self.put(group, row, true, stored_bytes(Some(row)), &mut writes)?;
+        rows.iter().try_for_each(|row| self.take(replica, row, &self.groups_of(row), &mut writes))?;
+        Ok(writes.flush()?)
+    }
+
+    /// Takes a page from a peer, which has a row once for each of its groups.
+    pub fn take_items(&mut self, replica: &Replica, items: &[Item]) -> Result<(), ReplicaError> {
+        let mut writes = ChunkedWrites::new(&*replica.volume, WRITE_BYTES);
+        for (row, index) in items.iter().filter_map(|item| Some((item.new.as_ref()?, item.group as usize))) {
+            if self.groups.get(index).is_some_and(|group| self.arrangement.by.has_key(row, &group.key)) {
+                self.take(replica, row, &[index], &mut writes)?;
+            }
+        }
+        Ok(writes.flush()?)
+    }
+
+    fn take(
+        &mut self,
+        replica: &Replica,
+        row: &Row,
+        groups: &[usize],
+        writes: &mut ChunkedWrites,
+    ) -> Result<(), ReplicaError> {
+        let limit = replica.config.max_group_bytes.min(replica.config.max_resident_bytes);
+        let mut placer = Placer::new(&replica.resident.shared, row);
+        for &group in groups {
+            self.sizes[group] += stored_bytes(Some(row));
+            let added_bytes = self.put(group, row, Some(&mut placer), writes)?;
+            self.added_bytes[group] += added_bytes;
+            self.accepted_bytes.fetch_add(added_bytes, Relaxed);
             if self.sizes[group] > limit && self.refusals[group].is_none() {
                 let why = format!(
                     "this would read over {limit} bytes of {} at once: narrow the query with an equality \
@@ -127,7 +161,6 @@ impl Intake {
                 self.refuse(group, StoreError::Invalid(why));
             }
         }
-        writes.flush()?;
         if self.accepted_bytes.load(Relaxed) > replica.config.max_resident_bytes {
             let why = "this needs more rows than the store can hold: narrow the query, or raise the store's \
                        limit on resident rows";
@@ -177,7 +210,7 @@ impl Intake {
             let location =
                 Location { space: self.first_space + index as u64, bytes: self.sizes[index], changed_at };
             if self.refusals[index].is_none() && !replica.resident.contains(&group) {
-                accepted.push((group, location));
+                accepted.push((group, location, std::mem::take(&mut self.references[index])));
             } else if location.bytes > 0 {
                 replica.resident.spaces.discard(location.space..location.space + 1);
             }
@@ -203,7 +236,8 @@ impl Intake {
             let inside =
                 item.new.as_ref().filter(|row| self.arrangement.by.has_key(row, &self.groups[group].key));
             if let Some(row) = inside.or(item.old.as_ref()) {
-                self.put(group, row, inside.is_some(), 0, &mut writes)?;
+                let mut placer = inside.map(|row| Placer::new(&replica.resident.shared, row));
+                self.put(group, row, placer.as_mut(), &mut writes)?;
             }
         }
         writes.flush()?;

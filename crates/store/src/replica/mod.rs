@@ -11,7 +11,7 @@
 //! rollback  undoes a group's later changes        space     where those rows are on disk
 //! intake    makes a fill's rows resident          saved     what a restart begins from
 //! transfer  what peers copy from each other       sorted_keys  their sort keys, in memory
-//! ordered   answers a read of the first rows
+//! ordered   answers a read of the first rows      shared    large rows that many groups have
 //! ```
 
 mod coverage;
@@ -21,6 +21,7 @@ mod read;
 mod resident;
 mod rollback;
 mod saved;
+mod shared;
 mod sorted_keys;
 mod space;
 pub mod transfer;
@@ -33,7 +34,8 @@ pub use coverage::{Coverage, ShardRange};
 pub use intake::Intake;
 use parking_lot::Mutex;
 pub use read::{PageBuilder, ReadOutcome};
-use sv_model::{Batch, Checkpoint, Epoch, Mark, Position, SourceHistory};
+pub use resident::long_key_bytes;
+use sv_model::{Batch, Checkpoint, Epoch, Group, KeySpec, Mark, Position, SourceHistory};
 use sv_ports::{Outage, Read, ResumePoint, Shard, ShardSet, StoreError, Want};
 
 use crate::Config;
@@ -180,6 +182,17 @@ impl Replica {
     fn check_migrations(&self, read: &Read) -> Result<(), StoreError> {
         let heard = read.heard.max(read.want.span().1);
         if heard < *self.migrated_at.lock() { Err(Outage::Stale.into()) } else { Ok(()) }
+    }
+
+    /// A group that would be empty only because no row is given so long a key must not be answered as empty. This
+    /// build's planner never asks for one, but an earlier build's does.
+    pub fn check_keys(&self, groups: &[Group]) -> Result<(), StoreError> {
+        let mut long = groups.iter().filter(|group| group.key.encoded().len() > KeySpec::MAX_REPEATED_BYTES);
+        let is_left_out = |group: &Group| {
+            let catalog = &self.coverage().catalog;
+            catalog.arrangements.get(&group.arrangement).is_some_and(|(it, _)| it.by.leaves_out(&group.key))
+        };
+        if long.any(is_left_out) { Err(StoreError::Invalid(KeySpec::LEFT_OUT.into())) } else { Ok(()) }
     }
 
     /// Makes a page of the answer to a read whose position has arrived.

@@ -10,7 +10,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use sv_model::{Catalog, Group, Key, OrderedRange, Position, Row, SortKey, Table};
 use sv_ports::{Cursor, Item, Outage, Page, Read, StoreError, Want};
 
@@ -18,7 +17,7 @@ use super::coverage::Footprint;
 use super::read::{MAX_PAGE_BYTES, PageBuilder, ReadOutcome};
 use super::resident::{Location, stored_bytes};
 use super::sorted_keys::{FirstKey, OrderIndex, Runs, SortedRun, entry_bytes};
-use super::space::row_key;
+use super::space::{read_row, row_key};
 use super::{Replica, ReplicaError};
 use crate::history::HistoryQuery;
 
@@ -34,6 +33,8 @@ const QUICK_CHUNKS: usize = 4;
 const QUICK_WAIT: Duration = Duration::from_millis(20);
 /// The changes between a run and a read are netted in memory up to this many chunks. Beyond that the group is scanned.
 const NETTED_CHUNKS: usize = 64;
+/// The page ends among the copies of a row, which each of its groups has, once they come to this size.
+const MAX_COPIES_BYTES: u64 = 1 << 20;
 
 /// A read looks up this many groups' first keys before it lets another have the lock.
 const GROUPS_PER_LOCK: usize = 512;
@@ -98,8 +99,7 @@ impl<'a> OrderedRead<'a> {
         let (choices, count) = self.choose(&locations, self.range.rows.clamp(1, MAX_ROWS) + 1)?;
         let (wanted, mut items) = (count - 1, Vec::new());
         let fetch = |(_, group, primary_key): &Choice| {
-            let row = self.replica.volume.get(&row_key(locations[*group].space, primary_key)?)?;
-            let new = row.map(|row| Row::from_encoded(Bytes::from(row)));
+            let new = read_row(&*self.replica.volume, &row_key(locations[*group].space, primary_key)?)?;
             let bytes = stored_bytes(new.as_ref());
             items.push(Item { position: self.at, group: *group as u32, xid: 0, old: None, new });
             Ok(bytes)
@@ -131,8 +131,14 @@ impl<'a> OrderedRead<'a> {
             if count >= wanted || bytes as usize > self.read.limit_bytes.min(MAX_PAGE_BYTES) {
                 break;
             }
-            bytes += copies.iter().map(&mut size).sum::<Result<u64, Stop>>()?;
-            count += copies.len();
+            let before = bytes;
+            for copy in copies {
+                if bytes - before > MAX_COPIES_BYTES {
+                    return Ok(count);
+                }
+                bytes += size(copy)?;
+                count += 1;
+            }
         }
         Ok(count)
     }
@@ -402,6 +408,8 @@ impl<'a> OrderedRead<'a> {
             by_group.entry(*group).or_default().insert(primary_key, item);
         }
         let (replica, catalog) = (self.replica, self.catalog.clone());
+        // The copies of a row share their bytes.
+        let mut earlier = BTreeMap::new();
         for (index, mut items) in by_group {
             let groups = &self.read.groups[index..=index];
             // If the group was released meanwhile, the sweep may have deleted some of its rows.
@@ -421,7 +429,7 @@ impl<'a> OrderedRead<'a> {
                 let (change, primary_key) = change?;
                 self.count_scanned(stored_bytes(change.old.as_ref().or(change.new.as_ref())) as usize)?;
                 if let Some(item) = items.remove(&primary_key) {
-                    item.new = change.old;
+                    item.new = earlier.entry(primary_key).or_insert(change.old).clone();
                 }
             }
         }

@@ -12,9 +12,10 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use foldhash::fast::FixedState;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use sv_model::{Group, Position, Row, format};
+use sv_model::{Group, Key, Position, Row, format};
 use sv_ports::Shard;
 
+use super::shared::{References, SharedRow, SharedRows};
 use super::space::{Space, Spaces};
 use crate::Config;
 use crate::disk::{DiskError, Volume, WriteBatch};
@@ -22,9 +23,12 @@ use crate::disk::{DiskError, Volume, WriteBatch};
 const KEY_PREFIX: u8 = b'h';
 /// Eviction frees one part in this many. Fills and the log wait behind its writes, so it must not free much at once.
 const FREED_FRACTION: u64 = 50;
+/// Keys are kept in memory. So a group counts once more among the groups for each time that its key has this size.
+const LONG_KEY_BYTES: u64 = 128;
 
 pub struct ResidentGroups {
     pub spaces: Arc<Spaces>,
+    pub shared: Arc<SharedRows>,
     volume: Arc<dyn Volume>,
     /// A table for each shard, so that neither growing one nor evicting from it stops the log for long.
     shards: Vec<Mutex<ShardTable>>,
@@ -45,6 +49,8 @@ struct ShardTable {
 pub struct Totals {
     pub groups: u64,
     groups_with_rows: u64,
+    /// The number of groups, where one with a long key counts as several.
+    weight: u64,
     pub bytes: u64,
 }
 
@@ -52,6 +58,8 @@ struct ResidentEntry {
     /// The key of its record. Groups are numbered as they become resident, so that a peer can ask for the new ones.
     number: u64,
     location: Location,
+    /// The group has a record only while this is empty.
+    references: References,
     filled_at: u32,
     read_at: u32,
 }
@@ -89,21 +97,45 @@ pub fn stored_bytes(row: Option<&Row>) -> u64 {
     row.map_or(0, |row| row.encoded().len() as u64)
 }
 
+/// What the group's key adds to its size. Only a long key adds anything.
+pub fn long_key_bytes(group: &Group) -> u64 {
+    Some(group.key.encoded().len() as u64).filter(|bytes| *bytes >= LONG_KEY_BYTES).unwrap_or(0)
+}
+
 impl Totals {
-    fn add(&mut self, bytes: u64) {
-        self.groups += 1;
-        self.groups_with_rows += u64::from(bytes > 0);
-        self.bytes += bytes;
+    fn add(&mut self, other: Totals) {
+        self.groups += other.groups;
+        self.groups_with_rows += other.groups_with_rows;
+        self.weight += other.weight;
+        self.bytes += other.bytes;
     }
 
-    fn remove(&mut self, bytes: u64) {
-        self.groups -= 1;
-        self.groups_with_rows -= u64::from(bytes > 0);
-        self.bytes -= bytes;
+    fn remove(&mut self, other: Totals) {
+        self.groups -= other.groups;
+        self.groups_with_rows -= other.groups_with_rows;
+        self.weight -= other.weight;
+        self.bytes -= other.bytes;
     }
 }
 
 impl ResidentEntry {
+    /// What the group counts for, without the shared rows.
+    fn totals(&self, group: &Group) -> Totals {
+        let (row_bytes, key_bytes) = (self.location.bytes, long_key_bytes(group));
+        Totals {
+            groups: 1,
+            groups_with_rows: u64::from(row_bytes > 0),
+            weight: 1 + key_bytes / LONG_KEY_BYTES,
+            bytes: row_bytes.saturating_sub(self.references.saved_bytes()) + key_bytes,
+        }
+    }
+
+    /// About what releasing the group would free.
+    fn freed(&self, group: &Group) -> Totals {
+        let own = self.totals(group);
+        Totals { bytes: own.bytes + self.references.share_of_bytes(), ..own }
+    }
+
     /// A flood of empty groups that are each read once must not push out the groups that are in use.
     fn has_been_useful(&self) -> bool {
         self.location.bytes > 0 || self.read_at > self.filled_at + 1
@@ -119,8 +151,10 @@ impl ResidentGroups {
         first_number: u64,
         changed_at: Position,
     ) -> Result<ResidentGroups, DiskError> {
+        let spaces = Spaces::new(first_number);
         let resident = ResidentGroups {
-            spaces: Spaces::new(first_number),
+            shared: SharedRows::new(volume.clone(), spaces.clone(), config.chunk_bytes),
+            spaces,
             volume,
             shards: Shard::all().map(|_| Mutex::default()).collect(),
             next_number: first_number.into(),
@@ -130,7 +164,7 @@ impl ResidentGroups {
         };
         let mut used = Vec::new();
         resident.scan(0, |number, GroupRecord { group, space, bytes }| {
-            resident.insert(number, group, Location { space, bytes, changed_at });
+            resident.insert(number, group, Location { space, bytes, changed_at }, References::default());
             used.push(space);
             ControlFlow::Continue(())
         })?;
@@ -158,11 +192,9 @@ impl ResidentGroups {
     }
 
     pub fn totals(&self) -> Totals {
-        self.shards.iter().map(|table| table.lock().totals).fold(Totals::default(), |sum, shard| Totals {
-            groups: sum.groups + shard.groups,
-            groups_with_rows: sum.groups_with_rows + shard.groups_with_rows,
-            bytes: sum.bytes + shard.bytes,
-        })
+        let mut totals = Totals { bytes: self.shared.bytes(), ..Totals::default() };
+        self.shards.iter().for_each(|table| totals.add(table.lock().totals));
+        totals
     }
 
     /// Whether to copy more groups that nobody here has asked for. Eviction stops well above this, so a node does not
@@ -191,48 +223,58 @@ impl ResidentGroups {
     /// Makes groups resident, once `write` has put their records on the disk.
     pub(super) fn add(
         &self,
-        groups: Vec<(Group, Location)>,
+        groups: Vec<(Group, Location, References)>,
         write: impl FnOnce(WriteBatch) -> Result<(), DiskError>,
     ) -> Result<(), DiskError> {
         let (first, mut writes) =
             (self.next_number.fetch_add(groups.len() as u64, Relaxed), WriteBatch::new());
-        for (number, (group, location)) in (first..).zip(&groups) {
-            add_record(&mut writes, number, group, *location);
+        for (number, (group, location, references)) in (first..).zip(&groups) {
+            if references.is_empty() {
+                add_record(&mut writes, number, group, *location);
+            }
         }
         write(writes)?;
-        (first..).zip(groups).for_each(|(number, (group, location))| self.insert(number, group, location));
+        for (number, (group, location, references)) in (first..).zip(groups) {
+            self.insert(number, group, location, references);
+        }
         Ok(())
     }
 
-    fn insert(&self, number: u64, group: Group, location: Location) {
+    fn insert(&self, number: u64, group: Group, location: Location, references: References) {
         let (mut table, now) = (self.table(&group), self.tick.load(Relaxed));
-        table.totals.add(location.bytes);
-        let earlier =
-            table.groups.insert(group, ResidentEntry { number, location, filled_at: now, read_at: now });
+        let entry = ResidentEntry { number, location, references, filled_at: now, read_at: now };
+        table.totals.add(entry.totals(&group));
+        let earlier = table.groups.insert(group, entry);
         assert!(earlier.is_none(), "a group is resident only once");
     }
 
-    /// Accounts for one row taking the place of another, if the group is resident, and returns the space to write
-    /// it to. The caller must write the row and `writes` together.
+    /// Accounts for one row taking the place of another in a resident group. The caller must write the row and `writes`
+    /// together. If the old row was shared, it is returned, and the caller must keep it until then.
     pub(super) fn replace_row(
         &self,
         group: &Group,
         [old, new]: [Option<&Row>; 2],
-        position: Position,
+        (position, primary_key): (Position, &Key),
+        shared: Option<Arc<SharedRow>>,
         writes: &mut WriteBatch,
-    ) -> Option<Space> {
+    ) -> Option<Arc<SharedRow>> {
         let ShardTable { groups, totals } = &mut *self.table(group);
-        let ResidentEntry { number, location, .. } = groups.get_mut(group)?;
-        let before = location.bytes;
+        let entry = groups.get_mut(group).expect("groups are released only under the writer's lock");
+        totals.remove(entry.totals(group));
+        let ResidentEntry { number, location, references, .. } = entry;
+        let (before, had_record) = (location.bytes, references.is_empty());
+        let replaced = references.replace(primary_key, shared);
         location.changed_at = location.changed_at.max(position);
         location.bytes = (before + stored_bytes(new)).saturating_sub(stored_bytes(old)).max(1);
-        totals.remove(before);
-        totals.add(location.bytes);
         // The record is rewritten only when one of the size's four leading bits changes.
-        if (before ^ location.bytes) > before.max(location.bytes) >> 4 {
-            add_record(writes, *number, group, *location);
+        let is_resized = (before ^ location.bytes) > before.max(location.bytes) >> 4;
+        match (had_record, references.is_empty()) {
+            (true, false) => _ = writes.insert(record_key(*number), None),
+            (_, true) if is_resized || !had_record => add_record(writes, *number, group, *location),
+            _ => {}
         }
-        Some(location.space)
+        totals.add(entry.totals(group));
+        replaced
     }
 
     /// The groups stop being resident, and their rows are left for the sweep.
@@ -250,8 +292,8 @@ impl ResidentGroups {
         for table in &self.shards {
             let (_guard, mut table, mut writes) = (lock(), table.lock(), WriteBatch::new());
             let ShardTable { groups, totals } = &mut *table;
-            for (_, entry) in groups.extract_if(|group, entry| unwanted(group, entry)) {
-                totals.remove(entry.location.bytes);
+            for (group, entry) in groups.extract_if(|group, entry| unwanted(group, entry)) {
+                totals.remove(entry.totals(&group));
                 writes.insert(record_key(entry.number), None);
                 released.push(entry.location);
             }
@@ -274,7 +316,7 @@ impl ResidentGroups {
     /// `lock_writer` keeps the log from being applied for as long as its result is held.
     pub(super) fn evict<Guard>(&self, lock_writer: impl Fn() -> Guard) -> Result<(), DiskError> {
         let (now, totals) = (self.tick.fetch_add(1, Relaxed) + 1, self.totals());
-        let has_too_many = totals.groups > self.max_groups;
+        let has_too_many = totals.weight > self.max_groups;
         if totals.bytes <= self.max_bytes && !has_too_many {
             return Ok(());
         }
@@ -285,8 +327,8 @@ impl ResidentGroups {
             table
                 .lock()
                 .groups
-                .values()
-                .for_each(|entry| by_rank.entry(rank(entry)).or_default().add(entry.location.bytes));
+                .iter()
+                .for_each(|(group, entry)| by_rank.entry(rank(entry)).or_default().add(entry.freed(group)));
         }
         let mut by_rank = Vec::from_iter(by_rank);
         by_rank.sort_unstable_by_key(|(rank, _)| *rank);
@@ -294,20 +336,21 @@ impl ResidentGroups {
         // Every group below the last rank goes, and as many of that rank as it takes.
         let over = |total: u64, bound: u64| total.saturating_sub(bound - bound / FREED_FRACTION);
         let (mut groups, mut bytes) =
-            (over(totals.groups, self.max_groups), over(totals.bytes, self.max_bytes));
+            (over(totals.weight, self.max_groups), over(totals.bytes, self.max_bytes));
         let mut last = None;
         for (rank, tied) in by_rank {
             last = Some(rank);
-            if tied.groups >= groups && tied.bytes >= bytes {
+            if tied.weight >= groups && tied.bytes >= bytes {
                 break;
             }
-            (groups, bytes) = (groups.saturating_sub(tied.groups), bytes.saturating_sub(tied.bytes));
+            (groups, bytes) = (groups.saturating_sub(tied.weight), bytes.saturating_sub(tied.bytes));
         }
-        let is_unwanted = |_: &Group, entry: &ResidentEntry| match Some(rank(entry)).cmp(&last) {
+        let is_unwanted = |group: &Group, entry: &ResidentEntry| match Some(rank(entry)).cmp(&last) {
             // It has been filled or read since the ranking began, so a reader is waiting for it.
             _ if entry.read_at == now => false,
-            Ordering::Equal if groups > 0 || bytes > 0 && entry.location.bytes > 0 => {
-                (groups, bytes) = (groups.saturating_sub(1), bytes.saturating_sub(entry.location.bytes));
+            Ordering::Equal if groups > 0 || bytes > 0 && entry.freed(group).bytes > 0 => {
+                let freed = entry.freed(group);
+                (groups, bytes) = (groups.saturating_sub(freed.weight), bytes.saturating_sub(freed.bytes));
                 true
             }
             order => order.is_lt(),

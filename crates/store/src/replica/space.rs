@@ -17,6 +17,9 @@ pub type Space = u64;
 
 const ROWS: &[u8] = b"r";
 const PREFIX_BYTES: usize = 9;
+/// A value that refers to a [shared row](super::shared) begins with this. No row does, since the length of its first
+/// cell would have no end.
+const REFERENCE: &[u8] = &[u8::MAX; 5];
 const SWEEP_KEYS: usize = 2048;
 const SWEEP_RANGES: usize = 256;
 
@@ -35,6 +38,32 @@ pub fn row_key(space: Space, primary_key: &Key) -> Result<Vec<u8>, StoreError> {
 /// A copy, so that the disk's queue does not keep alive the batch that the row is a slice of.
 pub fn row_value(row: &Row) -> Bytes {
     Bytes::copy_from_slice(row.encoded())
+}
+
+/// The key of the row in a space that has only one.
+pub fn only_key(space: Space) -> Vec<u8> {
+    first_key(space)
+}
+
+/// Stands for the only row of a space, which has so many bytes.
+pub fn reference_value(space: Space, bytes: u64) -> Bytes {
+    [REFERENCE, &space.to_be_bytes(), &bytes.to_be_bytes()].concat().into()
+}
+
+fn as_reference(value: &[u8]) -> Option<(Space, u64)> {
+    let ([space, bytes], []) = value.strip_prefix(REFERENCE)?.as_chunks() else { return None };
+    Some((u64::from_be_bytes(*space), u64::from_be_bytes(*bytes)))
+}
+
+/// The row that a value stands for. A shared row can be gone by now, but only if its group has been released, or if the
+/// history has a later change to it. The reader then undoes that change like any other.
+fn resolve(volume: &dyn Volume, value: Row) -> Result<Option<Row>, DiskError> {
+    let Some((space, _)) = as_reference(value.encoded()) else { return Ok(Some(value)) };
+    Ok(volume.get(&only_key(space))?.map(|row| Row::from_encoded(row.into())))
+}
+
+pub fn read_row(volume: &dyn Volume, key: &[u8]) -> Result<Option<Row>, DiskError> {
+    volume.get(key)?.map_or(Ok(None), |value| resolve(volume, Row::from_encoded(value.into())))
 }
 
 /// Consecutive rows of a group by primary key, with `None` for a row that is known to be absent.
@@ -69,10 +98,14 @@ impl RowRange {
                 return ControlFlow::Break(());
             }
             let row = (!value.is_empty()).then(|| Row::from_encoded(Bytes::copy_from_slice(value)));
-            bytes += if value.is_empty() { key.len() } else { value.len() };
+            let own_bytes = if value.is_empty() { key.len() } else { value.len() };
+            bytes = as_reference(value).map_or(own_bytes, |(_, bytes)| bytes as usize).saturating_add(bytes);
             range.rows.insert(Key::from_encoded(key), row);
             ControlFlow::Continue(())
         })?;
+        for row in range.rows.values_mut() {
+            *row = row.take().map_or(Ok(None), |value| resolve(volume, value))?;
+        }
         Ok(range)
     }
 }

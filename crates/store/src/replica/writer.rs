@@ -3,23 +3,27 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::MutexGuard;
 use smallvec::SmallVec;
-use sv_model::{ArrangementId, Batch, Catalog, Change, Group, Mark, Position, Slot, Transaction};
+use sv_model::{ArrangementId, Batch, Catalog, Change, Group, Mark, Position, Row, Slot, Transaction};
 use sv_ports::{Anchor, Shard, group_hash};
 
 use super::Replica;
 use super::coverage::Coverage;
 use super::resident::Location;
 use super::saved::RowsMark;
-use super::space::{row_key, row_value};
+use super::shared::{Placer, References, SharedRow};
+use super::space::row_key;
 use crate::disk::{DiskError, WriteBatch};
-use crate::history::{ChangeRecord, IndexedGroup, IndexedRecord, RecordOrigin, each_group};
+use crate::history::{ChangeRecord, IndexedGroup, IndexedRecord, RecordOrder, RecordOrigin, each_group};
 
 /// Each sorted run of a transaction becomes a segment of history. To keep those few, the parts of a large
 /// transaction are gathered up to this many chunks before they are applied. Applying them takes about six times
 /// their size in memory.
 const GATHERED_CHUNKS: usize = 8;
+/// About the memory that a write takes besides its key and its value.
+const WRITE_OVERHEAD_BYTES: usize = 96;
 
 /// How far the log has been received. That is ahead of the replica's mark by the transaction that is being gathered.
 pub struct LogProgress {
@@ -55,6 +59,10 @@ impl RowsVersion {
 struct PendingWrites {
     records: Vec<IndexedRecord>,
     rows: WriteBatch,
+    /// The memory of the writes, and of the records' lists of groups.
+    bytes: usize,
+    /// Readers need these until the history has the changes that replace them.
+    replaced: Vec<Arc<SharedRow>>,
     /// Groups that have gained a row whose primary key is too long to store.
     unstorable: BTreeSet<Group>,
 }
@@ -75,7 +83,7 @@ impl<'a> Writer<'a> {
     }
 
     /// The rows at the locations must be current at the replica's mark.
-    pub fn make_resident(&mut self, groups: Vec<(Group, Location)>) -> Result<(), DiskError> {
+    pub fn make_resident(&mut self, groups: Vec<(Group, Location, References)>) -> Result<(), DiskError> {
         let (replica, mark) = (self.replica, self.replica.coverage().mark);
         replica.resident.add(groups, |records| self.write_rows(records, mark))
     }
@@ -100,7 +108,7 @@ impl<'a> Writer<'a> {
                 self.change_catalog(catalog, transaction.position)?;
                 coverage = self.replica.coverage();
             }
-            self.route(&coverage, transaction, &mut pending);
+            self.take(&coverage, transaction, &mut pending, mark)?;
         }
         self.write(pending, mark)?;
         self.update_coverage(|coverage| (coverage.mark, coverage.last) = (mark, last));
@@ -151,30 +159,68 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
-    /// Finds the groups of each change that are in this node's shards.
-    fn route(&mut self, coverage: &Coverage, transaction: Transaction, pending: &mut PendingWrites) {
-        for change in transaction.changes {
-            let record = ChangeRecord { position: transaction.position, xid: transaction.xid, change };
-            let order = record.order(&coverage.catalog);
-            let mut groups = SmallVec::new();
-            each_group(&coverage.catalog, &record.change, |group, rows| {
-                let hash = group_hash(&group);
-                if coverage.range(Shard::of_hash(hash)).is_none() {
-                    return;
-                }
-                let space =
-                    self.replica.resident.replace_row(&group, rows, record.position, &mut pending.rows);
-                groups.push(IndexedGroup { hash, is_resident: space.is_some() });
-                let Some(space) = space else { return };
-                match row_key(space, &order.2) {
-                    Ok(key) => _ = pending.rows.insert(key, rows[1].map(row_value)),
-                    Err(_) => _ = pending.unstorable.insert(group),
-                }
-            });
-            if !groups.is_empty() {
-                pending.records.push(IndexedRecord { record, order, groups });
+    /// A row is copied for each of its groups, so what a transaction adds can be far larger than the transaction. It is
+    /// therefore written in parts, which are in the history's order so that they continue one segment.
+    fn take(
+        &mut self,
+        coverage: &Coverage,
+        transaction: Transaction,
+        pending: &mut PendingWrites,
+        mark: Mark,
+    ) -> Result<(), DiskError> {
+        let Transaction { position, xid, changes, .. } = transaction;
+        let records = changes.into_iter().map(|change| ChangeRecord { position, xid, change });
+        let mut records = SmallVec::<[_; 4]>::from_iter(records.map(|it| (it.order(&coverage.catalog), it)));
+        records.sort_by(|one, other| one.0.cmp(&other.0));
+        for (order, record) in records {
+            self.route(coverage, order, record, pending)?;
+            if pending.bytes > self.replica.config.chunk_bytes * GATHERED_CHUNKS {
+                self.write(std::mem::take(pending), mark)?;
             }
         }
+        Ok(())
+    }
+
+    /// Finds the change's groups that are in this node's shards, and places its row in those that are resident.
+    fn route(
+        &mut self,
+        coverage: &Coverage,
+        order: RecordOrder,
+        record: ChangeRecord,
+        pending: &mut PendingWrites,
+    ) -> Result<(), DiskError> {
+        let (resident, primary_key) = (&self.replica.resident, &order.2);
+        let mut placer = record.change.new.as_ref().map(|row| Placer::new(&resident.shared, row));
+        let mut place = |group: Group, space, rows: [Option<&Row>; 2]| {
+            let Ok(key) = row_key(space, primary_key) else {
+                pending.unstorable.insert(group);
+                return Ok(());
+            };
+            let is_multivalued = || coverage.catalog.arrangements[&group.arrangement].0.by.is_multivalued();
+            let placed =
+                rows[1].and(placer.as_mut()).map(|placer| placer.place(is_multivalued)).transpose()?;
+            let (value, shared) = placed.map_or((None, None), |placed| (Some(placed.value), placed.shared));
+            let at = (record.position, primary_key);
+            pending.replaced.extend(resident.replace_row(&group, rows, at, shared, &mut pending.rows));
+            pending.bytes += WRITE_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len);
+            pending.rows.insert(key, value);
+            Ok::<_, DiskError>(())
+        };
+        let (mut groups, mut outcome) = (SmallVec::new(), Ok(()));
+        each_group(&coverage.catalog, &record.change, |group, rows| {
+            let hash = group_hash(&group);
+            if outcome.is_err() || coverage.range(Shard::of_hash(hash)).is_none() {
+                return;
+            }
+            let location = resident.get(&group);
+            groups.push(IndexedGroup { hash, is_resident: location.is_some() });
+            outcome = location.map_or(Ok(()), |location| place(group, location.space, rows));
+        });
+        if !groups.is_empty() {
+            pending.bytes += size_of_val(&groups[..]);
+            pending.records.push(IndexedRecord { record, order, groups });
+        }
+        outcome
     }
 
     fn write(&mut self, pending: PendingWrites, mark: Mark) -> Result<(), DiskError> {

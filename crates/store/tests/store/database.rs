@@ -40,6 +40,14 @@ pub fn arrangements() -> [Arrangement; 5] {
     ]
 }
 
+/// The first table by each element of its payload. It is not in the catalog at first.
+pub fn by_member() -> Arrangement {
+    Arrangement {
+        table: TABLES[0],
+        by: KeySpec(vec![(PAYLOAD, KeyForm::Elements(KeyForm::Verbatim.into()))]),
+    }
+}
+
 pub fn row(id: u32, a: u32, b: Option<u32>, payload: &str) -> Row {
     let cells = [Some(id.to_string()), Some(a.to_string()), b.map(|b| b.to_string()), Some(payload.into())];
     Row::new(cells.iter().map(|cell| cell.as_deref().map(str::as_bytes)))
@@ -144,12 +152,12 @@ impl State {
     /// The whole answer, in order.
     pub fn answer(&self, groups: &[Group], want: &Want) -> Vec<Item> {
         let mut items = BTreeMap::new();
-        let known = arrangements().map(|arrangement| (arrangement.id(), arrangement));
+        let known = Vec::from_iter(arrangements().into_iter().chain([by_member()]).map(|it| (it.id(), it)));
         for (index, group) in groups.iter().enumerate() {
             let (_, arrangement) = known.iter().find(|(id, _)| *id == group.arrangement).unwrap();
             let mut add = |position, xid, change: &Change| {
                 if change.table == arrangement.table
-                    && change.rows().any(|row| arrangement.by.key(row) == group.key)
+                    && change.rows().any(|row| arrangement.by.has_key(row, &group.key))
                 {
                     let key = Key::new([change.rows().next().unwrap().cell(0)]);
                     let (old, new) = (change.old.clone(), change.new.clone());
@@ -217,8 +225,9 @@ impl State {
             .iter()
             .rev()
             .filter_map(|id| self.commits[self.random.random_range(oldest..=newest)].rows.get(id));
-        let rows =
-            rows.filter(|row| request.keys.contains(&request.arrangement.by.key(row))).cloned().collect();
+        let is_wanted =
+            |row: &&Row| request.arrangement.by.keys(row).iter().any(|key| request.keys.contains(key));
+        let rows = rows.filter(is_wanted).cloned().collect();
         (rows, self.commits[oldest].transaction.position)
     }
 }

@@ -7,6 +7,7 @@ mod disks;
 mod foreign_files;
 mod fuzz;
 mod handovers;
+mod long_arrays;
 mod many_groups;
 mod migrated_orders;
 mod model;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_model::{Edge, Order, OrderedRange, SortColumn, SortType};
-use sv_ports::Want;
+use sv_model::{Edge, Group, Key, Order, OrderedRange, SortColumn, SortType};
+use sv_ports::{Store, Want};
 use sv_store::Config;
 use tokio::time::sleep;
 
@@ -90,5 +90,22 @@ async fn a_wide_ordered_read_is_right_at_any_position_while_it_is_repeated_in_th
         for (at, rows) in positions.iter().copied().zip((20..).step_by(10)) {
             assert_eq!(cluster.check(0, &groups, Want::Ordered { at, range: range.clone() }).await, Ok(rows));
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_long_keys_of_empty_groups_count_towards_both_bounds() {
+    let by_bytes = Config { max_resident_bytes: 100 << 10, ..Config::default() };
+    for config in [by_bytes, Config { max_resident_groups: 800, ..Config::default() }] {
+        let (cluster, _) = alone(config).await;
+        for number in 0..100 {
+            let key = Key::new([Some(format!("{number:10000}").as_bytes())]);
+            let groups = [Group { key, ..by_a(0..1).remove(0) }];
+            let read = cluster.request(&groups, Want::Rows { at: cluster.database.head_now() }, 4096);
+            let page = cluster.call(0, async |node| node.read(read).await).await.unwrap().unwrap();
+            assert!(page.items.is_empty() && page.filled_bytes >= 10_000, "{page:?}");
+        }
+        sleep(3 * SECOND).await;
+        assert!(cluster.status(0).resident_groups <= 10, "{:?}", cluster.status(0));
     }
 }

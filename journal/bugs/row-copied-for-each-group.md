@@ -1,0 +1,41 @@
+# A row was copied once for each group that it is in
+
+## How it showed
+
+One row of 320 KB that listed 40,000 members took a node past 2 GiB, and again at each start (`query/row-with-a-long-array-exhausts-memory`, `store/row-in-many-groups-exhausts-memory`). A resume or a window over
+many groups did the same with one wide row (`store/page-copies-a-row-for-each-group`). A row with a long folder and many tags had 4 GB of keys (`query/one-row-has-gigabytes-of-composite-keys`).
+
+## Cause
+
+Nothing bounded the product of a row's size and the number of its groups:
+
+- The writer gathered a copy for each resident group of a whole batch, and then wrote them all.
+- A fill counted each copy against the store's size, and one from a peer put each of the peer's copies in every group.
+- The merge of history copied the row for each group before it yielded the first.
+- An ordered page had to have every copy of its last row.
+- Each key of a composite repeated its other parts.
+
+## Fix
+
+- A large row that has been copied often is stored once, and further groups refer to it (`replica/shared.rs`). The writer and fills both go through that, and the writer also writes in parts.
+- The merge leaves a large change in its block until the group's turn has come.
+- An ordered page ends once the copies of a row pass 1 MiB. It then has a cursor, so no reader takes the other groups for empty, and readers use only the first group's copy anyway.
+- Beside an array's elements, a part of a key may have 256 bytes. A row with a longer value has no such keys, and the planner gives a query with a longer constant a key of fewer parts. So no query is refused.
+  Only an earlier build's serve node can still ask for such a group, and the store and the ingester refuse that.
+
+Evicting the groups instead of sharing the row would also have bounded the writer. But every change to the row would then have cost Postgres 40,000 reads of it, and those would have pushed all else out of the store.
+
+## Cost
+
+A group that refers to a shared row is filled again after a restart, and is not copied to a peer in the background. That keeps the disk's format as it was.
+A query that combines an array with a constant of over 256 bytes reads a larger group, and its clients refetch once after the upgrade.
+A read of many groups still gets the row once for each of them, a page at a time.
+
+## Tests
+
+`long_arrays.rs` in `crates/store/tests/store`; `a_large_row_is_copied_for_a_group_only_when_that_group_s_turn_comes` in `history/merge.rs`; `a_long_value_is_not_repeated_for_each_element` in
+`model/src/key_spec.rs`; `a_long_value_is_never_in_one_key_with_the_elements_of_an_array` in the planner's tests.
+
+## Tests that changed
+
+The store's reference database finds a row's groups with `keys` and `has_key` in place of `key`, so that it can also answer for an array. Its answers for the other arrangements are the same.
