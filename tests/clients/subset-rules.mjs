@@ -6,14 +6,12 @@
 // server that lacks the rule, it must not, which shows that the race can tell.
 
 import assert from "node:assert/strict"
-import { setTimeout as sleep } from "node:timers/promises"
 import { createCollection, createLiveQueryCollection, inArray } from "@tanstack/db"
 import { electricCollectionOptions } from "@tanstack/electric-db-collection"
 import pg from "pg"
 import { until } from "./until.mjs"
 
 const [, url, databaseUrl] = process.argv.slice(2)
-const REWIND = 10_000
 const source = new pg.Pool({ connectionString: databaseUrl })
 await source.query("CREATE TABLE notes (board int, id int, title text, PRIMARY KEY (board, id))")
 
@@ -23,26 +21,28 @@ const changed = (address, parameters) => {
   return copy
 }
 const isCold = (address) => address.searchParams.get("offset") === "now"
-/** With `log=full` the engine gives the rows at its head, and that head as the offset. */
-const atHead = (address) => fetch(changed(address, { log: "full" }))
+const withoutSubset = (address) => new URLSearchParams([...address.searchParams].filter(([name]) => !name.startsWith("subset__")))
+/** With `log=full` and no offset the engine gives the rows at its head, and that head as the offset. */
+const atHead = (address) => fetch(changed(address, { log: "full", offset: "-1", handle: "" }))
 
 /** Each answers a request for a subset as a server without one rule would. */
 const lacking = {
   "1": atHead,
   "2": (address) => (isCold(address) ? atHead(address) : fetch(address)),
-  async "2, the 409"(address) {
-    const response = await fetch(address)
-    return response.status === 409 ? fetch(changed(address, { handle: response.headers.get("electric-handle") })) : response
+  /** Each request is given a start of its own, by a 409. How far back that is only decides how slow the race must be. */
+  async "2, the second 409"(address) {
+    if (!isCold(address) || address.searchParams.has("handle")) return fetch(address)
+    return fetch(changed(`${url}/v1/shape?${withoutSubset(address)}`, { handle: "no-start", offset: "0_0" }))
   },
-  "3": (address) => (isCold(address) ? fetch(address) : atHead(address)),
+  "2, later requests": (address) => (isCold(address) ? fetch(address) : atHead(address)),
+  /** It reads ahead of the offset, as the engine does for a new arrangement. */
   async "4"(address) {
-    const response = await fetch(address)
-    if (!response.ok) return response
-    const { metadata, data } = await response.json()
-    return Response.json({ metadata: { ...metadata, database_lsn: `${BigInt(metadata.position) + 1n}` }, data }, response)
+    const { metadata, data } = await (await atHead(address)).json()
+    const armed = { ...metadata, database_lsn: `${BigInt(metadata.position) + 1n}` }
+    return Response.json({ metadata: armed, data }, await fetch(address))
   },
   async "5"(address) {
-    const current = (await atHead(changed(address, { offset: "-1", handle: "" }))).headers.get("electric-handle")
+    const current = (await atHead(address)).headers.get("electric-handle")
     const isStale = current !== address.searchParams.get("handle")
     return isStale ? Response.json([], { status: 409, headers: { "electric-handle": current } }) : fetch(address)
   },
@@ -133,8 +133,8 @@ class Client {
   }
 }
 
-/** Two requests from a client with no offset. A note changes between their reads, and the replies come in this order. */
-async function twoColdRequests(client, secondIds, order) {
+/** Two requests that are sent together. A note changes between their reads, and the replies come in this order. */
+async function twoRequests(client, secondIds, order) {
   const [first, second] = [{ reply: gate() }, { request: gate(), reply: gate() }]
   ;[first.done, second.done] = [client.ask([1], first), client.ask(secondIds, second)]
   await Promise.all([first.reply.reached, second.request.reached])
@@ -163,24 +163,17 @@ const races = {
     await client.ask([1])
     await heldUp(client, () => client.edit())
   },
-  "2": (client) => twoColdRequests(client, [2], (first, second) => [first, second]),
-  "2, the 409": (client) =>
-    heldUp(client, async () => {
-      await client.ask([1])
-      await client.edit()
-      // A node counts ticks, and falls behind the clock on a busy machine. So this asks it how far back it starts.
-      const ask = (parameters) => fetch(`${url}/v1/shape?table=notes&offset=now&log=changes_only${parameters}`)
-      const edited = BigInt((await ask("")).headers.get("electric-offset").split("_")[0])
-      const start = async () => BigInt((await ask("&subset__where=false")).headers.get("electric-handle").split(".")[1])
-      await sleep(REWIND)
-      await until("the edit is older than the rewind", async () => (await start()) > edited)
-    }),
-  async "3"(client) {
+  "2": (client) => twoRequests(client, [2], (first, second) => [first, second]),
+  "2, the second 409": (client) => twoRequests(client, [2], (first, second) => [first, second]),
+  async "2, later requests"(client) {
     await client.ask([1])
     await client.edit()
     await client.ask([2])
   },
-  "4": (client) => twoColdRequests(client, [1, 2], (first, second) => [second, first]),
+  async "4"(client) {
+    await client.goLive()
+    await twoRequests(client, [1, 2], (first, second) => [second, first])
+  },
   async "5"(client) {
     const other = await newBoard()
     await client.goLive()
@@ -203,6 +196,10 @@ async function manyInARow(client) {
   assert(!client.offsets.includes("-1"), "the client started again")
 }
 
+/** A first request is held up while another is answered and its note changes. */
+const overtaken = (client) => heldUp(client, () => client.ask([1]).then(() => client.edit()))
+const reversed = (client) => twoRequests(client, [1, 2], (first, second) => [second, first])
+
 const failures = []
 await Promise.all(
   Object.entries(races).map(async ([rule, race]) => {
@@ -212,5 +209,5 @@ await Promise.all(
   }),
 )
 assert.deepEqual(failures, [])
-assert(await endsRight(manyInARow, fetch))
+for (const race of [manyInARow, overtaken, reversed]) assert(await endsRight(race, fetch), race.name)
 process.exit(0)

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use async_stream::try_stream;
 use bytes::Bytes;
+use sv_model::Position;
 use sv_serve::{Chunk, Feed, Handle, PathChange, Serve};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -30,10 +31,11 @@ pub fn jittered(interval: Duration) -> Duration {
 /// Streams a feed's changes, beginning with `first`. Between transactions the stream always ends cleanly, even
 /// on an error: the client reconnects, and the status of that request tells it what is wrong. Inside a
 /// transaction an error aborts the response. If the stream moves to other access paths, a comment names their handle.
+/// No `up-to-date` is sent for a position before `exact_from`.
 pub fn events(
-    (serve, mut handle): (Serve, Handle),
+    (serve, mut handle, expired): (Serve, Handle, Option<Handle>),
     mut feed: Feed,
-    first: Chunk,
+    (first, exact_from): (Chunk, Position),
     mut framer: Framer,
     heartbeat: Duration,
     expiry: Option<Instant>,
@@ -58,7 +60,7 @@ pub fn events(
                     feed.give_way().await;
                 }
             }
-            let through = chunk.through.filter(|_| owes_heartbeat || framer.is_open());
+            let through = chunk.through.filter(|at| *at >= exact_from && (owes_heartbeat || framer.is_open()));
             drop(chunk);
             if let Some(through) = through {
                 framer.up_to_date(through);
@@ -79,7 +81,7 @@ pub fn events(
                 if has_expired(now) {
                     break None;
                 }
-                if path_change.advance(&serve, &mut feed, &mut handle) {
+                if path_change.advance(&serve, &mut feed, &mut handle, expired) {
                     yield format!(": electric-handle {}\n\n", handle::text(handle)).into();
                 }
                 owes_heartbeat |= due(sent) <= now;

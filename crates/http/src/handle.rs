@@ -1,5 +1,7 @@
 //! A [`Handle`] as the text that clients carry.
 
+use std::fmt::Display;
+
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use bytes::{Buf, BufMut};
@@ -9,20 +11,20 @@ use sv_serve::{Handle, Identity};
 const FORMAT: u8 = 3;
 const BYTES: usize = 61;
 
-/// A 409 to a client that wants only changes adds a position to the handle, after this character.
-const START_SEPARATOR: char = '.';
+/// A handle can be followed by this character and a note, such as a [`Start`](crate::start::Start).
+const NOTE_SEPARATOR: char = '.';
 
-pub fn text_with_start(handle: Handle, start: Position) -> String {
-    format!("{}{START_SEPARATOR}{start}", text(handle))
+pub fn text_with_note(handle: Handle, note: impl Display) -> String {
+    format!("{}{NOTE_SEPARATOR}{note}", text(handle))
 }
 
-/// The position that [`text_with_start`] added.
-pub fn start(text: &str) -> Option<Position> {
-    text.split_once(START_SEPARATOR)?.1.parse().ok().map(Position)
+/// What [`text_with_note`] added.
+pub fn note(text: &str) -> Option<&str> {
+    Some(text.split_once(NOTE_SEPARATOR)?.1)
 }
 
 pub fn parse(text: &str) -> Option<Handle> {
-    let text = text.split_once(START_SEPARATOR).map_or(text, |(handle, _)| handle);
+    let text = text.split_once(NOTE_SEPARATOR).map_or(text, |(handle, _)| handle);
     let mut bytes = [0; BYTES];
     let length = BASE64_URL_SAFE_NO_PAD.decode_slice(text, &mut bytes).ok()?;
     let mut bytes = &bytes[..];

@@ -38,6 +38,7 @@ mod schema;
 mod server;
 mod shapes;
 mod socket;
+mod start;
 mod status;
 mod subset_request;
 mod subsets;

@@ -36,17 +36,18 @@ pub struct PageToken {
 /// `<lsn>_s<token>`: the offset in a subset's reply. The stream goes on from it as from `<lsn>_0`.
 pub struct SubsetOffset {
     pub through: Position,
-    /// Set if the offset is *provisional*: the client has rows from a later position.
+    /// It makes the offset *provisional*: the client may have rows from a later position, from this reply or from
+    /// one that this reply overtook.
     pub ahead: Option<ReadAhead>,
     /// Each subset interrupts the client's stream. A client that has asked from the same offset five times in half a
     /// second blames a cache, and silently starts again from `now`. So no two replies spell their offset alike.
     pub nonce: u32,
 }
 
-/// Where a subset's rows were read, if that is ahead of the client's offset.
+/// Where a subset's rows were read, which can be ahead of the client's offset.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReadAhead {
-    /// The history in which the client first read ahead. A restore may have undone its rows in any other.
+    /// The history of the client's handle. A restore may have undone its rows in any other.
     pub history: SourceHistory,
     pub position: Position,
 }

@@ -3,7 +3,6 @@
 use hyper::StatusCode;
 use hyper::header::{CONTENT_TYPE, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE};
 use serde_json::json;
-use sv_model::Position;
 use sv_ports::IngestError;
 use sv_query::QueryError;
 use sv_serve::{Handle, Refusal, Rejection};
@@ -11,6 +10,7 @@ use sv_serve::{Handle, Refusal, Rejection};
 use crate::body::Body;
 use crate::handle;
 use crate::reply::{self, Response};
+use crate::start::Start;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Problem {
@@ -23,7 +23,7 @@ pub enum Problem {
     StartAt {
         refetch: Option<&'static str>,
         handle: Handle,
-        start: Position,
+        start: Start,
     },
     /// A 503. The client should try again, on any node.
     Unavailable(&'static str),
@@ -43,7 +43,7 @@ impl Problem {
         let (status, body) = match self {
             Problem::Refetch(reason, handle) => return must_refetch(Some(reason), handle.map(handle::text)),
             Problem::StartAt { refetch, handle, start } => {
-                return must_refetch(refetch, Some(handle::text_with_start(handle, start)));
+                return must_refetch(refetch, Some(handle::text_with_note(handle, start)));
             }
             Problem::Invalid(parameter, message) => (
                 StatusCode::BAD_REQUEST,

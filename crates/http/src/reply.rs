@@ -16,7 +16,7 @@ use sv_serve::Handle;
 use crate::Config;
 use crate::body::Body;
 use crate::handle;
-use crate::offset::Offset;
+use crate::offset::{Offset, SubsetOffset};
 use crate::request::{Continuation, Mode};
 use crate::schema::schema;
 
@@ -108,7 +108,7 @@ impl Reply {
         let mut headers = HeaderMap::with_capacity(12);
         let mut status = StatusCode::OK;
         headers.insert(HANDLE, value(handle::text(self.handle)));
-        headers.insert(OFFSET, value(&self.offset));
+        headers.insert(OFFSET, self.offset_header(continuation));
         headers.insert(header::CACHE_CONTROL, self.cache_control(continuation, preferences, config));
         headers.insert(header::CONTENT_TYPE, JSON);
         if self.up_to_date {
@@ -128,6 +128,16 @@ impl Reply {
             headers.insert(CURSOR, self.cursor(continuation).into());
         }
         compressed(status, headers, self.body, config.compress && preferences.gzip)
+    }
+
+    /// An event stream gives back the offset that it was asked with, which must stay provisional if it was.
+    fn offset_header(&self, continuation: &Continuation) -> HeaderValue {
+        match (continuation.mode, &self.offset, continuation.ahead.as_deref()) {
+            (Mode::Events, &Offset::Through(through), Some(&ahead)) => {
+                value(SubsetOffset { through, ahead: Some(ahead), nonce: continuation.nonce })
+            }
+            _ => value(&self.offset),
+        }
     }
 
     fn cache_control(

@@ -10,6 +10,7 @@ use sv_serve::{Handle, Resumption};
 
 use crate::offset::{Offset, ReadAhead, SubsetOffset};
 use crate::problem::Problem;
+use crate::start::{NO_START, Start, Step};
 use crate::subset_request::{SubsetParts, SubsetRequest};
 use crate::{handle, misspellings};
 
@@ -79,10 +80,14 @@ pub enum Mode {
 #[derive(Debug, PartialEq)]
 pub struct Continuation {
     pub offset: Offset,
-    /// Set if the offset is provisional.
+    /// Set if the offset came with a subset.
     pub ahead: Option<Box<ReadAhead>>,
+    /// [`SubsetOffset::nonce`], if the offset came with a subset.
+    pub nonce: u32,
     /// `None` if the client sent no handle, or one that this engine did not issue.
     pub handle: Option<Handle>,
+    /// The handle is [`NO_START`].
+    pub has_no_start: bool,
     pub expired_handle: Option<Handle>,
     pub mode: Mode,
     /// The client did not ask for a first sync, so a refetch would not make up for changes that it missed.
@@ -228,8 +233,8 @@ impl<'a> Parameters<'a> {
         };
         let handle = self.handle.as_deref().map(|text| header("handle", text)).transpose()?;
         let offset = header("offset", self.offset.as_deref().unwrap_or_default())?;
-        let start = self.handle.as_deref().and_then(handle::start);
-        Ok(Some(Box::new(SubsetRequest { subset, handle, offset, start })))
+        let step = Step::of(self.handle.as_deref(), self.expired_handle.as_deref());
+        Ok(Some(Box::new(SubsetRequest { subset, handle, offset, step })))
     }
 
     pub fn continuation(&self) -> Result<Continuation, Problem> {
@@ -255,11 +260,19 @@ impl<'a> Parameters<'a> {
         if mode != Mode::CatchUp && (fresh || matches!(offset, Offset::Within(..))) {
             return Err(Problem::invalid("live", "sync until `up-to-date` before going live"));
         }
+        let of_subset = self.offset.as_deref().and_then(SubsetOffset::parse);
         Ok(Continuation {
             offset,
-            ahead: self.offset.as_deref().and_then(SubsetOffset::parse).and_then(|it| it.ahead).map(Box::new),
+            ahead: of_subset.as_ref().and_then(|it| it.ahead).map(Box::new),
+            nonce: of_subset.map_or(0, |it| it.nonce),
             handle: self.handle.as_deref().and_then(handle::parse),
-            expired_handle: self.expired_handle.as_deref().and_then(handle::parse),
+            has_no_start: self.handle.as_deref() == Some(NO_START),
+            // The client compares handles as text, and no 200 has one with a start.
+            expired_handle: self
+                .expired_handle
+                .as_deref()
+                .filter(|it| Start::parse(it).is_none())
+                .and_then(handle::parse),
             mode,
             wants_only_changes: self.wants_only_changes(),
             cursor: self.cursor.as_deref().and_then(|cursor| cursor.parse().ok()).unwrap_or(0),

@@ -24,6 +24,7 @@ use crate::pages::{PageMemory, PageReader};
 use crate::problem::Problem;
 use crate::reply::Reply;
 use crate::request::{Continuation, Mode};
+use crate::start::Start;
 use crate::{Access, Config};
 
 /// A long poll ends when its token expires. This is the time that it then has to make its answer.
@@ -34,7 +35,7 @@ pub struct Shapes {
     pub offset_ages: Option<OffsetAges>,
     heartbeat: Duration,
     pub page_timeout: Duration,
-    /// How far back the stream of a client starts, if its first request is for a subset.
+    /// How far back a start is offered, if another stream may disturb the choice.
     pub rewind: Duration,
     page_memory: Arc<PageMemory>,
     cipher: Cipher,
@@ -84,46 +85,55 @@ impl Shapes {
         check_expiry(grant)?;
         match answer {
             Err(rejection) if continuation.wants_only_changes => {
-                Err(Box::pin(self.with_start(shape, rejection)).await)
+                let is_first = continuation.has_no_start;
+                Err(Box::pin(self.with_start(shape, rejection, is_first)).await)
             }
             answer => Ok(answer?),
         }
     }
 
-    /// After a refetch, a client that wants only changes asks for its subsets again. A position in the new handle
-    /// saves each of them a 409 of its own.
-    async fn with_start(&self, shape: &Shape, rejection: Rejection) -> Problem {
-        if let Rejection { refusal: Refusal::Refetch(reason), next_handle: Some(handle) } = rejection
-            && let Ok(subscription) = self.serve.subscribe(shape).await
-            && subscription.identity() == handle.identity
-            && let Some(start) = subscription.position_ago(self.rewind)
-        {
-            return Problem::StartAt { refetch: Some(reason), handle, start };
+    /// After a refetch, a client that wants only changes asks for its subsets again. The new handle names the one
+    /// position at which they are all read. `is_first` means that it refetches only to be given that position.
+    async fn with_start(&self, shape: &Shape, rejection: Rejection, is_first: bool) -> Problem {
+        let Rejection { refusal: Refusal::Refetch(reason), next_handle: Some(handle) } = rejection else {
+            return rejection.into();
+        };
+        match self.serve.subscribe(shape).await {
+            Ok(it) if (it.identity(), it.incarnation()) == (handle.identity, handle.incarnation) => {
+                Problem::StartAt {
+                    refetch: (!is_first).then_some(reason),
+                    handle,
+                    start: Start::OfStream(it.head()),
+                }
+            }
+            _ => Problem::Unavailable("the shape is changing"),
         }
-        rejection.into()
     }
 
     /// The checks of an offset that admission leaves out: its age, and the rows that a client has read ahead of it.
+    /// Returns the earliest position at which the client's rows can be exact, and so at which a response may end.
     pub async fn check_offset(
         &self,
         subscription: &Subscription,
         offset: Position,
         ahead: Option<&ReadAhead>,
         grant: Option<&Grant>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Position, Refusal> {
         if let (Some(ages), Some(_)) = (&self.offset_ages, grant)
             && offset < ages.earliest(subscription.identity().epoch, subscription.head())
         {
             return Err(Refusal::Refetch("offset_age"));
         }
-        if let Some(&ReadAhead { history, position }) = ahead {
-            // A node that is behind those rows must not say that the client is up to date.
-            Box::pin(self.serve.retrace(history.epoch, history.incarnation, position)).await?;
-            if history != subscription.history() {
-                return Err(Refusal::Refetch("restored"));
-            }
+        let Some(&ReadAhead { history, position }) = ahead else { return Ok(offset) };
+        // A node that is behind those rows must not say that the client is up to date.
+        Box::pin(self.serve.retrace(history.epoch, history.incarnation, position)).await?;
+        if history != subscription.history() {
+            return Err(Refusal::Refetch("restored"));
         }
-        Ok(())
+        // The client keeps the offset of only one reply, and another may have been read later.
+        Ok(if position > offset { subscription.head() } else { subscription.newest_subset_start() }
+            .max(position)
+            .max(offset))
     }
 
     pub fn page_reader(
@@ -150,12 +160,12 @@ impl Shapes {
             self.meter(shape, Offset::Through(offset), grant).await?;
         }
         let respond = |subscription, handle| async move {
-            self.check_offset(&subscription, offset, ahead.as_ref(), grant).await?;
+            let exact_from = self.check_offset(&subscription, offset, ahead.as_ref(), grant).await?;
             let admitted = Admitted::new(subscription, shape, handle, offset).await?;
-            Ok(admitted.joining_from(ahead.map_or(offset, |ahead| ahead.position)))
+            Ok(admitted.joining_from(exact_from))
         };
         match admit(&self.serve, shape, &client, respond).await {
-            Err(rejection) if wants_only_changes => Err(self.with_start(shape, rejection).await),
+            Err(rejection) if wants_only_changes => Err(self.with_start(shape, rejection, false).await),
             admitted => Ok(admitted?),
         }
     }
@@ -198,12 +208,17 @@ impl Shapes {
         meter: &Option<Arc<Meter>>,
     ) -> Result<Reply, Refusal> {
         let subscription = &subscription;
-        if let Offset::Through(at) | Offset::Within(at, _) = continuation.offset {
-            self.check_offset(subscription, at, continuation.ahead.as_deref(), grant).await?;
-        }
+        let exact_from = match continuation.offset {
+            Offset::Through(at) | Offset::Within(at, _) => {
+                self.check_offset(subscription, at, continuation.ahead.as_deref(), grant).await?
+            }
+            _ => Position::default(),
+        };
         let reader = |at, after| self.page_reader(subscription, at, after, grant);
         let (offset, up_to_date, body) = match &continuation.offset {
-            Offset::Through(after) => self.changes(subscription, handle, *after, continuation, grant).await?,
+            Offset::Through(after) => {
+                self.changes(subscription, handle, [*after, exact_from], continuation, grant).await?
+            }
             Offset::Start => {
                 // A migration's catalog arrives before its rows. Waiting makes the schema header match the rows
                 // that are sent.
@@ -258,12 +273,14 @@ impl Shapes {
         Ok((offset, up_to_date, Body::from_pieces(pieces).await?.until(Instant::now() + self.page_timeout)))
     }
 
+    /// The offset that follows a subset's says nothing of rows that were read ahead. So the client is given none, and
+    /// is not told that it is up to date, before `exact_from`.
     async fn changes(
         &self,
         subscription: &Subscription,
         handle: Handle,
-        after: Position,
-        &Continuation { mode, wants_only_changes, .. }: &Continuation,
+        [after, exact_from]: [Position; 2],
+        &Continuation { mode, wants_only_changes, expired_handle, .. }: &Continuation,
         grant: Option<&Grant>,
     ) -> Answer {
         let expiry = grant.map(|grant| grant.expiry);
@@ -275,9 +292,9 @@ impl Shapes {
             let first = feed.next().await?;
             let framer = Framer::new(subscription.plan(), Format::Events);
             let body = Body::Pieces(events(
-                (self.serve.clone(), handle),
+                (self.serve.clone(), handle, expired_handle),
                 feed,
-                first,
+                (first, exact_from),
                 framer,
                 self.heartbeat,
                 expiry,
@@ -289,6 +306,7 @@ impl Shapes {
         let (now, wait) = (Instant::now(), jittered(self.heartbeat));
         let deadlines = [now + wait, now + 2 * wait].map(|at| expiry.map_or(at, |expiry| expiry.min(at)));
         let (chunk, end) = wait_for_changes(&mut feed, after, mode, deadlines, &mut draining).await?;
+        let end = end.max(exact_from);
         // Weighing the rows may read the source, which a metered request may do only under its meter.
         let may_refetch =
             mode == Mode::CatchUp && !wants_only_changes && grant.is_none_or(|grant| grant.metered.is_none());

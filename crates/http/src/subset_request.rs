@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use hyper::header::HeaderValue;
 use serde_json::{Map, Value};
-use sv_model::Position;
 use sv_query::Subset;
 
 use crate::misspellings;
 use crate::problem::Problem;
+use crate::start::Step;
 
 /// The client also sends `where_expr` and `order_by_expr`, which say the same as trees.
 const PARTS: [&str; 5] = ["where", "params", "order_by", "limit", "offset"];
@@ -18,8 +18,8 @@ pub struct SubsetRequest {
     /// The client's handle and offset, as it wrote them. They need not be ours.
     pub handle: Option<HeaderValue>,
     pub offset: HeaderValue,
-    /// The position that the handle names for a client that has none yet.
-    pub start: Option<Position>,
+    /// What to do if the client wants only changes, and has no offset yet.
+    pub step: Step,
 }
 
 /// The parts of a subset that a request has given.

@@ -6,9 +6,8 @@
 //! `docs/subsets.md` gives the reasons for each.
 //!
 //! 1. With an offset, read at that position, and return the same position and handle.
-//! 2. With no offset yet, answer 409 with a handle that names a position some seconds ago. When the client comes back
-//!    with that handle, read at the head, and return the earlier position as a *provisional* offset.
-//! 3. With a provisional offset, read at the head, and return the same position.
+//! 2. With no offset yet, choose the stream's [start](crate::start) before any of the client's subsets is read.
+//! 3. Every offset is *provisional* until the stream has answered, since a subset may have been read ahead of it.
 //! 4. Do not let the client drop changes that it takes for duplicates, and claim no transaction past the rows.
 //! 5. Never answer a stale handle with 409. Return it, and let the stream refetch.
 
@@ -19,7 +18,7 @@ use async_stream::try_stream;
 use hyper::header::HeaderValue;
 use sv_model::Position;
 use sv_query::{QueryError, Shape};
-use sv_serve::{Handle, Received, Refusal, Rejection, Resumption, Subscription, SubsetReader, admit};
+use sv_serve::{Handle, Received, Refusal, Resumption, Subscription, SubsetReader, admit};
 use tokio::time::{Instant, timeout_at};
 
 use crate::access::{Grant, Meter};
@@ -32,6 +31,7 @@ use crate::problem::Problem;
 use crate::reply::{SubsetReply, value};
 use crate::request::Continuation;
 use crate::shapes::{Shapes, check_expiry};
+use crate::start::{NO_START, Start, Step};
 use crate::subset_request::{SubsetRequest, invalid};
 
 /// One request that is being answered.
@@ -64,45 +64,76 @@ impl SubsetAnswer<'_> {
 
     /// Fails with [`Problem::Refetch`] if the client cannot go on from where it says that it is.
     async fn reply_in_place(&self) -> Result<SubsetReply, Problem> {
-        let Continuation { handle: given, expired_handle, .. } = *self.continuation;
-        let (received, ahead) = self.place();
-        let client = Resumption { received, handle: given, expired_handle };
+        let step = self.step();
+        match step {
+            Some(Step::Confirm(handle, start)) => {
+                return Err(Problem::StartAt { refetch: None, handle, start });
+            }
+            // Another request of this client may have been given a start by a node that is ahead of this one.
+            Some(Step::ReadAhead(..) | Step::ReadWithoutStart) => {
+                self.shapes.serve.overtake_all_nodes().await?
+            }
+            None if self.continuation.has_no_start => self.shapes.serve.overtake_all_nodes().await?,
+            _ => {}
+        }
+        let (client, ahead) = (self.place(), self.continuation.ahead.as_deref());
+        let Resumption { received, handle: given, .. } = client;
         let admitted = |subscription, handle| ready(Ok((subscription, handle)));
         let (subscription, handle) = admit(&self.shapes.serve, self.shape, &client, admitted).await?;
         let reader = self.plan(&subscription).await?;
         if !self.continuation.wants_only_changes {
-            // The client will have every row from its stream, and does not adopt this reply's offset.
-            let head = subscription.head().max(reader.since());
-            let (handle, offset) = (value(handle::text(handle)), value(Offset::Through(head)));
-            return self.read(subscription, reader, head, [handle, offset]).await;
+            // The client will have every row from its stream, and does not adopt this reply's offset. During a first
+            // sync it refuses two subsets that disagree about a row, so they are read where that sync is.
+            let at = match received {
+                Received::Pages { at, .. } | Received::Through(at) => {
+                    self.shapes.check_offset(&subscription, at, None, self.grant).await?
+                }
+                _ => subscription.head(),
+            };
+            let at = at.max(reader.since());
+            let (handle, offset) = (value(handle::text(handle)), value(Offset::Through(at)));
+            return self.read(subscription, reader, at, [handle, offset]).await;
         }
         let (Received::Through(after), Some(given)) = (received, given) else {
-            return Err(self.name_a_start(&subscription, handle).await?);
+            let head = subscription.head().max(reader.since());
+            if let Some(Step::Offer { round, follows_another }) = step {
+                let at = match follows_another {
+                    true => subscription.await_position_ago(self.shapes.rewind).await?,
+                    false => subscription.head(),
+                };
+                let start = Start::Offered(at, round);
+                return Err(Problem::StartAt { refetch: None, handle, start });
+            }
+            let offset = SubsetOffset { through: Position::default(), ahead: None, nonce: rand::random() };
+            return self.read(subscription, reader, head, [value(NO_START), value(offset)]).await;
         };
-        self.shapes.check_offset(&subscription, after, ahead.as_ref(), self.grant).await?;
-        let at = if ahead.is_some() { subscription.head() } else { after }.max(reader.since());
-        let history = ahead.map_or(subscription.history(), |ahead| ahead.history);
-        let ahead = (ahead.is_some() || at > after).then_some(ReadAhead { history, position: at });
+        self.shapes.check_offset(&subscription, after, ahead, self.grant).await?;
+        let at = match step {
+            Some(Step::ReadAhead(..)) => subscription.head(),
+            // The client may yet adopt another start, but none that is later than its first rows.
+            _ => ahead.map_or(after, |ahead| ahead.position.max(after)),
+        };
+        let at = at.max(reader.since());
+        // Another reply to the same request may have been read at any time since the handle was issued.
+        let ahead = Some(ReadAhead { history: given.history(), position: at });
         let offset = SubsetOffset { through: after, ahead, nonce: rand::random() };
         self.read(subscription, reader, at, [value(handle::text(given)), value(offset)]).await
     }
 
-    /// Where the client is. One that has no offset, but has the handle from our 409, is at the position in that handle.
-    fn place(&self) -> (Received, Option<ReadAhead>) {
-        let Continuation { offset, handle, ahead, .. } = self.continuation;
-        match (offset, handle, self.request.start) {
-            (Offset::Now, Some(handle), Some(position)) => {
-                (Received::Through(position), Some(ReadAhead { history: handle.history(), position }))
-            }
-            _ => (offset.received(), ahead.as_deref().copied()),
-        }
+    fn step(&self) -> Option<Step> {
+        let Continuation { offset, wants_only_changes, .. } = self.continuation;
+        (*offset == Offset::Now && *wants_only_changes).then_some(self.request.step)
     }
 
-    /// The 409 that gives a client without an offset a position to start from.
-    async fn name_a_start(&self, subscription: &Subscription, handle: Handle) -> Result<Problem, Rejection> {
-        let start = subscription.await_position_ago(self.shapes.rewind).await?;
-        let handle = handle.after([self.continuation.handle, self.continuation.expired_handle]);
-        Ok(Problem::StartAt { refetch: None, handle, start })
+    /// Where the client is. One that has no offset is at its start, if that has been chosen.
+    fn place(&self) -> Resumption {
+        let client = self.continuation.resumption();
+        match self.step() {
+            Some(Step::ReadAhead(handle, start) | Step::ReadAt(handle, start)) => {
+                Resumption { received: Received::Through(start), handle: Some(handle), ..client }
+            }
+            _ => client,
+        }
     }
 
     /// Reads at the head, and leaves the client where it was. Its stream will then be told to refetch, or else will
@@ -111,17 +142,20 @@ impl SubsetAnswer<'_> {
         let subscription = self.shapes.serve.subscribe(self.shape).await?;
         let reader = self.plan(&subscription).await?;
         let head = subscription.head().max(reader.since());
-        let offset = match self.place() {
-            (Received::Through(through), ahead) => {
-                let history = ahead.map_or(subscription.history(), |ahead| ahead.history);
-                let ahead = Some(ReadAhead { history, position: head });
+        let (client, ahead) = (self.place(), self.continuation.ahead.as_deref());
+        let offset = match client.received {
+            Received::Through(through) => {
+                let history = ahead.map(|ahead| ahead.history).or(client.handle.map(Handle::history));
+                let history = history.unwrap_or(subscription.history());
+                let position = ahead.map_or(head, |ahead| ahead.position.max(head));
+                let ahead = Some(ReadAhead { history, position });
                 value(SubsetOffset { through, ahead, nonce: rand::random() })
             }
             // The read at the head was refused, so there is nothing else to try.
-            (Received::Nothing, _) => return Err(Problem::Unavailable("the shape is changing")),
+            Received::Nothing => return Err(Problem::Unavailable("the shape is changing")),
             _ => self.request.offset.clone(),
         };
-        let handle = self.continuation.handle.map(|given| value(handle::text(given)));
+        let handle = client.handle.map(|given| value(handle::text(given)));
         let handle = handle.or(self.request.handle.clone()).expect("an offset comes with a handle");
         self.read(subscription, reader, head, [handle, offset]).await
     }

@@ -35,7 +35,8 @@ pub struct Config {
     pub resume_grace: Duration,
     /// So is one that missed less than this, plus several times its rows. Any other may be told to refetch.
     pub resume_bytes: usize,
-    /// How far back the stream of a client starts, if its first request is for a subset.
+    /// How far back the stream of a client starts, if its first request is for a subset, and it has had
+    /// a 409 before.
     pub subset_rewind: Duration,
     /// After this long without a batch, the node takes itself to be cut off from the log. Its clients stay
     /// while the store hears nothing either, and this much longer.

@@ -33,8 +33,15 @@ enum Stage {
 
 impl PathChange {
     /// Takes the next step without waiting, and so should be called at every heartbeat. Returns true if it has given
-    /// the feed other paths, which it has then written into the handle.
-    pub fn advance(&mut self, serve: &Serve, feed: &mut Feed, handle: &mut Handle) -> bool {
+    /// the feed other paths, which it has then written into the handle. That is never the one that the client has
+    /// named as `expired`.
+    pub fn advance(
+        &mut self,
+        serve: &Serve,
+        feed: &mut Feed,
+        handle: &mut Handle,
+        expired: Option<Handle>,
+    ) -> bool {
         let Some(mut stage) = self.0.take() else {
             let current = feed.client();
             if current.is_outdated() {
@@ -56,7 +63,7 @@ impl PathChange {
             Stage::Ready(best) if best.take_over(feed) => {
                 metrics::counter!("sharedview_revised_path_requests_total", "outcome" => "moved")
                     .increment(1);
-                *handle = handle.renewed(handle.incarnation, best.paths(), None);
+                *handle = handle.renewed(handle.incarnation, best.paths(), expired);
                 return true;
             }
             Stage::Ready(best) if !best.is_live() => {}

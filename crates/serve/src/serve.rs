@@ -131,6 +131,14 @@ impl Serve {
         }
     }
 
+    /// Waits until this node has passed every position that any node had reached at the call. It asks the source where
+    /// its log ends, and so fails while the source is down.
+    pub async fn overtake_all_nodes(&self) -> Result<(), Refusal> {
+        self.health()?;
+        let epoch = self.node.log.current_epoch().await?.filter(|epoch| Some(*epoch) == self.node.epoch());
+        self.node.pass_head(epoch.ok_or(Refusal::Unavailable("this node is behind the log"))?).await
+    }
+
     /// A transaction's catalog comes with its first part, and only after its last does the frontier follow.
     pub async fn between_transactions(&self) -> Result<(), Refusal> {
         self.node.between_transactions().await

@@ -50,13 +50,13 @@ impl Subscription {
 
     /// Where the node was at least `age` ago, or where the subscription's history begins if that is later. It is
     /// `None` if the node has started since then, and cannot tell.
-    pub fn position_ago(&self, age: Duration) -> Option<Position> {
+    fn position_ago(&self, age: Duration) -> Option<Position> {
         let floor = self.history_start()?.max(self.identity().since);
         let state = self.0.node.state.read();
         state.timeline.position_ago(age, floor).filter(|_| self.0.shared.is_open().is_ok())
     }
 
-    /// [`Subscription::position_ago`], once the node has followed the log for long enough to tell.
+    /// Where the node was at least `age` ago, once it has followed the log for long enough to tell.
     pub async fn await_position_ago(&self, age: Duration) -> Result<Position, Refusal> {
         loop {
             if let Some(position) = self.position_ago(age) {
@@ -65,6 +65,16 @@ impl Subscription {
             self.0.shared.is_open().map_err(|_| Refusal::unavailable("the shape is changing"))?;
             sleep(TICK).await;
         }
+    }
+
+    /// The position from which every subset that has been planned so far can be read. It is where the table's newest
+    /// arrangement or column begins.
+    pub fn newest_subset_start(&self) -> Position {
+        let (catalog, table) = (self.0.node.state.read().engine.catalog().clone(), self.plan().table.id);
+        let arranged =
+            catalog.arrangements.values().filter(|(it, _)| it.table == table).map(|(_, start)| *start);
+        let columns = catalog.tables.get(&table).into_iter().flat_map(|table| &table.columns);
+        arranged.chain(columns.map(|column| column.schema_version)).max().unwrap_or_default().min(self.head())
     }
 
     /// The position of the revision of statistics that chose its access paths.

@@ -110,10 +110,10 @@ impl<S: ChannelShape> Channel<S> {
     /// then the client counts a member as one, so checkpoints still wait for it.
     pub fn replace(&mut self, id: ShapeId, shape: S) {
         let Ok(index) = self.index_of(id) else { return };
-        let Slot { handle, standing, .. } = self.slots[index];
+        let Slot { handle, expired_handle, standing, .. } = self.slots[index];
         // No shape's history begins as early as this offset, so it is refused even if the two are the same query.
         let received = Received::Through(Position::default());
-        let client = Resumption { received, handle, expired_handle: None };
+        let client = Resumption { received, handle, expired_handle };
         self.slots[index] = Slot::new(id, shape, client, standing);
         self.wakeup.set();
     }

@@ -105,6 +105,8 @@ pub(super) struct Slot<S: ChannelShape> {
     /// The earliest position at which it can join, which is usually the one that the client brought.
     pub earliest: Position,
     pub handle: Option<Handle>,
+    /// The handle that the client must not be given again.
+    pub expired_handle: Option<Handle>,
     source: Source<S::Error>,
     listener: Option<Listener>,
     path_change: PathChange,
@@ -127,6 +129,7 @@ impl<S: ChannelShape> Slot<S> {
             standing,
             earliest: offset,
             handle: client.handle,
+            expired_handle: client.expired_handle,
             listener: None,
             path_change: PathChange::default(),
             progress: Progress::Through(offset),
@@ -166,7 +169,7 @@ impl<S: ChannelShape> Slot<S> {
     pub fn advance_path_change(&mut self, serve: &Serve, wakeup: &Arc<Wakeup>) {
         if let (Source::Feed(feed), Some(handle), None) = (&mut self.source, &mut self.handle, &self.unsent)
             && self.standing == Standing::Member
-            && self.path_change.advance(serve, feed, handle)
+            && self.path_change.advance(serve, feed, handle, self.expired_handle)
         {
             (self.standing, self.listener) = (Standing::Unannounced, Some(feed.listen(wakeup)));
             wakeup.set();
@@ -183,8 +186,9 @@ impl<S: ChannelShape> Slot<S> {
         self.path_change = PathChange::default();
         self.source = match self.progress {
             Progress::Through(position) if !self.awaits_checkpoint => {
-                let (received, handle) = (Received::Through(position), self.handle);
-                Source::Admission(self.shape.admit(Resumption { received, handle, expired_handle: None }))
+                let (received, handle, expired_handle) =
+                    (Received::Through(position), self.handle, self.expired_handle);
+                Source::Admission(self.shape.admit(Resumption { received, handle, expired_handle }))
             }
             // Under another handle, the events that the client has kept aside might have been in another order.
             _ => Source::Failed(Refusal::unavailable("the subscription has ended")),

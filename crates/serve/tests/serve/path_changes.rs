@@ -14,6 +14,7 @@ use crate::world::{World, shape};
 struct Stream {
     feed: Feed,
     handle: Handle,
+    expired: Option<Handle>,
     change: PathChange,
     events: usize,
 }
@@ -31,7 +32,7 @@ async fn connect(serve: &Serve, user: i64) -> Stream {
     subscription.keep_shape(&shape);
     let mut feed = subscription.follow(subscription.head());
     while !feed.next().await.unwrap().current {}
-    Stream { feed, handle, change: PathChange::default(), events: 0 }
+    Stream { feed, handle, expired: None, change: PathChange::default(), events: 0 }
 }
 
 async fn index(world: &World, slot: usize) {
@@ -56,7 +57,8 @@ async fn heartbeat(world: &World, serve: &Serve, streams: &mut [Stream], round: 
     let mut moved = 0;
     for stream in streams {
         stream.events += stream.feed.now().await.unwrap().events.len();
-        moved += usize::from(stream.change.advance(serve, &mut stream.feed, &mut stream.handle));
+        moved +=
+            usize::from(stream.change.advance(serve, &mut stream.feed, &mut stream.handle, stream.expired));
     }
     moved
 }
@@ -84,4 +86,23 @@ async fn streams_move_a_few_at_a_time_and_only_once_the_store_has_answered() {
     assert!(moved.iter().sum::<usize>() == 100 && moved.iter().all(|count| *count <= 24), "{moved:?}");
     assert!(streams.iter().all(|stream| stream.events == 30));
     assert!(streams[0].handle.identity == old.identity && streams[0].handle.paths != old.paths);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_moves_is_not_given_the_handle_that_it_named_as_expired() {
+    let world = kestrel();
+    let serve = world.serve(Config::default()).await;
+    world.commit([put(MEMBERS, 0, 1, 0)]);
+    index(&world, 1).await;
+    sleep(Duration::from_millis(10)).await;
+    let mut streams = [connect(&serve, 0).await];
+    index(&world, 2).await;
+    sleep(Duration::from_millis(10)).await;
+    let expired = connect(&serve, 0).await.handle;
+    streams[0].expired = Some(expired);
+    for round in 0..10 {
+        heartbeat(&world, &serve, &mut streams, round).await;
+    }
+    assert_eq!(streams[0].handle.paths, expired.paths);
+    assert_ne!(streams[0].handle, expired);
 }

@@ -207,36 +207,95 @@ async fn with_an_offset_it_is_read_there_and_claims_no_later_transaction() {
     assert_eq!(world.poll(CHANGES, &reply).await.messages()[0]["value"]["title"], "later");
 }
 
+/// The handle in the 409 that gives a start.
+#[track_caller]
+fn start_in(page: Page) -> String {
+    assert_eq!((page.status, page.header("sharedview-refetch-reason")), (409, "subset_start"));
+    page.header("electric-handle").to_owned()
+}
+
+/// The second request was sent with the first, and arrives after the first has been read. Its reply comes last.
 #[tokio::test]
-async fn without_one_it_is_read_at_the_head_and_the_stream_starts_earlier() {
-    let mut world = World::new(TASKS, &["--subset-rewind", "1h"]).await;
-    world.shape("table=tasks&offset=-1").await;
+async fn without_one_it_is_read_at_the_head_and_the_stream_starts_before_every_reply() {
+    let world = World::new(TASKS, &[]).await;
+    let ask = async |place: &str| world.shape(&format!("{CHANGES}&{place}&subset__where=id=1")).await;
+    for meanwhile in ["SELECT", "TRUNCATE tasks; INSERT INTO tasks VALUES (1, 1, 'new')"] {
+        let offer = start_in(ask("offset=now").await);
+        let confirmed = start_in(ask(&format!("offset=now&handle={offer}")).await);
+        write(&world, "first").await;
+        let first = ask(&format!("offset=now&handle={confirmed}&expired_handle={offer}")).await;
+        assert_eq!(first.column("title"), ["first"]);
+
+        world.sql(meanwhile).await;
+        let xid = write(&world, "second").await;
+        let late_offer = start_in(ask("offset=now").await);
+        let second = ask(&format!("offset=now&handle={late_offer}&expired_handle={offer}")).await;
+        assert_eq!((second.column("title"), second.position()), (vec!["second".into()], first.position()));
+        assert!(includes(&second, &xid));
+        let replay = world.shape(&format!("{CHANGES}&{}", second.place())).await;
+        if meanwhile == "SELECT" {
+            assert_eq!(ids(&replay.messages()), [1, 1]);
+            assert!(up_to_date(&replay.messages()).is_some());
+        } else {
+            assert_eq!(replay.status, 409);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_names_no_expired_handle_reads_again_where_its_stream_says() {
+    let world = World::new(TASKS, &[]).await;
+    let ask = async |place: &str| world.shape(&format!("{CHANGES}&{place}&subset__where=id=1")).await;
+    let offer = start_in(ask("offset=now").await);
+    let confirmed = start_in(ask(&format!("offset=now&handle={offer}")).await);
     write(&world, "first").await;
-    let told = world.shape(&format!("{CHANGES}&offset=now&subset__where=id=1")).await;
-    assert_eq!((told.status, told.header("sharedview-refetch-reason")), (409, "subset_start"));
-    let handle = told.header("electric-handle");
-    let cold = world.shape(&format!("{CHANGES}&offset=now&handle={handle}&subset__where=id=1")).await;
-    assert_eq!(cold.column("title"), ["first"]);
+    let first = ask(&format!("offset=now&handle={confirmed}")).await;
+    let next = ask(&first.place()).await;
+    let handle = start_in(world.shape(&format!("{CHANGES}&{}", next.place())).await);
 
-    let xid = write(&world, "second").await;
-    let next = world.shape(&format!("{CHANGES}&{}&subset__where=id=1", cold.place())).await;
-    assert_eq!((next.column("title"), next.position()), (vec!["second".into()], cold.position()));
-    assert!(includes(&next, &xid));
-    let replay = world.shape(&format!("{CHANGES}&{}", next.place())).await;
-    assert_eq!(ids(&replay.messages()), [1, 1]);
-    assert!(up_to_date(&replay.messages()).is_some());
+    write(&world, "second").await;
+    let again = ask(&format!("offset=-1&handle={handle}")).await;
+    assert_eq!([&first, &next, &again].map(|reply| reply.column("title")), [["first"]; 3]);
+    let changes = world.shape(&format!("{CHANGES}&{}", again.place())).await.messages();
+    assert_eq!((ids(&changes), &changes[0]["value"]["title"]), (vec![1], &json!("second")));
+}
 
-    // For all that the engine can tell, a restore has undone the rows that were read ahead of the offset.
+/// For all that the engine can tell, a restore has undone rows that another reply read ahead of the offset.
+#[tokio::test]
+async fn its_offset_does_not_outlast_the_incarnation_until_the_stream_has_answered() {
+    let mut world = World::new(TASKS, &[]).await;
+    let start = world.shape(&format!("{CHANGES}&offset=now")).await;
+    let subset = format!("{CHANGES}&{}&subset__where=id=1", start.place());
+    let reply = world.shape(&subset).await;
+    let answered = world.shape(&format!("{CHANGES}&{}", reply.place())).await;
     world.postgres.crash();
     world.postgres.restart().await.unwrap();
     let has_new_incarnation = || async {
-        let page = world.shape(&format!("{CHANGES}&{}", replay.place())).await;
-        ensure!(page.status == 200 && page.header("electric-handle") != replay.header("electric-handle"));
+        let page = world.shape(&format!("{CHANGES}&{}", answered.place())).await;
+        ensure!(page.status == 200 && page.header("electric-handle") != answered.header("electric-handle"));
         Ok(())
     };
     eventually("the restart", PATIENCE, has_new_incarnation).await.unwrap();
-    let refetch = world.shape(&format!("{CHANGES}&{}", next.place())).await;
-    assert_eq!((refetch.status, refetch.header("sharedview-refetch-reason")), (409, "restored"));
+    for reply in [reply, world.shape(&subset).await] {
+        let refetch = world.shape(&format!("{CHANGES}&{}", reply.place())).await;
+        assert_eq!((refetch.status, refetch.header("sharedview-refetch-reason")), (409, "restored"));
+    }
+}
+
+/// TanStack DB's progressive mode fails if two subsets disagree about a row.
+#[tokio::test]
+async fn during_a_first_sync_it_is_read_where_that_is() {
+    let world = World::new(CARDS, &["--page-bytes", "4KiB"]).await;
+    let page = world.shape("table=cards&offset=-1").await;
+    let ask = async |place: &str| world.shape(&format!("table=cards&{place}&subset__where=id=1")).await;
+    let before = ask(&page.place()).await.column("title");
+    world.sql("UPDATE cards SET title = 'new' WHERE id = 1").await;
+    let is_applied = || async {
+        ensure!(ask("offset=-1").await.column("title") == ["new"]);
+        Ok(())
+    };
+    eventually("the write", PATIENCE, is_applied).await.unwrap();
+    assert_eq!(ask(&page.place()).await.column("title"), before);
 }
 
 #[tokio::test]
@@ -270,4 +329,25 @@ async fn a_new_arrangement_is_read_where_it_begins_and_the_stream_makes_up_the_d
     let replay = world.shape(&format!("{shape}&{}", reply.place())).await.messages();
     assert_eq!(ids(&replay), [1]);
     assert!(up_to_date(&replay) >= Some(read_at));
+}
+
+/// A plain offset before the rows that were read ahead would hide a restore that undid them.
+#[tokio::test]
+async fn no_response_ends_before_the_rows_that_were_read_ahead() {
+    let (world, shape) = (World::new(CARDS, &["--page-bytes", "4KiB"]).await, "table=cards&log=changes_only");
+    let start = world.shape(&format!("{shape}&offset=now")).await;
+    let ask = async |filter| world.shape(&format!("{shape}&{}&subset__where={filter}", start.place())).await;
+    let overtaken = ask("id=1").await;
+    for round in 0..20 {
+        world.sql(&format!("UPDATE cards SET title = '{round}' WHERE id <= 500")).await;
+    }
+    let ahead = ask("rank=1500").await;
+    let read_at: u64 = ahead.subset()["metadata"]["position"].as_str().unwrap().parse().unwrap();
+    assert!(read_at > start.position());
+    for reply in [&ahead, &overtaken] {
+        for live in ["", "&live=true"] {
+            let page = world.shape(&format!("{shape}&{}{live}", reply.place())).await;
+            assert!(page.position() >= read_at && ids(&page.messages()).len() == 10_000, "{live}");
+        }
+    }
 }

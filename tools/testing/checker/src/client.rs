@@ -99,6 +99,8 @@ fn new_name() -> String {
 #[derive(Clone, Debug)]
 struct Place {
     handle: Option<String>,
+    /// The handle that a first subset had when it got a 409. Electric's client names it in its next request.
+    expired: Option<String>,
     offset: String,
     cursor: String,
     live: bool,
@@ -106,13 +108,14 @@ struct Place {
 
 impl Place {
     fn start(handle: Option<String>) -> Self {
-        Self { handle, offset: "-1".to_owned(), cursor: String::new(), live: false }
+        Self { handle, expired: None, offset: "-1".to_owned(), cursor: String::new(), live: false }
     }
 
     fn after(exchange: &Exchange) -> Self {
         let header = |name: &str| exchange.headers.get(name).cloned();
         Self {
             handle: header("electric-handle"),
+            expired: None,
             offset: header("electric-offset").unwrap_or_default(),
             cursor: header("electric-cursor").unwrap_or_default(),
             live: exchange.live,
@@ -322,10 +325,11 @@ impl Client {
         live: bool,
         sse: bool,
     ) -> Result<(Response, Box<Exchange>)> {
-        let Place { handle, offset, cursor, .. } = self.place.clone();
+        let Place { handle, expired, offset, cursor, .. } = self.place.clone();
         let log = if self.is_on_demand() { "changes_only" } else { "full" };
         let mut parameters = vec![("log", log), ("offset", &offset)];
         parameters.extend(handle.as_deref().map(|handle| ("handle", handle)));
+        parameters.extend(expired.as_deref().map(|handle| ("expired_handle", handle)));
         if live {
             parameters.extend([("live", "true"), ("cursor", &cursor)]);
         }

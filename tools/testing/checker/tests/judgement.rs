@@ -395,7 +395,8 @@ async fn a_new_incarnation_excuses_a_refetch_only_from_a_provisional_offset() ->
     let needless = &[Kind::NeedlessRefetch][..];
     let cases = [
         (end, "restored", Refetches::Provisional, &[][..]),
-        (middle, "restored", Refetches::Provisional, needless),
+        (middle, "restored", Refetches::Provisional, &[]),
+        (end, "subset_start", Refetches::None, needless),
         (end, "retention", Refetches::Provisional, needless),
         (end, "restored", Refetches::None, needless),
     ];
@@ -410,12 +411,15 @@ async fn a_new_incarnation_excuses_a_refetch_only_from_a_provisional_offset() ->
             Event::Left,
         ];
         let (from, until) = (history.began_at, history.began_at + SECOND);
-        let record = Record {
+        let mut record = Record {
             clients: [("one".to_owned(), events.map(|event| (from, event)).into())].into(),
             histories: vec![history.clone()],
             disturbances: vec![Disturbance { from, until, refetches, ..Default::default() }],
         };
         assert_eq!(kinds(&postgres, &record).await?, expected, "{read_at} {reason}");
+        // Once the stream has answered, the offset is no longer provisional.
+        record.clients.get_mut("one").unwrap().remove(3);
+        assert_eq!(kinds(&postgres, &record).await?, needless, "{reason}");
     }
     Ok(())
 }

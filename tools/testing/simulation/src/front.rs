@@ -56,7 +56,9 @@ pub fn answer(
     let handle = offset.as_ref().map(|offset| offset.handle).or(refetched.next_handle);
     let client = Resumption { received, handle, expired_handle: refetched.expired_handle };
     let start = async move {
-        let respond = |subscription, handle| respond(&serve, &shape, subscription, handle, offset.clone());
+        let respond = |subscription, handle| {
+            respond(&serve, &shape, subscription, (handle, client.expired_handle), offset.clone())
+        };
         Ok(admit(&serve, &shape, &client, respond).await?.take(responses).err_into())
     };
     start.boxed().try_flatten_stream().into_stream().boxed()
@@ -67,7 +69,7 @@ async fn respond(
     serve: &Serve,
     shape: &Shape,
     subscription: Subscription,
-    handle: Handle,
+    (handle, expired): (Handle, Option<Handle>),
     offset: Option<Offset>,
 ) -> Result<Responses<Refusal>, Refusal> {
     let (at, after) = match offset {
@@ -75,8 +77,8 @@ async fn respond(
             subscription.keep_shape(shape);
             let mut feed = subscription.follow(position);
             let first = (handle, news(&mut feed).await?);
-            let next = |(serve, mut feed, mut handle, mut change): (Serve, Feed, Handle, PathChange)| async move {
-                change.advance(&serve, &mut feed, &mut handle);
+            let next = move |(serve, mut feed, mut handle, mut change): (Serve, Feed, Handle, PathChange)| async move {
+                change.advance(&serve, &mut feed, &mut handle, expired);
                 Ok(Some(((handle, news(&mut feed).await?), (serve, feed, handle, change))))
             };
             let rest = stream::try_unfold((serve.clone(), feed, handle, PathChange::default()), next);

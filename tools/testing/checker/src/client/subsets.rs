@@ -60,7 +60,11 @@ impl Client {
         match status {
             200 if is_adopted => self.place = Place { live: self.place.live, ..place },
             200 => {}
-            409 if is_cold => self.start_again(place.handle),
+            409 if is_cold => {
+                let expired = self.place.handle.take();
+                self.start_again(place.handle);
+                self.place.expired = expired;
+            }
             _ => bail!("status {status} for a subset"),
         }
         Ok(())

@@ -1,0 +1,21 @@
+# A stream was given the handle that it had named as expired
+
+## How it showed
+
+An event stream that moved to other access paths was told exactly its `expired_handle`. Scripts: `engine/stream-is-given-its-expired-handle`, `promises/expired-handle-is-issued-again`. Simulation seeds 345, 14007229 and 15000731.
+
+## Cause
+
+Only admission knew the expired handle. A change of paths did not, and neither did a channel when it admitted a shape again or replaced it.
+
+## Fix
+
+An event stream and a channel's slot keep the expired handle, and pass it on in all three places.
+
+## Cost
+
+A handle's size in memory for each event stream and each shape of a channel.
+
+## Tests
+
+`a_stream_that_moves_is_not_given_the_handle_that_it_named_as_expired`, in `serve/path_changes.rs`.

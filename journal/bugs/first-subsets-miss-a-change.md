@@ -1,0 +1,38 @@
+# A new client's first subsets missed a change for good
+
+## How it showed
+
+A client asked for two subsets before it had an offset. One request was delayed, and the client kept the rows of the early reply with the offset and handle of the late one. It missed a revocation after a stall of over 10 s,
+and a `TRUNCATE` after any stall. Scripts: `engine/first-subsets-across-truncate-keep-old-rows`, `engine/slow-first-subsets-miss-a-revocation`, `promises/late-subset-reply-loses-a-change`.
+
+## Cause
+
+Each request's own 409 named a start, ten seconds back. A late request looked just like that of a new client, and its 409 overwrote the only thing that the earlier one had left in the client, which was the handle.
+
+## Fix
+
+**Tried first: only the stream names the start.** A first subset got a handle that made the stream refetch once. All three scripts passed. But after any refetch TanStack DB loads *every* row for an ordered query,
+so each endless list loaded its whole table, and `tanstack.mjs` failed with "loaded too much". It is kept only for clients that send no `expired_handle`.
+
+**Kept: two 409s.** A 409 to a request that had a handle makes Electric's client send that handle as `expired_handle` from then on, and a late 409 to a request without one does not overwrite it.
+So the first 409 offers a start, and the second confirms it only if `expired_handle` is unchanged. No subset is read until it has changed, and then at the end of Postgres's log, so nodes that are far apart do not matter either.
+[`start.rs`](../../crates/http/src/start.rs) has the argument.
+
+**What is left.** Streams of one shape in one page share `expired_handle`. A 409 of one can change it while another starts, and a late first request of that other is then confirmed wrongly. The client keeps nothing else that a node could use.
+A request that has an `expired_handle` is therefore still offered a start from `--subset-rewind` ago. So this takes a second stream of the same shape, and a delay of over 10 s as well.
+
+## Cost
+
+A client's first subset takes one more round trip, and waits for the node to reach the end of Postgres's log. It gets a 503 while Postgres is down. A client's first stream of a shape no longer replays ten seconds.
+A client that sends no `expired_handle` refetches once. The note after the dot in a 409's handle has two new forms, for which an older node answers with its own 409.
+
+## Tests
+
+`start::tests` runs the client's side with every order of messages. `known_issue_another_stream_of_the_shape_can_hide_that_reading_has_begun` shows what is left.
+In `protocol/subsets.rs`: `without_one_it_is_read_at_the_head_and_the_stream_starts_before_every_reply` and `a_client_that_names_no_expired_handle_reads_again_where_its_stream_says`.
+
+### Tests that changed
+
+- `without_one_it_is_read_at_the_head_and_the_stream_starts_earlier` followed the single 409. The first test above replaces it, and its restart moved to `its_offset_does_not_outlast_the_incarnation_until_the_stream_has_answered`.
+- In `subset-rules.mjs`, the race "2, the 409" waited for the rewind. It still runs against the engine as `overtaken`, with no wait, and the old design is now a stand-in that must lose. Race 4 also runs on a live client, with a stand-in that reads ahead.
+- The checker's client sends `expired_handle` after a first subset's 409, as Electric's does.
