@@ -188,7 +188,7 @@ impl Margin {
     }
 
     /// Takes in the subscription's first rows, of which there must be more than are [uncached](Margin::uncached)
-    /// unless they are all that it has.
+    /// unless they are all that it has, or all that come before a row on which its filter fails.
     pub fn extend(&mut self, first: Vec<Arc<SortedRow>>, are_all: bool) -> Result<(), Inconsistent> {
         let [earlier, known] =
             [&self.covers.start, &self.covers.end].map(|end| first.partition_point(|row| row.key < *end));

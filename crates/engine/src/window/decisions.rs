@@ -1,5 +1,6 @@
 //! The [evaluation](crate::evaluation) for a window. It decides only the rows that the window watches, in the window's
 //! order, and only a bounded number of them in each transaction. The rest of such a transaction is a [`Cut`].
+//! So is all that follows a row on which the filter fails, since that is an error only if the window needs the row.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,7 +14,7 @@ use crate::bundle::{Bundle, Cut};
 use crate::evaluation::decide;
 use crate::event::{Candidate, Event};
 use crate::ids::Set;
-use crate::probe::{Memo, Reader};
+use crate::probe::{Memo, NOT_HYDRATED, Reader};
 use crate::sorted_candidates::{Entry, SortedCandidates};
 
 /// What one transaction did to the subscription's rows.
@@ -106,7 +107,13 @@ impl Decisions {
                 self.place = sorted.skip_transaction(place);
             } else {
                 self.place = place + 1;
-                self.decide(reader, candidate, budget)?;
+                match self.decide(reader, candidate, budget) {
+                    // If the candidate has another key that is watched, it comes under that one too.
+                    Err(error) if error != NOT_HYDRATED => {
+                        self.transaction(candidate.position, candidate.xid).cut_at(key)
+                    }
+                    outcome => outcome?,
+                }
             }
         }
         let after = self.after;

@@ -17,7 +17,7 @@ use crate::interface::{ReadRequest, Reason};
 use crate::loads::Asker;
 use crate::margins::margin::SortedRow;
 use crate::margins::pages::{Groups, PageRequest, SharedPage, SortedPage};
-use crate::probe::Memo;
+use crate::probe::{Memo, NOT_HYDRATED};
 use crate::progress::Span;
 use crate::scan::grown;
 use crate::views::View;
@@ -61,6 +61,8 @@ pub struct FirstRows {
     memo: Memo,
     rows: Vec<Arc<SortedRow>>,
     bytes: usize,
+    /// Whether it has stopped at a row beyond the window's end, on which the filter fails.
+    is_stopped: bool,
 }
 
 impl FirstRows {
@@ -78,8 +80,9 @@ impl FirstRows {
         let stretches = Edge::reserved_before(&order, &bounds).into_iter().chain([bounds]);
         let range = |[from, to]: [Edge; 2]| OrderedRange { order: order.clone(), from, to, rows: wanted };
         let ranges = Vec::from_iter(stretches.map(range).map(Arc::new));
-        let (streams, memo, rows, bytes) = Default::default();
-        let mut this = FirstRows { asker, subscription, at, needed, wanted, streams, memo, rows, bytes };
+        let (streams, memo, rows, bytes, is_stopped) = Default::default();
+        let mut this =
+            FirstRows { asker, subscription, at, needed, wanted, streams, memo, rows, bytes, is_stopped };
         for groups in this.divide_groups(context, budget).map_err(Reason::of_filter)? {
             for range in ranges.iter().cloned() {
                 let request = PageRequest { plan: asker.task.plan, groups: groups.clone(), at, range };
@@ -92,7 +95,7 @@ impl FirstRows {
 
     /// The rows, and whether the subscription has no others.
     pub fn finish(self) -> (Vec<Arc<SortedRow>>, bool) {
-        (self.rows, self.streams.is_empty())
+        (self.rows, self.streams.is_empty() && !self.is_stopped)
     }
 
     /// Divides the subscription's groups among the streams.
@@ -169,7 +172,7 @@ impl FirstRows {
             self.streams.retain(|stream| !stream.is_finished());
             let is_enough =
                 self.rows.len() >= if self.bytes > MAX_WINDOW_BYTES { self.needed } else { self.wanted };
-            if is_enough || self.streams.is_empty() {
+            if is_enough || self.is_stopped || self.streams.is_empty() {
                 return Ok(Turn::Finished);
             } else if self.bytes > MAX_WINDOW_BYTES {
                 return Err(Reason::WindowTooLarge);
@@ -218,7 +221,9 @@ impl FirstRows {
         let is_new = self.rows.last().is_none_or(|last| last.key != *key);
         let is_included = if is_new { reader.at(self.at, &mut self.memo).includes(row) } else { Ok(false) };
         budget.charge(reader.plan.cost(1, row.encoded().len()) + self.memo.take_steps() / 2);
-        if is_included? {
+        if is_included.is_err_and(|error| error != NOT_HYDRATED) && self.rows.len() >= reader.limit() {
+            self.is_stopped = true;
+        } else if is_included? {
             stream.request.range.order.check(row)?;
             let primary_key = reader.plan.plan.table.primary_key_of(row);
             self.rows.push(context.windows.share_row(self.asker.task.plan, key, &primary_key, row));
