@@ -218,6 +218,20 @@ impl<'a> Probe<'a> {
         }
     }
 
+    /// Whether two of the subquery's rows have the value. One row may be in several views.
+    fn has_two_rows(&self, select: SelectId, value: &Key) -> Result<bool, EvalError> {
+        let mut first: Option<Row> = None;
+        self.any_view(select, &mut |view| {
+            any(view.values.get(value.encoded()).into_iter().flatten(), |(rest, versions)| {
+                self.step();
+                let row = rest.as_deref().expect("the select is not keyed");
+                Ok(versions.present_at(self.position)
+                    && self.matches(select, row)?
+                    && first.get_or_insert_with(|| row.clone()) != row)
+            })
+        })
+    }
+
     /// Works from the smaller side: the views that this subscription reaches, or those that have the value.
     fn path_contains(&self, path: PathId, value: &Key) -> Result<bool, EvalError> {
         let Reader { views, plan, params } = self.reader;
@@ -265,7 +279,10 @@ impl Subqueries for Probe<'_> {
             return answer;
         }
         let began = self.steps.get();
-        let answer = any(self.reader.plan.paths_of(select), |path| self.path_contains(path, value));
+        let answer = match self.reader.plan.plan.selects[select].needs_two_rows {
+            true => self.has_two_rows(select, value),
+            false => any(self.reader.plan.paths_of(select), |path| self.path_contains(path, value)),
+        };
         if self.steps.get() - began > FEW {
             let mut answers = self.answers.take();
             if answers.len() == MOST_ANSWERS {

@@ -74,6 +74,8 @@ pub struct Subquery {
     pub left: Option<KeySpec>,
     pub types: Vec<Ty>,
     pub listed: usize,
+    /// As [`Select::needs_two_rows`](crate::Select::needs_two_rows).
+    pub needs_two_rows: bool,
     /// Who chose the parameters in the subquery's SQL, taken together.
     pub origin: Origin,
 }

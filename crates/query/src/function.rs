@@ -84,6 +84,8 @@ pub enum Function {
     /// `jsonb_typeof`.
     JsonType,
     JsonArrayLength,
+    /// It fails if its argument, which says that a subquery has a second row, is true. Otherwise it is true.
+    NoSecondRow,
 }
 
 impl Function {
@@ -151,6 +153,10 @@ impl Function {
             (Function::Arithmetic(operator, ty), [a, b]) => operator.apply(ty, a, b)?,
             (Function::Negate(ty), [value]) => arithmetic::negate(ty, value)?,
             (Function::Absolute(ty), [value]) => arithmetic::absolute(ty, value)?,
+            (Function::NoSecondRow, [Bool(false)]) => Bool(true),
+            (Function::NoSecondRow, [Bool(true)]) => {
+                return Err(EvalError("more than one row returned by a subquery used as an expression"));
+            }
             (Function::BitAnd, [Int(a), Int(b)]) => Int(a & b),
             (Function::BitOr, [Int(a), Int(b)]) => Int(a | b),
             (Function::BitXor, [Int(a), Int(b)]) => Int(a ^ b),

@@ -159,6 +159,9 @@ pub struct Select {
     /// Whether every row that an access path reaches and [`Select::admits`] accepts is a match. If not, each
     /// must also be tested with [`Select::matches`].
     pub keyed: bool,
+    /// Whether a value is in the subquery's result only if two rows have it. Such a select finds out that another,
+    /// which is used as one value, has too many rows. It is never `keyed`, and `reads` has the primary key.
+    pub needs_two_rows: bool,
     /// The columns that [`Select::matches`] reads, in ascending order.
     pub reads: Vec<Slot>,
     /// The columns that a subquery selects. It is empty for the outer query, and for an uncorrelated

@@ -36,7 +36,7 @@ pub fn plan(
     let leading = window.as_ref().map(|order| order.columns[0].clone());
     let mut planner =
         Planner { selects, tables, constants, nodes, origins, dependencies, leading, allowance };
-    planner.select(&table, filter, KeySpec::default(), None);
+    planner.select(&table, filter, KeySpec::default(), None, false);
     if allowance.left() == 0 {
         return Err(TOO_MUCH_WORK.to_string());
     }
@@ -154,9 +154,11 @@ impl Planner<'_> {
         mut filter: Expr,
         output: KeySpec,
         term: Option<Term>,
+        needs_two_rows: bool,
     ) -> SelectId {
         let id = self.selects.len();
-        let reads: BTreeSet<Slot> = filter.columns().into_iter().map(|(_, slot)| slot).collect();
+        let mut reads: BTreeSet<Slot> = filter.columns().into_iter().map(|(_, slot)| slot).collect();
+        reads.extend(table.primary_key.iter().filter(|_| needs_two_rows));
         self.dependencies.on(table.id).read.extend(reads.iter().copied().chain(slots(&output)));
         // A select is numbered before its subqueries. Its access paths are chosen after theirs, which they
         // depend on.
@@ -166,6 +168,7 @@ impl Planner<'_> {
             paths: Vec::new(),
             routes: Vec::new(),
             keyed: false,
+            needs_two_rows,
             reads: reads.into_iter().collect(),
             output,
             term,
@@ -188,6 +191,7 @@ impl Planner<'_> {
             allowance,
         }
         .choose(id, &fixed, &varying);
+        let keyed = keyed && !needs_two_rows;
 
         for (by, keys) in paths.iter().filter(|(by, _)| by.is_whole_table()) {
             // A guard's one value names the whole table. Only as a path is that worth an arrangement.
@@ -244,7 +248,13 @@ impl Planner<'_> {
             Op::Subquery(subquery) => {
                 let index = subquery.left.map(|by| Index::new(self.selects[select].table, by));
                 let term = Term { parent: select, index, positive };
-                let select = self.select(&subquery.table, subquery.filter, subquery.output, Some(term));
+                let select = self.select(
+                    &subquery.table,
+                    subquery.filter,
+                    subquery.output,
+                    Some(term),
+                    subquery.needs_two_rows,
+                );
                 if let Some(origins) = &mut self.origins {
                     origins.selects.entry(select).or_insert(subquery.origin);
                 }

@@ -190,8 +190,10 @@ impl<'a> Binder<'a> {
                 self.compare_nodes(comparison, left, right, context)?
             }
             ("nullif()", [value, other]) => return self.null_if(value, other),
-            ("IS NULL", [Node::Scalar(subquery)]) => self.scalar_is_not_null(subquery)?.negated(),
-            ("IS NOT NULL", [Node::Scalar(subquery)]) => self.scalar_is_not_null(subquery)?,
+            ("IS NULL", [Node::Scalar(subquery)]) => {
+                self.scalar_is_not_null(subquery, Context::Value)?.negated()
+            }
+            ("IS NOT NULL", [Node::Scalar(subquery)]) => self.scalar_is_not_null(subquery, context)?,
             ("IS DISTINCT FROM", [Node::Row(left), Node::Row(right)]) if left.len() == right.len() => {
                 let pairs = self.bind_all(left)?.into_iter().zip(self.bind_all(right)?);
                 let tests = pairs.map(|pair| Ok(self.call(name, <[_; 2]>::from(pair).into())?.expr));

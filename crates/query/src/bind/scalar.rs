@@ -3,6 +3,9 @@
 //! Postgres fails if such a subquery returns two rows, so it is accepted only if it gives a value to every column
 //! of a unique key. It then differs from `IN` or `EXISTS` in one way: with no row, a comparison is NULL and not
 //! false.
+//!
+//! A unique index other than the primary key can be dropped without a trace in the log. So where the key is such an
+//! index, the filter also looks for a second row, and fails as Postgres would if it finds one.
 
 use std::collections::BTreeSet;
 
@@ -11,6 +14,7 @@ use sv_model::Slot;
 use super::subquery::Use;
 use super::{Binder, Context, Typed};
 use crate::expr::{Comparison, Expr, Op, Subquery};
+use crate::function::Function;
 use crate::parse::{Checked, Node, SubquerySyntax};
 use crate::value::{Ty, Value};
 
@@ -39,11 +43,13 @@ impl<'a> Binder<'a> {
         }
         let has_row = self.has_its_row(syntax, left.len())?;
         let is_in = self.subquery_as(syntax, Use::In(left))?;
-        Ok(match (comparison, context) {
+        let context = if comparison == Comparison::Equal { context } else { Context::Value };
+        let truth = match (comparison, context) {
             (Comparison::Equal, Context::Filter) => is_in,
-            (Comparison::Equal, Context::Value) => or_null_unless(is_in, has_row),
-            _ => or_null_unless(is_in, has_row).negated(),
-        })
+            (Comparison::Equal, Context::Value) => or_null_unless(is_in, has_row.clone()),
+            _ => or_null_unless(is_in, has_row.clone()).negated(),
+        };
+        Ok(unless_second_row(truth, has_row, context))
     }
 
     /// Binds a subquery that stands alone, which must be boolean.
@@ -56,10 +62,10 @@ impl<'a> Binder<'a> {
         })
     }
 
-    pub fn scalar_is_not_null(&mut self, syntax: &'a SubquerySyntax) -> Checked<Expr> {
-        self.test_scalar(syntax, Context::Filter, &|binder, value| {
-            Ok(binder.call("IS NOT NULL", vec![value])?.expr)
-        })
+    pub fn scalar_is_not_null(&mut self, syntax: &'a SubquerySyntax, context: Context) -> Checked<Expr> {
+        let has_row = self.has_its_row(syntax, 1)?;
+        let test = Use::Exists(&|binder, value| Ok(binder.call("IS NOT NULL", vec![value])?.expr));
+        Ok(unless_second_row(self.subquery_as(syntax, test)?, has_row, context))
     }
 
     /// Moves a test of the subquery's value into its `WHERE`. The result is NULL if there is no row.
@@ -69,14 +75,14 @@ impl<'a> Binder<'a> {
         context: Context,
         test: &dyn Fn(&Binder<'_>, Typed) -> Checked<Expr>,
     ) -> Checked<Expr> {
-        self.has_its_row(syntax, 1)?;
+        let has_row = self.has_its_row(syntax, 1)?;
         let passes = self.subquery_as(syntax, Use::Exists(test))?;
         if context == Context::Filter {
-            return Ok(passes);
+            return Ok(unless_second_row(passes, has_row, context));
         }
         let fails =
             self.subquery_as(syntax, Use::Exists(&|binder, value| Ok(test(binder, value)?.negated())))?;
-        Ok(or_null_unless(passes, fails))
+        Ok(unless_second_row(or_null_unless(passes, fails), has_row, context))
     }
 
     /// Checks that the subquery returns at most one row of so many columns, and binds it as `EXISTS`.
@@ -86,7 +92,11 @@ impl<'a> Binder<'a> {
         }
         let exists = self.subquery_as(syntax, Use::In(Vec::new()))?;
         match &exists.op {
-            Op::Subquery(subquery) if syntax.from.len() == 1 && has_at_most_one_row(subquery) => Ok(exists),
+            Op::Subquery(subquery)
+                if syntax.from.len() == 1 && has_at_most_one_row(subquery, UniqueKeys::All) =>
+            {
+                Ok(exists)
+            }
             _ => Err(
                 "a subquery that is used as one value could return several rows: read one table, and give \
                       each column of a unique key with =, or else use IN (SELECT …) or EXISTS"
@@ -101,26 +111,57 @@ fn or_null_unless(truth: Expr, is_known: Expr) -> Expr {
     Expr::any([truth, Expr::all([Typed::constant(&Value::Null, Ty::Bool).expr, is_known.negated()])])
 }
 
-fn has_at_most_one_row(subquery: &Subquery) -> bool {
+/// Makes a test of a subquery's value fail if the subquery, which `has_row` asks about, has two rows.
+fn unless_second_row(truth: Expr, mut has_row: Expr, context: Context) -> Expr {
+    match &mut has_row.op {
+        Op::Subquery(subquery) if !has_at_most_one_row(subquery, UniqueKeys::Primary) => {
+            subquery.needs_two_rows = true
+        }
+        _ => return truth,
+    }
+    let check = Expr::new(Op::Call(Function::NoSecondRow), [has_row]);
+    match context {
+        // This keeps the access path. It passes over only rows that neither of the two would admit.
+        Context::Filter => Expr::all([truth, check]),
+        Context::Value => Expr::new(Op::Case, [check, truth, Expr::boolean(false)]),
+    }
+}
+
+/// Which of a table's keys are trusted to be unique.
+#[derive(Clone, Copy, PartialEq)]
+enum UniqueKeys {
+    Primary,
+    All,
+}
+
+fn has_at_most_one_row(subquery: &Subquery, trusted: UniqueKeys) -> bool {
     let table = &subquery.table;
     // Two values of a `varchar` key can both equal one `char(n)`.
     let correlated = subquery.output.0[subquery.listed..].iter().filter(|(slot, form)| {
         table.column(*slot).is_some_and(|column| Ty::of(&column.ty).key_form().as_ref() == Some(form))
     });
     let terms = subquery.filter.clone().split(&Op::And);
-    let given: BTreeSet<Slot> =
-        correlated.map(|(slot, _)| *slot).chain(terms.iter().flat_map(given_by)).collect();
-    let unique_keys = table.columns.iter().flat_map(|column| &column.hints.unique_keys);
+    let given: BTreeSet<Slot> = correlated
+        .map(|(slot, _)| *slot)
+        .chain(terms.iter().flat_map(|term| given_by(term, trusted)))
+        .collect();
+    let unique_keys = table
+        .columns
+        .iter()
+        .flat_map(|column| &column.hints.unique_keys)
+        .filter(|_| trusted == UniqueKeys::All);
     unique_keys.chain([&table.primary_key]).any(|key| key.iter().all(|slot| given.contains(slot)))
 }
 
 /// Returns the columns that have only one value in the rows that pass a condition.
-fn given_by(condition: &Expr) -> Vec<Slot> {
+fn given_by(condition: &Expr, trusted: UniqueKeys) -> Vec<Slot> {
     let columns = match &condition.op {
         Op::Column { .. } => std::slice::from_ref(condition),
         Op::Not => &condition.arguments,
         Op::List(_, keys, _) if keys.len() <= 1 => &condition.arguments,
-        Op::Subquery(inner) if inner.listed == condition.arguments.len() && has_at_most_one_row(inner) => {
+        Op::Subquery(inner)
+            if inner.listed == condition.arguments.len() && has_at_most_one_row(inner, trusted) =>
+        {
             &condition.arguments
         }
         _ => &[],

@@ -179,6 +179,7 @@ impl<'a> Binder<'a> {
             left,
             types: Vec::new(),
             listed,
+            needs_two_rows: false,
             origin: self.origin,
         };
         let arguments =

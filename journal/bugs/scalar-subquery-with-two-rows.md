@@ -1,0 +1,24 @@
+# A scalar subquery with two rows was answered as if it were `IN`
+
+## How it showed
+
+The documents admitted it, and it has no script. With `org = (SELECT org FROM users WHERE email = $1)`, drop the unique index on `email` and write a duplicate. Postgres fails the query. The engine sent the rows of both organisations, for up to a minute, and for good on a stream that was open.
+
+## Cause
+
+The engine accepted the subquery because of the index, and then relied on it. Indexes reach the log only with the statistics.
+
+## Fix
+
+Putting the drop into the log would not be enough, since `DROP INDEX CONCURRENTLY` allows duplicates before any trigger fires. So the engine looks at the rows.
+Unless the primary key makes the subquery unique, the plan has one more select, whose result has a value only if two rows give it. If it does, the filter fails with Postgres's message, at that transaction.
+
+In a plain `=`, a row that equals neither of the two values is still just rejected, so that the subquery remains an access path.
+
+## Cost
+
+Such a plan has one more view and tests each row. If the subquery is correlated and its own `WHERE` has no other condition, that view is of its whole table, which counts as a scan. Its clients refetch when they move between an earlier build and this one.
+
+## Tests
+
+`a_subquery_that_is_one_value_fails_once_it_has_a_second_row` in `sv-engine`.
