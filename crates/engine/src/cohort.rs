@@ -160,7 +160,7 @@ impl Cohort {
             return Ok(false);
         }
         let mut answer = context.reads.take(self.task);
-        if self.reading.take_if(|reading| context.has_expired(reading.held_at)).is_some() {
+        if self.reading.take_if(|reading| !context.renew(&reading.reach, &mut reading.held_at)).is_some() {
             (self.attempts, answer) = (self.attempts + 1, None);
         }
         let mut reading = match self.reading.take() {

@@ -110,10 +110,24 @@ impl Context {
         reach.views().for_each(|(_, id)| self.views.hold(id, hold));
     }
 
-    /// Whether holds that were taken at a tick have expired, so that their views may have been trimmed.
-    pub fn has_expired(&mut self, held_at: u64) -> bool {
-        self.counters.holds_expired += u64::from(held_at < self.horizon.tick);
-        held_at < self.horizon.tick
+    /// Whether the views' history is over its bound in bytes.
+    pub fn is_history_full(&self) -> bool {
+        self.views.history_bytes() > self.limits.view_bytes / 4
+    }
+
+    /// Renews the holds that a task took at a tick, once they are half a lease old. A task calls this whenever it goes
+    /// on, so a lease limits only its silences. Returns false if the holds have expired, and the task must begin again.
+    pub fn renew(&mut self, reach: &Reach, held_at: &mut u64) -> bool {
+        let is_whole = |(_, id)| self.views.get(id).is_some_and(|view| view.is_hydrated_at(reach.span.after));
+        let is_due = *held_at < self.horizon.tick.midpoint(self.tick + 1);
+        // Holds that have expired are as good as new if no view has been trimmed or dropped meanwhile.
+        if is_due && !self.is_history_full() && (*held_at >= self.horizon.tick || reach.views().all(is_whole))
+        {
+            self.hold(reach);
+            *held_at = self.tick;
+        }
+        self.counters.holds_expired += u64::from(*held_at < self.horizon.tick);
+        *held_at >= self.horizon.tick
     }
 
     /// Starts to hydrate the views that the walk found missing. The asker's task is woken when that has ended.

@@ -456,8 +456,7 @@ impl Engine {
         let context = &mut self.context;
         context.tick += 1;
         self.ticks.push_back((context.now, Horizon { position: context.frontier(), tick: context.tick }));
-        let is_full = context.views.history_bytes() > context.limits.view_bytes / 4;
-        let keep = if is_full { self.ticks.len() / 2 } else { usize::MAX };
+        let keep = if context.is_history_full() { self.ticks.len() / 2 } else { usize::MAX };
         while let Some(&(then, horizon)) = self.ticks.front()
             && (context.now - then >= context.limits.lease || self.ticks.len() > keep)
         {

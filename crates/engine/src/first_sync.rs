@@ -17,6 +17,7 @@ use crate::margins::margin::SortedRow;
 use crate::pipelines::Pipelines;
 use crate::probe::{Memo, Reader};
 use crate::progress::Span;
+use crate::reach::Reach;
 use crate::reads::Answer;
 use crate::scan::Scan;
 use crate::scheduler::Task;
@@ -40,14 +41,14 @@ pub struct FirstSync {
     after: Option<Cursor>,
     subset: Option<SubsetRead>,
     attempts: usize,
-    /// It is `None` until the subscription's views are hydrated.
+    /// The subscription's views once they are hydrated, and the tick at which they were last held.
+    held: Option<(Reach, u64)>,
+    /// A window has `first_rows` in place of this. Both are `None` while no views are held.
     reading: Option<Reading>,
-    /// The same for a window, with the tick at which its views were held.
-    first_rows: Option<(FirstRows, u64)>,
+    first_rows: Option<FirstRows>,
 }
 
 struct Reading {
-    held_at: u64,
     began: Duration,
     scan: Scan,
     memo: Memo,
@@ -87,6 +88,7 @@ impl FirstSync {
             after,
             subset,
             attempts: 0,
+            held: None,
             reading: None,
             first_rows: None,
         }
@@ -114,27 +116,18 @@ impl FirstSync {
             return Ok(false);
         }
         let answer = context.reads.take(task);
-        if self.reading.take_if(|reading| context.has_expired(reading.held_at)).is_some() {
-            self.attempts += 1;
+        if !self.hold_views(context, pipelines, budget)? {
+            return Ok(false);
         }
         let reading = match &mut self.reading {
             Some(reading) => {
                 reading.answer = reading.answer.take().or(answer.map(|answer| (answer, 0)));
                 reading
             }
-            None if self.attempts == ATTEMPTS => return Err(Reason::TooSlow),
-            None if pipelines
-                .hydrate(context, (self.asker, self.span), &[self.subscription], budget)
-                .is_none() =>
-            {
-                return Ok(false);
-            }
             None => {
                 let scan = self.scan(context, budget).map_err(Reason::of_filter)?;
-                let (held_at, began) = (context.tick, context.now);
                 self.reading.insert(Reading {
-                    held_at,
-                    began,
+                    began: context.now,
                     scan,
                     memo: Memo::default(),
                     answer: None,
@@ -172,6 +165,26 @@ impl FirstSync {
         Ok(true)
     }
 
+    /// Returns false while the subscription's views are being hydrated. What has been read is forgotten if they have
+    /// lost history that it needs.
+    fn hold_views(
+        &mut self,
+        context: &mut Context,
+        pipelines: &mut Pipelines,
+        budget: &mut Budget,
+    ) -> Result<bool, Reason> {
+        if self.held.take_if(|(reach, held_at)| !context.renew(reach, held_at)).is_some() {
+            (self.attempts, self.reading, self.first_rows) = (self.attempts + 1, None, None);
+        }
+        if self.attempts == ATTEMPTS {
+            return Err(Reason::TooSlow);
+        } else if self.held.is_none() {
+            let reach = pipelines.hydrate(context, (self.asker, self.span), &[self.subscription], budget);
+            self.held = reach.map(|reach| (reach, context.tick));
+        }
+        Ok(self.held.is_some())
+    }
+
     /// Returns all of a window's rows, once it has them.
     fn read_window(
         &mut self,
@@ -184,27 +197,22 @@ impl FirstSync {
         if let Some(rows) = window_sync::cached_rows(context, pipelines, id, at) {
             return Ok(Some(rows));
         }
-        if self.first_rows.take_if(|(_, held_at)| context.has_expired(*held_at)).is_some() {
-            self.attempts += 1;
+        if !self.hold_views(context, pipelines, budget)? {
+            return Ok(None);
         }
-        let (first_rows, _) = match &mut self.first_rows {
+        let first_rows = match &mut self.first_rows {
             Some(first_rows) => first_rows,
-            None if self.attempts == ATTEMPTS => return Err(Reason::TooSlow),
-            None if pipelines.hydrate(context, (self.asker, self.span), &[id], budget).is_none() => {
-                return Ok(None);
-            }
             None => {
                 // It asks for the margin too, so that a subscription which is going live can share the read.
                 let counts = [limit, limit + context.windows.depth_outside(limit)];
-                self.first_rows
-                    .insert((FirstRows::start(context, (self.asker, id), at, counts, budget)?, context.tick))
+                self.first_rows.insert(FirstRows::start(context, (self.asker, id), at, counts, budget)?)
             }
         };
         match first_rows.run(context, budget)? {
             Turn::Paused => context.scheduler.resume(self.asker.task),
             Turn::Waiting => {}
             Turn::Finished => {
-                let (mut rows, _) = self.first_rows.take().expect("it has just finished").0.finish();
+                let (mut rows, _) = self.first_rows.take().expect("it has just finished").finish();
                 rows.truncate(limit);
                 return Ok(Some(rows));
             }

@@ -45,7 +45,7 @@ pub struct Delta {
 }
 
 /// A reader's claim on the versions after a position. It is never released: it expires a lease after the
-/// tick in which it was taken.
+/// tick in which it was last taken.
 #[derive(Clone, Copy)]
 pub struct Hold {
     pub position: Position,

@@ -1,6 +1,6 @@
 //! What it costs to catch up on a backlog, in work that the engine counts.
 
-use sv_engine::{Effect, Input, Limits, Progress, SubscriptionId};
+use sv_engine::{Effect, Input, Limits, Progress, SubscriptionId, TICK};
 use sv_model::Position;
 
 use crate::database::{Database, Write};
@@ -55,4 +55,91 @@ fn groups_read_for_each_event(projects: i64) -> usize {
 fn small_pages_do_not_make_each_event_cost_more_under_a_larger_subquery() {
     let (few, many) = (groups_read_for_each_event(50), groups_read_for_each_event(400));
     assert!(many <= 2 * few, "each event took {few} groups under 50 projects, and {many} under 400");
+}
+
+/// User 7 joins a project in which only the last of many tasks passes the filter. The store takes a third of a lease for
+/// each page, and the user's views change all the while. Returns the answer to the request.
+fn slowly(suffix: &str, ask: impl Fn(&mut Node, SubscriptionId, Position) -> Input) -> Effect {
+    let mut node = Node::new(Database::new(&TABLES), Limits { page_bytes: 200, ..LIMITS });
+    commit(
+        &mut node,
+        (1..=8000).map(|id| (0, id, Some(vec![Some(1), (id < 8000).then_some(1)]))).chain([put(1, 0, 1, 1)]),
+    );
+    let subscription =
+        node.subscribe("tasks", &format!("assignee IS NULL AND {}{suffix}", VISIBLE.replace('?', "7")));
+    let before = node.engine.mark().frontier();
+    commit(&mut node, [put(2, 0, 1, 7)]);
+    let input = ask(&mut node, subscription, before);
+    node.step(input);
+    node.work_until_idle();
+    for page in 1.. {
+        let is_answer = |it: &Effect| {
+            matches!(it, Effect::Synced { .. } | Effect::CaughtUp { .. } | Effect::Refused { .. })
+        };
+        if let Some(place) = node.effects.iter().position(is_answer) {
+            assert!(node.now > 2 * LIMITS.lease, "it took only {:?}", node.now);
+            return node.effects.swap_remove(place);
+        }
+        commit(&mut node, [put(1, 1, 2, page), put(2, 1, 3 + page % 2, 7)]);
+        for _ in 0..LIMITS.lease.div_duration_f32(3 * TICK) as usize {
+            node.now += TICK;
+            node.step(Input::Tick);
+        }
+        (0..node.reads.len()).for_each(|_| node.answer(0));
+        node.work_until_idle();
+    }
+    unreachable!()
+}
+
+#[test]
+fn a_catch_up_that_advances_may_take_longer_than_a_lease() {
+    let answer = slowly("", |node, subscription, before| Input::CatchUp {
+        request: node.new_request(),
+        subscription,
+        from: Progress::Through(before),
+    });
+    assert!(matches!(answer, Effect::CaughtUp { events, .. } if events.len() == 1));
+}
+
+#[test]
+fn so_may_the_first_sync_of_a_window() {
+    let answer = slowly(" ORDER BY id LIMIT 5", |node, subscription, _| Input::FirstSync {
+        request: node.new_request(),
+        subscription,
+        at: node.engine.mark().frontier(),
+        after: None,
+        subset: None,
+    });
+    assert!(matches!(answer, Effect::Synced { rows, .. } if rows.len() == 1));
+}
+
+#[test]
+fn a_stalled_reader_begins_again_if_a_view_was_dropped_though_the_others_have_their_history_back() {
+    let mut node = Node::new(Database::new(&TABLES), LIMITS);
+    commit(&mut node, [put(0, 0, 1, 0), put(1, 0, 1, 1), put(2, 0, 1, 7)]);
+    let subscription = node.subscribe("tasks", &VISIBLE.replace('?', "7"));
+    let (request, at) = (node.new_request(), node.engine.mark().frontier());
+    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    for _ in 0..2 {
+        node.work_until_idle();
+        node.answer(0);
+    }
+    node.work_until_idle();
+    let stalled = node.reads.pop().expect("the tasks are being read");
+    // The user leaves the team, whose view is then dropped.
+    commit(&mut node, [(2, 0, None)]);
+    node.settle();
+    for _ in 0..3 * LIMITS.lease.div_duration_f32(TICK) as usize {
+        node.now += TICK;
+        node.step(Input::Tick);
+    }
+    // Another client has the user's view extended, but the team's has yet to be loaded again.
+    let request = node.new_request();
+    node.step(Input::CatchUp { request, subscription, from: Progress::Through(at) });
+    node.work_until_idle();
+    node.answer(0);
+    node.work_until_idle();
+    node.reads.insert(0, stalled);
+    node.settle();
+    assert!(node.effects.iter().any(|it| matches!(it, Effect::Synced { rows, .. } if rows.len() == 1)));
 }
