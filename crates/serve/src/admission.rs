@@ -195,7 +195,7 @@ async fn choose_paths(
     let can_move = matches!(received, Received::Through(position) if best.has_history_from(position));
     // A client that moved before it had passed the revision could next meet a node that has not heard of it.
     let is_early = matches!(received, Received::Through(position) if position < best.chosen_at());
-    if (!can_move || is_early)
+    if (!can_move || is_early || best.is_usable().await != Ok(true))
         && let Some(former) = serve.subscribe_on(former, shape).await?
     {
         if (former.identity(), former.incarnation()) != (best.identity(), best.incarnation()) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use sv_engine::SubsetRead;
-use sv_model::{Cursor, Position, SourceHistory};
+use sv_model::{ArrangementId, Cursor, Group, Key, Position, SourceHistory};
 use tokio::sync::oneshot;
 
 use crate::node::Node;
@@ -57,6 +57,14 @@ impl Client {
     ) -> Result<SyncPage, Refusal> {
         Box::pin(self.reach(at)).await?;
         self.answer(&mut self.node.submit(|state| state.first_sync(&self.shared, at, after, subset))?).await
+    }
+
+    /// Fails if a client could not begin at the head: the subscription's views cannot be loaded, or a window's rows cannot
+    /// be read. It asks for the page of a first sync that follows the last group, so it reads no other rows.
+    pub async fn try_start(&self) -> Result<(), Refusal> {
+        let group = Group { arrangement: ArrangementId(u64::MAX), key: Key::default() };
+        let end = Cursor { position: self.head(), group, primary_key: Key::default() };
+        self.first_sync(end.position, Some(end), None).await.map(drop)
     }
 
     /// Waits for the engine's answer to a request. It is cancel-safe.

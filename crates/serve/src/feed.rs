@@ -221,7 +221,16 @@ impl Feed {
         };
         let outcome = self.client.answer(answer).await;
         self.catching_up = None;
-        let (events, reached) = outcome?;
+        let (events, reached) = match outcome {
+            // What failed may be only in the history, or in the groups that a move reads. The client has been served, and
+            // a 400 would stop it for good with the rows that it has.
+            Err(Refusal::Invalid(error)) => {
+                tracing::debug!(%error, "a client's changes cannot be worked out");
+                self.client.try_start().await?;
+                return Err(Refusal::Refetch("unreadable"));
+            }
+            outcome => outcome?,
+        };
         let is_current = matches!(reached, Progress::Through(position) if position >= self.head);
         Ok(self.pass(events, reached, is_current))
     }

@@ -83,6 +83,9 @@ async fn prepare(serve: Serve, current: Subscription) -> Result<Subscription, Re
     if (best.identity(), best.incarnation()) != (current.identity(), current.incarnation()) {
         return Err(Refusal::Unavailable("the shape is changing"));
     }
+    if best.paths() != current.paths() && !best.is_usable().await? {
+        return Err(Refusal::invalid("where", "the best access paths cannot be read"));
+    }
     best.hydrate().await?;
     Ok(best)
 }

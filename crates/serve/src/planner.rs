@@ -249,7 +249,8 @@ impl Planner {
                 None => Fit::Good,
             };
             match way {
-                Way::Best => has_room(MOST_ARRANGEMENTS_FOR_ANY_KEY).then_some(Fit::Good),
+                Way::Best => (has_room(MOST_ARRANGEMENTS_FOR_ANY_KEY) && scans.check(plan, params).is_ok())
+                    .then_some(Fit::Good),
                 Way::OneColumn => Some(fit(has_room(Catalog::MAX_ARRANGEMENTS_PER_TABLE))),
                 // A revision of the statistics must not refuse a shape that was served, or make it a scan.
                 Way::Earlier => Some(fit(is_arranged(plan, catalog))),

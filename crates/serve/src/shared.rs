@@ -27,6 +27,8 @@ pub(crate) struct Shared {
     pub paths: u64,
     /// The latest revision of statistics under which planning is known to choose these paths.
     pub chosen_at: AtomicU64,
+    /// Whether it was found able to take over the clients of former paths.
+    pub is_usable: OnceLock<bool>,
     pub tail: Mutex<Tail>,
     /// Why the subscription has ended, once it has.
     pub ended: OnceLock<Box<Refusal>>,
@@ -83,6 +85,7 @@ impl Shared {
             plan,
             paths,
             chosen_at,
+            is_usable: OnceLock::new(),
             tail,
             ended,
             changed,

@@ -151,6 +151,20 @@ impl Subscription {
         self.0.shared.shape.get().expect("the shape was kept").shape()
     }
 
+    /// Whether clients may be moved here from former paths. Statistics are of averages, so they can choose a key whose
+    /// group is too large to read. The answer is kept, since finding that out again would read as much again.
+    pub(crate) async fn is_usable(&self) -> Result<bool, Refusal> {
+        let known = &self.0.shared.is_usable;
+        if let Some(is_usable) = known.get() {
+            return Ok(*is_usable);
+        }
+        match self.0.try_start().await {
+            Ok(()) => Ok(*known.get_or_init(|| true)),
+            Err(Refusal::Invalid(_)) => Ok(*known.get_or_init(|| false)),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
     pub(crate) fn is_live(&self) -> bool {
         self.0.node.state.read().engine.position_of(self.0.shared.id).is_some()
     }

@@ -10,4 +10,5 @@ mod random;
 mod readiness;
 mod resumes;
 mod stories;
+mod unreadable;
 mod world;

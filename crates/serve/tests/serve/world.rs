@@ -31,6 +31,8 @@ pub struct Inner {
     pub reads: usize,
     pub move_reads: usize,
     pub store_is_away: bool,
+    /// The rows of a group are refused if it has more than this many now.
+    pub most_group_rows: Option<usize>,
     /// The changes up to here are on a store node that is away.
     pub history_is_away_through: Position,
     /// What the store says when it is asked.
@@ -127,6 +129,12 @@ impl Store for World {
             return Err(StoreError::Unavailable(Outage::Peer("away".into())));
         } else if read.want.span().0 < inner.history_is_away_through {
             return Err(StoreError::Awaited);
+        }
+        let now = Want::Rows { at: inner.database.position };
+        let rows = |group: &[Group]| inner.database.read(group, now.clone(), None, usize::MAX).items.len();
+        let is_too_large = |most| read.groups.chunks(1).any(|group| rows(group) > most);
+        if !matches!(read.want, Want::Changes { .. }) && inner.most_group_rows.is_some_and(is_too_large) {
+            return Err(StoreError::Invalid("the group is too large".into()));
         }
         let page = inner.database.read(&read.groups, read.want, read.after.as_ref(), read.limit_bytes);
         // As if each group were filled for every read, and had one byte.

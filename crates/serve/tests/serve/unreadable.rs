@@ -1,0 +1,118 @@
+//! A client that has been served is not stopped for good by something that a new client would not meet.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sv_model::{ColumnStatistics, Position, TableId};
+use sv_ports::Ingest;
+use sv_serve::{Config, Handle, Received, Refusal, Resumption, ScanPolicy, Serve, Subscription, admit};
+use tokio::time::sleep;
+
+use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, live, put, visible_to};
+use crate::world::{World, shape};
+
+/// Follows the filter from a position, and returns why that fails.
+async fn refusal(serve: &Serve, filter: &str, from: Position) -> Refusal {
+    let mut feed = serve.subscribe(&shape("tasks", filter)).await.unwrap().follow(from);
+    loop {
+        match feed.next().await {
+            Ok(chunk) => assert!(!chunk.current),
+            Err(refusal) => return refusal,
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_that_it_has_left_and_that_has_grown_too_large_makes_it_refetch() {
+    let world = kestrel();
+    let serve = world.serve(Config::default()).await;
+    let from = world.commit([put(MEMBERS, 0, 1, 7), put(TEAM_PROJECTS, 0, 1, 6), put(TASKS, 0, 6, 0)]);
+    world.commit([(TEAM_PROJECTS, 0, None)]);
+    world.commit((1..20).map(|id| put(TASKS, id, 6, 0)));
+    world.0.lock().most_group_rows = Some(10);
+    assert_eq!(refusal(&serve, &visible_to(7), from).await, Refusal::Refetch("unreadable"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_a_row_that_failed_the_filter_and_has_gone() {
+    let (world, filter) = (kestrel(), "project = 6 AND 10 / assignee > 1");
+    let serve = world.serve(Config::default()).await;
+    let mut feed = live(&serve, filter).await;
+    world.commit([put(TASKS, 0, 6, 0)]);
+    world.commit([(TASKS, 0, None)]);
+    assert_eq!(feed.next().await.unwrap_err(), Refusal::Refetch("unreadable"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn but_it_is_refused_if_starting_again_would_only_lead_to_another_refetch() {
+    let world = kestrel();
+    let serve = world.serve(Config::default()).await;
+    let from = world.commit((0..20).map(|id| put(TEAM_PROJECTS, id, 1, id)).chain([put(MEMBERS, 0, 1, 7)]));
+    world.0.lock().most_group_rows = Some(10);
+    assert!(matches!(refusal(&serve, &visible_to(7), from).await, Refusal::Invalid(_)));
+}
+
+async fn revise(world: &World, slot: usize, change: impl FnOnce(&mut ColumnStatistics)) {
+    {
+        let database = &mut world.0.lock().database;
+        let table = Arc::make_mut(&mut database.catalog).tables.get_mut(&TableId(TASKS)).unwrap();
+        let column = &mut Arc::make_mut(table).columns[slot];
+        let mut statistics = ColumnStatistics::of(column);
+        change(&mut statistics);
+        statistics.revise(column, Position(database.position.0 + 1));
+    }
+    world.arrange(Vec::new()).await.unwrap();
+    sleep(Duration::from_millis(10)).await;
+}
+
+/// One long poll, which ends once the client is current. Returns its new place, and how many events it got.
+async fn poll(serve: &Serve, filter: &str, place: Option<(Handle, Position)>) -> ((Handle, Position), usize) {
+    let received = place.map_or(Received::Nothing, |(_, at)| Received::Through(at));
+    let client = Resumption { received, handle: place.map(|(handle, _)| handle), expired_handle: None };
+    let respond = |subscription: Subscription, handle| async move {
+        let (mut feed, mut events) =
+            (subscription.follow(received.position().unwrap_or(subscription.head())), 0);
+        loop {
+            let chunk = feed.next().await?;
+            events += chunk.events.len();
+            if chunk.current {
+                return Ok(((handle, chunk.through.unwrap()), events));
+            }
+        }
+    };
+    admit(serve, &shape("tasks", filter), &client, respond).await.unwrap()
+}
+
+/// Each poll after a revision must bring the one change that was made before it.
+async fn goes_on(world: &World, serve: &Serve, filter: &str, mut place: (Handle, Position)) {
+    for round in 0..4 {
+        world.commit([if round % 2 == 0 { put(TASKS, 1000, 7, 0) } else { (TASKS, 1000, None) }]);
+        sleep(Duration::from_millis(10)).await;
+        let events;
+        (place, events) = poll(serve, filter, Some(place)).await;
+        assert_eq!(events, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_is_not_moved_to_paths_whose_group_is_too_large() {
+    let (world, filter) = (kestrel(), "project = 7 AND assignee = 0 ORDER BY id LIMIT 3");
+    let serve = world.serve(Config::default()).await;
+    world.commit((0..20).map(|id| put(TASKS, id, id, 0)));
+    world.0.lock().most_group_rows = Some(10);
+    revise(&world, 1, |it| it.distinct = Some(10_000)).await;
+    revise(&world, 2, |it| it.distinct = Some(2)).await;
+    let (place, _) = poll(&serve, filter, None).await;
+    revise(&world, 2, |it| it.distinct = Some(100_000_000)).await;
+    goes_on(&world, &serve, filter, place).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_to_a_scan_that_the_engine_refuses() {
+    let (world, filter) = (kestrel(), "project >= 7");
+    let serve = world.serve(Config { scans: ScanPolicy::Only(BTreeSet::new()), ..Config::default() }).await;
+    let (place, _) = poll(&serve, filter, None).await;
+    revise(&world, 1, |it| (it.indexed, it.hints.operators) = (false, Vec::new())).await;
+    goes_on(&world, &serve, filter, place).await;
+}

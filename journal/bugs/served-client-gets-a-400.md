@@ -1,0 +1,32 @@
+# A client that was being served got a 400
+
+## How it showed
+
+A 400 stops Electric's client for good, with the rows that it has, so it can hide a revocation. Clients got one although a first sync of their query worked:
+
+- after joining or leaving a group that is over `--group-bytes` (`engine/move-reads-an-oversized-group-and-ends-the-client`, `store/resume-gets-400-for-a-group-it-left`);
+- because of a row that their query never reaches (`query/strangers-row-fails-a-guarded-subquery`).
+
+They also got one when a revision of the statistics moved them to access paths that could not serve them (`engine/revision-of-paths-ends-served-clients`).
+
+## Cause
+
+Working out a change reads more than the query does: the whole group of a value that flipped, and rows as they were long ago. A failure there was reported as a fault in the query.
+A long poll moved to new paths without trying them. The planner took a best plan that was a refused scan, and never looked at the earlier ones.
+
+## Fix
+
+A catch-up that fails in such a way gives a 409, with the reason `unreadable`. It gives the 400 only if a client could not even begin at the head of the log, because its views or its window cannot be read. Otherwise a client
+that asks only for changes would refetch without end.
+
+A client moves to new paths only once they have passed that same test. A plan that is a refused scan gives way to an earlier one whose arrangements still exist.
+
+**What is left.** A *new* client is still refused if the statistics choose a key whose group is too large, although other paths would serve it.
+
+## Cost
+
+A refetch, where there was a 400. A row that a query does not reach still makes that query's live clients refetch. The protocol has one more reason for a 409.
+
+## Tests
+
+`unreadable.rs` in the serve role's tests.
