@@ -21,8 +21,11 @@ use crate::scheduler::{Job, Task};
 const MOST_MEMBERS: usize = 1024;
 /// The pages that cohorts of one priority may be reading at once.
 const CONCURRENT_PAGES: usize = 128;
-/// Nobody waits longer than this for a similar cohort to end, apart from the wait for the next tick.
+/// A client waits no longer than this for a similar cohort to end, apart from the wait for the next tick.
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
+/// Those who are further behind than [`SHORT_LAG`] wait longer. Their pages can take seconds, and if each read its own
+/// they would take so much longer that all lost ground to the log.
+const LONGEST_WAIT_FAR_BEHIND: Duration = Duration::from_secs(2);
 /// Clients within this many bytes of the log's end are all about as far behind.
 const SHORT_LAG: u64 = 16 << 20;
 
@@ -50,8 +53,9 @@ struct Waiting {
 }
 
 impl Waiting {
-    fn is_due(&self, now: Duration) -> bool {
-        let has_waited = self.newest.is_none_or(|(_, began)| now - began > LONGEST_WAIT);
+    fn is_due(&self, class: Class, now: Duration) -> bool {
+        let longest = if class.lag > 0 { LONGEST_WAIT_FAR_BEHIND } else { LONGEST_WAIT };
+        let has_waited = self.newest.is_none_or(|(_, began)| now - began > longest);
         !self.separated.is_empty() || self.gathered.len() >= if has_waited { 1 } else { MOST_MEMBERS }
     }
 
@@ -115,7 +119,7 @@ impl CatchUps {
 
     fn queue_if_due(&mut self, context: &mut Context, class: Class) {
         let Some(waiting) = self.waiting.get_mut(&class).filter(|it| !it.is_queued) else { return };
-        if waiting.is_due(context.now) {
+        if waiting.is_due(class, context.now) {
             waiting.is_queued = true;
             self.queues.entry(class.priority).or_default().classes.push_back(class);
             context.scheduler.wake(Task { plan: class.plan, job: Job::FormCohorts });

@@ -1,7 +1,7 @@
 //! What it costs to catch up on a backlog, in work that the engine counts.
 
 use sv_engine::{Effect, Input, Limits, Progress, SubscriptionId, TICK};
-use sv_model::Position;
+use sv_model::{Mark, Position};
 
 use crate::database::{Database, Write};
 use crate::node::{LIMITS, Node};
@@ -142,4 +142,26 @@ fn a_stalled_reader_begins_again_if_a_view_was_dropped_though_the_others_have_th
     node.reads.insert(0, stalled);
     node.settle();
     assert!(node.effects.iter().any(|it| matches!(it, Effect::Synced { rows, .. } if rows.len() == 1)));
+}
+
+#[test]
+fn clients_that_are_far_behind_share_their_pages_even_if_those_are_slow() {
+    let mut node = Node::new(Database::new(&TABLES), LIMITS);
+    let subscriptions = Vec::from_iter((0..10).map(|_| node.subscribe("tasks", "project = 1")));
+    let from = Progress::Through(node.engine.mark().frontier());
+    commit(&mut node, [put(0, 0, 1, 0)]);
+    let (mut batches, far) = (node.database.commit([], 1), Position(1 << 30));
+    (batches[0].to, batches[0].transactions[0].position) = (Mark::whole(far), far);
+    node.log.extend(batches);
+    node.follow_all();
+    for subscription in subscriptions {
+        let request = node.new_request();
+        node.step(Input::CatchUp { request, subscription, from: from.clone() });
+        node.now += TICK;
+        node.step(Input::Tick);
+        node.work_until_idle();
+    }
+    node.settle();
+    assert_eq!(node.effects.iter().filter(|it| matches!(it, Effect::CaughtUp { .. })).count(), 10);
+    assert_eq!(node.engine.statistics().counters.cohorts, 2);
 }

@@ -14,8 +14,9 @@ use sv_model::{Catalog, Group, Key, OrderedRange, Position, Row, SortKey, Table}
 use sv_ports::{Cursor, Item, Outage, Page, Read, StoreError, Want};
 
 use super::coverage::Footprint;
-use super::read::{MAX_PAGE_BYTES, PageBuilder, ReadOutcome};
+use super::read::{MAX_PAGE_BYTES, PageBuilder, QUICK_CHUNKS, ReadOutcome};
 use super::resident::{Location, stored_bytes};
+use super::rollback::Rollback;
 use super::sorted_keys::{FirstKey, OrderIndex, Runs, SortedRun, entry_bytes};
 use super::space::{read_row, row_key};
 use super::{Replica, ReplicaError};
@@ -27,9 +28,7 @@ const MAX_ROWS: usize = 1 << 16;
 const KEY_CHUNKS: usize = 16;
 /// However large the keys are, a page needs one for its row and one that tells whether the answer goes on.
 const FEWEST_KEYS: usize = 2;
-/// A read that may not be slow scans at most this many chunks of rows and of history.
-const QUICK_CHUNKS: usize = 4;
-/// Nor does it wait longer than this for another reader of the same group, which may be sorting it.
+/// A read that may not be slow waits no longer than this for another reader of the same group, which may be sorting it.
 const QUICK_WAIT: Duration = Duration::from_millis(20);
 /// The changes between a run and a read are netted in memory up to this many chunks. Beyond that the group is scanned.
 const NETTED_CHUNKS: usize = 64;
@@ -418,18 +417,18 @@ impl<'a> OrderedRead<'a> {
             if now.changed_at <= self.at {
                 continue;
             }
-            let (after, through) = (self.at, Position(u64::MAX));
-            for change in replica.history.changes(HistoryQuery {
+            let rollback = Rollback {
+                replica,
                 catalog: &catalog,
-                groups,
-                after,
-                through,
-                cursor: None,
-            }) {
-                let (change, primary_key) = change?;
-                self.count_scanned(stored_bytes(change.old.as_ref().or(change.new.as_ref())) as usize)?;
+                group: &groups[0],
+                at: self.at,
+                may_be_slow: self.may_be_slow,
+            };
+            let (rows, searched_bytes) = rollback.earlier_rows_of(items.keys().copied().collect())?;
+            self.count_scanned(searched_bytes)?;
+            for (primary_key, row) in rows.ok_or(Stop::Outcome(ReadOutcome::Slow))? {
                 if let Some(item) = items.remove(&primary_key) {
-                    item.new = earlier.entry(primary_key).or_insert(change.old).clone();
+                    item.new = earlier.entry(primary_key).or_insert(row).clone();
                 }
             }
         }

@@ -14,6 +14,8 @@ use crate::history::HistoryQuery;
 
 /// A page must fit in memory, whatever size is asked for.
 pub(super) const MAX_PAGE_BYTES: usize = 16 << 20;
+/// A read that may not be slow scans at most this many chunks of rows and of history.
+pub(super) const QUICK_CHUNKS: usize = 4;
 /// Groups are looked up this many at a time, so that a page does not pay for the groups beyond its end.
 const GROUPS_AT_ONCE: usize = 256;
 
@@ -151,7 +153,7 @@ impl<'a> PageBuilder<'a> {
             self.read.after.as_ref().filter(|cursor| (cursor.position, &cursor.group) == (at, group));
         let from = cursor.map(|cursor| cursor.primary_key.clone()).unwrap_or_default();
         let limit = self.limit_bytes - self.bytes;
-        let mut newest = RowRange::read(&*replica.volume, location.space, &from, limit, 0)?;
+        let mut newest = RowRange::read(&*replica.volume, location.space, &from, limit, &[])?;
         // If the group was released meanwhile, the sweep may have deleted some of its rows.
         if replica.resident.get(group).is_none_or(|now| now.space != location.space) {
             return Ok(ControlFlow::Break(Interruption::NotResident(index)));

@@ -4,10 +4,11 @@
 //! minute, so that neither paging through a busy group nor catching up on one takes quadratic time:
 //!
 //! - If few rows have changed many times, the result stays in memory. A reader at a later position rolls it forwards.
-//! - If many rows have changed, they are sorted once into a space on disk.
+//! - If many rows have changed, they are sorted once into a space on disk. That serves every later position too.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +17,9 @@ use sv_model::{Catalog, Group, Item, Key, Position, Row};
 use sv_ports::StoreError;
 
 use super::coverage::Footprint;
+use super::read::QUICK_CHUNKS;
 use super::resident::stored_bytes;
-use super::space::{RowRange, SpaceLease, row_key, row_value};
+use super::space::{RowRange, SpaceLease, row_key, row_value, stored_row};
 use super::{Replica, ReplicaError};
 use crate::disk::{ChunkedWrites, DiskError};
 use crate::history::{HistoryQuery, MergedChanges};
@@ -26,6 +28,13 @@ const MAX_UNDOS: usize = 64;
 const UNDO_LINGER: Duration = Duration::from_secs(60);
 /// An undo in memory is kept if the changes that added no row to it come to one part in this many of a chunk.
 const REPEATS_FRACTION: usize = 32;
+/// An undo on disk serves a later position for as long as it has less than this many times as much log before as after.
+const REUSE: u64 = 8;
+/// A read of a few rows searches this many chunks of history for their changes, before it has an undo made.
+const SEARCHED_CHUNKS: usize = 16;
+
+/// Rows by primary key, with `None` for one that was absent.
+type Rows = BTreeMap<Key, Option<Row>>;
 
 pub struct Rollback<'a> {
     pub replica: &'a Replica,
@@ -40,7 +49,7 @@ pub struct Rollback<'a> {
 /// between then and `through`.
 #[derive(Clone)]
 struct MemoryUndo {
-    rows: BTreeMap<Key, Option<Row>>,
+    rows: Rows,
     through: Position,
 }
 
@@ -57,6 +66,12 @@ enum Undo {
     OnDisk(Arc<Mutex<SortedUndo>>),
 }
 
+/// An undo that reaches the end of the history.
+enum Found {
+    InMemory(Rows),
+    OnDisk(Arc<Mutex<SortedUndo>>),
+}
+
 /// By group and the position that it is rolled back to. Each is listed with the time since its last use.
 #[derive(Default)]
 pub struct Undos(BTreeMap<(Group, Position), (Undo, Duration)>);
@@ -67,12 +82,38 @@ impl Undos {
         self.0.retain(|_, (_, idle)| *idle < UNDO_LINGER);
     }
 
-    /// The group's undo at the position, or else the nearest before it.
+    /// The group's undos at the position and before it, the nearest first.
+    fn earlier(
+        &mut self,
+        group: &Group,
+        at: Position,
+    ) -> impl Iterator<Item = (Position, &mut (Undo, Duration))> {
+        let earlier = self.0.range_mut((group.clone(), Position(0))..=(group.clone(), at));
+        earlier.rev().map(|((_, its), entry)| (*its, entry))
+    }
+
     fn nearest(&mut self, group: &Group, at: Position) -> Option<(Position, Undo)> {
-        let ((_, its), (undo, idle)) =
-            self.0.range_mut((group.clone(), Position(0))..=(group.clone(), at)).next_back()?;
-        *idle = Duration::ZERO;
-        Some((*its, undo.clone()))
+        let (its, (undo, idle)) = self.earlier(group, at).next()?;
+        // One on disk is not kept alive by readers at later positions, unless they need it.
+        if its == at || matches!(undo, Undo::InMemory(_)) {
+            *idle = Duration::ZERO;
+        }
+        Some((its, undo.clone()))
+    }
+
+    /// It passes over one that is mostly of earlier changes. On a busy group it would otherwise grow for ever.
+    fn nearest_on_disk(&mut self, group: &Group, at: Position) -> Option<(Position, Arc<Mutex<SortedUndo>>)> {
+        self.earlier(group, at).find_map(|(its, (undo, idle))| {
+            let Undo::OnDisk(sorted) = undo else { return None };
+            if sorted
+                .try_lock()
+                .is_none_or(|it| at.0 - its.0 < it.through.0.saturating_sub(at.0).saturating_mul(REUSE))
+            {
+                *idle = Duration::ZERO;
+                return Some((its, sorted.clone()));
+            }
+            None
+        })
     }
 
     /// If another reader has been sorting the same undo on disk, it returns that instead.
@@ -93,21 +134,88 @@ impl Rollback<'_> {
     /// The rows to show in place of the newest ones, after the primary key `from`. Returns `None` if the rows would
     /// have to be sorted on disk and the caller has not allowed that.
     pub fn earlier_rows(&self, from: &Key, limit: usize) -> Result<Option<RowRange>, ReplicaError> {
+        Ok(match self.undo()? {
+            None => None,
+            Some(Found::InMemory(mut rows)) => {
+                rows.retain(|key, _| key > from);
+                Some(RowRange { rows, end: None })
+            }
+            Some(Found::OnDisk(sorted)) => {
+                let space = sorted.lock().lease.spaces.start;
+                Some(RowRange::read(&*self.replica.volume, space, from, limit, &self.first_suffix())?)
+            }
+        })
+    }
+
+    /// The same for a few primary keys, less those whose rows have not changed, and how many bytes of history it searched.
+    /// It searches only so far, because a reader that is catching up would search again at each of its positions.
+    pub fn earlier_rows_of(&self, mut keys: BTreeSet<&Key>) -> Result<(Option<Rows>, usize), ReplicaError> {
+        let (mut rows, mut bytes) = (Rows::new(), 0);
+        let has_undo = self.replica.undos.lock().earlier(self.group, self.at).next().is_some();
+        let chunks = if self.may_be_slow { SEARCHED_CHUNKS } else { QUICK_CHUNKS };
+        let mut changes = self.changes(self.at, Position::MAX);
+        while !has_undo && bytes <= chunks * self.replica.config.chunk_bytes {
+            let next = if keys.is_empty() { None } else { changes.next().transpose()? };
+            let Some((Item { old, new, .. }, key)) = next else { return Ok((Some(rows), bytes)) };
+            bytes += stored_bytes(old.as_ref().or(new.as_ref())) as usize;
+            if keys.remove(&key) {
+                rows.insert(key, old);
+            }
+        }
+        let rest = if has_undo || self.may_be_slow { self.look_up(keys.into_iter())? } else { None };
+        Ok((rest.map(|rest| rows.into_iter().chain(rest).collect()), bytes))
+    }
+
+    fn look_up<'k>(&self, keys: impl Iterator<Item = &'k Key>) -> Result<Option<Rows>, ReplicaError> {
+        let sorted = match self.undo()? {
+            None => return Ok(None),
+            Some(Found::InMemory(mut rows)) => {
+                return Ok(Some(keys.filter_map(|key| rows.remove_entry(key)).collect()));
+            }
+            Some(Found::OnDisk(sorted)) => sorted,
+        };
+        let (space, mut rows) = (sorted.lock().lease.spaces.start, BTreeMap::new());
+        for key in keys {
+            let prefix = row_key(space, key)?;
+            let [start, end] =
+                [self.first_suffix(), [u8::MAX; 8]].map(|suffix| [&prefix[..], &suffix].concat());
+            self.replica.volume.scan(&start[..]..&end, &mut |_, value| {
+                rows.insert(key.clone(), stored_row(value));
+                ControlFlow::Break(())
+            })?;
+        }
+        Ok(Some(rows))
+    }
+
+    /// In an undo on disk, the suffix of the first change that must be undone.
+    fn first_suffix(&self) -> [u8; 8] {
+        (self.at.0 + 1).to_be_bytes()
+    }
+
+    /// Finds or makes the undo, and extends it to the end of the history.
+    fn undo(&self) -> Result<Option<Found>, ReplicaError> {
         let Rollback { replica, group, at, .. } = *self;
         let nearest = replica.undos.lock().nearest(group, at);
         let known = match nearest {
             Some((its, Undo::OnDisk(sorted))) if its == at => {
-                return self.may_be_slow.then(|| self.on_disk(&mut sorted.lock(), from, limit)).transpose();
+                return self.may_be_slow.then(|| self.on_disk(its, sorted)).transpose();
             }
             Some((its, Undo::InMemory(earlier))) => self.roll_forwards(its, &earlier)?,
             _ => None,
         };
-        if let Some(mut rows) = self.in_memory(known)? {
-            rows.retain(|key, _| key > from);
-            return Ok(Some(RowRange { rows, end: None }));
+        if let Some(rows) = self.in_memory(known)? {
+            return Ok(Some(Found::InMemory(rows)));
         }
         if !self.may_be_slow {
             return Ok(None);
+        }
+        let earlier = replica.undos.lock().nearest_on_disk(group, at);
+        if let Some((its, sorted)) = earlier.filter(|(its, _)| self.check_history(*its).is_ok()) {
+            match self.on_disk(its, sorted) {
+                // The earlier history has just been removed, which is no fault of this reader's.
+                Err(ReplicaError::Request(_)) => {}
+                found => return found.map(Some),
+            }
         }
         metrics::counter!("sharedview_store_spills_total").increment(1);
         let sorted = SortedUndo { lease: replica.resident.spaces.lease(1), through: at };
@@ -116,7 +224,7 @@ impl Rollback<'_> {
         else {
             unreachable!("an undo on disk replaces one in memory")
         };
-        self.on_disk(&mut sorted.lock(), from, limit).map(Some)
+        self.on_disk(at, sorted).map(Some)
     }
 
     /// Makes an undo for this position from one for an earlier, unless that is of no use or the longer way.
@@ -143,10 +251,7 @@ impl Rollback<'_> {
     }
 
     /// Extends what is known to the end of the history. It gives up once the rows pass a chunk.
-    fn in_memory(
-        &self,
-        known: Option<MemoryUndo>,
-    ) -> Result<Option<BTreeMap<Key, Option<Row>>>, ReplicaError> {
+    fn in_memory(&self, known: Option<MemoryUndo>) -> Result<Option<Rows>, ReplicaError> {
         let size = |row: &Option<Row>| size_of::<Key>() + stored_bytes(row.as_ref()) as usize;
         let (chunk_bytes, was_kept, mut repeated_bytes) =
             (self.replica.config.chunk_bytes, known.is_some(), 0);
@@ -172,9 +277,11 @@ impl Rollback<'_> {
         Ok(Some(rows))
     }
 
-    fn on_disk(&self, sorted: &mut SortedUndo, from: &Key, limit: usize) -> Result<RowRange, ReplicaError> {
+    /// Extends the undo that was made for the position `its`.
+    fn on_disk(&self, its: Position, undo: Arc<Mutex<SortedUndo>>) -> Result<Found, ReplicaError> {
+        let mut sorted = undo.lock();
         let (volume, space) = (&*self.replica.volume, sorted.lease.spaces.start);
-        let frontier = self.check_history(self.at)?;
+        let frontier = self.check_history(its)?;
         let mut writes = ChunkedWrites::new(volume, self.replica.config.chunk_bytes);
         for change in self.changes(sorted.through, Position::MAX) {
             let (Item { position, old, .. }, key) = change?;
@@ -182,8 +289,10 @@ impl Rollback<'_> {
             writes.push(key, Some(self.in_group(old).as_ref().map(row_value).unwrap_or_default()))?;
         }
         writes.flush()?;
+        self.check_history(its)?;
         sorted.through = frontier;
-        Ok(RowRange::read(volume, space, from, limit, size_of::<Position>())?)
+        drop(sorted);
+        Ok(Found::OnDisk(undo))
     }
 
     /// Returns the position up to which the history is complete.

@@ -22,6 +22,8 @@ const PREFIX_BYTES: usize = 9;
 const REFERENCE: &[u8] = &[u8::MAX; 5];
 const SWEEP_KEYS: usize = 2048;
 const SWEEP_RANGES: usize = 256;
+/// A read seeks past the entries of a row that has changed often, once it has passed over this many.
+const PASSED_BEFORE_SEEK: usize = 8;
 
 fn first_key(space: Space) -> Vec<u8> {
     [ROWS, &space.to_be_bytes()].concat()
@@ -66,6 +68,11 @@ pub fn read_row(volume: &dyn Volume, key: &[u8]) -> Result<Option<Row>, DiskErro
     volume.get(key)?.map_or(Ok(None), |value| resolve(volume, Row::from_encoded(value.into())))
 }
 
+/// An empty value stands for a row that is absent.
+pub fn stored_row(value: &[u8]) -> Option<Row> {
+    (!value.is_empty()).then(|| Row::from_encoded(Bytes::copy_from_slice(value)))
+}
+
 /// Consecutive rows of a group by primary key, with `None` for a row that is known to be absent.
 #[derive(Default)]
 pub struct RowRange {
@@ -75,34 +82,51 @@ pub struct RowRange {
 }
 
 impl RowRange {
-    /// Reads the rows after the primary key `after`, until they pass `limit` bytes. If the keys in the space
-    /// have `suffix_bytes` after the primary key, only the first entry for each primary key counts.
+    /// Reads the rows after the primary key `after`, until they pass `limit` bytes. The keys in the space may have a
+    /// suffix after the primary key, which is as long as `floor`. Only the first entry for each primary key whose suffix
+    /// is not below that counts.
     pub fn read(
         volume: &dyn Volume,
         space: Space,
         after: &Key,
         limit: usize,
-        suffix_bytes: usize,
+        floor: &[u8],
     ) -> Result<RowRange, DiskError> {
         let mut start = [&first_key(space), after.encoded()].concat();
         start.truncate(MAX_KEY_BYTES);
-        let (mut range, mut bytes) = (RowRange::default(), 0);
-        volume.scan(&start[..]..&first_key(space + 1), &mut |key, value| {
-            let key = &key[PREFIX_BYTES..key.len() - suffix_bytes];
-            let last = range.rows.last_key_value().map_or(after, |(last, _)| last);
-            if key <= last.encoded() {
-                return ControlFlow::Continue(());
-            }
-            if bytes > limit {
-                range.end = Some(last.clone());
-                return ControlFlow::Break(());
-            }
-            let row = (!value.is_empty()).then(|| Row::from_encoded(Bytes::copy_from_slice(value)));
-            let own_bytes = if value.is_empty() { key.len() } else { value.len() };
-            bytes = as_reference(value).map_or(own_bytes, |(_, bytes)| bytes as usize).saturating_add(bytes);
-            range.rows.insert(Key::from_encoded(key), row);
-            ControlFlow::Continue(())
-        })?;
+        let (mut range, mut bytes, mut next) = (RowRange::default(), 0, Some(start));
+        // The primary key that the scan is at, and how many of its entries have been passed over.
+        let (mut current, mut passed) = (after.clone(), 0);
+        while let Some(start) = next.take() {
+            volume.scan(&start[..]..&first_key(space + 1), &mut |whole, value| {
+                let (head, suffix) = whole.split_at(whole.len() - floor.len());
+                let key = &head[PREFIX_BYTES..];
+                if key > current.encoded() {
+                    if bytes > limit {
+                        range.end = Some(current.clone());
+                        return ControlFlow::Break(());
+                    }
+                    (current, passed) = (Key::from_encoded(key), 0);
+                }
+                let is_done = key <= range.rows.last_key_value().map_or(after, |(last, _)| last).encoded();
+                if !is_done && suffix >= floor {
+                    let own_bytes = if value.is_empty() { key.len() } else { value.len() };
+                    bytes = as_reference(value)
+                        .map_or(own_bytes, |(_, bytes)| bytes as usize)
+                        .saturating_add(bytes);
+                    range.rows.insert(current.clone(), stored_row(value));
+                    return ControlFlow::Continue(());
+                }
+                bytes += if !is_done && passed == 0 { key.len() } else { 0 };
+                passed += 1;
+                if floor.is_empty() || passed % PASSED_BEFORE_SEEK > 0 {
+                    return ControlFlow::Continue(());
+                }
+                next =
+                    Some([head, &if is_done { vec![u8::MAX; floor.len()] } else { floor.to_vec() }].concat());
+                ControlFlow::Break(())
+            })?;
+        }
         for row in range.rows.values_mut() {
             *row = row.take().map_or(Ok(None), |value| resolve(volume, value))?;
         }

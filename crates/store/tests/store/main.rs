@@ -11,6 +11,7 @@ mod long_arrays;
 mod many_groups;
 mod migrated_orders;
 mod model;
+mod old_positions;
 mod peers;
 mod salvage;
 mod scenarios;

@@ -1,0 +1,60 @@
+//! Reads at one old position after another, as a client that is catching up makes them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sv_model::{Edge, Order, OrderedRange, Position, SortColumn, SortType};
+use sv_ports::{Store, Want};
+use sv_store::Config;
+
+use crate::database::*;
+use crate::scenarios::alone;
+
+const ROWS: u32 = 200;
+
+fn first_rows(at: Position) -> Want {
+    let column = |slot| SortColumn { slot, ty: SortType::Bytes, descending: false, nulls_first: false };
+    let (order, [from, to]) = (Order { columns: vec![column(PAYLOAD), column(0)] }, Edge::outermost());
+    Want::Ordered { at, range: Arc::new(OrderedRange { order, from, to, rows: 10 }) }
+}
+
+/// Each commit rewrites a tenth of the group, but a few rows that sort first never change. Returns the bytes that the
+/// disk gives for reading the first rows at every fourth commit.
+async fn bytes_read(commits: u32) -> usize {
+    let (cluster, disk) = alone(Config { chunk_bytes: 2 << 10, cache_bytes: 0, ..Config::default() }).await;
+    let (database, groups) = (&cluster.database, by_a(1..2));
+    database.put(0..ROWS, 1);
+    database.write((ROWS..ROWS + 3).map(|id| ((TABLES[0], id), Some(row(id, 1, None, "")))));
+    assert_eq!(cluster.check_rows(0, &groups).await, Ok(ROWS as usize + 3));
+    let tenth = |commit: u32| commit % 10 * ROWS / 10..(commit % 10 + 1) * ROWS / 10;
+    let positions = Vec::from_iter((0..commits).map(|commit| database.put(tenth(commit), 1)));
+    cluster.settle(0).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let before = disk.bytes_read();
+    for at in positions.into_iter().step_by(4) {
+        let read = cluster.request(&groups, first_rows(at), 1 << 20);
+        let page = cluster.call(0, async |node| node.read(read.clone()).await).await.unwrap().unwrap();
+        assert!(page.items == database.state.lock().answer(&groups, &first_rows(at))[..10]);
+    }
+    disk.bytes_read() - before
+}
+
+#[tokio::test(start_paused = true)]
+async fn ordered_reads_along_a_history_do_not_each_read_all_the_rest_of_it() {
+    let (short, long) = (bytes_read(100).await, bytes_read(800).await);
+    assert!(long < 16 * short, "eight times the history cost {long} bytes against {short}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_reads_of_all_the_rows() {
+    let (cluster, disk) = alone(Config { chunk_bytes: 2 << 10, ..Config::default() }).await;
+    let (database, groups) = (&cluster.database, by_a(1..2));
+    let positions = Vec::from_iter((0..16).map(|commit| database.put(commit * 20..commit * 20 + ROWS, 1)));
+    cluster.check_rows(0, &groups).await.unwrap();
+    let mut sizes = vec![disk.bytes()];
+    for at in &positions[..8] {
+        cluster.check(0, &groups, Want::Rows { at: *at }).await.unwrap();
+        sizes.push(disk.bytes());
+    }
+    assert!(sizes[8] - sizes[0] < 2 * (sizes[1] - sizes[0]), "each read sorted the history again: {sizes:?}");
+}

@@ -1,0 +1,25 @@
+# Windows that resumed lost ground to the log
+
+## How it showed
+
+A window that was ten times as far behind took a hundred times as long to resume (`store/window-resume-is-quadratic`). Forty windows that resumed over a busy team never caught up (`late/resumed-windows-lose-ground`).
+
+## Cause
+
+- Each ordered read at an old position scanned all the group's later history, to find what its few rows had been.
+- A group with many later changes had them sorted on disk again for each position at which it was read.
+- A client waited only 50 ms for a similar cohort. Pages that took longer than that were therefore not shared, which made them slower still.
+
+## Fix
+
+An ordered read stops scanning when it has found its rows, or after 16 chunks. It then looks them up in the undo that other reads use. An undo on disk serves later positions too, and a read of it seeks past the changes that it does not need.
+
+Clients that are more than 16 MiB of log behind wait for up to 2 s to share a page.
+
+## Cost
+
+Such a client can wait that long behind a slow cohort of its own plan. An ordered read behind a long history now writes an undo to disk.
+
+## Tests
+
+`old_positions.rs` in the store's tests counts the bytes that are read and written. A test in the engine's `backlogs.rs` counts cohorts.
