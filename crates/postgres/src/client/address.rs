@@ -1,10 +1,8 @@
 //! Connection URLs, as libpq reads them.
 
-use std::collections::HashMap;
 use std::fmt;
 
-use percent_encoding::percent_decode_str;
-
+use super::parameters::{self, AllowedMethods, decode};
 use super::tls::Tls;
 use crate::error::{Error, Result};
 
@@ -19,6 +17,7 @@ pub struct Address {
     pub options: Option<String>,
     pub tls: Option<Tls>,
     pub bind_channel: bool,
+    pub allowed_methods: AllowedMethods,
 }
 
 impl Address {
@@ -31,9 +30,7 @@ impl Address {
             )
         };
         let url = Parts::split(url).ok_or_else(malformed)?;
-        let decode = |text: &str| percent_decode_str(text).decode_utf8_lossy().into_owned();
-        let pairs = url.query.split('&').filter_map(|pair| pair.split_once('='));
-        let query: HashMap<&str, String> = pairs.map(|(name, value)| (name, decode(value))).collect();
+        let query = parameters::parse(url.query)?;
         let setting = |name: &str, in_url: &str, variable: &str| {
             let in_url = (!in_url.is_empty()).then(|| decode(in_url));
             query.get(name).cloned().or(in_url).or_else(|| std::env::var(variable).ok())
@@ -46,8 +43,16 @@ impl Address {
             return Err(Error::Misconfigured("the database URL needs one port, or one for each host".into()));
         }
         let user = setting("user", url.user, "PGUSER").unwrap_or_else(|| "postgres".into());
-        let mode = setting("sslmode", "", "PGSSLMODE");
+        let mut mode = setting("sslmode", "", "PGSSLMODE");
         let roots = setting("sslrootcert", "", "PGSSLROOTCERT");
+        // These older spellings of `require` never weaken a mode.
+        let older = [query.get("ssl").cloned(), setting("requiressl", "", "PGREQUIRESSL")];
+        if older.iter().flatten().any(|value| value == "true" || value == "1")
+            && matches!(mode.as_deref(), None | Some("disable" | "allow" | "prefer"))
+        {
+            mode = Some("require".into());
+        }
+        let required_methods = setting("require_auth", "", "PGREQUIREAUTH").unwrap_or_default();
         let address = |(host, port): (&str, &&str)| {
             Ok(Address {
                 tls: if host.starts_with('/') { None } else { Tls::new(mode.as_deref(), roots.as_deref())? },
@@ -59,6 +64,7 @@ impl Address {
                 options: setting("options", "", "PGOPTIONS"),
                 bind_channel: setting("channel_binding", "", "PGCHANNELBINDING").as_deref()
                     == Some("require"),
+                allowed_methods: AllowedMethods::parse(&required_methods)?,
             })
         };
         hosts.into_iter().zip(ports.iter().cycle()).map(address).collect()

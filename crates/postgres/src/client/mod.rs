@@ -8,6 +8,7 @@ mod address;
 mod buffer;
 mod dial;
 mod paced;
+mod parameters;
 mod reader;
 pub mod settings;
 mod startup;

@@ -56,6 +56,7 @@ impl Connection {
     async fn authenticate(&mut self, address: &Address, binding: Option<Vec<u8>>) -> Result<()> {
         let password = address.password.as_bytes();
         let (method, data) = self.challenge().await?;
+        address.allowed_methods.check(method)?;
         match (method, binding.filter(|_| address.bind_channel)) {
             (10, Some(binding)) => {
                 let binding = sasl::ChannelBinding::tls_server_end_point(binding);
