@@ -56,6 +56,10 @@ impl Config {
         if !plain || !(1..=48).contains(&name.len()) {
             return Err(Error::Misconfigured(format!("the name {name:?} must be 1 to 48 of a-z, 0-9 and _")));
         }
+        if name.ends_with("_facts") {
+            let problem = "must not end in _facts, as the second publication of another engine does";
+            return Err(Error::Misconfigured(format!("the name {name:?} {problem}")));
+        }
         if self.scan_connections == 0 || self.move_connections >= self.read_connections {
             return Err(Error::Misconfigured(
                 "the read pool needs a connection for scans, and more connections than it keeps for moves"

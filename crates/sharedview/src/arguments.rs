@@ -61,7 +61,8 @@ pub struct ServeArguments {
     pub data_dir: PathBuf,
     /// Worker threads [default: one more than the roles, if there are as many cores].
     #[arg(long, env = "SHAREDVIEW_THREADS", value_name = "N")]
-    pub threads: Option<std::num::NonZeroUsize>,
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=4096))]
+    pub threads: Option<u16>,
     /// What to log: a level, or directives such as `info,sv_store=debug`.
     #[arg(long, env = "SHAREDVIEW_LOG", value_name = "FILTER", default_value = "info")]
     pub log: String,
@@ -259,11 +260,11 @@ pub struct HttpArguments {
     pub subset_rewind: Duration,
     /// How long after SIGTERM only the health check fails, before clients are let go.
     #[arg(long, env = "SHAREDVIEW_DRAIN_NOTICE", value_name = "TIME", default_value = "1s")]
-    #[arg(value_parser = parse_duration)]
+    #[arg(value_parser = duration)]
     pub drain_notice: Duration,
     /// How long caches may keep a page that does not end in `up-to-date`.
     #[arg(long, env = "SHAREDVIEW_CACHE_MAX_AGE", value_name = "TIME", default_value = "60s")]
-    #[arg(value_parser = parse_duration)]
+    #[arg(value_parser = duration)]
     pub cache_max_age: Duration,
     /// Never gzip, as when a proxy does it.
     #[arg(long, env = "SHAREDVIEW_NO_COMPRESSION", value_parser = BoolishValueParser::new())]
@@ -342,12 +343,23 @@ pub struct LimitArguments {
     pub resume_bytes: usize,
 }
 
+/// A longer time or a greater size means no limit just as these do, and arithmetic on it could overflow.
+const LONGEST_TIME: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
+const GREATEST_SIZE: u64 = 1 << 50;
+
+pub fn duration(text: &str) -> Result<Duration, String> {
+    Ok(parse_duration(text).map_err(|error| error.to_string())?.min(LONGEST_TIME))
+}
+
+/// The engine divides some of these to get the interval of a timer, which must not be zero.
 fn period(text: &str) -> Result<Duration, String> {
-    let period = parse_duration(text).map_err(|error| error.to_string())?;
-    Some(period).filter(|period| !period.is_zero()).ok_or("it must be more than zero".into())
+    let is_long_enough = |period: &Duration| *period >= Duration::from_micros(1);
+    Some(duration(text)?)
+        .filter(is_long_enough)
+        .ok_or("it must be more than zero, by a microsecond at least".into())
 }
 
 fn size(text: &str) -> Result<usize, String> {
-    let bytes = usize::try_from(text.parse::<bytesize::ByteSize>()?.as_u64()).ok();
+    let bytes = usize::try_from(text.parse::<bytesize::ByteSize>()?.as_u64().min(GREATEST_SIZE)).ok();
     bytes.filter(|bytes| *bytes > 0).ok_or("it must be more than zero".into())
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
-use humantime::parse_duration;
+
+use crate::arguments::duration;
 use sv_jetstream::{Nats, Options};
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
@@ -44,11 +45,11 @@ pub struct ClusterArguments {
     pub peer_tls_ca: Option<PathBuf>,
     /// How long a silent store node is expected back, before clients that need its history must refetch.
     #[arg(long, env = "SHAREDVIEW_PEER_PATIENCE", value_name = "TIME", default_value = "30s")]
-    #[arg(value_parser = parse_duration)]
+    #[arg(value_parser = duration)]
     pub peer_patience: Duration,
     /// How long a stopping store node waits for others to copy shards that only it has.
     #[arg(long, env = "SHAREDVIEW_HANDOVER_TIMEOUT", value_name = "TIME", default_value = "10m")]
-    #[arg(value_parser = parse_duration)]
+    #[arg(value_parser = duration)]
     pub handover_timeout: Duration,
 }
 

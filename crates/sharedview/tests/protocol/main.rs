@@ -7,6 +7,7 @@ mod client;
 mod connections;
 mod data_directory;
 mod dev;
+mod flag_values;
 #[cfg(target_os = "linux")]
 mod installed;
 mod messages;
