@@ -1,7 +1,13 @@
 -- Each problem with the application's tables, as a `doctor::TableProblem`. It must work before our schema exists.
 SELECT coalesce(json_agg(json_build_object('table', c.oid::regclass,
     'problem', format(problem, c.oid::regclass, partial),
-    'fix', format(fix, c.oid::regclass, current_user, relnamespace::regnamespace, partial),
+    'fix', format(fix, c.oid::regclass, current_user, relnamespace::regnamespace, partial,
+      -- Postgres refuses to update a published table or partition that has no replica identity. As `lacks_identity` in identity.sql.
+      CASE WHEN step = 6 THEN (SELECT string_agg(format('ALTER TABLE %s REPLICA IDENTITY FULL; ', leaf.oid::regclass), '' ORDER BY leaf.oid)
+        FROM (WITH RECURSIVE tree(member) AS (SELECT c.oid UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = member) TABLE tree) members
+          JOIN pg_class leaf ON leaf.oid = member
+        WHERE leaf.relkind = 'r' AND leaf.relreplident <> 'f' AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = leaf.oid AND indimmediate
+          AND indisvalid AND CASE leaf.relreplident WHEN 'd' THEN indisprimary ELSE indisreplident END)) END),
     'owner', CASE WHEN NOT owns THEN json_build_object('name', relowner::regrole, 'is_provider', is_provider,
       'is_grantable', NOT owner.rolsuper AND NOT is_provider AND (pg_has_role(relowner, 'MEMBER WITH ADMIN OPTION')
         OR current_setting('server_version_num')::int < 160000 AND (SELECT rolcreaterole FROM pg_roles WHERE rolname = current_user))) END
@@ -18,7 +24,8 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_roles owner 
       ) published
       WHERE pubname <> '@name@' AND (pubupdate OR pubdelete) AND (prattrs IS NOT NULL OR EXISTS (SELECT FROM pg_attribute
         WHERE attrelid = c.oid AND attgenerated <> '' AND attgenerated::text <> to_jsonb(p) ->> 'pubgencols'))) AS partial,
-    EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v') AS has_virtual) t,
+    EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v') AS has_virtual,
+    c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid) AS has_children) t,
   LATERAL (VALUES
     (1, NOT has_key, '%s has no primary key, so it cannot be synced', '-- ALTER TABLE %s ADD PRIMARY KEY (<columns>);'),
     (2, relpersistence = 'u', '%s is unlogged, so it cannot be synced', '-- ALTER TABLE %s SET LOGGED;'),
@@ -28,13 +35,14 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_roles owner 
     (5, partial IS NOT NULL, '%s cannot be synced while the publication %I leaves out one of its columns',
       '-- remove the column list from %4$I, or set its publish_generated_columns = stored'),
     (5, has_virtual, '%s has a virtual generated column, so it cannot be synced', '-- make the column of %s STORED'),
-    (5, has_key AND partial IS NULL AND NOT has_virtual AND NOT owns AND relreplident <> 'f',
+    (5, has_children, 'other tables inherit from %s, so it cannot be synced', '-- sync each child of %s instead'),
+    (5, has_key AND partial IS NULL AND NOT has_virtual AND NOT has_children AND NOT owns AND relreplident <> 'f',
       'the engine may not set the replica identity of %s', 'ALTER TABLE %s REPLICA IDENTITY FULL;'),
-    (6, has_key AND partial IS NULL AND NOT has_virtual AND relpersistence = 'p'
+    (6, has_key AND partial IS NULL AND NOT has_virtual AND NOT has_children AND relpersistence = 'p'
         AND NOT (owns AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@' AND NOT pg_has_role(pubowner, 'USAGE')))
         AND NOT EXISTS (SELECT FROM pg_publication p LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid
           WHERE pubname = '@name@' AND (puballtables OR prrelid = c.oid)),
-      'the engine may not publish %s', 'ALTER PUBLICATION @name@ ADD TABLE %s;')
+      'the engine may not publish %s', '%5$sALTER PUBLICATION @name@ ADD TABLE ONLY %1$s;')
   ) finding(step, applies, problem, fix)
 WHERE applies AND relkind IN ('r', 'p') AND NOT relispartition AND c.oid >= 16384
   AND nspname NOT LIKE 'pg\_%' AND nspname NOT LIKE 'sharedview%'

@@ -10,6 +10,8 @@ BEGIN
   IF @name@.partial_publications(root) = '{}' THEN RETURN; END IF;
   statements := ARRAY(SELECT format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', oid::regclass)
     FROM pg_class WHERE oid = ANY (@name@.members(root)) AND relreplident = 'f' ORDER BY oid <> root, oid);
+  -- Without event triggers, leaving sooner would lose the evidence of a migration that the stream has not reached.
+  IF @name@.event_trigger_versions() IS NULL THEN PERFORM @name@.require_inferred(ARRAY[root]); END IF;
   PERFORM @name@.stop_following(root);
   IF statements = '{}' OR @name@.partial_publications(root) = '{}' THEN RETURN; END IF;
   PERFORM @name@.run_without_triggers(statements);
@@ -19,9 +21,35 @@ EXCEPTION WHEN insufficient_privilege THEN
   NULL;
 END $$;
 
--- Applies `keep_writable` to the tables of these relations, or with NULL to every table. Those in our publication
--- count even if they are not followed, since a table stays there after a history has ended, and an administrator may
--- have put it there in advance. Returns false if one could not be locked.
+-- Whether the table, or one of its partitions, has no replica identity. A deferrable primary key is not one.
+CREATE OR REPLACE FUNCTION @name@.lacks_identity(root oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  members oid[] := @name@.members(root);
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_class c WHERE oid = ANY (members) AND (oid = root OR relispartition) AND relkind = 'r'
+    AND relreplident <> 'f' AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate AND indisvalid
+      AND CASE relreplident WHEN 'd' THEN indisprimary ELSE indisreplident END));
+END $$;
+
+-- Takes a table that `lacks_identity` out of our publication, where Postgres would refuse its updates and deletes. It
+-- comes back at its next use. The event triggers deal with a followed table themselves, and prepare its new partitions.
+CREATE OR REPLACE FUNCTION @name@.withdraw_without_identity(root oid) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  version text;
+BEGIN
+  IF @name@.event_trigger_versions() IS NOT NULL
+    AND EXISTS (SELECT FROM @name@.followed WHERE member = withdraw_without_identity.root) THEN RETURN; END IF;
+  IF NOT @name@.lacks_identity(root) THEN RETURN; END IF;
+  IF EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@' AND (puballtables OR NOT pg_has_role(pubowner, 'USAGE'))) THEN RETURN; END IF;
+  version := @name@.publication_version(root);
+  PERFORM @name@.require_inferred(ARRAY[root]);
+  PERFORM @name@.stop_following(root);
+  IF version = @name@.publication_version(root) THEN RAISE lock_not_available; END IF;
+END $$;
+
+-- Applies `keep_writable` and `withdraw_without_identity` to the tables of these relations, or with NULL to every
+-- table. Those in our publication count even if they are not followed, since a table stays there after a history has
+-- ended, and an administrator may have put it there in advance. Returns false if one could not be locked.
 DROP FUNCTION IF EXISTS @name@.keep_all_writable;
 CREATE FUNCTION @name@.keep_all_writable(relations oid[]) RETURNS bool LANGUAGE plpgsql AS $$
 DECLARE
@@ -37,6 +65,7 @@ BEGIN
       ORDER BY 1 LOOP
     BEGIN
       PERFORM @name@.keep_writable(published);
+      PERFORM @name@.withdraw_without_identity(published);
     EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
       -- The monitor tries again.
       is_complete := false;

@@ -22,6 +22,8 @@ mod bystanders;
 mod connections;
 mod covered_up;
 mod follower;
+mod identities;
+mod impostors;
 mod inferred;
 mod migrations;
 mod one_tables_trouble;
