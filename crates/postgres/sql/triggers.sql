@@ -16,9 +16,26 @@ BEGIN
   IF EXISTS (SELECT FROM @name@.followed WHERE @name@.is_replaced(xmax)) THEN RAISE serialization_failure; END IF;
 END $$;
 
--- Makes a table leave, and takes it out of the publication, where it could make the application's updates fail. Only
--- the first step must succeed.
-CREATE OR REPLACE FUNCTION @name@.stop_following(leaving oid) RETURNS void LANGUAGE plpgsql AS $$
+-- Waits until `probe`, which takes a lock with NOWAIT, would succeed, and keeps no lock. To wait in the lock's queue could
+-- close a cycle, and Postgres would then cancel one of the application's commands.
+CREATE OR REPLACE FUNCTION @name@.await_lock(probe text, patience interval) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  deadline timestamptz := clock_timestamp() + patience;
+BEGIN
+  LOOP
+    BEGIN
+      EXECUTE probe;
+      RAISE SQLSTATE 'SV003';
+    EXCEPTION
+      WHEN SQLSTATE 'SV003' OR insufficient_privilege THEN RETURN;
+      WHEN lock_not_available THEN IF clock_timestamp() > deadline THEN RAISE; END IF;
+    END;
+    PERFORM pg_sleep(0.002);
+  END LOOP;
+END $$;
+
+-- Makes a table leave, and waits for no lock. Only the first step must succeed.
+CREATE OR REPLACE FUNCTION @name@.make_leave(leaving oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM @name@.record_departure(leaving);
   BEGIN
@@ -28,6 +45,12 @@ BEGIN
   EXCEPTION WHEN OTHERS THEN
     NULL;
   END;
+END $$;
+
+-- Makes a table leave, and tries to take it out of the publication, where it could make the application's updates fail.
+CREATE OR REPLACE FUNCTION @name@.stop_following(leaving oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM @name@.make_leave(leaving);
   BEGIN
     INSERT INTO @name@.withdrawn SELECT leaving FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
       WHERE pubname = '@name@' AND prrelid = leaving AND prqual IS NULL AND prattrs IS NULL;
@@ -90,7 +113,13 @@ BEGIN
   PERFORM @name@.claim_followed();
   -- This row lock orders a migration of the table and one of its types, which share no other lock and would each
   -- describe the table without the other's change. The write also tells an older snapshot that it is stale.
+  PERFORM @name@.await_lock(format('SELECT FROM @name@.followed WHERE member = %L FOR NO KEY UPDATE NOWAIT', member), '500ms')
+    FROM @name@.followed WHERE member = announce_migration.root AND xmax <> '0';
   UPDATE @name@.followed SET stamp = stamp WHERE member = announce_migration.root;
+  -- Printing an index's expression locks the table.
+  IF EXISTS (SELECT FROM pg_index WHERE indrelid = root AND indexprs IS NOT NULL) THEN
+    PERFORM @name@.await_lock(format('LOCK ONLY %s IN ACCESS SHARE MODE NOWAIT', root::regclass), '500ms');
+  END IF;
   PERFORM @name@.record_unannounced_rewrite(root);
   PERFORM @name@.remember_storage(root);
   IF @name@.why_unsupported(root) IS NULL THEN repartitioned := @name@.update_partitions(root); END IF;
@@ -110,7 +139,12 @@ BEGIN
       AND CASE WHEN atttypid = ANY (types) THEN @name@.describe_type(atttypid, -1, 0) ->> 'kind' IN ('Other', 'Composite') END),
     'defaulted', @name@.defaulted_slots(root))));
 EXCEPTION WHEN OTHERS THEN
-  PERFORM @name@.stop_following(root);
+  -- Changing the publication would wait for the same transaction again, and would keep a lock that it may want.
+  IF SQLSTATE = '55P03' AND NOT @name@.lacks_identity(root) THEN
+    PERFORM @name@.make_leave(root);
+  ELSE
+    PERFORM @name@.stop_following(root);
+  END IF;
 END $$;
 
 -- These types, and every array, domain, range and composite that is made from them.
