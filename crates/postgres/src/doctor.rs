@@ -326,15 +326,6 @@ fn examine_installation(server: &Server, found: &Condition, target: &Target, fin
     for (problem, remedy) in &found.damage {
         findings.warning(format!("{problem} (the engine repairs this when it runs)"), one_line(remedy));
     }
-    if let Some(publication) = &server.all_tables_publication {
-        findings.warning(
-            format!(
-                "the publication {publication} is FOR ALL TABLES, so it carries the tables in the schema {name}. \
-                A Postgres subscriber that lacks them stops replicating"
-            ),
-            format!("-- publish FOR TABLES IN SCHEMA instead, or make the tables of {name} on each subscriber"),
-        );
-    }
     if !server.has_publication && !server.may_create {
         let mut fix = publication_script(server, target);
         // Only a superuser can give a publication to a role that may not create one.

@@ -1,4 +1,4 @@
-//! The doctor's findings on what the engine's schema would do to the application's own objects.
+//! The doctor's findings on what the engine's schema would do to the application's own objects and subscribers.
 
 use crate::config::Target;
 use crate::doctor::{Finding, Severity};
@@ -31,6 +31,27 @@ pub fn examine(server: &Server, found: &Condition, target: &Target) -> Vec<Findi
                 would go there, and the engine's would hide its own"
             ),
             fix: format!("-- give the engine another --name, or: ALTER ROLE {name} SET search_path = public;"),
+        });
+    }
+    if let Some(publication) = &server.all_tables_publication {
+        // An operator who makes the schema, even an empty one, has chosen to go ahead.
+        let is_unasked = server.schema.is_none() && server.has_other_subscribers;
+        let mut fix = format!(
+            "-- publish FOR TABLES IN SCHEMA instead, or make the tables of {name} on each Postgres subscriber, as \
+            docs/postgres.md says"
+        );
+        if is_unasked {
+            let role = &server.role;
+            fix +=
+                &format!("\n-- to go ahead as it is, first run: CREATE SCHEMA {name} AUTHORIZATION {role};");
+        }
+        findings.push(Finding {
+            severity: error_if(is_unasked),
+            problem: format!(
+                "the publication {publication} is FOR ALL TABLES, so it carries the tables in the schema {name}. \
+                A Postgres subscriber that lacks them stops replicating"
+            ),
+            fix,
         });
     }
     findings
