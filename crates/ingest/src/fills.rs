@@ -225,10 +225,12 @@ impl Readers {
     }
 }
 
+/// A reader that has no share is told that the read is advancing, unless it has yet to take an earlier part.
 async fn send_share((reader, rows): (&mut Option<Waiting>, Vec<Row>)) {
-    if let Some(waiting) = reader.as_ref().filter(|_| !rows.is_empty())
-        && !waiting.send(Ok(FillPart::Rows(rows))).await
-    {
+    let Some(waiting) = reader.as_ref() else { return };
+    if rows.is_empty() {
+        _ = waiting.parts.try_send(Ok(FillPart::Rows(rows)));
+    } else if !waiting.send(Ok(FillPart::Rows(rows))).await {
         *reader = None;
     }
 }

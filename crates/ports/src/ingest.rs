@@ -43,7 +43,7 @@ impl FillRequest {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FillPart {
-    /// About a megabyte of rows of the requested groups, in no order.
+    /// About a megabyte of rows of the requested groups, in no order. With none, it says that the read is advancing.
     Rows(Vec<Row>),
     /// The last part. A Postgres snapshot does not correspond to one position. The rows reflect every transaction up
     /// to `visible_through`, none after `watermark`, and any subset of those in between. Applying the changes after

@@ -54,6 +54,7 @@ mod restarts;
 mod savepoints;
 mod session;
 mod setup;
+mod silence;
 mod source;
 mod spool;
 mod stream;

@@ -114,7 +114,10 @@ impl Pool {
     async fn connect(&self) -> Option<Connection> {
         let open = async {
             let mut connection = self.primary.connect().await?;
-            answered(connection.script(DO_NOT_WAIT_FOR_LOCKS)).await.map(|()| connection)
+            answered(connection.script(DO_NOT_WAIT_FOR_LOCKS)).await?;
+            // A proxy may have given another number at startup.
+            connection.backend = answered(connection.json("SELECT to_json(pg_backend_pid())", &[])).await?;
+            Ok(connection)
         };
         let opened = open.await.map_err(Error::into_outage);
         let refusal = opened.as_ref().err().map(|outage| (Instant::now(), outage.clone()));

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use sv_model::{Column, Key, KeyForm, KeySpec, Position, Row, Table, TypeKind};
 use sv_ports::{Fill, FillPart, IngestError, KeysToRead, Priority};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::client::{Connection, answered, array, quote};
 use crate::decoder::{Layout, available};
@@ -20,13 +20,12 @@ use crate::locks::QUEUEING_LOCK_TIMEOUT;
 use crate::pool::Lease;
 use crate::read_sql::{self, KeyPart};
 use crate::session::SessionState;
+use crate::silence::Watch;
 use crate::visibility::Snapshot;
 
 const PART_BYTES: usize = 1 << 20;
 /// How long the receiver may take to accept a part. If it stops, it must not keep a connection and a lock for ever.
 const READER_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long Postgres may take to find the next part's rows. A scan with no index can be silent for long.
-const PART_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The statement's last row. Rows are read by name, so it also says what those names meant.
 #[derive(Deserialize)]
@@ -109,11 +108,15 @@ struct Read {
 
 impl Read {
     async fn run(&mut self, mut connection: Lease) -> Result<FillPart> {
-        let key_parts = self.key_parts(&mut connection).await?;
         // A copy is taken now, since the shared list may later lose commits that only a newer snapshot than ours
         // sees.
         let mut pending_commits = self.session.pending_commits.lock().clone();
-        let receipt = self.select_with_retries(&mut connection, &key_parts).await?;
+        let (watch, session, parts) = (Watch::of(&connection), self.session.clone(), self.parts.clone());
+        let receipt = tokio::select! {
+            biased;
+            receipt = self.select_with_retries(&mut connection) => receipt?,
+            error = watch.lost(&session, &parts) => return Err(error),
+        };
         drop((connection, self.queueing.take()));
 
         if receipt.walsender.as_ref() != Some(&self.session.acquired.walsender) {
@@ -135,11 +138,8 @@ impl Read {
     }
 
     /// Two failures can be put right. Postgres reports both before it has found any row.
-    async fn select_with_retries(
-        &mut self,
-        connection: &mut Connection,
-        key_parts: &[KeyPart],
-    ) -> Result<Receipt> {
+    async fn select_with_retries(&mut self, connection: &mut Connection) -> Result<Receipt> {
+        let key_parts = &self.key_parts(connection).await?;
         let mut is_reader_renewed = false;
         loop {
             let error = match self.select(connection, key_parts).await {
@@ -239,8 +239,7 @@ impl Read {
         connection.send_statement(&sql, &parameters).await?;
         let mut receipt = None;
         loop {
-            let part = timeout(PART_TIMEOUT, self.next_part(connection, &mut receipt)).await;
-            let (rows, more) = part.map_err(|_| Error::Timeout)??;
+            let (rows, more) = self.next_part(connection, &mut receipt).await?;
             if !rows.is_empty() {
                 self.has_sent_rows = true;
                 let sent = self.parts.send_timeout(Ok(FillPart::Rows(rows)), READER_TIMEOUT).await;

@@ -117,3 +117,13 @@ async fn a_group_is_read_at_most_twice_however_long_a_new_column_takes_to_come_t
     }
     assert_eq!(world.database.calls("read"), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_fill_hears_that_a_shared_read_is_advancing_though_none_of_the_rows_are_its_own() {
+    let (world, leader, reader) = World::running(config()).await;
+    world.database.set(|it| it.rows = vec![row("id1 1")]);
+    let _other = leader.fill(request(&reader, &[1], Priority::FirstSync)).await.unwrap();
+    let mut fill = leader.fill(request(&reader, &[2], Priority::FirstSync)).await.unwrap();
+    assert!(matches!(fill.next().await, Some(Ok(FillPart::Rows(rows))) if rows.is_empty()));
+    assert_eq!(world.database.calls("read"), 1);
+}

@@ -17,6 +17,8 @@ mod window;
 
 use std::collections::HashMap;
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
@@ -47,6 +49,10 @@ pub struct Connection {
     /// True when no statement is running and no transaction is open.
     idle: bool,
     steering: Option<Steering>,
+    /// The process id of its backend, if it is one of the pool's.
+    pub backend: u32,
+    /// How many bytes have arrived.
+    pub received: Arc<AtomicU64>,
     /// How to call the temporary functions that this session has made, by the oid of their table.
     pub temporary_functions: HashMap<u32, String>,
 }
@@ -60,6 +66,8 @@ impl Connection {
             output: BytesMut::new(),
             idle: false,
             steering,
+            backend: 0,
+            received: Arc::default(),
             temporary_functions: HashMap::new(),
         }
     }
@@ -180,7 +188,10 @@ impl Connection {
         self.input.reserve(READ_BYTES);
         match self.socket.read_buf(&mut self.input).await? {
             0 => Err(io::Error::from(io::ErrorKind::UnexpectedEof).into()),
-            count => Ok(count),
+            count => {
+                self.received.fetch_add(count as u64, Relaxed);
+                Ok(count)
+            }
         }
     }
 

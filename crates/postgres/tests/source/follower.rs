@@ -285,8 +285,8 @@ impl Follower {
                 stepped = self.step() => stepped?,
                 part = fill.next() => match part.transpose()? {
                     Some(FillPart::Rows(part)) => {
+                        parts += usize::from(!part.is_empty());
                         rows.extend(part);
-                        parts += 1;
                     }
                     Some(FillPart::End { visible_through, watermark }) => {
                         return Ok(Filled { rows, parts, visible_through, watermark });

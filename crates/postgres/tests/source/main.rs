@@ -41,6 +41,7 @@ mod row_security;
 mod rows;
 mod sessions;
 mod setup;
+mod silences;
 mod slot;
 mod streamed;
 mod subscribers;

@@ -1,0 +1,27 @@
+# A slow read of Postgres and a lost one looked alike
+
+## How it showed
+
+A scan that found no row for 120 s was given up and begun again for ever (`store/fill-slower-than-two-minutes-never-ends`). A read whose connection had been dropped without a word held a live client for as long
+(`failover/dead-read-connection-stalls-a-move`).
+
+## Cause
+
+Both are silent, and a deadline was all that told them apart. The statements that prepare a read had no deadline at all.
+
+## Fix
+
+After 2 s of silence, the ingester asks on another connection what the read's backend is doing. If it is working, the fill's readers get an empty part, which restarts their deadlines. If it is found waiting for the engine
+four times with nothing heard in between, the read fails, and is made again on another connection. This covers all of a read's statements.
+
+## Cost
+
+One more statement when a pooled connection opens, and one small query every 2 s for each silent read. A lost connection still delays its clients by 8 s. Earlier builds take an empty part as any other.
+
+## Tests
+
+`silences.rs` in the tests of the `postgres` crate, and a test in the ingester's `fills.rs`.
+
+## Tests that changed
+
+The `postgres` crate's tests count only the parts of a fill that have rows, since on a slow machine there may now be empty ones.
