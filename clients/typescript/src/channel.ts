@@ -173,6 +173,7 @@ export class Channel {
 
   /** Answers a stream that is not a member. */
   async #sync(stream: Stream, request: ShapeRequest): Promise<Response> {
+    if (request.isLifted) return (await request.fetchWhole(this.#fetch)).response
     const outcome = await this.#catchUp(request)
     if (outcome instanceof Response) return outcome
     request.init.signal?.throwIfAborted()

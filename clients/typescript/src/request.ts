@@ -64,6 +64,11 @@ export class ShapeRequest {
     return !isSubset && (this.init.method ?? "GET").toUpperCase() === "GET"
   }
 
+  /** Whether the node shows it positions of its own after a restore, which are not the channel's. See `lift.rs`. */
+  get isLifted() {
+    return this.place.handle?.includes(".lift") === true && !this.url.searchParams.has("cache-buster")
+  }
+
   get bearerToken() {
     return new Headers(this.init.headers).get("authorization")?.match(/^bearer +(.*)$/i)?.[1]
   }

@@ -14,7 +14,6 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::body::Pieces;
 use crate::framer::Framer;
-use crate::handle;
 
 /// An SSE comment. It keeps the connection open when the node cannot say that the client is up to date.
 const KEEP_ALIVE: Bytes = Bytes::from_static(b": keep-alive\n\n");
@@ -82,7 +81,7 @@ pub fn events(
                     break None;
                 }
                 if path_change.advance(&serve, &mut feed, &mut handle, expired) {
-                    yield format!(": electric-handle {}\n\n", handle::text(handle)).into();
+                    yield format!(": electric-handle {}\n\n", framer.lift().handle_text(handle)).into();
                 }
                 owes_heartbeat |= due(sent) <= now;
                 timer.as_mut().reset(due(if owes_heartbeat { now } else { sent }));

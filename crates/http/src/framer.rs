@@ -5,8 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use sv_model::{Position, Row};
 use sv_query::Plan;
-use sv_serve::{Event, Snapshot};
+use sv_serve::{Event, Operation, Snapshot};
 
+use crate::lift::Lift;
 use crate::message;
 
 /// The size of a piece. It bounds the encoded text that a stalled client keeps in memory, and the work that is
@@ -24,9 +25,18 @@ pub enum Format {
     Subset(u32),
 }
 
+/// How one client's changes differ from those that all others share.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Dialect {
+    /// [`sv_serve::Handle::takes_upserts`].
+    pub takes_upserts: bool,
+    pub lift: Lift,
+}
+
 pub struct Framer {
     plan: Arc<Plan>,
     format: Format,
+    dialect: Dialect,
     piece: Vec<u8>,
     /// The length of the part of `piece` that holds completed transactions.
     earlier_bytes: usize,
@@ -41,7 +51,24 @@ pub struct Framer {
 impl Framer {
     pub fn new(plan: &Arc<Plan>, format: Format) -> Framer {
         let (piece, earlier_bytes, latest_at, started, open) = Default::default();
-        Framer { plan: plan.clone(), format, piece, earlier_bytes, latest_at, started, open }
+        Framer {
+            plan: plan.clone(),
+            format,
+            dialect: Dialect::default(),
+            piece,
+            earlier_bytes,
+            latest_at,
+            started,
+            open,
+        }
+    }
+
+    pub fn speaking(self, dialect: Dialect) -> Framer {
+        Framer { dialect, ..self }
+    }
+
+    pub fn lift(&self) -> Lift {
+        self.dialect.lift
     }
 
     /// Begins the reply with a subset's rows at a position.
@@ -78,7 +105,13 @@ impl Framer {
             }
         };
         self.begin_message();
-        self.piece.extend_from_slice(message::change(&self.plan, event));
+        let upsert = (self.dialect.takes_upserts && event.operation == Operation::Update)
+            .then(|| Event { operation: Operation::Insert, candidate: event.candidate.clone() });
+        let change = message::change(&self.plan, upsert.as_ref().unwrap_or(event));
+        match self.dialect.lift {
+            lift if lift.is_none() => self.piece.extend_from_slice(change),
+            lift => message::write_with_lsn(&mut self.piece, change, lift.shown(position).0),
+        }
         self.piece.extend_from_slice(br#","op_position":"#);
         message::write_number(&mut self.piece, index);
         self.open = Some((position, index));
@@ -89,7 +122,7 @@ impl Framer {
         self.end_transaction();
         self.begin_message();
         self.piece.extend_from_slice(br#"{"headers":{"control":"up-to-date","global_last_seen_lsn":""#);
-        message::write_number(&mut self.piece, position.0);
+        message::write_number(&mut self.piece, self.dialect.lift.shown(position).0);
         self.end_message(b"\"}}");
     }
 

@@ -35,6 +35,7 @@ fn handle(random: &mut StdRng) -> Handle {
         incarnation: sv_model::Incarnation(random.random()),
         table: TableId(random.random()),
         paths: random.random(),
+        takes_upserts: false,
         salt: *[0, 1, u32::MAX].choose(random).unwrap(),
     }
 }

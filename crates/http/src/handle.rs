@@ -14,8 +14,11 @@ const BYTES: usize = 61;
 /// A handle can be followed by this character and a note, such as a [`Start`](crate::start::Start).
 const NOTE_SEPARATOR: char = '.';
 
+/// The note for [`Handle::takes_upserts`]. Such a handle needs no other.
+const UPSERTS: &str = "upserts";
+
 pub fn text_with_note(handle: Handle, note: impl Display) -> String {
-    format!("{}{NOTE_SEPARATOR}{note}", text(handle))
+    format!("{}{NOTE_SEPARATOR}{note}", encode(handle))
 }
 
 /// What [`text_with_note`] added.
@@ -24,6 +27,7 @@ pub fn note(text: &str) -> Option<&str> {
 }
 
 pub fn parse(text: &str) -> Option<Handle> {
+    let takes_upserts = note(text) == Some(UPSERTS);
     let text = text.split_once(NOTE_SEPARATOR).map_or(text, |(handle, _)| handle);
     let mut bytes = [0; BYTES];
     let length = BASE64_URL_SAFE_NO_PAD.decode_slice(text, &mut bytes).ok()?;
@@ -39,10 +43,14 @@ pub fn parse(text: &str) -> Option<Handle> {
     };
     let incarnation = Incarnation(bytes.get_u64());
     let (table, salt, paths) = (TableId(bytes.get_u32()), bytes.get_u32(), bytes.get_u64());
-    Some(Handle { identity, incarnation, table, salt, paths })
+    Some(Handle { identity, incarnation, table, salt, paths, takes_upserts })
 }
 
 pub fn text(handle: Handle) -> String {
+    if handle.takes_upserts { text_with_note(handle, UPSERTS) } else { encode(handle) }
+}
+
+fn encode(handle: Handle) -> String {
     let Identity { epoch, query, version, since } = handle.identity;
     let mut bytes = Vec::with_capacity(BYTES);
     bytes.put_u8(FORMAT);

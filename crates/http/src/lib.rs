@@ -27,6 +27,7 @@ mod framer;
 mod fuzz;
 mod gzip;
 mod handle;
+mod lift;
 mod message;
 mod misspellings;
 mod offset;

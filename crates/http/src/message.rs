@@ -7,6 +7,8 @@ use sv_model::{Cell, Row, Slot};
 use sv_query::{Plan, ReplicaMode};
 use sv_serve::{Event, Operation};
 
+const LSN: &[u8] = br#","lsn":""#;
+
 struct Cells<'a>(SmallVec<[Cell<'a>; 32]>);
 
 impl<'a> Cells<'a> {
@@ -29,6 +31,16 @@ pub fn write_row(out: &mut Vec<u8>, plan: &Plan, row: &Row) {
 /// The message for a change. The first client that needs it encodes it, and the others reuse that.
 pub fn change<'a>(plan: &Plan, event: &'a Event) -> &'a [u8] {
     event.candidate.encoded[event.operation as usize].get_or_init(|| encode_change(plan, event).into())
+}
+
+/// Appends a message of [`change`], with another number as its `lsn`.
+pub fn write_with_lsn(out: &mut Vec<u8>, change: &[u8], lsn: u64) {
+    let start =
+        change.windows(LSN.len()).rposition(|text| text == LSN).expect("a change has one") + LSN.len();
+    let digits = change[start..].iter().take_while(|byte| byte.is_ascii_digit()).count();
+    out.extend_from_slice(&change[..start]);
+    write_number(out, lsn);
+    out.extend_from_slice(&change[start + digits..]);
 }
 
 fn encode_change(plan: &Plan, Event { operation, candidate }: &Event) -> Vec<u8> {
@@ -56,7 +68,7 @@ fn encode_change(plan: &Plan, Event { operation, candidate }: &Event) -> Vec<u8>
             write_headers(out, plan, "delete");
         }
     }
-    out.extend_from_slice(br#","lsn":""#);
+    out.extend_from_slice(LSN);
     write_number(out, candidate.position.0);
     out.extend_from_slice(br#"","txids":["#);
     write_number(out, candidate.xid.into());

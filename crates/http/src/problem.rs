@@ -9,6 +9,7 @@ use sv_serve::{Handle, Refusal, Rejection};
 
 use crate::body::Body;
 use crate::handle;
+use crate::lift::Lift;
 use crate::reply::{self, Response};
 use crate::start::Start;
 
@@ -25,6 +26,8 @@ pub enum Problem {
         handle: Handle,
         start: Start,
     },
+    /// A 409 to a client that has seen positions beyond the end of the log.
+    Lifted(&'static str, Handle, Lift),
     /// A 503. The client should try again, on any node.
     Unavailable(&'static str),
     Other(StatusCode, String),
@@ -44,6 +47,9 @@ impl Problem {
             Problem::Refetch(reason, handle) => return must_refetch(Some(reason), handle.map(handle::text)),
             Problem::StartAt { refetch, handle, start } => {
                 return must_refetch(refetch, Some(handle::text_with_note(handle, start)));
+            }
+            Problem::Lifted(reason, handle, lift) => {
+                return must_refetch(Some(reason), Some(lift.handle_text(handle)));
             }
             Problem::Invalid(parameter, message) => (
                 StatusCode::BAD_REQUEST,

@@ -107,7 +107,7 @@ impl Reply {
     ) -> Response {
         let mut headers = HeaderMap::with_capacity(12);
         let mut status = StatusCode::OK;
-        headers.insert(HANDLE, value(handle::text(self.handle)));
+        headers.insert(HANDLE, value(continuation.lift.handle_text(self.handle)));
         headers.insert(OFFSET, self.offset_header(continuation));
         headers.insert(header::CACHE_CONTROL, self.cache_control(continuation, preferences, config));
         headers.insert(header::CONTENT_TYPE, JSON);
@@ -136,7 +136,7 @@ impl Reply {
             (Mode::Events, &Offset::Through(through), Some(&ahead)) => {
                 value(SubsetOffset { through, ahead: Some(ahead), nonce: continuation.nonce })
             }
-            _ => value(&self.offset),
+            _ => value(shown(&self.offset, continuation)),
         }
     }
 
@@ -180,7 +180,18 @@ impl Reply {
     /// share a URL.
     fn cursor(&self, continuation: &Continuation) -> u64 {
         let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs() / CURSOR_SECONDS);
-        if self.offset == continuation.offset { now.max(continuation.cursor.wrapping_add(1)) } else { now }
+        if shown(&self.offset, continuation) == shown(&continuation.offset, continuation) {
+            now.max(continuation.cursor.wrapping_add(1))
+        } else {
+            now
+        }
+    }
+}
+
+fn shown(offset: &Offset, continuation: &Continuation) -> Offset {
+    match offset {
+        Offset::Through(position) => Offset::Through(continuation.lift.shown(*position)),
+        other => other.clone(),
     }
 }
 

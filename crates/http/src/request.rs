@@ -5,9 +5,12 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use hyper::header::HeaderValue;
+use sv_model::Position;
 use sv_query::{HOW_TO_PAGE, ReplicaMode, Shape, Window};
 use sv_serve::{Handle, Resumption};
 
+use crate::framer::Dialect;
+use crate::lift::Lift;
 use crate::offset::{Offset, ReadAhead, SubsetOffset};
 use crate::problem::Problem;
 use crate::start::{NO_START, Start, Step};
@@ -66,6 +69,7 @@ pub struct Parameters<'a> {
     live: Text<'a>,
     live_sse: Text<'a>,
     experimental_live_sse: Text<'a>,
+    has_cache_buster: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,9 +97,18 @@ pub struct Continuation {
     /// The client did not ask for a first sync, so a refetch would not make up for changes that it missed.
     pub wants_only_changes: bool,
     pub cursor: u64,
+    /// The offset has been read back through it already.
+    pub lift: Lift,
+    /// The position that the client has been shown. It is set only for Electric's libraries, which all name a `log`.
+    pub seen: Option<Position>,
 }
 
 impl Continuation {
+    pub fn dialect(&self) -> Dialect {
+        let takes_upserts = self.handle.is_some_and(|handle| handle.takes_upserts);
+        Dialect { takes_upserts, lift: self.lift }
+    }
+
     pub fn resumption(&self) -> Resumption {
         Resumption {
             received: self.offset.received(),
@@ -133,6 +146,7 @@ impl<'a> Parameters<'a> {
                 "ticket_for" => ("ticket_for", &mut this.ticket_for),
                 "secret" | "api_secret" => ("secret", &mut this.secret),
                 name => {
+                    this.has_cache_buster |= name == "cache-buster";
                     if let Some(number) = name.strip_prefix("params[") {
                         this.add_param(number, value.into_owned())?;
                     } else if let Some(part) = name.strip_prefix("subset__") {
@@ -260,6 +274,12 @@ impl<'a> Parameters<'a> {
         if mode != Mode::CatchUp && (fresh || matches!(offset, Offset::Within(..))) {
             return Err(Problem::invalid("live", "sync until `up-to-date` before going live"));
         }
+        let (offset, lift) = self.lifted(offset);
+        let seen = match offset {
+            Offset::Within(at, _) | Offset::Through(at) => Some(lift.shown(at)),
+            // Electric's own server showed positions too.
+            _ => self.offset.as_deref().and_then(|it| it.split_once('_')?.0.parse().ok()).map(Position),
+        };
         let of_subset = self.offset.as_deref().and_then(SubsetOffset::parse);
         Ok(Continuation {
             offset,
@@ -274,9 +294,26 @@ impl<'a> Parameters<'a> {
                 .filter(|it| Start::parse(it).is_none())
                 .and_then(handle::parse),
             mode,
+            lift,
+            seen: seen.filter(|_| self.log.as_deref() == Some("full")),
             wants_only_changes: self.wants_only_changes(),
             cursor: self.cursor.as_deref().and_then(|cursor| cursor.parse().ok()).unwrap_or(0),
         })
+    }
+
+    /// Only the old client inside `pglite-sync` needs the lift that a 409 offers, and others are better off with
+    /// Postgres's own positions. It starts again with an `expired_handle`, and without the newer clients' `cache-buster`.
+    fn lifted(&self, offset: Offset) -> (Offset, Lift) {
+        let lift = self.handle.as_deref().map(Lift::in_handle).unwrap_or_default();
+        match offset {
+            Offset::Through(shown) => {
+                let (position, lift) = lift.read(shown);
+                (Offset::Through(position), lift)
+            }
+            Offset::Start if self.expired_handle.is_some() && !self.has_cache_buster => (offset, lift),
+            Offset::Within(..) => (offset, lift),
+            _ => (offset, Lift::default()),
+        }
     }
 
     pub fn wants_only_changes(&self) -> bool {

@@ -18,7 +18,8 @@ use crate::access::{Grant, Meter, OffsetAges};
 use crate::body::Body;
 use crate::cipher::{Cipher, Purpose};
 use crate::events::{events, jittered};
-use crate::framer::{Format, Framer};
+use crate::framer::{Dialect, Format, Framer};
+use crate::lift::Lift;
 use crate::offset::{Offset, PageToken, ReadAhead};
 use crate::pages::{PageMemory, PageReader};
 use crate::problem::Problem;
@@ -88,7 +89,17 @@ impl Shapes {
                 let is_first = continuation.has_no_start;
                 Err(Box::pin(self.with_start(shape, rejection, is_first)).await)
             }
-            answer => Ok(answer?),
+            answer => answer.map_err(|rejection| self.with_lift(rejection, continuation.seen)),
+        }
+    }
+
+    /// Offers a [`Lift`] with a refetch, if the client has seen a later position than it will now be sent.
+    fn with_lift(&self, rejection: Rejection, seen: Option<Position>) -> Problem {
+        match (Problem::from(rejection), seen) {
+            (Problem::Refetch(reason, Some(handle)), Some(seen)) => {
+                Problem::Lifted(reason, handle, Lift::over(seen, self.serve.status().frontier))
+            }
+            (problem, _) => problem,
         }
     }
 
@@ -166,7 +177,7 @@ impl Shapes {
         };
         match admit(&self.serve, shape, &client, respond).await {
             Err(rejection) if wants_only_changes => Err(self.with_start(shape, rejection, false).await),
-            admitted => Ok(admitted?),
+            admitted => admitted.map_err(|rejection| self.with_lift(rejection, Some(offset))),
         }
     }
 
@@ -214,6 +225,7 @@ impl Shapes {
             }
             _ => Position::default(),
         };
+        let dialect = continuation.dialect();
         let reader = |at, after| self.page_reader(subscription, at, after, grant);
         let (offset, up_to_date, body) = match &continuation.offset {
             Offset::Through(after) => {
@@ -224,14 +236,14 @@ impl Shapes {
                 // that are sent.
                 Box::pin(self.serve.between_transactions()).await?;
                 let (head, snapshot) = subscription.head_with_snapshot();
-                Box::pin(self.page(handle, reader(head, None), snapshot, meter.clone())).await?
+                Box::pin(self.page(handle, reader(head, None), snapshot, dialect, meter.clone())).await?
             }
             Offset::Within(at, page) => {
                 let after = self
                     .cipher
                     .decrypt(Purpose::Cursor, &page.after)
                     .ok_or(Refusal::Refetch("unknown_handle"))?;
-                Box::pin(self.page(handle, reader(*at, Some(after)), None, meter.clone())).await?
+                Box::pin(self.page(handle, reader(*at, Some(after)), None, dialect, meter.clone())).await?
             }
             Offset::Foreign => unreachable!("an offset of another engine is never admitted"),
             Offset::Now => {
@@ -254,6 +266,7 @@ impl Shapes {
         handle: Handle,
         reader: PageReader,
         snapshot: Option<Snapshot>,
+        dialect: Dialect,
         meter: Option<Arc<Meter>>,
     ) -> Answer {
         let (subscription, at) = (&reader.subscription, reader.at);
@@ -263,7 +276,7 @@ impl Shapes {
             Some(after) => Offset::Within(at, Box::new(PageToken { order: handle.order(), after })),
             None => Offset::Through(at),
         };
-        let framer = Framer::new(subscription.plan(), Format::Array);
+        let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
         let pieces = reader.send(rows, framer, move |mut framer| {
             if let Some(snapshot) = &snapshot {
                 framer.snapshot_end(snapshot);
@@ -280,17 +293,18 @@ impl Shapes {
         subscription: &Subscription,
         handle: Handle,
         [after, exact_from]: [Position; 2],
-        &Continuation { mode, wants_only_changes, expired_handle, .. }: &Continuation,
+        continuation: &Continuation,
         grant: Option<&Grant>,
     ) -> Answer {
-        let expiry = grant.map(|grant| grant.expiry);
+        let &Continuation { mode, wants_only_changes, expired_handle, .. } = continuation;
+        let (expiry, dialect) = (grant.map(|grant| grant.expiry), continuation.dialect());
         let mut feed = subscription.follow(after);
         let mut draining = self.draining.subscribe();
         if mode == Mode::Events {
             // The first chunk is read before the headers are sent, so that a refusal can still be an HTTP
             // status.
             let first = feed.next().await?;
-            let framer = Framer::new(subscription.plan(), Format::Events);
+            let framer = Framer::new(subscription.plan(), Format::Events).speaking(dialect);
             let body = Body::Pieces(events(
                 (self.serve.clone(), handle, expired_handle),
                 feed,
@@ -316,7 +330,7 @@ impl Shapes {
         // Some client libraries show their rows after every live response, and others only at an `up-to-date`.
         // Ending every long poll with one makes them all show the same states.
         let up_to_date = chunk.current || mode == Mode::LongPoll;
-        let framer = Framer::new(subscription.plan(), Format::Array);
+        let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
         let body = Box::pin(changes_through(end, up_to_date, chunk, feed, framer)).await?;
         Ok((Offset::Through(end), up_to_date, body))
     }

@@ -124,8 +124,14 @@ mod tests {
     /// the log moves at every step. Returns whether no start is later than any rows of its stream.
     fn run(seed: u64, streams: usize, rewind: u64) -> bool {
         let identity = Identity { epoch: Default::default(), query: 1, version: 1, since: Position(0) };
-        let handle =
-            Handle { identity, incarnation: Default::default(), table: TableId(1), salt: 0, paths: 0 };
+        let handle = Handle {
+            identity,
+            incarnation: Default::default(),
+            table: TableId(1),
+            salt: 0,
+            paths: 0,
+            takes_upserts: false,
+        };
         let random = &mut StdRng::seed_from_u64(seed);
         let is_remembered = random.random_bool(0.9);
         let (mut handles, mut expired) = (vec![None::<String>; streams], None);

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use async_stream::try_stream;
 use hyper::header::HeaderValue;
 use sv_model::Position;
-use sv_query::{QueryError, Shape};
+use sv_query::{QueryError, ReplicaMode, Shape};
 use sv_serve::{Handle, Received, Refusal, Resumption, Subscription, SubsetReader, admit};
 use tokio::time::{Instant, timeout_at};
 
@@ -117,7 +117,7 @@ impl SubsetAnswer<'_> {
         // Another reply to the same request may have been read at any time since the handle was issued.
         let ahead = Some(ReadAhead { history: given.history(), position: at });
         let offset = SubsetOffset { through: after, ahead, nonce: rand::random() };
-        self.read(subscription, reader, at, [value(handle::text(given)), value(offset)]).await
+        self.read(subscription, reader, at, [self.handle_to_adopt(given), value(offset)]).await
     }
 
     fn step(&self) -> Option<Step> {
@@ -155,9 +155,15 @@ impl SubsetAnswer<'_> {
             Received::Nothing => return Err(Problem::Unavailable("the shape is changing")),
             _ => self.request.offset.clone(),
         };
-        let handle = client.handle.map(|given| value(handle::text(given)));
+        let handle = client.handle.map(|given| self.handle_to_adopt(given));
         let handle = handle.or(self.request.handle.clone()).expect("an offset comes with a handle");
         self.read(subscription, reader, head, [handle, offset]).await
+    }
+
+    fn handle_to_adopt(&self, given: Handle) -> HeaderValue {
+        let takes_upserts =
+            self.continuation.wants_only_changes && self.shape.replica == ReplicaMode::Default;
+        value(handle::text(Handle { takes_upserts, ..given }))
     }
 
     async fn plan(&self, subscription: &Subscription) -> Result<SubsetReader, Problem> {

@@ -23,6 +23,9 @@ pub struct Handle {
     pub salt: u32,
     /// [`Subscription::paths`]. The client's rows do not depend on it, but the order of its messages does.
     pub paths: u64,
+    /// The client holds only subsets, and has not asked for whole rows. An update can bring a row that it lacks into
+    /// one of them, so the protocol sends it every update as an insert.
+    pub takes_upserts: bool,
 }
 
 impl Handle {
@@ -34,6 +37,7 @@ impl Handle {
             table: subscription.plan().table.id,
             salt: 0,
             paths: subscription.paths(),
+            takes_upserts: false,
         }
     }
 

@@ -34,6 +34,8 @@ pub struct Member {
     /// It exists from the shape's first change until a checkpoint ends the last transaction.
     pub framer: Option<Box<Framer>>,
     pub has_joined: bool,
+    /// [`sv_serve::Handle::takes_upserts`].
+    pub takes_upserts: bool,
 }
 
 impl Member {
@@ -76,7 +78,13 @@ impl Member {
             not_before: None,
             framer: None,
             has_joined: false,
+            takes_upserts: false,
         })
+    }
+
+    pub fn going_on_from(mut self, continuation: Continuation) -> (Member, Continuation) {
+        self.takes_upserts = continuation.dialect().takes_upserts;
+        (self, continuation)
     }
 
     pub fn expiry(&self) -> Option<Instant> {

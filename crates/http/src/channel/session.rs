@@ -17,7 +17,7 @@ use super::member::{LastCheckpoint, Member, continuation};
 use crate::api::{Api, NAMED_SHAPES};
 use crate::callers::Caller;
 use crate::events::jittered;
-use crate::framer::{Format, Framer, PIECE_BYTES};
+use crate::framer::{Dialect, Format, Framer, PIECE_BYTES};
 use crate::problem::Problem;
 
 const MAX_SHAPES: usize = 1000;
@@ -130,7 +130,7 @@ impl Session {
             let needs_token = url.is_none_or(|url| url.starts_with(NAMED_SHAPES));
             let member = Member::authorize(&self.api, &self.caller, url, token);
             let member = tokens.unless_refused(token.filter(|_| needs_token), member).await;
-            match member.and_then(|member| Ok((member, continuation(entry, cursor)?))) {
+            match member.and_then(|member| Ok(member.going_on_from(continuation(entry, cursor)?))) {
                 Ok((member, continuation)) if entry.offset.is_none() => {
                     self.channel.resume(entry.id, member, continuation.resumption());
                 }
@@ -208,7 +208,10 @@ impl Session {
     fn encode(&mut self, changes: &Changes, mut next: usize, has_checkpoint: bool) -> usize {
         let events = changes.events();
         let Some(member) = self.channel.shape_mut(changes.id) else { return events.len() };
-        let framer = member.framer.get_or_insert_with(|| Box::new(Framer::new(&changes.plan, Format::Array)));
+        let dialect = Dialect { takes_upserts: member.takes_upserts, ..Dialect::default() };
+        let framer = member
+            .framer
+            .get_or_insert_with(|| Box::new(Framer::new(&changes.plan, Format::Array).speaking(dialect)));
         while let Some(event) = events.get(next) {
             framer.change(event);
             next += 1;

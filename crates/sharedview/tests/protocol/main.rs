@@ -10,6 +10,7 @@ mod dev;
 mod flag_values;
 #[cfg(target_os = "linux")]
 mod installed;
+mod lifts;
 mod messages;
 mod mistakes;
 mod operations;

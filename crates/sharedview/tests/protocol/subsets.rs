@@ -201,7 +201,7 @@ async fn with_an_offset_it_is_read_there_and_claims_no_later_transaction() {
     assert_eq!(reply.column("title"), ["earlier"]);
     assert_eq!(
         (reply.position(), reply.header("electric-handle")),
-        (start.position(), start.header("electric-handle"))
+        (start.position(), &*format!("{}.upserts", start.header("electric-handle")))
     );
     assert!(!includes(&reply, &later));
     assert_eq!(world.poll(CHANGES, &reply).await.messages()[0]["value"]["title"], "later");
@@ -307,7 +307,7 @@ async fn a_stale_handle_is_given_back_for_the_stream_to_refetch() {
     for place in [start.place(), "handle=123-456&offset=789_2".into()] {
         let reply = world.shape(&format!("{CHANGES}&{place}&subset__where=true")).await;
         assert_eq!(reply.column("title"), ["new"]);
-        assert!(place.contains(reply.header("electric-handle")));
+        assert!(place.contains(reply.header("electric-handle").trim_end_matches(".upserts")));
         // The handle in the stream's 409 is good for a subset at once.
         let refetch = world.shape(&format!("{CHANGES}&{}", reply.place())).await;
         assert_eq!(refetch.status, 409);
@@ -350,4 +350,28 @@ async fn no_response_ends_before_the_rows_that_were_read_ahead() {
             assert!(page.position() >= read_at && ids(&page.messages()).len() == 10_000, "{live}");
         }
     }
+}
+
+/// The client may lack the row, and TanStack DB drops an update that it cannot complete.
+#[tokio::test]
+async fn after_a_subset_an_update_comes_as_the_whole_row() {
+    let world = World::new(TASKS, &[]).await;
+    let row = json!({ "id": "1", "owner": "1", "title": "new" });
+    let mut places = Vec::new();
+    for (shape, operation) in [(CHANGES.to_owned(), "insert"), (format!("{CHANGES}&replica=full"), "update")]
+    {
+        let start = world.shape(&format!("{shape}&offset=now")).await;
+        let reply = world.shape(&format!("{shape}&{}&subset__where=title='new'", start.place())).await;
+        places.push((world.shape(&format!("{shape}&{}", reply.place())).await, shape, operation));
+    }
+    let no_subsets = world.shape(&format!("{CHANGES}&offset=now")).await;
+    write(&world, "new").await;
+    for (page, shape, operation) in places {
+        let polled = world.poll(&shape, &page).await.messages();
+        let streamed = world.client.events(&format!("/v1/shape?{shape}"), &page).await.changes().await;
+        for change in [&polled[0], &streamed[0]] {
+            assert_eq!((&change["headers"]["operation"], &change["value"]), (&json!(operation), &row));
+        }
+    }
+    assert_eq!(world.poll(CHANGES, &no_subsets).await.messages()[0]["headers"]["operation"], "update");
 }

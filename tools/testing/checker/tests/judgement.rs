@@ -359,7 +359,7 @@ async fn a_subset_must_be_the_answer_at_the_position_that_it_names() -> Result<(
         ];
         events.extend(match is_adopted {
             true => {
-                [Event::Messages(json!([task(&history, Some(1), "update", 4), up_to_date(end)]).to_string())]
+                [Event::Messages(json!([task(&history, Some(1), "insert", 4), up_to_date(end)]).to_string())]
             }
             false => [Event::Left],
         });

@@ -338,6 +338,7 @@ impl<'a> Reading<'a> {
                 self.report.subsets += 1;
                 if let Some(position) = subsets::position_after(exchange).filter(|_| *is_adopted) {
                     stream.begin_without_rows(position);
+                    stream.note_subset();
                 }
             }
             Event::Joined(handle) => stream.handle = handle[..].into(),

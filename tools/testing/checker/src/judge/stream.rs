@@ -58,6 +58,8 @@ pub(super) struct Stream<'a> {
     /// The position of the client's rows, which is unknown during the first sync.
     position: Option<Position>,
     pub rows: BTreeMap<String, Values>,
+    /// A client of subsets that has not asked for whole rows must be sent each update as an insert.
+    takes_upserts: bool,
     pub states: usize,
     pub changes: usize,
     /// The handle of the response that is being read.
@@ -69,7 +71,17 @@ pub(super) struct Stream<'a> {
 impl<'a> Stream<'a> {
     pub fn new(query: &'a Query, steps: &'a [Step]) -> Self {
         let (rows, handle, orders) = Default::default();
-        Self { query, ahead: steps, position: None, rows, states: 0, changes: 0, handle, orders }
+        Self {
+            query,
+            ahead: steps,
+            position: None,
+            rows,
+            takes_upserts: false,
+            states: 0,
+            changes: 0,
+            handle,
+            orders,
+        }
     }
 
     /// A client that has only changes is judged as if it had had the query's rows at the position where it began.
@@ -87,6 +99,11 @@ impl<'a> Stream<'a> {
         self.rows =
             rows.into_iter().filter_map(|(key, row)| Some((key.clone(), values(row.as_ref()?)))).collect();
         self.position = Some(position);
+    }
+
+    /// Notes that the client has gone on from a subset's reply.
+    pub fn note_subset(&mut self) {
+        self.takes_upserts = !self.query.full_replica;
     }
 
     /// Checks messages that arrived together, and adds the transactions among them to `received`.
@@ -183,9 +200,15 @@ impl<'a> Stream<'a> {
         let Message { key, value, old_value, headers } = message;
         let operation = headers.operation.as_deref().unwrap_or_default();
         if operation == "insert" {
-            require!(self.rows.insert(key.clone(), value.clone()).is_none(), InsertOfHeldKey, "{message:?}");
+            let was_held = self.rows.insert(key.clone(), value.clone()).is_some();
+            require!(!was_held || self.takes_upserts, InsertOfHeldKey, "{message:?}");
             return Ok(());
         }
+        require!(
+            operation != "update" || !self.takes_upserts,
+            Protocol,
+            "the row may not be held: {message:?}"
+        );
         let Some(held) = self.rows.get_mut(key) else {
             return Err((Kind::ChangeOfAbsentKey, format!("{message:?}")));
         };

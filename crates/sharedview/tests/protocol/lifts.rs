@@ -1,0 +1,49 @@
+//! `pglite-sync` applies nothing below the last `lsn` that it saved, even after a refetch.
+
+use serde_json::Value;
+
+use crate::{TASKS, World, ids, many_tasks, up_to_date};
+
+const SHAPE: &str = "table=tasks&log=full";
+
+fn lsn(change: &Value) -> u64 {
+    change["headers"]["lsn"].as_str().unwrap().parse().unwrap()
+}
+
+/// The client comes from another server, whose log was a megabyte or two further on.
+#[tokio::test]
+async fn its_positions_do_not_go_back_and_become_the_true_ones_again() {
+    let world = World::new(TASKS, &[]).await;
+    let seen = up_to_date(&world.shape("table=tasks&offset=-1").await.messages()).unwrap() + 2_000_000;
+    let refetch = world.shape(&format!("{SHAPE}&handle=old&offset={seen}_0")).await;
+    assert_eq!(refetch.status, 409);
+    let again = format!("{SHAPE}&offset=-1&expired_handle=old&handle={}", refetch.header("electric-handle"));
+    let (first, newer) = (world.shape(&again).await, world.shape(&format!("{again}&cache-buster=1")).await);
+    let start = up_to_date(&first.messages()).unwrap();
+    assert!(start >= seen);
+    assert!(up_to_date(&newer.messages()).unwrap() <= world.postgres.end_of_log().await.unwrap());
+
+    world.sql(&many_tasks(3..=3)).await;
+    let page = world.poll(SHAPE, &first).await;
+    let changes = page.messages();
+    assert!(
+        ids(&changes) == [3] && lsn(&changes[0]) > start && up_to_date(&changes) >= Some(lsn(&changes[0]))
+    );
+    let streamed = world.client.events(&format!("/v1/shape?{SHAPE}"), &first).await.changes().await;
+    assert_eq!(streamed[0], changes[0]);
+    // A client of server-sent events writes its own offset.
+    assert_eq!(page.header("electric-offset"), format!("{}_0", up_to_date(&changes).unwrap()));
+
+    world
+        .sql(&format!(
+            "SELECT pg_switch_wal(); CREATE TABLE other (); SELECT pg_switch_wal(); {}",
+            many_tasks(4..=4)
+        ))
+        .await;
+    let later = world.poll(SHAPE, &page).await;
+    let change = &later.messages()[0];
+    assert!(ids(&later.messages()) == [4] && lsn(change) > lsn(&changes[0]));
+    assert!(lsn(change) <= world.postgres.end_of_log().await.unwrap());
+    let last = world.shape(&format!("{SHAPE}&{}", later.place())).await;
+    assert_eq!(last.header("electric-handle"), newer.header("electric-handle"));
+}

@@ -1,0 +1,27 @@
+# An on-demand client missed a row that an update moved into its subset
+
+## How it showed
+
+Without `replica: 'full'`, a task that was moved into project 7 never appeared in TanStack DB's query for that project. Script: `operations/tanstack-on-demand-misses-a-row-that-moves-in`.
+
+## Cause
+
+The update had only the changed columns, and the client had never loaded the row. TanStack DB drops an update of a row that it lacks unless its own options say `replica: 'full'`, so sending more columns would not help.
+
+## Fix
+
+A subset's reply adds `.upserts` to the handle of a client with `log=changes_only` and the default replica. Every update is then sent to it as an insert of the whole row, over HTTP and on a channel.
+A refusal would have stopped every such application, including those that work. A client that follows changes and loads no subset is not affected.
+
+## Cost
+
+Such a client is sent whole rows, and no longer sees the operation `update`. Its handle changes at its first subset, so its shape joins its channel again. An older node drops the ending, until the next subset.
+
+## Tests
+
+`after_a_subset_an_update_comes_as_the_whole_row`, in `protocol/subsets.rs`.
+
+### Tests that changed
+
+- The checker requires an insert in place of each update for such a client, and still compares the whole row. `a_subset_must_be_the_answer_at_the_position_that_it_names` sends one.
+- Two tests in `protocol/subsets.rs` expect the handle that a subset gives back to have the new ending.

@@ -1,0 +1,27 @@
+# PGlite ignored everything after a restore
+
+## How it showed
+
+After a restore, `pglite-sync` took its 409, said that it was up to date, and kept the rows that were lost. Script: `operations/pglite-keeps-rows-that-a-restore-removed`.
+
+## Cause
+
+It reads its saved `lsn` once, when it starts, and commits nothing below that for as long as it runs. We send Postgres's own LSN, which a restore puts back.
+
+## Fix
+
+A 409 to a client whose offset is beyond the end of the log offers a *lift* in its handle. That stream's positions are then shown as `lift + position / 8` until the true ones are greater ([`lift.rs`](../../crates/http/src/lift.rs)).
+It needs no state, so it also works after a move to a new server with a new engine.
+
+Adding a constant, or the epoch, for good was rejected. `syncShapesToTables` commits only as far as its lowest shape, so a shape with another constant would never be applied again.
+With a lift, shapes that disagree do so only until the log has grown by a few times what the restore removed, and rounding makes that rare.
+
+Only a client that starts again as `pglite-sync` 0.6 does is lifted, since the other libraries take a position that goes back after a refetch, and their applications may compare it with Postgres's.
+
+## Cost
+
+Such a client's `lsn` is not Postgres's for a while, its changes are copied once more, and the package keeps its shape off the channel. An older node reads a lifted offset as beyond the end of the log, and orders a refetch or refuses it.
+
+## Tests
+
+`protocol/lifts.rs`, and `lift::tests`.
