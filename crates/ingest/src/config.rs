@@ -19,6 +19,8 @@ pub struct Config {
     pub evict_after: Duration,
     /// Whether no other ingester can write this log, as in a single process. No keepalives are then heard.
     pub has_private_log: bool,
+    /// Where the ingester notes what it must know after a restart to tell whether the log is its database's.
+    pub data_directory: Option<PathBuf>,
     /// How often an idle leader commits an anchor, which is what lets the slot move on.
     pub anchor_interval: Duration,
     /// How often the leader compares the source's indexes and statistics with those in the catalog.
@@ -38,6 +40,7 @@ impl Default for Config {
             backlog_bytes: 128 << 20,
             evict_after: Duration::from_millis(2500),
             has_private_log: false,
+            data_directory: None,
             anchor_interval: Duration::from_secs(10),
             statistics_interval: Duration::from_secs(60),
             seed: rand::random(),

@@ -17,22 +17,24 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use sv_model::Position;
 use sv_ports::{
-    IncarnationStart, IngestError, LogEnd, LogError, LogWriter, OpenedSource, Outage, SavedLog, Source,
-    SourceEvent, SourceServer, watch,
+    Conflict, IncarnationStart, IngestError, LogEnd, LogError, LogWriter, OpenedSource, Outage, SavedLog,
+    Source, SourceEvent, SourceServer, database_of, watch,
 };
 use tokio::time::{Instant, sleep};
 
+use crate::claim::{Claim, old_primary};
 use crate::continuity::{Discontinuity, Proof};
 use crate::ingester::{Failures, Phase};
 use crate::leader::Leader;
 use crate::{Config, incarnations};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
+pub const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
 
 pub const NAME_TAKEN: &str = "the engine of another database is using this log. Give each database a --name \
-    of its own, after `sharedview uninstall` has removed the slot that this one made";
+    of its own, after `sharedview uninstall` has removed the slot that this one made. If this database \
+    replaces that one, stop every ingest node and delete the JetStream stream <name>_log";
 
 /// Why an ingester stopped leading, or could not start.
 pub enum StepDown {
@@ -69,15 +71,6 @@ fn last_server(tail: &LogEnd, opened: &OpenedSource) -> Option<SourceServer> {
     tail.followed.as_ref().filter(|(source, _)| opened.is_same_database(source)).map(|(_, server)| *server)
 }
 
-fn old_primary(found: SourceServer, successor: SourceServer) -> StepDown {
-    StepDown::Failed(Outage::Misconfigured(format!(
-        "the primary that can be reached is on timeline {}, and was replaced by one on timeline {}. Fix: start that \
-        one, or make it reachable. To go back to the old one on purpose, make it the only host in every ingester's \
-        database URL, and every client then refetches",
-        found.timeline, successor.timeline
-    )))
-}
-
 pub async fn next_events(opened: &mut OpenedSource) -> Result<Vec<SourceEvent>, StepDown> {
     Ok(opened
         .events
@@ -93,6 +86,7 @@ pub struct Election {
     log: Arc<dyn LogWriter>,
     phase: watch::Sender<Phase>,
     failures: watch::Sender<Failures>,
+    claim: Claim,
     random: StdRng,
     /// How often this ingester has evicted the slot's holder since it last heard a keepalive. Each eviction doubles
     /// the wait for the next: a holder that keeps taking the slot back is alive, and is writing some other log.
@@ -108,7 +102,9 @@ impl Election {
         failures: watch::Sender<Failures>,
     ) -> Election {
         let random = StdRng::seed_from_u64(config.seed);
-        Election { config: Arc::new(config), source, log, phase, failures, random, evictions: 0 }
+        let claim = Claim::new(source.addresses(), config.data_directory.as_deref());
+        log.set_addresses(source.addresses());
+        Election { config: Arc::new(config), source, log, phase, failures, claim, random, evictions: 0 }
     }
 
     pub async fn run(mut self) {
@@ -139,7 +135,10 @@ impl Election {
         // An ingester that cannot reach the log must leave the slot to one that can.
         self.log.tail().await?;
         let mut opened = self.stand_by().await?;
-        self.check_log_is_free(&mut opened).await?;
+        let tail = self.log.tail().await?;
+        if !self.config.has_private_log {
+            self.claim.check(&tail, &mut opened, &*self.source, &*self.log).await?;
+        }
         let keepalives = async {
             loop {
                 self.log.send_keepalive();
@@ -149,7 +148,7 @@ impl Election {
         tokio::select! {
             biased;
             never = keepalives => never,
-            stop = self.lead(opened) => stop,
+            stop = self.lead(opened, &tail) => stop,
         }
     }
 
@@ -191,31 +190,22 @@ impl Election {
     async fn may_evict(&self) -> Result<bool, StepDown> {
         // An empty log has never had a leader.
         let Some(saved) = self.log.tail().await?.saved else { return Ok(false) };
+        if self.source.held_slot_database().is_some_and(|held| held != database_of(&saved.source)) {
+            return Ok(false);
+        }
         // A log's own writer keeps the slot behind the anchor.
         let is_slot_ahead = self.source.held_slot_start().is_some_and(|start| start >= saved.anchor.position);
         Ok(!(self.config.has_private_log && is_slot_ahead))
     }
 
-    /// Fails if the log belongs to another database and that database's engine is still writing it. Otherwise the
-    /// two engines would take the log from each other for ever, and each would serve the other's rows half of the
-    /// time. The same goes for an old primary while its successor has a leader.
-    async fn check_log_is_free(&self, opened: &mut OpenedSource) -> Result<(), StepDown> {
-        let tail = self.log.tail().await?;
-        let refusal = match last_server(&tail, opened) {
-            Some(last) if opened.server.timeline < last.timeline => old_primary(opened.server, last),
-            None if tail.saved.is_some() => StepDown::NameTaken,
-            _ => return Ok(()),
-        };
-        let keepalives = self.log.keepalives_heard();
-        sleep(4 * KEEPALIVE_INTERVAL).await;
-        // One keepalive proves nothing, since a standby of this database sends one when it evicts.
-        if self.log.keepalives_heard() > keepalives + 1 { Err(refusal) } else { Ok(()) }
-    }
-
-    /// Returns the end of the saved log, which no leader on another server can move any more.
-    async fn take_log(&self, opened: &mut OpenedSource) -> Result<LogEnd, StepDown> {
+    /// Returns the end of the saved log, which no leader on another server can move any more. `claimed` is
+    /// where it ended when this ingester found that it may take it.
+    async fn take_log(&self, opened: &mut OpenedSource, claimed: &LogEnd) -> Result<LogEnd, StepDown> {
         loop {
             let tail = self.log.tail().await?;
+            if tail.followed != claimed.followed && last_server(&tail, opened) != Some(opened.server) {
+                return Err(LogError::Superseded(Conflict::OtherServer).into());
+            }
             let Some(previous) = last_server(&tail, opened).filter(|it| *it != opened.server) else {
                 return Ok(tail);
             };
@@ -240,9 +230,9 @@ impl Election {
         self.config.evict_after.mul_f64(self.random.random_range(1.0..1.2)) * (1 << self.evictions.min(5))
     }
 
-    async fn lead(&self, mut opened: OpenedSource) -> Result<Infallible, StepDown> {
+    async fn lead(&self, mut opened: OpenedSource, claimed: &LogEnd) -> Result<Infallible, StepDown> {
         self.phase.send_replace(Phase::Starting);
-        let tail = self.take_log(&mut opened).await?;
+        let tail = self.take_log(&mut opened, claimed).await?;
         let reason = match &tail.saved {
             None => Discontinuity::NoSavedLog,
             Some(saved) => match self.resume(&mut opened, saved).await {

@@ -16,6 +16,7 @@
 mod acknowledgements;
 mod batcher;
 mod catalog_events;
+mod claim;
 mod config;
 mod continuity;
 mod election;

@@ -186,6 +186,8 @@ impl Appender {
             return Ok(AppendOutcome::Lost(Conflict::Truncated));
         }
         released.send_modify(|released| *released = Ok(tip.releases()));
+        // This comes before any append, which a full disk would refuse.
+        self.trim(&end).await;
         self.restore_catalog(&mut end).await?;
         let Some((envelopes, catalog)) = group else {
             self.end = Some(end);
@@ -202,12 +204,12 @@ impl Appender {
         let bytes = envelopes.iter().map(|envelope| envelope.bytes() as u64).sum();
         let catalog = Some(self.save_catalog(&mut end, catalog, bytes).await?);
         let tip = envelopes.iter().fold(tip, |tip, envelope| tip.merge(envelope.tip));
-        let summary = Summary { tip, catalog, ..end.summary.clone() };
+        let summary =
+            Summary { tip, catalog, ..end.summary.clone() }.with_addresses(&self.shared.addresses.lock());
         end.append(&*records, Payload::Envelopes, &envelopes, summary).await?;
         *self.confirmed.lock() = started;
         histogram!("sharedview_log_append_seconds").record(started.elapsed());
         self.end = Some(end);
-        self.trim().await;
         Ok(AppendOutcome::Appended)
     }
 
@@ -263,11 +265,13 @@ impl Appender {
 
     /// The appender trims old records itself. If the storage did it by age, a long enough stop would remove the last
     /// record too, and with it the epoch.
-    async fn trim(&mut self) {
-        let Some(&(at, sequence)) = self.milestones.front() else { return };
+    async fn trim(&mut self, end: &End) {
+        let Some(&(at, sequence)) = self.milestones.front() else {
+            return self.milestones.push_back((Instant::now(), end.sequence));
+        };
         if at.elapsed() > self.shared.config.max_age {
             self.milestones.pop_front();
-            let sequence = self.catalog.as_ref().map_or(0, |saved| sequence.min(saved.pointer.start));
+            let sequence = end.summary.catalog.map_or(0, |catalog| sequence.min(catalog.start));
             if let Err(error) = self.shared.records.trim(sequence).await {
                 tracing::warn!(%error, "cannot trim the log");
             }

@@ -65,6 +65,8 @@ pub struct LogContext {
     pub heard: watch::Sender<RecentBroadcasts>,
     /// Only an ingester keeps a bookmark.
     pub bookmark: Arc<OnceLock<Bookmark>>,
+    /// What this process records as the source's addresses when it leads.
+    pub addresses: Mutex<Vec<u64>>,
     /// The epoch and the server of the last batch that a follower in this process accepted.
     pub followed: Mutex<Option<(Epoch, SourceServer)>>,
     /// When the network last delivered anything. It also delivers what this process sends.
@@ -99,6 +101,7 @@ impl LogContext {
             network,
             heard,
             bookmark,
+            addresses: Mutex::default(),
             followed: Mutex::default(),
             last_message,
             outage: Mutex::default(),
@@ -240,8 +243,9 @@ impl LogWriter for BatchLog {
     async fn tail(&self) -> Result<LogEnd, LogError> {
         let (revision, summary) = replay::end(&*self.0.records, Freshness::Latest).await?;
         let followed = summary.as_ref().map(|summary| (summary.source.clone(), summary.server));
+        let addresses = summary.as_ref().map(|summary| summary.addresses.clone()).unwrap_or_default();
         let summary = summary.filter(|summary| self.0.heard.borrow().forked != Some(summary.tip.epoch));
-        let Some(summary) = summary else { return Ok(LogEnd { revision, saved: None, followed }) };
+        let Some(summary) = summary else { return Ok(LogEnd { revision, saved: None, followed, addresses }) };
         let checkpoint = replay::checkpoint(&*self.0.records, &summary).await?;
         let (Summary { tip, source, server, .. }, heard) = (summary, self.0.heard.borrow());
         let Tip { epoch, anchor, to } = heard.tip(tip.epoch).map_or(tip, |heard| heard.merge(tip));
@@ -254,7 +258,7 @@ impl LogWriter for BatchLog {
             broadcast,
             was_heard,
         });
-        Ok(LogEnd { revision, saved, followed })
+        Ok(LogEnd { revision, saved, followed, addresses })
     }
 
     async fn current_writer(&self) -> Result<Option<(Epoch, SourceServer)>, LogError> {
@@ -264,6 +268,10 @@ impl LogWriter for BatchLog {
             Ok(summary.map(|summary| (summary.tip.epoch, summary.server)))
         };
         self.0.current_writer.get(read).await
+    }
+
+    fn set_addresses(&self, addresses: Vec<u64>) {
+        *self.0.addresses.lock() = addresses;
     }
 
     async fn begin_epoch(
@@ -278,7 +286,8 @@ impl LogWriter for BatchLog {
         let number = saved_number.max(self.0.heard.borrow().highest_epoch_number()).wrapping_add(1);
         let epoch = Epoch { number, nonce: xxh3_64_with_seed(&seal(&(number, anchor)), self.0.config.seed) };
         let tip = Tip { epoch, to: Mark::whole(anchor.position), anchor };
-        let summary = Summary { tip, source: source.clone(), server, catalog: None };
+        let summary = Summary { tip, source: source.clone(), server, catalog: None, addresses: Vec::new() };
+        let summary = summary.with_addresses(&self.0.addresses.lock());
         let mut end = End { sequence: revision, summary: summary.clone() };
         end.append_summary(&*self.0.records, summary).await?;
         let checkpoint = Checkpoint { epoch, position: anchor.position, catalog: Arc::default() };
@@ -290,9 +299,8 @@ impl LogWriter for BatchLog {
         let (sequence, summary) = replay::end(records, Freshness::Latest).await?;
         let summary = summary.filter(|_| sequence == revision);
         let summary = summary.ok_or(LogError::Superseded(Conflict::LostRace))?;
-        End { sequence, summary: summary.clone() }
-            .append_summary(records, Summary { server, ..summary })
-            .await
+        let changed = Summary { server, ..summary.clone() }.with_addresses(&self.0.addresses.lock());
+        End { sequence, summary }.append_summary(records, changed).await
     }
 
     fn resume(&self, saved: &SavedLog, source_head: Position) -> Box<dyn Publisher> {
@@ -307,5 +315,9 @@ impl LogWriter for BatchLog {
 
     fn keepalives_heard(&self) -> u64 {
         self.0.keepalives.load(Ordering::Relaxed)
+    }
+
+    fn batches_heard(&self) -> u64 {
+        self.0.heard.borrow().count()
     }
 }

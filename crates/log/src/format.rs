@@ -140,6 +140,18 @@ pub struct Summary {
     pub server: SourceServer,
     /// Where to find the catalog at the tip's frontier. `None` stands for the empty catalog.
     pub catalog: Option<Pointer>,
+    /// See [`sv_ports::LogEnd::addresses`]. The newest come first.
+    #[serde(default)]
+    pub addresses: Vec<u64>,
+}
+
+impl Summary {
+    const MAX_ADDRESSES: usize = 12;
+
+    pub fn with_addresses(self, newest: &[u64]) -> Summary {
+        let older = self.addresses.iter().filter(|address| !newest.contains(address));
+        Summary { addresses: newest.iter().chain(older).take(Self::MAX_ADDRESSES).copied().collect(), ..self }
+    }
 }
 
 /// Where a payload is in the saved log.
@@ -307,8 +319,13 @@ mod tests {
     fn record(payload: Payload, server: SourceServer) -> Record {
         let catalog = Some(Pointer { start: u64::MAX - 1, checksum: u64::MAX });
         let source = "7312345678901234567/16384,1".into();
-        let summary = Summary { tip: envelope().tip, source, server, catalog };
+        let summary = Summary { tip: envelope().tip, source, server, catalog, addresses: Vec::new() };
         Record { summary, payload, start: u64::MAX, part: part() }
+    }
+
+    fn record_with_addresses() -> Record {
+        let record = record(Payload::Catalog, SERVER);
+        Record { summary: record.summary.with_addresses(&[u64::MAX; 100]), ..record }
     }
 
     #[test]
@@ -327,6 +344,7 @@ mod tests {
         let records = [Payload::Envelopes, Payload::Catalog].map(|it| record(it, SourceServer::default()));
         golden::check("log-records", &records);
         golden::check("log-record-with-server", &record(Payload::Envelopes, SERVER));
+        golden::check("log-record-with-addresses", &record_with_addresses());
         assert_eq!(unseal(&golden::bytes("log-seal", &seal(&7u8))), Ok(7u8));
     }
 
@@ -334,5 +352,6 @@ mod tests {
     fn the_envelopes_fit_in_the_room_that_is_left_for_them() {
         assert!(format::encode(&envelope()).len() <= envelope().bytes());
         assert!(seal(&record(Payload::Catalog, SERVER)).len() <= MESSAGE_OVERHEAD_BYTES / 2);
+        assert!(seal(&record_with_addresses()).len() <= MESSAGE_OVERHEAD_BYTES * 2 / 3);
     }
 }

@@ -118,6 +118,10 @@ impl RecentBroadcasts {
             || self.arrivals.iter().any(|arrival| arrival.envelope.tip.epoch == epoch)
     }
 
+    pub fn count(&self) -> u64 {
+        self.dropped + self.arrivals.len() as u64
+    }
+
     pub fn highest_epoch_number(&self) -> u32 {
         self.tips.iter().map(|tip| tip.epoch.number).max().unwrap_or(0)
     }

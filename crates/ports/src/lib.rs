@@ -29,8 +29,8 @@ pub use pace::Pace;
 pub use shard::{CopyStatus, NoPeers, NodeId, Peers, SHARDS, Shard, ShardSet, StoreCopy, group_hash};
 pub use single_flight::{SharedReading, SingleFlight};
 pub use source::{
-    CatalogEvent, IncarnationStart, KeysToRead, OpenedSource, RestartRecord, Rewritten, SortedChanges,
-    Source, SourceEvent, SourceServer, SourceSession,
+    CatalogEvent, IncarnationStart, KeysToRead, Kinship, OpenedSource, RestartRecord, Rewritten,
+    SortedChanges, Source, SourceEvent, SourceServer, SourceSession, database_of,
 };
 pub use store::{Read, Store, StoreError};
 pub use sv_model::{Cursor, Item, Page, Priority, Want};

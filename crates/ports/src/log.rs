@@ -150,6 +150,8 @@ pub struct LogEnd {
     pub saved: Option<SavedLog>,
     /// [`SavedLog::source`] and [`SavedLog::server`], which are known even if the epoch must end.
     pub followed: Option<(String, SourceServer)>,
+    /// The [addresses](crate::Source::addresses) that the latest leaders of the epoch were given.
+    pub addresses: Vec<u64>,
 }
 
 #[async_trait]
@@ -158,6 +160,9 @@ pub trait LogWriter: Send + Sync + 'static {
 
     /// The epoch and the server that the saved log names now. Any other leader has been replaced.
     async fn current_writer(&self) -> Result<Option<(Epoch, SourceServer)>, LogError>;
+
+    /// Has this process add these to [`LogEnd::addresses`] whenever it leads.
+    fn set_addresses(&self, addresses: Vec<u64>);
 
     /// Begins a new epoch, provided that the log is still at `revision`. The epoch starts just after `anchor`, with
     /// an empty catalog.
@@ -182,6 +187,9 @@ pub trait LogWriter: Send + Sync + 'static {
 
     /// How many keepalives have come from other ingesters.
     fn keepalives_heard(&self) -> u64;
+
+    /// How many batches this process has heard. Unlike keepalives, they show that a leader's source is alive.
+    fn batches_heard(&self) -> u64;
 }
 
 #[async_trait]

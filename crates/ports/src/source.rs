@@ -101,6 +101,16 @@ pub struct SourceServer {
     pub started_at: i64,
 }
 
+/// What a source knows of how the server that it has opened is related to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kinship {
+    /// The address that led to the other server now leads to this one, as after a restart or a change of DNS.
+    SameAddress,
+    /// The source's addresses include both, or this one was a standby that copied the slot.
+    Replica,
+    Unknown,
+}
+
 pub struct OpenedSource {
     /// Differs whenever the source knows that it is another history, as with another system id. The part
     /// before any comma names the database, and stays the same through a failover.
@@ -117,8 +127,13 @@ pub struct OpenedSource {
 
 impl OpenedSource {
     pub fn is_same_database(&self, identity: &str) -> bool {
-        self.identity.split(',').next() == identity.split(',').next()
+        database_of(&self.identity) == database_of(identity)
     }
+}
+
+/// The part of an [`OpenedSource::identity`] that names the database.
+pub fn database_of(identity: &str) -> &str {
+    identity.split_once(',').map_or(identity, |(database, _)| database)
 }
 
 #[async_trait]
@@ -130,6 +145,21 @@ pub trait Source: Send + Sync + 'static {
     /// What [`OpenedSource::start`] would have been, when `open` last found that another ingester had the slot.
     fn held_slot_start(&self) -> Option<Position> {
         None
+    }
+
+    /// The [database](database_of) of that slot, if the source can tell.
+    fn held_slot_database(&self) -> Option<String> {
+        None
+    }
+
+    /// How the server that `open` last reached is related to this one.
+    fn kinship(&self, _: SourceServer) -> Kinship {
+        Kinship::SameAddress
+    }
+
+    /// A hash of each address at which the operator has said that the database is.
+    fn addresses(&self) -> Vec<u64> {
+        Vec::new()
     }
 
     /// Whether `open` chooses among several servers. If not, the operator has said which one is the primary.

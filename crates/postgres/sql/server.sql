@@ -3,6 +3,7 @@ SELECT json_build_object(
   'version', current_setting('server_version_num')::int,
   'role', quote_ident(current_user),
   'is_standby', pg_is_in_recovery(),
+  'started_at', (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::int8,
   'wal_level', current_setting('wal_level'),
   'encoding', current_setting('server_encoding'),
   'may_replicate', me.rolsuper OR me.rolreplication OR EXISTS (
@@ -61,6 +62,7 @@ SELECT json_build_object(
       'confirmed', confirmed_flush_lsn - '0/0',
       'is_lost', coalesce(wal_status = 'lost' OR to_jsonb(s) ->> 'invalidation_reason' IS NOT NULL, false),
       'is_failover', coalesce((to_jsonb(s) -> 'failover')::bool, false),
+      'is_copy', coalesce((to_jsonb(s) -> 'synced')::bool, false),
       'retained_bytes', CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_lsn() - restart_lsn END)
     FROM pg_replication_slots s WHERE slot_name = wanted))
 -- All of a server's databases share slot names.

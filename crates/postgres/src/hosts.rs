@@ -3,13 +3,16 @@
 //! One host is simply taken to be the primary. Of several, each is asked five times a second what it is. An old
 //! primary may go on accepting writes, so the primary is the one on the latest timeline, and not the first to answer.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::Deserialize;
-use sv_ports::{Outage, SourceServer, watch};
+use sv_ports::{Kinship, Outage, SourceServer, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::client::{Address, Connection, answered};
 use crate::error::{Error, Result};
@@ -23,6 +26,8 @@ const FIRST_ANSWER: Duration = Duration::from_secs(1);
 /// While no host is a primary, a caller waits this long for a promotion. Otherwise it would be in the pause between
 /// its attempts when that happens.
 const PROMOTION_WAIT: Duration = Duration::from_secs(2);
+/// How many servers are remembered.
+const MAX_SIGHTINGS: usize = 64;
 
 pub const START_TIME: &str = "SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::int8";
 /// The name of a WAL file begins with its timeline.
@@ -61,12 +66,18 @@ pub struct Host {
 pub struct Answer {
     /// A standby has none.
     timeline: Option<u32>,
+    started_at: i64,
     pub replication: Replication,
 }
 
 impl Host {
     fn timeline(&self) -> Option<u32> {
         self.answer.as_ref()?.as_ref().ok()?.timeline
+    }
+
+    /// Two addresses may lead to one server.
+    fn is_same_server(&self, other: &Host) -> bool {
+        matches!((&self.answer, &other.answer), (Some(Ok(one)), Some(Ok(other))) if one.started_at == other.started_at)
     }
 
     pub fn failure(&self) -> Option<Outage> {
@@ -77,7 +88,25 @@ impl Host {
     }
 }
 
+/// The start times of the servers that have answered, with their addresses. The latest to answer is last.
+#[derive(Clone, Default)]
+struct Sightings(Arc<Mutex<VecDeque<Sighting>>>);
+
+type Sighting = (i64, Arc<Address>);
+
+impl Sightings {
+    fn note(&self, started_at: i64, address: &Arc<Address>) {
+        let mut sightings = self.0.lock();
+        sightings.retain(|(known, at)| *known != started_at || !Arc::ptr_eq(at, address));
+        sightings.push_back((started_at, address.clone()));
+        if sightings.len() > MAX_SIGHTINGS {
+            sightings.pop_front();
+        }
+    }
+}
+
 pub struct Hosts {
+    sightings: Sightings,
     hosts: watch::Sender<Vec<Host>>,
     question: String,
     /// When the polling began, and its tasks. It begins on first use.
@@ -90,9 +119,10 @@ impl Hosts {
         let hosts = addresses.into_iter().map(|address| Host { address: Arc::new(address), answer: None });
         let replication = REPLICATION.replace("@name@", name);
         Hosts {
+            sightings: Sightings::default(),
             hosts: watch::Sender::new(hosts.collect()),
             question: format!(
-                "SELECT json_build_object('timeline', {TIMELINE}, 'replication', ({replication}))"
+                "SELECT json_build_object('timeline', {TIMELINE}, 'started_at', ({START_TIME}), 'replication', ({replication}))"
             ),
             polling: OnceLock::new(),
         }
@@ -100,6 +130,27 @@ impl Hosts {
 
     pub fn are_several(&self) -> bool {
         self.hosts.borrow().len() > 1
+    }
+
+    /// See [`sv_ports::Source::addresses`].
+    pub fn hashes(&self) -> Vec<u64> {
+        let name = |host: &Host| format!("{}/{}", host.address, host.address.database);
+        self.hosts.borrow().iter().map(|host| xxh3_64(name(host).as_bytes())).collect()
+    }
+
+    pub fn note_server(&self, started_at: i64, address: &Arc<Address>) {
+        self.sightings.note(started_at, address);
+    }
+
+    /// How the server that is now at the address is related to another, by what this process has seen.
+    pub fn kinship(&self, address: &Arc<Address>, other: SourceServer) -> Kinship {
+        let sightings = self.sightings.0.lock();
+        let places = sightings.iter().filter(|(started_at, _)| *started_at == other.started_at);
+        match places.map(|(_, at)| Arc::ptr_eq(at, address)).max() {
+            None => Kinship::Unknown,
+            Some(true) => Kinship::SameAddress,
+            Some(false) => Kinship::Replica,
+        }
     }
 
     pub async fn primary(&self) -> Result<Arc<Address>> {
@@ -125,10 +176,17 @@ impl Hosts {
         self.hosts.borrow().iter().filter_map(Host::timeline).max().unwrap_or_default()
     }
 
-    /// Waits until a host is the primary of a later timeline than this, and returns it.
-    pub async fn promoted(&self, timeline: u32) -> Arc<Address> {
-        let later = |host: &&Host| host.timeline() > Some(timeline);
-        self.hosts.until(|hosts| hosts.iter().find(later).map(|host| host.address.clone())).await
+    /// Waits until some host should be followed in place of this primary, and returns it. That is the primary of a later
+    /// timeline, or of the same one if it comes earlier in the URL.
+    pub async fn promoted(&self, address: &Arc<Address>, timeline: u32) -> Arc<Address> {
+        let successor = |hosts: &Vec<Host>| {
+            let own = hosts.iter().position(|host| Arc::ptr_eq(&host.address, address))?;
+            let is_twin =
+                |host: &Host| host.timeline() == Some(timeline) && !host.is_same_server(&hosts[own]);
+            let later = hosts.iter().find(|host| host.timeline() > Some(timeline));
+            later.or(hosts[..own].iter().find(|host| is_twin(host))).map(|host| host.address.clone())
+        };
+        self.hosts.until(successor).await
     }
 
     pub fn others(&self, address: &Arc<Address>) -> Vec<Host> {
@@ -137,7 +195,9 @@ impl Hosts {
 
     fn start_polling(&self) -> JoinSet<()> {
         let count = self.hosts.borrow().len();
-        (0..count).map(|index| poll(self.hosts.clone(), index, self.question.clone())).collect()
+        (0..count)
+            .map(|index| poll(self.hosts.clone(), self.sightings.clone(), index, self.question.clone()))
+            .collect()
     }
 }
 
@@ -158,7 +218,7 @@ fn no_primary(hosts: &[Host]) -> Error {
     Error::Outage(if needs_operator { Outage::Misconfigured(problem) } else { Outage::Source(problem) })
 }
 
-async fn poll(hosts: watch::Sender<Vec<Host>>, index: usize, question: String) {
+async fn poll(hosts: watch::Sender<Vec<Host>>, sightings: Sightings, index: usize, question: String) {
     let (address, mut kept) = (hosts.borrow()[index].address.clone(), None);
     loop {
         let ask = async {
@@ -167,7 +227,8 @@ async fn poll(hosts: watch::Sender<Vec<Host>>, index: usize, question: String) {
                 None => Connection::open(&address).await?,
             };
             let answer = timeout(POLL_TIMEOUT, connection.json(&question, &[])).await;
-            let answer = answer.map_err(|_| Error::Timeout)??;
+            let answer: Answer = answer.map_err(|_| Error::Timeout)??;
+            sightings.note(answer.started_at, &address);
             kept = Some(connection);
             Ok(answer)
         };

@@ -11,19 +11,21 @@ use std::time::Duration;
 use serde::Deserialize;
 use sv_model::Position;
 use sv_ports::Priority;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::client::{Connection, answered};
 use crate::config::Target;
 use crate::doctor::{Finding, Severity};
 use crate::error::{Error, Result};
-use crate::hosts::Host;
+use crate::hosts::{Host, Primary};
 use crate::session::SessionState;
 
 pub const REPLICATION: &str = include_str!("../sql/replication.sql");
 pub const FAILOVER_SLOTS_VERSION: u32 = 170_000;
 
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a new connection checks that the primary's address still leads to it.
+const ADDRESS_INTERVAL: Duration = Duration::from_secs(5);
 const DROP_ORIGINAL: &str = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots \
     WHERE slot_name = $1 AND failover AND NOT synced AND pg_is_in_recovery()";
 const STANDBY_SETTINGS: &str = "hot_standby_feedback = on, sync_replication_slots = on, a primary_slot_name, \
@@ -213,17 +215,29 @@ pub async fn wait_for_standbys(session: &SessionState, position: Position) -> Re
 /// Ends the session when another host becomes the primary, since the old one may fall silent, or go on streaming.
 pub fn spawn(session: Arc<SessionState>) {
     tokio::spawn(async move {
+        let primary = &session.acquired.primary;
         let watch = async {
             tokio::select! {
-                successor = session.target.hosts.promoted(session.acquired.primary.server.timeline) => {
+                successor = session.target.hosts.promoted(&primary.address, primary.server.timeline) => {
                     Err::<Infallible, _>(Error::NewPrimary(successor.to_string()))
                 }
+                () = address_moves(primary) => Err(Error::WrongServer),
                 never = drop_originals(&session) => match never {},
             }
         };
         let Err(error) = session.during(watch).await;
         session.end(error);
     });
+}
+
+/// Returns once the primary's address leads to another server. The connections that are open would never show that.
+async fn address_moves(primary: &Primary) {
+    loop {
+        sleep(ADDRESS_INTERVAL).await;
+        if let Ok(Err(Error::WrongServer)) = timeout(ADDRESS_INTERVAL, primary.connect()).await {
+            return;
+        }
+    }
 }
 
 /// Drops the slot that the engine made on a former primary, once that is a standby of the present one. The slot would

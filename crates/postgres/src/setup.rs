@@ -22,6 +22,8 @@ pub struct Server {
     /// The engine's role, quoted for SQL.
     pub role: String,
     pub is_standby: bool,
+    /// See [`sv_ports::SourceServer::started_at`].
+    pub started_at: i64,
     pub wal_level: String,
     pub encoding: String,
     pub may_replicate: bool,
@@ -79,6 +81,8 @@ pub struct Slot {
     pub is_lost: bool,
     /// Whether standbys may copy it.
     pub is_failover: bool,
+    /// Whether this server copied it from a primary, when it was a standby.
+    pub is_copy: bool,
     pub retained_bytes: Option<i64>,
 }
 

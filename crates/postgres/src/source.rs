@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use sv_model::{Position, one_line};
-use sv_ports::{IngestError, OpenedSource, Outage, Source, SourceHealth, SourceServer};
+use sv_ports::{IngestError, Kinship, OpenedSource, Outage, Source, SourceHealth, SourceServer};
 
 use crate::catalog_check::Detection;
 use crate::client::{Address, Connection, answered};
@@ -29,12 +29,20 @@ use crate::{monitor, promotion, stream};
 const SMALL_BLOCKS: &str = "SELECT set_config('logical_decoding_work_mem', \
     least(pg_size_bytes(current_setting('logical_decoding_work_mem')) / 1024, 4096)::text, false)";
 
+/// As in the first part of a session's identity. Some providers refuse this function.
+const DATABASE: &str = "SELECT to_json(format('system %s database %s', \
+    (system_identifier + 18446744073709551616) % 18446744073709551616, oid)) \
+    FROM pg_control_system(), pg_database WHERE datname = current_database()";
+
 pub struct PostgresSource {
     config: Config,
     target: Arc<Target>,
     /// An ingester that stands by keeps one connection to the primary, to ask whether the slot is free.
     waiting: Mutex<Option<(Arc<Address>, Connection)>>,
     held_slot_start: Mutex<Option<Position>>,
+    held_slot_database: Mutex<Option<String>>,
+    /// The address of the last server that was asked for the slot, and whether its slot was copied from a primary.
+    reached: Mutex<Option<(Arc<Address>, bool)>>,
     stuck: Stuck,
     /// Whether the last session ended because it could not keep the transactions in progress. The next one has
     /// Postgres keep them, which is slower but gets past them.
@@ -60,6 +68,8 @@ impl PostgresSource {
             target,
             waiting: Mutex::default(),
             held_slot_start: Mutex::default(),
+            held_slot_database: Mutex::default(),
+            reached: Mutex::default(),
             stuck: Stuck::default(),
             has_spool_failed: Arc::default(),
             stage: Mutex::default(),
@@ -73,7 +83,7 @@ impl PostgresSource {
             let address = self.target.hosts.primary().await?;
             tokio::select! {
                 biased;
-                _ = self.target.hosts.promoted(self.target.hosts.timeline()) => {}
+                _ = self.target.hosts.promoted(&address, self.target.hosts.timeline()) => {}
                 opened = self.take_slot(&address, evict) => return opened,
             }
         }
@@ -81,16 +91,23 @@ impl PostgresSource {
 
     async fn take_slot(&self, address: &Arc<Address>, evict: bool) -> Result<OpenedSource> {
         let kept = self.waiting.lock().take().filter(|(kept, _)| Arc::ptr_eq(kept, address));
-        let mut control = match kept.and_then(|(_, mut kept)| kept.is_reusable().then_some(kept)) {
+        let kept = kept.and_then(|(_, mut kept)| kept.is_reusable().then_some(kept));
+        let was_waiting = kept.is_some();
+        let mut control = match kept {
             Some(connection) => connection,
             None => Connection::open(address).await?,
         };
         let server = answered(Server::inspect(&mut control, &self.target)).await?;
+        self.target.hosts.note_server(server.started_at, address);
+        *self.reached.lock() = Some((address.clone(), server.slot.as_ref().is_some_and(|slot| slot.is_copy)));
         // On a standby, the holder is the worker that copies the slot.
         if let Some(slot) = server.slot.as_ref().filter(|slot| slot.is_ours && !server.is_standby)
             && let Some(holder) = slot.holder
         {
             *self.held_slot_start.lock() = Some(slot.start());
+            if !was_waiting {
+                answered(self.check_standby(&mut control, &server)).await?;
+            }
             // Making a slot can take long, and evicting its maker would only start the wait again.
             if !(evict || slot.is_abandoned) || slot.confirmed.is_none() {
                 *self.waiting.lock() = Some((address.clone(), control));
@@ -129,6 +146,17 @@ impl PostgresSource {
         Ok(OpenedSource { identity, server, start, events, session: Arc::new(Session(session)) })
     }
 
+    /// A deployment stops the leader once another process stands by, so that one must be able to lead.
+    async fn check_standby(&self, control: &mut Connection, server: &Server) -> Result<()> {
+        let found = Condition::inspect(control, server, &self.target).await?;
+        refuse_errors(&examine(server, &found, &self.target))?;
+        *self.held_slot_database.lock() = match control.json(DATABASE, &[]).await {
+            Err(Error::Server { .. }) => None,
+            database => Some(database?),
+        };
+        Ok(())
+    }
+
     async fn prepare(&self, control: &mut Connection, server: &Server) -> Result<Installation> {
         let found = Condition::inspect(control, server, &self.target).await?;
         // The restore would fail on each object that we made before it did.
@@ -136,12 +164,8 @@ impl PostgresSource {
             return Err(Error::Restoring);
         }
         let findings = examine(server, &found, &self.target);
-        let (errors, warnings): (Vec<_>, _) =
-            findings.iter().partition(|found| found.severity == Severity::Error);
-        if !errors.is_empty() {
-            return Err(Error::Misconfigured(errors.into_iter().map(summary).collect::<Vec<_>>().join("\n")));
-        }
-        warnings.into_iter().for_each(|warning| tracing::warn!("{}", summary(warning)));
+        refuse_errors(&findings)?;
+        findings.iter().for_each(|warning| tracing::warn!("{}", summary(warning)));
         let start = server.slot.as_ref().map(Slot::start).unwrap_or_default();
         if self.stuck.take(start) || server.slot.as_ref().is_some_and(|slot| slot.is_lost) {
             tracing::warn!(slot = server.slot_name, "replacing a slot that cannot go on");
@@ -222,6 +246,22 @@ impl Source for PostgresSource {
         *self.held_slot_start.lock()
     }
 
+    fn held_slot_database(&self) -> Option<String> {
+        self.held_slot_database.lock().clone()
+    }
+
+    fn kinship(&self, other: SourceServer) -> Kinship {
+        let Some((address, has_copied_slot)) = &*self.reached.lock() else { return Kinship::Unknown };
+        match self.target.hosts.kinship(address, other) {
+            Kinship::Unknown if *has_copied_slot => Kinship::Replica,
+            seen => seen,
+        }
+    }
+
+    fn addresses(&self) -> Vec<u64> {
+        self.target.hosts.hashes()
+    }
+
     fn has_several_servers(&self) -> bool {
         self.target.hosts.are_several()
     }
@@ -237,6 +277,12 @@ impl Source for PostgresSource {
         };
         SourceHealth { delay: Some(Outage::Source(delay.into())), ..SourceHealth::default() }
     }
+}
+
+fn refuse_errors(findings: &[Finding]) -> Result<()> {
+    let errors: Vec<_> =
+        findings.iter().filter(|found| found.severity == Severity::Error).map(summary).collect();
+    if errors.is_empty() { Ok(()) } else { Err(Error::Misconfigured(errors.join("\n"))) }
 }
 
 fn summary(finding: &Finding) -> String {

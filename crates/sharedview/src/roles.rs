@@ -71,6 +71,7 @@ pub fn start_ingest(arguments: &ServeArguments, log: Arc<dyn LogWriter>) -> Resu
         },
         retention: arguments.limits.retention,
         has_private_log: arguments.is_single_process(),
+        data_directory: (!arguments.is_single_process()).then(|| arguments.data_dir.clone()),
         statistics_interval: arguments.limits.statistics_interval,
         spill_directory,
         ..sv_ingest::Config::default()

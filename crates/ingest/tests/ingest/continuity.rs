@@ -288,3 +288,29 @@ async fn a_reader_past_the_end_of_its_incarnation_keeps_the_epoch_if_nothing_was
         assert_ne!(first.catalog.as_ref().unwrap().lineage.current(), old);
     }
 }
+
+/// Postgres is restored with its memory, the saved log goes back too, and the only ingester left was paused throughout.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a client that saw the lost commit may resume")]
+async fn known_issue_a_restore_with_memory_is_missed_if_only_a_client_remembers_what_it_undid() {
+    let (world, leader, reader) = World::running(config()).await;
+    let _standby = world.ingester();
+    sleep(seconds(1)).await;
+    world.pause(3);
+    let (database, records) = (world.database.state().clone(), world.memory.medium().records.clone());
+    let lost = world.database.commit([write("", "1 lost")]);
+    reader.reach(lost).await;
+    let (epoch, incarnation) = (reader.seen().starts[0].epoch, reader.seen().catalog.lineage.current());
+
+    drop(leader);
+    world.pause(2);
+    world.database.restore(database);
+    world.memory.medium().records = records;
+    filler(&world, 3);
+    world.resume(3);
+    let restored = world.reader();
+    restored.reach(world.database.commit([])).await;
+    let seen = restored.seen();
+    let may_resume = seen.place.unwrap().0 == epoch && seen.catalog.lineage.includes(incarnation, lost);
+    assert!(!may_resume, "a client that saw the lost commit may resume");
+}

@@ -84,6 +84,10 @@ pub fn write(old: &str, new: &str) -> SourceEvent {
 #[derive(Clone, Default)]
 pub struct State {
     pub identity: String,
+    pub server: SourceServer,
+    /// How it is related to every other server, if it is not at their address.
+    pub kinship: Option<Kinship>,
+    pub addresses: Vec<u64>,
     /// Each event with its transaction's position.
     pub log: Vec<(Position, SourceEvent)>,
     pub head: Position,
@@ -193,12 +197,20 @@ impl Source for Connection {
         let turns = Turns::new(|priority| if priority == Priority::Scan { 2 } else { 3 });
         let session = Arc::new(Session { connection: self.clone(), holder: state.holder, turns });
         Ok(OpenedSource {
-            server: Default::default(),
+            server: state.server,
             identity: state.identity.clone(),
             start: state.slot,
             events: events.boxed(),
             session,
         })
+    }
+
+    fn kinship(&self, _: SourceServer) -> Kinship {
+        self.database.state().kinship.unwrap_or(Kinship::SameAddress)
+    }
+
+    fn addresses(&self) -> Vec<u64> {
+        self.database.state().addresses.clone()
     }
 }
 

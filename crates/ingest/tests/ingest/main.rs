@@ -4,6 +4,7 @@ mod acknowledgements;
 mod batching;
 mod catalog;
 mod chaos;
+mod claims;
 mod continuity;
 mod database;
 mod election;

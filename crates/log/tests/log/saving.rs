@@ -143,3 +143,27 @@ async fn a_process_that_follows_a_replaced_leader_cannot_confirm_its_epoch() {
     reader.reach(new.position).await;
     assert_eq!(readers.current_epoch().await.unwrap(), Some(old.epoch));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_is_trimmed_by_age_even_by_a_leader_that_has_saved_nothing() {
+    for is_restarted in [false, true] {
+        let memory = MemoryLog::new(0);
+        let config = |seed| Config { seed, max_age: Duration::from_secs(16), ..Config::default() };
+        let mut writer = Writer::take_over(&*memory.connect(config(1))).await.unwrap();
+        writer.save(100).await;
+        let held = memory.medium().records.len();
+        memory.medium().max_records = held;
+        if is_restarted {
+            drop(writer);
+            writer = Writer::take_over(&*memory.connect(config(2))).await.unwrap();
+        }
+        let (epoch, began) = (writer.epoch, tokio::time::Instant::now());
+        writer.publish(1);
+        tokio::time::timeout(Duration::from_secs(60), writer.saved())
+            .await
+            .expect("it is still full")
+            .unwrap();
+        assert!(began.elapsed() > Duration::from_secs(8), "it dropped records before their time");
+        assert_eq!(Writer::take_over(&*process(&memory, 3)).await.unwrap().epoch, epoch);
+    }
+}

@@ -24,6 +24,7 @@ mod revisions;
 mod scene;
 mod source;
 mod standby;
+mod strangers;
 #[cfg(target_os = "linux")]
 mod tutorial;
 mod wide;

@@ -1,0 +1,95 @@
+//! Which ingesters may take a log that names another server or another database.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use sv_ingest::{Config, Ingester};
+use sv_ports::{Kinship, SourceServer};
+use tokio::time::{sleep, timeout};
+
+use crate::database::*;
+use crate::world::*;
+
+const PRODUCTION: u64 = 1;
+const ELSEWHERE: u64 = 2;
+
+async fn production() -> (World, Arc<Ingester>, Reader) {
+    let world = World::new(config());
+    world.database.set(|state| (state.addresses, state.server.timeline) = (vec![PRODUCTION], 2));
+    let (leader, reader) = (world.ingester(), world.reader());
+    until_leading(&leader).await;
+    reader.reach(world.database.commit([])).await;
+    (world, leader, reader)
+}
+
+fn copy_of(world: &World, timeline: u32, kinship: Kinship, address: u64) -> Database {
+    let (copy, server) = (Database::default(), SourceServer { timeline, started_at: 7 });
+    let state = world.database.state().clone();
+    copy.restore(State { server, kinship: Some(kinship), addresses: vec![address], ..state });
+    copy
+}
+
+/// Copies on a later timeline, the same and an earlier one, and another database.
+fn strangers(world: &World, address: u64) -> [Database; 4] {
+    let strangers = [3, 2, 1, 2].map(|timeline| copy_of(world, timeline, Kinship::Unknown, address));
+    strangers[3].set(|state| state.identity = "other".into());
+    strangers
+}
+
+fn start(world: &World, database: &Database, directory: Option<&Path>) -> Arc<Ingester> {
+    let (log, data_directory) = (world.chain(), directory.map(Path::to_owned));
+    Ingester::start(Config { data_directory, ..config() }, database.connection(world.last_process()), log)
+}
+
+async fn comes_to_lead(ingester: &Ingester) -> bool {
+    timeout(seconds(30), until_leading(ingester)).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_takes_no_log_that_is_in_use_nor_that_log_later_when_it_has_no_leader() {
+    for index in 0..4 {
+        let ((world, leader, reader), directory) = (production().await, tempfile::tempdir().unwrap());
+        // Each database is behind a proxy on its ingester's own machine, so they have one address.
+        let stranger = &strangers(&world, PRODUCTION)[index];
+        let first = start(&world, stranger, Some(directory.path()));
+        assert!(!comes_to_lead(&first).await && leader.is_leader(), "stranger {index}");
+        // One on an earlier timeline may be an old primary, whose node has other work to do.
+        assert_eq!(timeout(seconds(1), first.misplaced()).await.is_ok(), index != 2);
+
+        drop((first, leader));
+        assert!(!comes_to_lead(&start(&world, stranger, Some(directory.path()))).await, "stranger {index}");
+        let _leader = world.ingester();
+        reader.transaction(world.database.commit([])).await;
+        assert_eq!(reader.epochs(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_with_no_leader_goes_only_to_a_node_that_has_been_given_its_databases_address() {
+    for index in 0..4 {
+        let ((world, leader, _reader), directory) = (production().await, tempfile::tempdir().unwrap());
+        drop((start(&world, &world.database, Some(directory.path())), leader));
+        let stranger = &strangers(&world, ELSEWHERE)[index];
+        assert!(!comes_to_lead(&start(&world, stranger, None)).await, "stranger {index}");
+        // The operator has changed the URL of one of the cluster's own nodes.
+        assert!(comes_to_lead(&start(&world, stranger, Some(directory.path()))).await, "stranger {index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_promoted_standby_takes_the_log_from_a_leader_and_a_second_one_waits() {
+    let (world, leader, _reader) = production().await;
+    let [east, west] = [(); 2].map(|()| copy_of(&world, 3, Kinship::Replica, ELSEWHERE));
+    west.set(|state| state.server.started_at = 8);
+    let first = start(&world, &east, None);
+    assert!(comes_to_lead(&first).await);
+    sleep(seconds(2)).await;
+    assert!(!leader.is_leader());
+    drop(leader);
+
+    let second = start(&world, &west, None);
+    assert!(!comes_to_lead(&second).await && first.is_leader());
+    assert!(timeout(seconds(1), second.misplaced()).await.is_err());
+    drop(first);
+    assert!(comes_to_lead(&second).await);
+}

@@ -1,0 +1,45 @@
+# A copy of the database, or another database, took over the log
+
+## How it showed
+
+A point-in-time copy of production was given production's NATS and `--name`. It was taken for a promoted standby, and production's clients were served its rows (`operations/copy-of-the-database-takes-over-the-log`).
+
+An unrelated database was refused only while production had a leader. Its node exits, systemd restarts it, and so it would have taken the log at production's next failover. That was a suspicion, and the tests confirm it.
+
+Two ingesters on two standbys that were promoted to one timeline took the log from each other without end (`failover/ingesters-take-the-log-from-each-other`).
+
+## Cause
+
+Any server with the same system identifier and no earlier timeline could take the log at any time. Any other could take it after one second without a leader.
+
+## Fix
+
+Nothing in a database tells a copy from a successor, so `ingest/src/claim.rs` asks for a sign that the operator means the two to be one.
+
+| the ingester's server | may take the log |
+|---|---|
+| is at the address where this process saw the log's server, and not on an earlier timeline | at once |
+| is on a later timeline, and has a synchronized copy of the slot or is in one URL with the log's server | at once |
+| is such a replica, but on the same timeline or an earlier one | only while nobody leads |
+| is any other | only while nobody leads, and only if this node has ever been given an address that the log's leaders had, and has not seen the log's database at work beside its own |
+
+The saved log records hashes of its leaders' addresses, each a host, a port and a database's name. A node notes its own addresses, and the rival that it has seen, in its data directory.
+
+Two mistakes remain that no engine could tell from what an operator does on purpose, since every input is the same:
+
+- A standby that copied the slot is promoted to serve as staging, and its ingester gets production's name. That is a failover.
+- The other database is at the very same address, such as a proxy on `localhost`, and its node starts with no memory of a refusal while the log has no leader. That is a database replaced in place.
+
+A store or serve node has no database URL, so its `--name` is all that says which database it serves.
+
+## Cost
+
+Availability: to move a cluster to a new address **and** new data directories at once, while keeping NATS, the operator must now delete the stream `<name>_log`. The error says so.
+An ingester that starts just after a restart of Postgres listens for a second before it leads.
+
+Format: a record's summary has the optional field `addresses`. A log without it accepts any address.
+
+## Tests
+
+- `ingest`: the three tests in `claims.rs`.
+- `end_to_end`: `a_copy_of_the_database_is_refused_the_log`.

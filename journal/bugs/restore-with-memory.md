@@ -1,0 +1,32 @@
+# A restore with RAM is missed if only a client remembers what it undid
+
+This bug is still open.
+
+## How it showed
+
+[The page on the log](../../docs/log.md#what-it-cannot-notice) admits it. A client that saw the undone commits resumes, and keeps their rows.
+
+## Cause
+
+The client brings a handle and a position. Both were issued in a history that nothing on the servers remembers.
+
+## Fix
+
+There is none yet.
+
+**No fix exists while an offset is a bare position and a handle is settled before the commits that it covers.** Take a snapshot of every machine, with its RAM, at some moment. In one future Postgres commits A, and a client receives it at position P
+under a handle that already existed. In the other, the snapshot is restored, Postgres commits B at P, and another client receives that under the same handle. The two clients now send the same request to servers
+in the same state, and one must be refused while the other need not be. The servers can be right only by refusing both, which is to refuse every resume.
+
+A new incarnation for every new leader would cover an ingester that was paused, stopped or cut off. It would not cover the case above, and it would make every client reconnect at every failover.
+
+**What is left to try** is to make the two requests differ. The position that clients are shown could carry a few digits of a hash of the last commit's id and time, since Electric's client sends back whatever number it was given.
+A node would then need that hash for any retained position, so the store would have to keep an index of every commit. That changes the protocol and the store's format.
+
+## Cost
+
+None.
+
+## Tests
+
+`ingest`: `known_issue_a_restore_with_memory_is_missed_if_only_a_client_remembers_what_it_undid`, which is expected to fail.
