@@ -21,9 +21,12 @@ Nothing in a database tells a copy from a successor, so `ingest/src/claim.rs` as
 | is at the address where this process saw the log's server, and not on an earlier timeline | at once |
 | is on a later timeline, and has a synchronized copy of the slot or is in one URL with the log's server | at once |
 | is such a replica, but on the same timeline or an earlier one | only while nobody leads |
-| is any other | only while nobody leads, and only if this node has ever been given an address that the log's leaders had, and has not seen the log's database at work beside its own |
+| is any other | only while nobody leads, and only if this node has ever been given an address that the log's leaders had or has stood by for one of them, and has not seen the log's database at work beside its own |
 
 The saved log records hashes of its leaders' addresses, each a host, a port and a database's name. A node notes its own addresses, and the rival that it has seen, in its data directory.
+
+A first version made a node exit whenever its address was not in the log. The fault campaign, whose ingesters each reach Postgres through a proxy of their own, showed that this ends a node of the cluster itself after everything has been restarted.
+So a standby now learns the leaders' addresses, and a node of the same database exits only if it has seen a rival. Otherwise it keeps trying, and its health check says why it does not lead.
 
 Two mistakes remain that no engine could tell from what an operator does on purpose, since every input is the same:
 
@@ -41,5 +44,5 @@ Format: a record's summary has the optional field `addresses`. A log without it 
 
 ## Tests
 
-- `ingest`: the three tests in `claims.rs`.
+- `ingest`: the tests in `claims.rs`.
 - `end_to_end`: `a_copy_of_the_database_is_refused_the_log`.

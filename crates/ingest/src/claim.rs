@@ -14,12 +14,16 @@ use tokio::time::sleep;
 
 use crate::election::{KEEPALIVE_INTERVAL, StepDown};
 
-/// The addresses that this node has been given, newest first, one on each line.
+/// The addresses that this node has known for its database, newest first, one on each line.
 const ADDRESSES_FILE: &str = "addresses";
 const MAX_ADDRESSES: usize = 64;
 /// The database or the server that this node has seen at work beside its own. It must outlast the process, which exits
 /// when it is refused, and may be restarted just as the log has no leader.
 const RIVAL_FILE: &str = "rival";
+
+const UNKNOWN_ADDRESS: &str = "the log was written from a server at another address, of which this one may be a \
+    copy. Fix: give a copy a --name of its own. If this server replaces that one, stop every ingest node and delete \
+    the JetStream stream <name>_log";
 
 pub struct Claim {
     /// They include those of earlier runs, so that an operator can move the database by changing the URL.
@@ -36,18 +40,34 @@ pub fn old_primary(found: SourceServer, successor: SourceServer) -> StepDown {
     )))
 }
 
-fn other_primary() -> StepDown {
-    StepDown::Failed(Outage::Source("another ingester is leading on another primary".into()))
-}
-
 impl Claim {
-    pub fn new(given: Vec<u64>, directory: Option<&Path>) -> Claim {
-        let mut claim = Claim { addresses: given.clone(), directory: directory.map(Path::to_owned) };
-        let noted = claim.read(ADDRESSES_FILE);
-        let former = noted.lines().filter_map(|line| line.parse().ok()).filter(|it| !given.contains(it));
-        claim.addresses.extend(former.take(MAX_ADDRESSES));
-        claim.write(ADDRESSES_FILE, &String::from_iter(claim.addresses.iter().map(|it| format!("{it}\n"))));
+    pub fn new(given: &[u64], directory: Option<&Path>) -> Claim {
+        let mut claim = Claim { addresses: Vec::new(), directory: directory.map(Path::to_owned) };
+        claim.addresses = claim.read(ADDRESSES_FILE).lines().filter_map(|line| line.parse().ok()).collect();
+        claim.add_addresses(given);
         claim
+    }
+
+    fn add_addresses(&mut self, newest: &[u64]) {
+        let older = self.addresses.iter().filter(|it| !newest.contains(it));
+        self.addresses = newest.iter().chain(older).take(MAX_ADDRESSES).copied().collect();
+        self.write(ADDRESSES_FILE, &String::from_iter(self.addresses.iter().map(|it| format!("{it}\n"))));
+    }
+
+    /// Ingesters may reach one server by different addresses. So one that stands by for the log's own server takes the
+    /// leaders' addresses to be its database's too. Returns false if the saved log cannot tell yet.
+    pub async fn note_standing_by(&mut self, source: &dyn Source, log: &dyn LogWriter) -> bool {
+        if self.directory.is_none() {
+            return true;
+        }
+        let Ok(LogEnd { followed: Some((identity, last)), addresses, .. }) = log.tail().await else {
+            return false;
+        };
+        let is_same_database = source.held_slot_database().is_none_or(|held| held == database_of(&identity));
+        if is_same_database && source.kinship(last) != Kinship::Unknown {
+            self.add_addresses(&addresses);
+        }
+        true
     }
 
     fn read(&self, name: &str) -> String {
@@ -102,13 +122,19 @@ impl Claim {
         }
         let shares_address =
             tail.addresses.is_empty() || tail.addresses.iter().any(|it| self.addresses.contains(it));
-        let is_stranger = kinship == Kinship::Unknown
-            && (is_rival_at_work || !shares_address || self.read(RIVAL_FILE) == rival);
-        match (is_stranger, has_leader) {
-            (false, false) => Ok(()),
-            _ if is_same_database && order == Ordering::Less => Err(old_primary(opened.server, *last)),
-            (false, true) if is_same_database => Err(other_primary()),
-            _ => Err(StepDown::NameTaken),
+        let is_unknown = kinship == Kinship::Unknown;
+        let is_rival = is_unknown && (is_rival_at_work || self.read(RIVAL_FILE) == rival);
+        if !is_rival && !has_leader && (shares_address || !is_unknown) {
+            Ok(())
+        } else if is_same_database && order == Ordering::Less {
+            Err(old_primary(opened.server, *last))
+        } else if is_rival || !is_same_database {
+            Err(StepDown::NameTaken)
+        } else if has_leader {
+            Err(StepDown::Failed(Outage::Source("another ingester is leading on another primary".into())))
+        } else {
+            // It may be one of the cluster's own nodes with a new disk, which can stand by once another leads.
+            Err(StepDown::Failed(Outage::Misconfigured(UNKNOWN_ADDRESS.into())))
         }
     }
 }

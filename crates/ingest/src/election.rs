@@ -30,6 +30,8 @@ use crate::{Config, incarnations};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
+/// A leader that has sent this many keepalives has had time to name its server in the saved log.
+const SETTLED_KEEPALIVES: u64 = 4;
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
 
 pub const NAME_TAKEN: &str = "the engine of another database is using this log. Give each database a --name \
@@ -102,7 +104,7 @@ impl Election {
         failures: watch::Sender<Failures>,
     ) -> Election {
         let random = StdRng::seed_from_u64(config.seed);
-        let claim = Claim::new(source.addresses(), config.data_directory.as_deref());
+        let claim = Claim::new(&source.addresses(), config.data_directory.as_deref());
         log.set_addresses(source.addresses());
         Election { config: Arc::new(config), source, log, phase, failures, claim, random, evictions: 0 }
     }
@@ -156,6 +158,7 @@ impl Election {
     async fn stand_by(&mut self) -> Result<OpenedSource, StepDown> {
         let mut keepalives = self.log.keepalives_heard();
         let mut until_eviction = self.eviction_delay();
+        let mut note_at = Some(keepalives + SETTLED_KEEPALIVES);
         loop {
             match self.source.open(false).await {
                 Err(IngestError::NotLeader) => _ = self.phase.send_replace(Phase::Standby),
@@ -169,6 +172,10 @@ impl Election {
             if self.log.keepalives_heard() != keepalives {
                 (keepalives, self.evictions) = (self.log.keepalives_heard(), 0);
                 until_eviction = self.eviction_delay();
+                if note_at.is_some_and(|at| keepalives >= at) {
+                    let is_noted = self.claim.note_standing_by(&*self.source, &*self.log).await;
+                    note_at = (!is_noted).then_some(keepalives + SETTLED_KEEPALIVES);
+                }
             } else if evict {
                 tracing::warn!("the slot's holder is silent: evicting it");
                 counter!("sharedview_ingest_evictions_total").increment(1);

@@ -77,6 +77,21 @@ async fn a_log_with_no_leader_goes_only_to_a_node_that_has_been_given_its_databa
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_with_an_address_of_its_own_leads_after_a_restart_of_everything_if_it_has_stood_by() {
+    let ((world, leader, _reader), directory) = (production().await, tempfile::tempdir().unwrap());
+    world.database.set(|state| state.addresses = vec![ELSEWHERE]);
+    let standby = start(&world, &world.database, Some(directory.path()));
+    sleep(seconds(5)).await;
+    drop((standby, leader));
+    let restarted = copy_of(&world, 2, Kinship::Unknown, ELSEWHERE);
+
+    let with_new_disk = start(&world, &restarted, None);
+    assert!(!comes_to_lead(&with_new_disk).await);
+    assert!(timeout(seconds(1), with_new_disk.misplaced()).await.is_err(), "its process would exit");
+    assert!(comes_to_lead(&start(&world, &restarted, Some(directory.path()))).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_promoted_standby_takes_the_log_from_a_leader_and_a_second_one_waits() {
     let (world, leader, _reader) = production().await;
     let [east, west] = [(); 2].map(|()| copy_of(&world, 3, Kinship::Replica, ELSEWHERE));
