@@ -330,7 +330,9 @@ impl Api {
         if has_six_connections && continuation.mode != Mode::CatchUp {
             self.six_connections_warning.call_once(|| tracing::warn!("{}", browsers::SIX_CONNECTIONS));
         }
-        preferences.public = grant.is_none() && ticket.is_none() && method != Method::POST;
+        // A browser's cache would give a response to any site's page, without asking the node about that site.
+        preferences.public =
+            grant.is_none() && ticket.is_none() && method != Method::POST && !self.config.local_sites_only;
         Ok(Box::new(ShapeRequest { shape, continuation, subset, preferences, grant, ticket }))
     }
 

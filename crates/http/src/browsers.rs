@@ -23,8 +23,12 @@ pub fn has_six_connections(version: Version, headers: &HeaderMap) -> bool {
 
 /// Whether the request was made for a site that is not on this machine. Listening on loopback does not keep those
 /// out, since the browser is on this machine. Such a page either names itself in `Origin`, or has pointed its own
-/// name at 127.0.0.1 and so names itself in `Host`.
+/// name at 127.0.0.1 and so names itself in `Host`. Or it asks without CORS, as for an image, and is not named at all.
 pub fn is_for_remote_site(uri: &Uri, headers: &HeaderMap) -> bool {
+    let has = |name, value| headers.get(name).is_some_and(|it| it == value);
+    if has("sec-fetch-site", "cross-site") && has("sec-fetch-mode", "no-cors") {
+        return true;
+    }
     let origins = headers.get_all(header::ORIGIN).iter().map(|origin| {
         let origin = Uri::try_from(origin.as_bytes()).ok().filter(|origin| origin.scheme().is_some());
         origin?.into_parts().authority

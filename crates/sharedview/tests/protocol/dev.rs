@@ -55,6 +55,12 @@ async fn dev_serves_with_no_flag_but_not_to_pages_of_other_sites() -> Result<()>
     ] {
         assert_eq!(client.with(header, value).get(path).await.status, status, "{header}: {value}");
     }
+    // A page can have the browser ask with no `Origin`, and would then read the response from the browser's cache.
+    assert!(client.get(path).await.header("cache-control").contains("no-store"));
+    for (site, status) in [("cross-site", 403), ("same-site", 200)] {
+        let unreadable = client.with("sec-fetch-mode", "no-cors").with("sec-fetch-site", site);
+        assert_eq!(unreadable.get(path).await.status, status);
+    }
     assert!(upgrade(&client.with("origin", "http://localhost:5173")).await.is_ok());
     assert_eq!(upgrade(&client.with("origin", "https://example.com")).await.err(), Some(403));
     Ok(())
