@@ -15,6 +15,7 @@ mod messages;
 mod mistakes;
 mod operations;
 mod program;
+mod proxies;
 mod scans;
 mod streams;
 mod subsets;

@@ -1,0 +1,74 @@
+//! The configurations of HAProxy and nginx that the documents give to operators.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use sv_testbed::{Balancer, free_port};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+
+use crate::World;
+use crate::client::{Client, PATIENCE};
+
+#[tokio::test]
+async fn the_schema_of_the_widest_table_passes_both_proxies() {
+    let columns: String = (1..1599).map(|number| format!(", c{number:062} varchar(255)")).collect();
+    let schema = format!("CREATE TABLE wide (id int PRIMARY KEY {columns}); INSERT INTO wide VALUES (1)");
+    let world = World::new(&schema, &["--insecure"]).await;
+    let [nginx, haproxy] = [(); 2].map(|()| free_port().unwrap());
+    let _nginx = Balancer::caching(nginx, [world.client.port]).await.unwrap();
+    let _haproxy = Balancer::start(haproxy, [world.client.port]).await.unwrap();
+    // The second request meets what the first left in the cache.
+    for port in [nginx, nginx, haproxy] {
+        let mut socket = TcpStream::connect(("127.0.0.1", port)).await.unwrap();
+        let request =
+            "GET /v1/shape?table=wide&offset=-1 HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n";
+        socket.write_all(request.as_bytes()).await.unwrap();
+        let mut response = String::new();
+        timeout(PATIENCE, socket.read_to_string(&mut response)).await.unwrap().unwrap();
+        let (head, body) = response.split_once("\r\n\r\n").unwrap();
+        assert!(head.starts_with("HTTP/1.1 200") && head.contains("01598\""), "{head:.200}");
+        assert!(body.contains("up-to-date") && !body.contains("pk_index"), "{body:.200}");
+    }
+}
+
+/// Stands in for a node that answers 503 to some requests. Returns its port.
+async fn node(refuses: impl Fn(&str) -> bool + Send + 'static) -> u16 {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let port = listener.local_addr().unwrap().port();
+    tokio::spawn(async move {
+        loop {
+            let (mut socket, mut head) = (BufReader::new(listener.accept().await.unwrap().0), String::new());
+            while socket.read_line(&mut head).await.unwrap() > 2 {}
+            let status = if refuses(&head) { "503 Service Unavailable\r\nretry-after: 1" } else { "200 OK" };
+            let response = format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
+            _ = socket.write_all(response.as_bytes()).await;
+        }
+    });
+    port
+}
+
+#[tokio::test]
+async fn nginx_tries_another_node_after_a_503_and_shuns_none() {
+    let unready = Arc::new(AtomicUsize::new(usize::MAX));
+    let mut ports = Vec::new();
+    for number in 0..2 {
+        let unready = unready.clone();
+        ports.push(node(move |head| head.contains("busy") || unready.load(Relaxed) == number).await);
+    }
+    let port = free_port().unwrap();
+    let _nginx = Balancer::caching(port, ports).await.unwrap();
+    let client = Client::new(port).with("host", "localhost");
+    for (method, path) in [("GET", "/v1/shape"), ("POST", "/v1/shape"), ("POST", "/v1/channel")] {
+        unready.store(usize::MAX, Relaxed);
+        for _ in 0..4 {
+            let refused = client.request(method, &format!("{path}?busy"), "").await;
+            assert_eq!((refused.status, refused.header("retry-after")), (503, "1"));
+        }
+        for number in [usize::MAX, 0, 0, 1, 1] {
+            unready.store(number, Relaxed);
+            assert_eq!(client.request(method, path, "").await.status, 200, "{method} {path}");
+        }
+    }
+}
