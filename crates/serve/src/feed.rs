@@ -221,7 +221,7 @@ impl Feed {
         };
         let outcome = self.client.answer(answer).await;
         self.catching_up = None;
-        let (events, reached) = match outcome {
+        let page = match outcome {
             // What failed may be only in the history, or in the groups that a move reads. The client has been served, and
             // a 400 would stop it for good with the rows that it has.
             Err(Refusal::Invalid(error)) => {
@@ -231,6 +231,7 @@ impl Feed {
             }
             outcome => outcome?,
         };
+        let (events, reached) = self.client.node.held_pages.hand_over(page);
         let is_current = matches!(reached, Progress::Through(position) if position >= self.head);
         Ok(self.pass(events, reached, is_current))
     }

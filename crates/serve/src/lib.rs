@@ -23,6 +23,7 @@ mod delays;
 mod driver;
 mod feed;
 mod hearing;
+mod held_pages;
 mod kept_shape;
 mod node;
 mod overload;

@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use crate::column_leases::{ColumnLeases, LEASES_PER_RETENTION};
 use crate::config::Config;
 use crate::hearing::Hearing;
+use crate::held_pages::HeldPages;
 use crate::kept_shape::Dictionaries;
 use crate::overload::OverloadWatch;
 use crate::recent::RecentFrontiers;
@@ -43,6 +44,7 @@ pub(crate) struct Node {
     /// How much of the log the engine has applied, for those who wait on it.
     pub progress: watch::Sender<Option<(Epoch, Mark)>>,
     pub hearing: Hearing,
+    pub held_pages: HeldPages,
     pub overload: OverloadWatch,
     pub recent: RecentFrontiers,
     /// The turns of clients that stay connected, and are being moved to better access paths.
@@ -56,6 +58,7 @@ impl Node {
     pub fn new(config: Config, log: Arc<dyn Log>, store: Arc<dyn Store>, ingest: Arc<dyn Ingest>) -> Node {
         Node {
             state: RwLock::new(State::new(&config)),
+            held_pages: HeldPages::new(config.buffer_bytes),
             recent: RecentFrontiers::new(config.resume_grace),
             hearing: Hearing::new(config.silence),
             config,

@@ -99,6 +99,28 @@ async fn a_resume_with_rows_of_its_own_reads_no_more_for_having_missed_many_move
     assert_eq!(world.0.lock().reads, 6);
 }
 
+#[tokio::test(start_paused = true)]
+async fn clients_that_keep_their_pages_of_catch_up_hold_a_bounded_sum() {
+    const ROWS: i64 = 5000;
+    let world = kestrel();
+    let left_at = world.commit([]);
+    world.commit((0..ROWS / 2).map(|id| put(TASKS, id, 0, 1)));
+    for first in (ROWS / 2..ROWS).step_by(100) {
+        world.commit((first..first + 100).map(|id| put(TASKS, id, 0, 1)));
+    }
+    let serve = world.serve(Config { buffer_bytes: 1 << 20, ..Config::default() }).await;
+    let mut stalled = Vec::new();
+    for client in 0..10 {
+        let filter = format!("assignee = 1 AND id <> {}", ROWS + client);
+        let mut feed = serve.subscribe(&shape("tasks", &filter)).await.unwrap().follow(left_at);
+        stalled.push((feed.next().await.unwrap(), feed));
+    }
+    let held = Vec::from_iter(stalled.iter().map(|(chunk, _)| chunk.events.len()));
+    assert!(held[0] > 2000 && held[5..].iter().all(|events| *events <= 1024), "{held:?}");
+    let (chunk, mut feed) = stalled.pop().unwrap();
+    assert_eq!(chunk.events.len() + events_until_current(&mut feed).await, ROWS as usize);
+}
+
 const HOT: &str = "assignee = 1";
 
 /// A client with `rows` rows leaves, and then one of them changes `changes` times. Returns the client's offset.

@@ -1,0 +1,22 @@
+# Each stalled resume kept a whole page of catch-up
+
+## How it showed
+
+`late/slow-readers-pin-catch-up-pages`. Each client that resumed and read nothing held 5 MiB, and nothing bounded the sum.
+
+## Cause
+
+Pages of first syncs share `--first-sync-bytes`. Pages of missed changes had no such bound.
+
+## Fix
+
+Whole pages may take four times `--buffer-bytes` in all. Beyond that a client is given the first 512 KiB of its page, and asks for the rest when it has read that. The bound is in the feed, so it covers long polls, events and channels.
+Making clients wait for memory instead would have let a few stalled ones stop every resume.
+
+## Cost
+
+While the bound is reached, a large resume reads the store about ten times as often. Each connection can still hold its 512 KiB.
+
+## Tests
+
+`resumes::clients_that_keep_their_pages_of_catch_up_hold_a_bounded_sum`, in `sv-serve`.
