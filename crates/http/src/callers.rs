@@ -122,6 +122,12 @@ impl Caller {
         self.permits.get().is_none()
     }
 
+    /// An anonymous caller of its own for one request on this connection, which may hold memory before it has shown
+    /// any credentials. The request must run under the registration, which is how it is evicted.
+    pub fn for_request(&self) -> (Arc<Caller>, AbortRegistration) {
+        self.callers.add(self.address)
+    }
+
     /// Marks the connection as authenticated, after a request has shown valid credentials. It fails if the node
     /// is full. If only the user has too many connections, the request is still answered, but the connection
     /// stays anonymous and then closes.

@@ -169,17 +169,27 @@ impl PageReader {
         after: Option<Cursor>,
         patience: Duration,
     ) -> Result<(BufferedRows, Option<Cursor>), Refusal> {
-        let (_reading, queueing) = match &self.user {
-            Some(user) => (user.page_reads.acquire().await.ok(), Some(user.page_queue.lock().await)),
+        let (reading, queueing) = match &self.user {
+            Some(user) => {
+                (user.page_reads.clone().acquire_owned().await.ok(), Some(user.page_queue.lock().await))
+            }
             None => (None, None),
         };
         let memory = timeout(patience, self.memory.reserve()).await;
         drop(queueing);
-        let mut memory = memory.map_err(|_| Refusal::Unavailable("too many first syncs are under way"))?;
-        let page = match &self.subset {
-            Some((subset, wanted)) => subset.page(self.at, after, *wanted).await?,
-            None => self.subscription.first_sync(self.at, after).await?,
-        };
+        let memory = memory.map_err(|_| Refusal::Unavailable("too many first syncs are under way"))?;
+        // The engine goes on with a read when its client hangs up, so a task of its own keeps the turn and the memory.
+        let (subscription, subset, at) = (self.subscription.clone(), self.subset.clone(), self.at);
+        let read = tokio::spawn(async move {
+            let page = match subset {
+                Some((subset, wanted)) => subset.page(at, after, wanted).await,
+                None => subscription.first_sync(at, after).await,
+            };
+            drop(reading);
+            page.map(|page| (page, memory))
+        });
+        let (page, mut memory) =
+            read.await.unwrap_or(Err(Refusal::Unavailable("this node is shutting down")))?;
         let bytes: usize = page.rows.iter().map(|row| row.encoded().len()).sum();
         drop(memory.split(memory.num_permits().saturating_sub(bytes)));
         metrics::counter!("sharedview_first_sync_rows_total").increment(page.rows.len() as u64);

@@ -22,6 +22,9 @@ use crate::callers::Caller;
 
 /// The backlog has room for all the clients of a node that has just failed. The kernel caps it at `somaxconn`.
 const BACKLOG: i32 = 32_768;
+/// An anonymous connection is read this much at a time. Hyper reads a body ahead of whoever handles it, and the caller
+/// would be closed for the memory that longer reads take while its credentials are being checked.
+const ANONYMOUS_READ_BYTES: usize = 4096;
 
 /// Binds the listener. Accepted sockets inherit its options.
 pub fn listen(address: SocketAddr, lease: Duration) -> io::Result<TcpListener> {
@@ -101,9 +104,14 @@ fn count_stall(error: io::Error) -> io::Error {
 
 impl AsyncRead for ClientSocket {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, into: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let before = into.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(cx, into)).map_err(count_stall)?;
-        self.caller.charge_for_input(into.filled().len() - before);
+        if !self.caller.is_anonymous() {
+            return Pin::new(&mut self.stream).poll_read(cx, into).map_err(count_stall);
+        }
+        let mut part = ReadBuf::new(into.initialize_unfilled_to(into.remaining().min(ANONYMOUS_READ_BYTES)));
+        ready!(Pin::new(&mut self.stream).poll_read(cx, &mut part)).map_err(count_stall)?;
+        let length = part.filled().len();
+        into.advance(length);
+        self.caller.charge_for_input(length);
         Poll::Ready(Ok(()))
     }
 }

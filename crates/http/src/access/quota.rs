@@ -146,7 +146,7 @@ pub struct ShapeId(u64);
 /// What one user is using now, and has used lately.
 pub struct User {
     pub connections: Arc<Semaphore>,
-    pub page_reads: Semaphore,
+    pub page_reads: Arc<Semaphore>,
     /// Held while waiting for first-sync memory, so that each user has one request in that queue and users take
     /// turns.
     pub page_queue: tokio::sync::Mutex<()>,
@@ -174,7 +174,7 @@ impl User {
         let requests = limits.requests_per_user as usize;
         User {
             connections: Arc::new(Semaphore::new(requests + SPARE_CONNECTIONS)),
-            page_reads: Semaphore::new(PAGE_READS),
+            page_reads: Arc::new(Semaphore::new(PAGE_READS)),
             page_queue: Default::default(),
             requests: RequestLimit::new(requests),
             metered_reads: Arc::new(Semaphore::new(METERED_READS)),

@@ -4,12 +4,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::Abortable;
 use futures::{StreamExt, stream};
 use http_body_util::BodyExt;
 use hyper::StatusCode;
 use hyper::header::{CONTENT_ENCODING, HeaderValue};
 use tokio::time::timeout;
 
+use super::SESSION_BYTES;
 use super::frames::{Close, MAX_FRAME_BYTES, NodeFrame};
 use super::session::{Incoming, Session};
 use crate::body::Body;
@@ -28,7 +30,14 @@ impl Post {
     pub async fn answer(self: Box<Self>, patience: Duration) -> Result<Response, Problem> {
         let Post { mut session, body, wants_gzip } = *self;
         let too_slow = |_| Problem::other(StatusCode::REQUEST_TIMEOUT, "the request's body took too long");
-        timeout(patience, receive_frames(&mut session, body)).await.map_err(too_slow)??;
+        let evicted =
+            |_| Problem::Unavailable("too much memory is held by requests that have no credentials");
+        let (stranger, eviction) = session.caller().for_request();
+        stranger.charge(SESSION_BYTES);
+        session.stranger = Some(stranger);
+        let opening = Abortable::new(timeout(patience, receive_frames(&mut session, body)), eviction);
+        opening.await.map_err(evicted)?.map_err(too_slow)??;
+        session.stranger = None;
         let mut gzip = wants_gzip.then(Gzip::default);
         let writes = session.run(None::<stream::Empty<_>>).map(move |frames| Ok(encode(&frames, &mut gzip)));
         let mut response = reply::uncached(StatusCode::OK, Body::Pieces(writes.boxed()));
@@ -50,6 +59,7 @@ async fn receive_frames(session: &mut Session, mut body: hyper::body::Incoming) 
         };
         let bytes =
             frame.map_err(|_| Close::malformed("the body is cut short"))?.into_data().unwrap_or_default();
+        session.stranger.iter().for_each(|stranger| stranger.charge_for_input(bytes.len()));
         for part in bytes.split_inclusive(|byte| *byte == b'\n') {
             line.extend_from_slice(part);
             if line.len() > MAX_FRAME_BYTES + 1 {

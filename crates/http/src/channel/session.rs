@@ -25,6 +25,8 @@ const MAX_SHAPES: usize = 1000;
 const FRAME_COST: Duration = Duration::from_millis(10);
 /// A client may owe this much, which is enough to add and renew all its shapes at once.
 const MAX_DEBT: Duration = Duration::from_secs(30);
+/// A channel with no shapes counts towards no user's limits, so it may have only this much waiting to be sent.
+const MAX_REFUSAL_BYTES: usize = 16 << 10;
 
 /// What a transport has received.
 #[derive(Debug, PartialEq)]
@@ -38,6 +40,9 @@ pub enum Incoming {
 pub struct Session {
     api: Arc<Api>,
     caller: Arc<Caller>,
+    /// A connection can carry many POSTs, whoever it has authenticated as. So each is also an anonymous caller of its
+    /// own, until one of its shapes has been authorised or it has been answered.
+    pub stranger: Option<Arc<Caller>>,
     channel: Channel<Member>,
     /// Whether the last `open` has come. Nothing is sent before that, since a checkpoint might lack a member.
     is_open: bool,
@@ -60,10 +65,11 @@ impl Session {
         let (deadline, outbox) =
             (Some(now + api.config.request_timeout), vec![NodeFrame::opened(api.config.channel_heartbeat)]);
         metrics::gauge!("sharedview_channels").increment(1);
-        let (is_open, token, last_checkpoint, outbox_bytes) = Default::default();
+        let (stranger, is_open, token, last_checkpoint, outbox_bytes) = Default::default();
         Ok(Session {
             api,
             caller,
+            stranger,
             channel,
             is_open,
             token,
@@ -82,12 +88,32 @@ impl Session {
     pub async fn receive(&mut self, incoming: Incoming) -> Result<(), Close> {
         self.count_frame()?;
         match incoming {
-            Incoming::Frame(text) => self.carry_out(ClientFrame::parse(&text)?).await?,
+            Incoming::Frame(text) => {
+                let frame = self.parse(text)?;
+                // HTTP/2 then reads no more from an anonymous caller, whose credentials may have to wait.
+                let _routing = self.caller.begin_routing();
+                self.carry_out(frame).await?;
+            }
             Incoming::Ping(payload) => self.send(NodeFrame::Pong(payload)),
             Incoming::Other => {}
         }
         self.update_deadline();
         Ok(())
+    }
+
+    /// An anonymous caller has been charged for its text, with room for a decoded copy. Many short entries take more.
+    fn parse(&self, text: Vec<u8>) -> Result<ClientFrame, Close> {
+        let mut frame = ClientFrame::parse(&text)?;
+        if let ClientFrame::Open { shapes, .. } = &mut frame {
+            shapes.shrink_to_fit();
+            let excess = size_of_val(&shapes[..]).saturating_sub(text.len() * 8 / 5);
+            self.stranger.iter().chain([&self.caller]).for_each(|caller| caller.charge(excess));
+        }
+        Ok(frame)
+    }
+
+    pub fn caller(&self) -> &Arc<Caller> {
+        &self.caller
     }
 
     fn count_frame(&mut self) -> Result<(), Close> {
@@ -106,7 +132,8 @@ impl Session {
                 (self.token, self.is_open) = (token.map(Box::from), !more);
                 self.add(shapes, cursor.as_deref()).await?;
                 // A caller who has shown no credentials may not send any more, so it is told why now.
-                self.is_open |= self.channel.shapes().len() == 0 && self.caller.is_anonymous();
+                let is_anonymous = self.caller.is_anonymous() || self.stranger.is_some();
+                self.is_open |= self.channel.shapes().len() == 0 && is_anonymous;
             }
             (_, false) => return Err(Close::malformed("the first frame must be `open`")),
             (ClientFrame::Open { .. }, true) => return Err(Close::malformed("the channel is open already")),
@@ -125,6 +152,8 @@ impl Session {
                 return Err(Close::malformed("two shapes have the same id"));
             } else if self.channel.shapes().len() == MAX_SHAPES {
                 return Err(Close::TooMany("a channel may have at most 1,000 shapes"));
+            } else if self.channel.shapes().len() == 0 && self.outbox_bytes > MAX_REFUSAL_BYTES {
+                return Err(Close::TooMany("too many shapes in a row were refused"));
             }
             let (url, token) = (entry.url.as_deref(), entry.token.as_deref().or(default_token.as_deref()));
             let needs_token = url.is_none_or(|url| url.starts_with(NAMED_SHAPES));
@@ -141,6 +170,7 @@ impl Session {
                 }
                 Err(problem) => self.end(entry.id, problem),
             }
+            self.stranger.take_if(|_| self.channel.shapes().len() > 0);
         }
         Ok(())
     }

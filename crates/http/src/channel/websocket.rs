@@ -6,6 +6,7 @@
 
 use std::io::{self, Cursor};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
 use super::frames::{Close, MAX_FRAME_BYTES, NodeFrame};
 use super::session::{Incoming, Session};
+use crate::callers::Caller;
 use crate::gzip::{self, WORTH_COMPRESSING_BYTES};
 
 const MAX_CONTROL_BYTES: usize = 125;
@@ -80,7 +82,8 @@ impl Upgrade {
         let Upgrade { response, deflates, session } = *{ self };
         transport.write_all({ response }.as_bytes()).await?;
         let (mut input, mut output) = tokio::io::split(transport);
-        let mut writes = session.run(Some(Reader { input: &mut input, decoder: Decoder::new(deflates) }));
+        let (decoder, caller) = (Decoder::new(deflates), session.caller().clone());
+        let mut writes = session.run(Some(Reader { input: &mut input, decoder, caller }));
         while let Some(bytes) = writes.next().await.map(|frames| encode(&frames, deflates)) {
             output.write_all(&bytes).await?;
             output.flush().await?;
@@ -128,6 +131,7 @@ fn write_frame(out: &mut Vec<u8>, opcode: OpCode, is_deflated: bool, payload: &[
 struct Reader<R> {
     input: R,
     decoder: Decoder,
+    caller: Arc<Caller>,
 }
 
 impl<R: AsyncRead + Unpin> Stream for Reader<R> {
@@ -136,6 +140,8 @@ impl<R: AsyncRead + Unpin> Stream for Reader<R> {
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         loop {
             if let Some(received) = self.decoder.next().transpose() {
+                let inflation = std::mem::take(&mut self.decoder.inflation);
+                self.caller.charge_for_input(inflation);
                 return Poll::Ready(Some(received));
             }
             let mut bytes = [std::mem::MaybeUninit::uninit(); 4096];
@@ -157,11 +163,13 @@ pub struct Decoder {
     input: Vec<u8>,
     /// A message whose last fragment is still to come, and whether it is compressed.
     message: Option<(Vec<u8>, bool)>,
+    /// How much longer the last compressed message is than what was read for it.
+    inflation: usize,
 }
 
 impl Decoder {
     pub fn new(may_deflate: bool) -> Decoder {
-        Decoder { may_deflate, input: Vec::new(), message: None }
+        Decoder { may_deflate, input: Vec::new(), message: None, inflation: 0 }
     }
 
     pub fn push(&mut self, bytes: &[u8]) {
@@ -206,7 +214,12 @@ impl Decoder {
                 Ok(Some(match self.message.take_if(|_| is_final) {
                     None => Incoming::Other,
                     Some((text, false)) => Incoming::Frame(text),
-                    Some((deflated, true)) => Incoming::Frame(inflate(deflated)?),
+                    Some((deflated, true)) => {
+                        let read = deflated.len();
+                        let text = inflate(deflated)?;
+                        self.inflation = text.len().saturating_sub(read);
+                        Incoming::Frame(text)
+                    }
                 }))
             }
         }

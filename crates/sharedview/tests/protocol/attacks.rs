@@ -3,6 +3,7 @@
 mod anonymous;
 mod channels;
 mod database;
+mod hoarding;
 mod secrets;
 mod slow_readers;
 mod smuggling;
