@@ -128,7 +128,8 @@ export class Channel {
     // A stream does not wait for its listeners between events, so only long polls can show where its rows are.
     stream.eventStreams = request.wantsEvents ? stream.eventStreams + 1 : 0
     if (stream.eventStreams > MAX_EVENT_STREAMS) {
-      return this.#turnAway(stream, failure("this client cannot use server-sent events on a channel: turn them off"))
+      this.#takeOff(stream)
+      return failure("this client cannot use server-sent events on a channel: turn them off")
     }
     if (request.wantsEvents) return emptyEvents(request)
     const { member } = stream
@@ -137,14 +138,14 @@ export class Channel {
       request.init.signal?.throwIfAborted()
       if (isSameShape && stream.member === member) return this.#continue(member, request)
     }
-    this.#turnAway(stream, undefined)
+    this.#takeOff(stream)
     return this.#sync(stream, request)
   }
 
-  #turnAway<T>({ member }: Stream, answer: T): T {
-    if (member) this.#remove(member)
+  #takeOff({ member }: Stream) {
+    if (!member) return
+    this.#remove(member)
     this.#advance()
-    return answer
   }
 
   /** Whether new credentials give the shape that the member has. The member is given nothing until that is known. */
@@ -166,7 +167,7 @@ export class Channel {
     for (const stream of readAt === undefined ? [] : streams) {
       if (BigInt(readAt!) > stream.readThrough) stream.readThrough = BigInt(readAt!)
       // It has rows from another position than its own. Over HTTP it learns when that has been reached, or undone.
-      if (readAt !== stream.place.position) this.#turnAway(stream, undefined)
+      if (readAt !== stream.place.position) this.#takeOff(stream)
     }
     return response
   }

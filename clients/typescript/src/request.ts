@@ -28,6 +28,8 @@ export class ShapeRequest {
   readonly url: URL
   readonly init: RequestInit
   readonly place: Place
+  /** Its headers, as a text that is the same for two requests that are sure to be given the same shape. */
+  readonly credentials: string
 
   constructor(url: URL, init: RequestInit) {
     this.url = url
@@ -38,6 +40,11 @@ export class ShapeRequest {
       if (isOther) shape.searchParams.delete(name)
     }
     this.place = { shape: shape.href, handle: this.parameter("handle"), position: positionOf(this.parameter("offset")) }
+    const [headers, claims] = [new Headers(init.headers), claimsOf(this.bearerToken)]
+    headers.delete("accept")
+    if (claims) headers.delete("authorization")
+    // A token that has only been renewed differs only in its times.
+    this.credentials = JSON.stringify([[...headers], { ...claims, exp: 0, iat: 0, nbf: 0 }])
   }
 
   /** The place to which a success or a 409 takes the stream. */
@@ -71,15 +78,6 @@ export class ShapeRequest {
 
   get bearerToken() {
     return new Headers(this.init.headers).get("authorization")?.match(/^bearer +(.*)$/i)?.[1]
-  }
-
-  /** Its headers, as a text that is the same for two requests that are sure to be given the same shape. */
-  get credentials() {
-    const [headers, claims] = [new Headers(this.init.headers), claimsOf(this.bearerToken)]
-    headers.delete("accept")
-    if (claims) headers.delete("authorization")
-    // A token that has only been renewed differs only in its times.
-    return JSON.stringify([[...headers], { ...claims, exp: 0, iat: 0, nbf: 0 }])
   }
 
   /** The request that is not live, and goes on from a place. */
@@ -118,8 +116,9 @@ function positionOf(offset: string | undefined) {
 
 /** The claims of a JSON Web Token, if it is one. */
 export function claimsOf(token: string | undefined): { exp?: number } | undefined {
+  if (token === undefined) return undefined
   try {
-    return JSON.parse(atob(token!.split(".")[1]!.replace(/-/g, "+").replace(/_/g, "/")))
+    return JSON.parse(atob(token.split(".")[1]!.replace(/-/g, "+").replace(/_/g, "/")))
   } catch {
     return undefined
   }

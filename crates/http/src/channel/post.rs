@@ -1,11 +1,12 @@
 //! A channel as server-sent events, for a proxy that cannot upgrade. The request's body has the client's frames, one
 //! to a line. The client cannot send any later, so to change anything it makes a new request.
 
+use std::future::poll_fn;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::Abortable;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use http_body_util::BodyExt;
 use hyper::StatusCode;
 use hyper::header::{CONTENT_ENCODING, HeaderValue};
@@ -51,9 +52,15 @@ impl Post {
 
 /// Each frame is carried out before the next is read, since the first is what lets a caller send that much.
 async fn receive_frames(session: &mut Session, mut body: hyper::body::Incoming) -> Result<(), Close> {
-    let mut line = Vec::new();
+    let (mut line, caller) = (Vec::new(), session.caller().clone());
     while !session.is_open() {
-        let Some(frame) = body.frame().await else {
+        // HTTP/2 reads from an anonymous caller only while this waits, since its credentials may take a while to check.
+        let (frame, _routing) = poll_fn(|context| {
+            let routing = caller.begin_routing();
+            body.frame().poll_unpin(context).map(|frame| (frame, routing))
+        })
+        .await;
+        let Some(frame) = frame else {
             session.receive(Incoming::Frame(line)).await?;
             return session.is_open().then_some(()).ok_or(Close::malformed("the last `open` is missing"));
         };

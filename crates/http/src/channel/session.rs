@@ -90,8 +90,6 @@ impl Session {
         match incoming {
             Incoming::Frame(text) => {
                 let frame = self.parse(text)?;
-                // HTTP/2 then reads no more from an anonymous caller, whose credentials may have to wait.
-                let _routing = self.caller.begin_routing();
                 self.carry_out(frame).await?;
             }
             Incoming::Ping(payload) => self.send(NodeFrame::Pong(payload)),

@@ -53,7 +53,10 @@ async fn a_stranger_is_charged_for_what_a_frame_inflates_to() {
     };
     // Each of these is a few hundred bytes, and they fill the allowance only as the node holds them.
     let long = json!({ "type": "open", "token": "x".repeat(70_000) }).to_string();
-    let _held = join_all((0..8).map(|_| send_compressed(&long))).await;
+    let mut held = Vec::new();
+    for _ in 0..8 {
+        held.push(send_compressed(&long).await);
+    }
     evictions_reach(&world, 1.0).await;
 }
 
