@@ -14,6 +14,8 @@ Nothing bounded the product of a row's size and the number of its groups:
 - The merge of history copied the row for each group before it yielded the first.
 - An ordered page had to have every copy of its last row.
 - Each key of a composite repeated its other parts.
+- The serve role counted the whole row for each member with a live subscription, so they all fell behind and each read the row from the store. It also sorted the row's keys for each of them, and with one more condition in
+  the filter it routed every member's copy to every member: 2,000 live members took 2.5 GB, and none had the row after 40 s. No script showed this.
 
 ## Fix
 
@@ -22,6 +24,8 @@ Nothing bounded the product of a row's size and the number of its groups:
 - An ordered page ends once the copies of a row pass 1 MiB. It then has a cursor, so no reader takes the other groups for empty, and readers use only the first group's copy anyway.
 - Beside an array's elements, a part of a key may have 256 bytes. A row with a longer value has no such keys, and the planner gives a query with a longer constant a key of fewer parts. So no query is refused.
   Only an earlier build's serve node can still ask for such a group, and the store and the ingester refuse that.
+- In the engine, the candidates of such a change share one `Spread`, which has their encoding and the row's groups, and is counted once. They are routed by the access paths alone. A row that was found by an element of
+  an array is not searched for that element again, and a view does not keep the array.
 
 Evicting the groups instead of sharing the row would also have bounded the writer. But every change to the row would then have cost Postgres 40,000 reads of it, and those would have pushed all else out of the store.
 
@@ -29,11 +33,11 @@ Evicting the groups instead of sharing the row would also have bounded the write
 
 A group that refers to a shared row is filled again after a restart, and is not copied to a peer in the background. That keeps the disk's format as it was.
 A query that combines an array with a constant of over 256 bytes reads a larger group, and its clients refetch once after the upgrade.
-A read of many groups still gets the row once for each of them, a page at a time.
+A read of many groups still gets the row once for each of them, a page at a time. A filter that reads the array in some other way, or that joins it to a subquery with `OR`, still reads it once for each member, so those members can be late.
 
 ## Tests
 
-`long_arrays.rs` in `crates/store/tests/store`; `a_large_row_is_copied_for_a_group_only_when_that_group_s_turn_comes` in `history/merge.rs`; `a_long_value_is_not_repeated_for_each_element` in
+`long_arrays.rs` in `crates/store/tests/store` and in `crates/engine/tests/engine`; `a_large_row_is_copied_for_a_group_only_when_that_group_s_turn_comes` in `history/merge.rs`; `a_long_value_is_not_repeated_for_each_element` in
 `model/src/key_spec.rs`; `a_long_value_is_never_in_one_key_with_the_elements_of_an_array` in the planner's tests.
 
 ## Tests that changed

@@ -5,14 +5,14 @@
 
 use std::sync::Arc;
 
-use sv_model::Position;
-use sv_query::EvalError;
+use sv_model::{Position, Row};
+use sv_query::{EvalError, Plan};
 
 use crate::budget::Budget;
 use crate::bundle::Bundle;
 use crate::event::{Candidate, Event, Operation};
 use crate::ids::Set;
-use crate::probe::{Memo, Reader};
+use crate::probe::{Memo, Probe, Reader};
 use crate::progress::Progress;
 
 /// The old row is judged by the views just before the transaction, and the new row by the views at it. A row
@@ -24,8 +24,18 @@ pub fn decide(
 ) -> Result<Option<Operation>, EvalError> {
     let now = reader.at(candidate.position, memo);
     let earlier = now.before();
-    let was = candidate.before.as_ref().map_or(Ok(false), |row| earlier.includes(row))?;
-    let is = candidate.after.as_ref().map_or(Ok(false), |row| now.includes(row))?;
+    // A spread says under which group each row is sent, if it is in any of the subscription's, without reading the row.
+    let firsts =
+        candidate.spread.as_ref().map(|it| it.groups.each_ref().map(|it| reader.first_own_group(it)));
+    if firsts.is_some_and(|firsts| !firsts.contains(&Some(&candidate.group))) {
+        return Ok(None);
+    }
+    let includes = |probe: Probe<'_>, row: &Option<Row>, side: usize| match (row, firsts) {
+        (None, _) => Ok(false),
+        (Some(row), Some(firsts)) => Ok(firsts[side].is_some() && probe.matches(Plan::OUTER, row)?),
+        (Some(row), None) => probe.includes(row),
+    };
+    let (was, is) = (includes(earlier, &candidate.before, 0)?, includes(now, &candidate.after, 1)?);
     let columns = reader.plan.plan.columns.iter().copied();
     let (operation, probe, sent) = match (&candidate.before, &candidate.after) {
         (Some(old), Some(new)) if was && is && old.agrees_with(new, columns) => return Ok(None),
@@ -33,7 +43,11 @@ pub fn decide(
         (Some(old), _) if was => (Operation::Delete, earlier, old),
         _ => return Ok(None),
     };
-    Ok(probe.sends_under(&candidate.group, sent)?.then_some(operation))
+    let is_sent = match firsts {
+        Some(firsts) => firsts[usize::from(is)] == Some(&candidate.group),
+        None => probe.sends_under(&candidate.group, sent)?,
+    };
+    Ok(is_sent.then_some(operation))
 }
 
 /// One subscription's decisions on some bundles. It can stop when its budget is spent, and go on later.

@@ -57,9 +57,36 @@ impl Event {
 
     /// The memory that keeping the event adds. Only the first event to be asked pays for the shared candidate.
     pub fn charge(&self) -> usize {
-        let charged = &self.candidate.is_charged;
-        let is_first = !charged.load(Ordering::Relaxed) && !charged.swap(true, Ordering::Relaxed);
-        size_of::<Event>() + if is_first { self.candidate.bytes() } else { 0 }
+        let once = |charged: &AtomicBool, bytes| {
+            if charged.load(Ordering::Relaxed) || charged.swap(true, Ordering::Relaxed) { 0 } else { bytes }
+        };
+        let candidate = &*self.candidate;
+        let of_spread =
+            candidate.spread.as_ref().map_or(0, |it| once(&it.is_charged, candidate.contents_bytes()));
+        size_of::<Event>() + once(&candidate.is_charged, candidate.bytes()) + of_spread
+    }
+
+    /// The protocol encodes the event once for all its clients, and keeps the result here.
+    pub fn encoded(&self) -> &OnceLock<Box<[u8]>> {
+        let Candidate { spread, encoded, .. } = &*self.candidate;
+        &spread.as_ref().map_or(encoded, |spread| &spread.encoded)[self.operation as usize]
+    }
+}
+
+/// What the candidates of one change have in common if they are many, as when a row lists a team's members and each
+/// member has a subscription. Without it, each member would cost as much as the whole row.
+#[derive(Debug)]
+pub(crate) struct Spread {
+    /// The groups of the old row and of the new one that some subscription's constants name, in order.
+    pub groups: [Box<[Group]>; 2],
+    candidates: usize,
+    encoded: [OnceLock<Box<[u8]>>; 3],
+    is_charged: AtomicBool,
+}
+
+impl Spread {
+    pub fn new(groups: [Box<[Group]>; 2], candidates: usize) -> Spread {
+        Spread { groups, candidates, encoded: Default::default(), is_charged: AtomicBool::new(false) }
     }
 }
 
@@ -71,12 +98,13 @@ pub struct Candidate {
     /// For a row that was only moved, the two are the same.
     pub before: Option<Row>,
     pub after: Option<Row>,
-    /// The protocol encodes the row once for all its clients, and keeps the result here under `Operation as usize`.
-    pub encoded: [OnceLock<Box<[u8]>>; 3],
+    /// By `Operation as usize`.
+    encoded: [OnceLock<Box<[u8]>>; 3],
     /// A row that is in several groups of the plan's access paths has a candidate for each.
     pub(crate) group: Group,
     pub(crate) primary_key: Key,
     pub(crate) is_moved: bool,
+    pub(crate) spread: Option<Arc<Spread>>,
     is_charged: AtomicBool,
     sort_keys: OnceLock<Box<[Option<SortKey>; 2]>>,
 }
@@ -95,6 +123,7 @@ impl Candidate {
             group,
             primary_key,
             is_moved: false,
+            spread: None,
             is_charged,
             sort_keys,
         }
@@ -103,6 +132,10 @@ impl Candidate {
     /// A row that the transaction did not write, though it may have moved it by changing a subquery's result.
     pub(crate) fn moved(at: Cursor, xid: Xid, row: &Row) -> Candidate {
         Candidate { is_moved: true, ..Candidate::changed(at, xid, Some(row.clone()), Some(row.clone())) }
+    }
+
+    pub(crate) fn with_spread(self, spread: Option<Arc<Spread>>) -> Candidate {
+        Candidate { spread, ..self }
     }
 
     pub(crate) fn rows(&self) -> impl Iterator<Item = &Row> {
@@ -132,8 +165,14 @@ impl Candidate {
         self.after.as_ref().or(self.before.as_ref()).map_or(0, |row| row.encoded().len())
     }
 
-    /// Roughly its memory: two rows, and an encoding that is larger than either.
+    /// Two rows, and an encoding that is larger than either.
+    fn contents_bytes(&self) -> usize {
+        3 * self.row_bytes()
+    }
+
+    /// Roughly its memory, or its share of what it has in common with others.
     pub(crate) fn bytes(&self) -> usize {
-        size_of::<Candidate>() + 192 + 3 * self.row_bytes()
+        let share = |spread: &Arc<Spread>| self.contents_bytes() / spread.candidates + 2 * size_of::<Group>();
+        size_of::<Candidate>() + 192 + self.spread.as_ref().map_or(self.contents_bytes(), share)
     }
 }

@@ -220,6 +220,8 @@ impl MovedRows {
         moves.retain(|(at, ..)| self.writes.next(&primary_key, *at) == replaced && replaced != Some(*at));
         moves.sort_unstable();
         moves.dedup();
+        // The candidates for all the row's groups share one copy.
+        let copy = std::cell::LazyCell::new(|| row.detached());
         for same in moves.chunk_by(|a, b| (a.0, a.2) == (b.0, b.2)) {
             let (position, xid, is_access_group, _) = same[0];
             for own in router.access_groups([row].into_iter()) {
@@ -227,7 +229,7 @@ impl MovedRows {
                 let is_wanted = !is_access_group || own == *group;
                 if is_wanted && !self.start.includes(order) && self.end.includes(order) {
                     let at = Cursor { position, group: own, primary_key: primary_key.clone() };
-                    let candidate = Arc::new(Candidate::moved(at, xid, &row.detached()));
+                    let candidate = Arc::new(Candidate::moved(at, xid, &copy));
                     self.bytes += Self::bytes_of(&candidate, same.len());
                     self.found.extend(same.iter().map(|(.., cause)| (candidate.clone(), *cause)));
                 }

@@ -68,10 +68,10 @@ impl SharedPlan {
     }
 
     /// Whether subscriptions are indexed by their keys for this path. An access path's keys are needed only if a row
-    /// has many, to tell which of them concern anybody.
+    /// has many, to tell which of them concern anybody, and to route the row by them.
     pub fn is_indexed(&self, path: PathId) -> bool {
         self.select_of(path) != Plan::OUTER
-            || self.path(path).index.by.is_multivalued()
+            || self.outer().paths.iter().any(|path| path.index.by.is_multivalued())
             || self.routes.iter().flatten().any(|it| *it == path)
     }
 

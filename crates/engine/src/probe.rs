@@ -7,7 +7,7 @@ use std::cell::Cell;
 
 use sv_model::value::TOO_MUCH_WORK;
 use sv_model::{Group, Key, Position, Row};
-use sv_query::{EvalError, Keys, Params, Plan, SelectId, Subqueries};
+use sv_query::{AccessPath, EvalError, Keys, Params, SelectId, Subqueries};
 
 use crate::budget::filter_units;
 use crate::ids::{Map, PathId, Set};
@@ -60,6 +60,20 @@ impl<'a> Reader<'a> {
         self.plan.plan.limit(self.params).expect("only a window has a limit")
     }
 
+    /// The first of some groups, which are in order, that the subscription's constants name.
+    pub fn first_own_group(self, groups: &[Group]) -> Option<&Group> {
+        let first = |path: &AccessPath| {
+            let Keys::Constant(constant) = path.keys else { unreachable!("the plan has its own groups") };
+            let find = |key| {
+                groups
+                    .binary_search_by_key(&(path.index.arrangement, key), |it| (it.arrangement, &it.key))
+                    .ok()
+            };
+            self.params.keys(constant).iter().find_map(find)
+        };
+        self.plan.outer().paths.iter().filter_map(first).min().map(|place| &groups[place])
+    }
+
     /// The memo must have been used with no other subscription's constants.
     pub fn at(self, position: Position, memo: &'a mut Memo) -> Probe<'a> {
         assert!(position <= self.views.frontier(), "the views have not reached {position}");
@@ -95,7 +109,8 @@ impl<'a> Probe<'a> {
 
     /// Whether the row is in the subscription's result.
     pub fn includes(&self, row: &Row) -> Result<bool, EvalError> {
-        self.matches(Plan::OUTER, row)
+        self.check_work()?;
+        self.reader.plan.outer().matches(row, self.reader.params, self)
     }
 
     /// Whether the value entered or left the subquery's result at this position.
@@ -173,11 +188,14 @@ impl<'a> Probe<'a> {
         self.steps.update(|steps| steps + 1);
     }
 
-    fn matches(&self, select: SelectId, row: &Row) -> Result<bool, EvalError> {
-        if self.filter_work.get() > MOST_FILTER_WORK {
-            return Err(TOO_MUCH_WORK);
-        }
-        self.reader.plan.plan.selects[select].matches(row, self.reader.params, self)
+    fn check_work(&self) -> Result<(), EvalError> {
+        if self.filter_work.get() > MOST_FILTER_WORK { Err(TOO_MUCH_WORK) } else { Ok(()) }
+    }
+
+    /// Whether a row passes the filter of a select, given that it is in a group that the subscription reaches there.
+    pub fn matches(&self, select: SelectId, row: &Row) -> Result<bool, EvalError> {
+        self.check_work()?;
+        self.reader.plan.plan.selects[select].matches_reached(row, self.reader.params, self)
     }
 
     /// Whether any of the keys passes the test.

@@ -14,12 +14,15 @@ use sv_query::{Keys, Params, Plan};
 
 use crate::budget::{Budget, cheapest_of};
 use crate::bundle::{Bundle, Meter};
-use crate::event::Candidate;
+use crate::event::{Candidate, Spread};
 use crate::ids::{Map, PathId, Set, SubscriptionId, ViewId};
 use crate::index::Index;
 use crate::plan::{SharedPlan, groups_in};
 use crate::reach::{Reach, ViewKey, constants};
 use crate::views::{View, Views};
+
+/// A change that has more candidates than this gives them a [`Spread`].
+const MANY_CANDIDATES: usize = 16;
 
 /// Some of a plan's subscriptions, indexed by their constants. This is all that a subscription adds to routing.
 pub struct Subscribers {
@@ -175,9 +178,14 @@ impl<'a> Router<'a> {
         let [old, new] = [&change.old, &change.new].map(|row| row.as_ref().map(Row::detached));
         let primary_key =
             self.plan.plan.table.primary_key_of(change.rows().next().expect("a change has a row"));
-        self.access_groups(change.rows()).into_iter().map(move |group| {
+        let groups = self.access_groups(change.rows());
+        let spread = (groups.len() > MANY_CANDIDATES && self.plan.has_own_groups()).then(|| {
+            let of_each = [&old, &new].map(|row| self.access_groups(row.iter()).into_boxed_slice());
+            Arc::new(Spread::new(of_each, groups.len()))
+        });
+        groups.into_iter().map(move |group| {
             let at = Cursor { position, group, primary_key: primary_key.clone() };
-            Arc::new(Candidate::changed(at, xid, old.clone(), new.clone()))
+            Arc::new(Candidate::changed(at, xid, old.clone(), new.clone()).with_spread(spread.clone()))
         })
     }
 
@@ -217,6 +225,18 @@ impl<'a> Router<'a> {
         moved_by: Option<&[ViewKey]>,
         meter: &Meter,
     ) -> Option<Routed> {
+        // Any route but the access paths would give each subscription all the candidates of a spread, and not only its own.
+        if candidates.iter().any(|candidate| candidate.spread.is_some()) {
+            let (spread, others): (Vec<_>, Vec<_>) =
+                candidates.iter().cloned().partition(|it| it.spread.is_some());
+            let mut routed = self.route_until((most_rows, many), &others, moved_by, meter)?;
+            let paths = Vec::from_iter(self.plan.paths_of(Plan::OUTER));
+            for (path, bundles) in paths.iter().zip(self.bundle(&paths, &spread, meter)) {
+                let keyed = bundles.iter().map(|(key, it)| (key, it.clone())).collect();
+                self.join(*path, (keyed, usize::MAX), &mut Budget::unlimited(), (None, &mut routed))?;
+            }
+            return Some(routed);
+        }
         let routes = self.plan.routes();
         // Most batches are routed by the first route, so the bundles for another are made only when it is tried.
         let bundles = Vec::from_iter(routes.iter().map(|_| OnceCell::new()));

@@ -30,7 +30,7 @@ pub fn write_row(out: &mut Vec<u8>, plan: &Plan, row: &Row) {
 
 /// The message for a change. The first client that needs it encodes it, and the others reuse that.
 pub fn change<'a>(plan: &Plan, event: &'a Event) -> &'a [u8] {
-    event.candidate.encoded[event.operation as usize].get_or_init(|| encode_change(plan, event).into())
+    event.encoded().get_or_init(|| encode_change(plan, event).into())
 }
 
 /// Appends a message of [`change`], with another number as its `lsn`.

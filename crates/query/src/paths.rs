@@ -39,6 +39,8 @@ pub struct Choice {
     pub paths: Vec<Way>,
     /// Whether the paths leave nothing of the varying conditions to test.
     pub keyed: bool,
+    /// The places of the varying conditions that are true of every row that the paths find.
+    pub replaced: BTreeSet<usize>,
     /// Alternative sets of paths, each of which finds every row that matches. Only the outer query has any.
     pub routes: Vec<Vec<Way>>,
 }
@@ -153,7 +155,7 @@ impl AccessPathChooser<'_> {
             true => vec![paths.clone()],
             false => Vec::new(),
         };
-        Choice { paths, keyed, routes }
+        Choice { paths, keyed, replaced: access.map(|it| it.replaces).unwrap_or_default(), routes }
     }
 
     /// A route by constants, if there are any with a key, and one through subqueries. Which is the more selective

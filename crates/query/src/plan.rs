@@ -164,6 +164,9 @@ pub struct Select {
     pub needs_two_rows: bool,
     /// The columns that [`Select::matches`] reads, in ascending order.
     pub reads: Vec<Slot>,
+    /// Those of them that a row still needs once an access path has reached it. An array that only the paths read is
+    /// left out.
+    pub reads_when_reached: Vec<Slot>,
     /// The columns that a subquery selects. It is empty for the outer query, and for an uncorrelated
     /// `EXISTS`.
     pub output: KeySpec,
@@ -173,6 +176,8 @@ pub struct Select {
     pub(crate) fixed: Expr,
     /// The other conjuncts, which have parameters or subqueries, or can fail.
     pub(crate) varying: Expr,
+    /// The same without the conditions on arrays that the access paths have proved, if there are any.
+    pub(crate) unproved: Option<Expr>,
     /// The numbers of the constants that it and its subqueries use.
     pub(crate) constants: Range<usize>,
 }
@@ -196,6 +201,18 @@ impl Select {
     /// Whether the whole filter is true of the row, for one subscription. It fails if that takes too much work.
     pub fn matches(&self, row: &Row, params: &Params, views: &dyn Subqueries) -> Result<bool, EvalError> {
         passes(&[&self.fixed, &self.varying], (row, &self.reads), params, views)
+    }
+
+    /// The same for a row that is in one of the groups that the subscription's access paths reach. It does not search
+    /// an array again for the element by which the row was found, since each of 40,000 members would have to.
+    pub fn matches_reached(
+        &self,
+        row: &Row,
+        params: &Params,
+        views: &dyn Subqueries,
+    ) -> Result<bool, EvalError> {
+        let varying = self.unproved.as_ref().unwrap_or(&self.varying);
+        passes(&[&self.fixed, varying], (row, &self.reads_when_reached), params, views)
     }
 }
 

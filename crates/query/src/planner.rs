@@ -174,6 +174,8 @@ impl Planner<'_> {
             term,
             fixed: Expr::boolean(true),
             varying: Expr::boolean(true),
+            unproved: None,
+            reads_when_reached: Vec::new(),
             constants: self.constants.len()..self.constants.len(),
         });
         self.lift(&mut filter, id, true);
@@ -181,7 +183,7 @@ impl Planner<'_> {
             Expr::all([filter]).split(&Op::And).into_iter().partition(is_fixed);
         let Planner { selects, tables, constants, origins, leading, allowance, .. } = self;
         let leading = leading.as_ref().filter(|_| id == Plan::OUTER);
-        let Choice { paths, keyed, routes } = AccessPathChooser {
+        let Choice { paths, keyed, replaced, routes } = AccessPathChooser {
             table,
             selects,
             tables,
@@ -205,9 +207,28 @@ impl Planner<'_> {
         let route =
             |(by, keys)| AccessPath { index: Index::new(table.id, by), keys, view: Default::default() };
         select.routes = routes.into_iter().map(|ways| ways.into_iter().map(route).collect()).collect();
+        let parts = paths.iter().flat_map(|(by, _)| &by.0);
+        let arrays =
+            BTreeSet::from_iter(parts.filter(|(_, form)| form.is_multivalued()).map(|(slot, _)| *slot));
+        let reads =
+            |condition: &Expr, slot: Slot| condition.columns().into_iter().any(|(_, its)| its == slot);
+        let is_proved = |(place, condition): &(usize, &Expr)| {
+            replaced.contains(place)
+                && arrays.iter().any(|slot| reads(condition, *slot))
+                && !condition.has(&|op| matches!(op, Op::In { .. }))
+        };
+        let unproved =
+            Vec::from_iter(varying.iter().enumerate().filter(|it| !is_proved(it)).map(|(_, it)| it));
+        let is_needed = |slot: &Slot| {
+            !arrays.contains(slot)
+                || table.primary_key.contains(slot)
+                || fixed.iter().chain(unproved.iter().copied()).any(|condition| reads(condition, *slot))
+        };
+        select.reads_when_reached = select.reads.iter().copied().filter(is_needed).collect();
+        select.unproved = (unproved.len() < varying.len()).then(|| Expr::all(unproved.into_iter().cloned()));
         (select.keyed, select.fixed, select.varying) = (keyed, Expr::all(fixed), Expr::all(varying));
         for (by, keys) in paths {
-            let kept = (!keyed).then_some(&select.reads);
+            let kept = (!keyed).then_some(&select.reads_when_reached);
             let used = select.fixed.columns().into_iter().map(|(_, slot)| slot).chain(slots(&by));
             let versions = ColumnVersions::of(
                 table,

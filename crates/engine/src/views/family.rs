@@ -72,11 +72,15 @@ impl Family {
 
     /// What the view of `key` keeps of the row, if anything.
     pub fn support(&self, key: &Key, row: Option<&Row>) -> Option<Support> {
+        self.support_of(row.filter(|row| self.path().index.by.has_key(row, key))?)
+    }
+
+    /// What the view of any of the row's keys keeps of it.
+    pub fn support_of(&self, row: &Row) -> Option<Support> {
         let select = self.select();
-        let row = row.filter(|row| self.path().index.by.has_key(row, key) && select.admits(row))?;
-        Some(Support {
+        select.admits(row).then(|| Support {
             value: select.output.key(row),
-            rest: (!select.keyed).then(|| row.keep(&select.reads)),
+            rest: (!select.keyed).then(|| row.keep(&select.reads_when_reached)),
         })
     }
 
@@ -87,8 +91,12 @@ impl Family {
         old: Option<&Row>,
         new: Option<&Row>,
     ) -> impl Iterator<Item = (Support, i32)> + use<> {
-        let (old, new) = (self.support(key, old), self.support(key, new));
-        let differences = if old == new { [None, None] } else { [old.zip(Some(-1)), new.zip(Some(1))] };
-        differences.into_iter().flatten()
+        differences([self.support(key, old), self.support(key, new)])
     }
+}
+
+/// What is taken from a view, with -1, and what is added, with 1, when one support takes the place of another.
+pub fn differences([old, new]: [Option<Support>; 2]) -> impl Iterator<Item = (Support, i32)> {
+    let differences = if old == new { [None, None] } else { [old.zip(Some(-1)), new.zip(Some(1))] };
+    differences.into_iter().flatten()
 }

@@ -143,13 +143,21 @@ impl Views {
             for change in &transaction.changes {
                 for &family in self.by_table.get(&change.table).into_iter().flatten() {
                     let family = &mut self.families[family];
+                    // A row can be in thousands of views, so it is read once for all of them.
+                    let mut sides = None;
                     for key in change.keys(&family.path().index.by) {
                         let Some(&id) = family.views.get(&key) else { continue };
                         let view = &mut self.views[id];
                         self.value_bytes -= view.bytes;
-                        for (support, difference) in
-                            family.differences(&view.key, change.old.as_ref(), change.new.as_ref())
-                        {
+                        let read =
+                            |row: &Row| Some((family.support_of(row)?, family.path().index.by.keys(row)));
+                        let sides = sides
+                            .get_or_insert_with(|| [&change.old, &change.new].map(|row| read(row.as_ref()?)));
+                        let supports = sides.each_ref().map(|side| {
+                            let (support, keys) = side.as_ref()?;
+                            keys.binary_search(&key).is_ok().then(|| support.clone())
+                        });
+                        for (support, difference) in family::differences(supports) {
                             view.update(id, &mut family.holders, &support, |it| {
                                 it.append(position, difference)
                             });

@@ -2,6 +2,7 @@ mod backlogs;
 mod cost;
 mod database;
 mod failures;
+mod long_arrays;
 mod node;
 #[expect(dead_code, reason = "the simulation uses the rest")]
 #[path = "../../../../tools/testing/simulation/src/predicate.rs"]

@@ -1,0 +1,130 @@
+//! One row that lists a whole team, each of whose members has a subscription.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::prelude::*;
+use sv_engine::{Effect, Input, Limits, Operation, SubscriptionId};
+use sv_model::{Change, Row, TableId};
+
+use crate::database::Database;
+use crate::node::{LIMITS, Node};
+
+const TEAMS: TableId = TableId(0);
+
+/// Postgres has an index on `members` and on `owner`, but none on `status`.
+fn node(limits: Limits) -> Node {
+    let mut database = Database::new(&[("teams", &["id", "owner", "status", "members"])]);
+    let table = Arc::make_mut(Arc::make_mut(&mut database.catalog).tables.get_mut(&TEAMS).unwrap());
+    table.columns[2].indexed = false;
+    (table.columns[3].ty.dimensions, table.columns[3].hints.operators) = (1, vec!["@>".into()]);
+    Node::new(database, limits)
+}
+
+struct Team {
+    owner: u32,
+    status: u32,
+    members: Vec<u32>,
+}
+
+impl Team {
+    fn row(&self) -> Row {
+        let members = format!("{{{}}}", Vec::from_iter(self.members.iter().map(u32::to_string)).join(","));
+        let cells = ["1".into(), self.owner.to_string(), self.status.to_string(), members];
+        Row::new(cells.iter().map(|cell| Some(cell.as_bytes())))
+    }
+}
+
+fn follow(node: &mut Node, filter: &str) -> SubscriptionId {
+    let subscription = node.subscribe("teams", filter);
+    let (request, at) = (node.new_request(), node.engine.mark().frontier());
+    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.settle();
+    subscription
+}
+
+/// Commits the change, and returns what each subscription is given live.
+fn change(
+    node: &mut Node,
+    old: Option<&Team>,
+    new: Option<&Team>,
+) -> BTreeMap<SubscriptionId, Vec<Operation>> {
+    let change = Change { table: TEAMS, old: old.map(Team::row), new: new.map(Team::row) };
+    node.effects.clear();
+    node.log.extend(node.database.publish(vec![change], None, usize::MAX));
+    node.follow_all();
+    node.step(Input::Tick);
+    node.settle();
+    let mut given = BTreeMap::<_, Vec<_>>::new();
+    for effect in &node.effects {
+        if let Effect::Deliver { subscription, events, .. } = effect {
+            events.iter().for_each(|event| given.entry(*subscription).or_default().push(event.operation));
+        }
+    }
+    given
+}
+
+#[test]
+fn a_row_counts_once_among_the_buffered_bytes_however_many_members_follow_it() {
+    for filter in
+        ["'?' = ANY (members)", "'?' = ANY (members) AND status = 1", "'?' = ANY (members) OR owner = ?"]
+    {
+        // The row has 24 KB, and there is room for 1 KB and a little for each member.
+        let node = &mut node(Limits { buffer_bytes: 400 << 10, ..LIMITS });
+        (0..200).for_each(|member| _ = follow(node, &filter.replace('?', &member.to_string())));
+        let given = change(node, None, Some(&Team { owner: 0, status: 1, members: (0..5000).collect() }));
+        assert_eq!(given.values().filter(|it| **it == [Operation::Insert]).count(), 200, "{filter}");
+    }
+}
+
+#[test]
+fn each_member_is_given_exactly_what_happened_to_the_row() {
+    type Test = fn(&Team, u32) -> bool;
+    let filters: [(&str, Test); 7] = [
+        ("'?' = ANY (members)", |team, it| team.members.contains(&it)),
+        ("'?' = ANY (members) AND status = 1", |team, it| team.members.contains(&it) && team.status == 1),
+        ("'?' = ANY (members) AND status < owner", |team, it| {
+            team.members.contains(&it) && team.status < team.owner
+        }),
+        ("'?' = ANY (members) OR owner = ?", |team, it| team.members.contains(&it) || team.owner == it),
+        ("members && '{?,3}'", |team, it| team.members.contains(&it) || team.members.contains(&3)),
+        ("id IN (SELECT id FROM teams WHERE '?' = ANY (members))", |team, it| team.members.contains(&it)),
+        ("id IN (SELECT id FROM teams WHERE '?' = ANY (members) AND status = 1)", |team, it| {
+            team.members.contains(&it) && team.status == 1
+        }),
+    ];
+    for (filter, admits) in filters {
+        let (node, random) = (&mut node(LIMITS), &mut SmallRng::seed_from_u64(1));
+        let followers =
+            Vec::from_iter((0..60).map(|it| (it, follow(node, &filter.replace('?', &it.to_string())))));
+        let mut old = None;
+        for _ in 0..40 {
+            let share = *[0.1, 0.5, 0.9].choose(random).unwrap();
+            let members = (0..70).filter(|_| random.random_bool(share)).collect();
+            let new = Team { owner: random.random_range(0..4), status: random.random_range(0..2), members };
+            let new = Some(new).filter(|_| old.is_none() || random.random_bool(0.8));
+            let expected = followers.iter().filter_map(|(member, subscription)| {
+                let operation =
+                    match [&old, &new].map(|team| team.as_ref().is_some_and(|it| admits(it, *member))) {
+                        [false, false] => return None,
+                        [false, true] => Operation::Insert,
+                        [true, true] => Operation::Update,
+                        [true, false] => Operation::Delete,
+                    };
+                Some((*subscription, vec![operation]))
+            });
+            assert_eq!(change(node, old.as_ref(), new.as_ref()), expected.collect(), "{filter}");
+            old = new;
+        }
+    }
+}
+
+#[test]
+fn a_member_s_view_keeps_no_copy_of_the_array_by_which_it_found_the_row() {
+    let node = &mut node(Limits { view_bytes: 400 << 10, ..LIMITS });
+    let filter =
+        |member| format!("id IN (SELECT id FROM teams WHERE '{member}' = ANY (members) AND status = 1)");
+    (0..200).for_each(|member| _ = follow(node, &filter(member)));
+    let given = change(node, None, Some(&Team { owner: 0, status: 1, members: (0..5000).collect() }));
+    assert_eq!(given.values().filter(|it| **it == [Operation::Insert]).count(), 200);
+}
