@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt};
+use parking_lot::Mutex;
 use sv_model::Position;
 use sv_ports::{Ingest, IngestError, NodeId, Outage, Page, Register, StoreCopy, StoreError};
 use tokio::time::{Instant, sleep};
 
 use crate::member_list::{MemberList, entry};
+use crate::roster::ABSENT;
 use crate::wire::{ANNOUNCE_EVERY, Announcement, NodeReply, NodeRequest, Secret, ShardStatus};
 use crate::{Roster, ShardHolders};
 
@@ -33,6 +35,8 @@ pub struct ClusterNode {
     store: Option<Arc<dyn StoreCopy>>,
     roster: Arc<Roster>,
     leaving: AtomicBool,
+    /// Since when the store's disk has been full or broken.
+    failed_at: Mutex<Option<Instant>>,
 }
 
 impl ClusterNode {
@@ -43,17 +47,33 @@ impl ClusterNode {
         store: Option<Arc<dyn StoreCopy>>,
         roster: Arc<Roster>,
     ) -> ClusterNode {
-        ClusterNode { id, address, ingester, store, roster, leaving: AtomicBool::new(false) }
+        ClusterNode {
+            id,
+            address,
+            ingester,
+            store,
+            roster,
+            leaving: AtomicBool::new(false),
+            failed_at: Mutex::default(),
+        }
     }
 
+    /// A store whose disk has failed is treated like a node that is down. It soon says that it is leaving, so that its
+    /// shards are copied elsewhere, and in the end that it has none, so that nobody waits for its history.
     pub fn announcement(&self) -> Announcement {
         let status = self.store.as_ref().map(|store| store.status());
+        let mut failed_at = self.failed_at.lock();
+        let has_failed = status.as_ref().is_some_and(|status| status.has_failed);
+        *failed_at = has_failed.then(|| failed_at.unwrap_or_else(Instant::now));
+        let has_failed_for = |time| failed_at.is_some_and(|at| at.elapsed() >= time);
+        let status = status
+            .map(|status| if has_failed_for(self.roster.patience) { Default::default() } else { status });
         Announcement {
             id: self.id,
             address: self.address.clone(),
             leading: self.ingester.as_ref().map(|ingester| (ingester.leads)()),
             shards: status.map(|status| ShardStatus { kept: status.kept, complete: status.complete }),
-            leaving: self.leaving.load(Ordering::Relaxed),
+            leaving: self.leaving.load(Ordering::Relaxed) || has_failed_for(ABSENT),
             unknown: Default::default(),
         }
     }
@@ -65,6 +85,8 @@ impl ClusterNode {
         loop {
             let now = self.announcement();
             if let (Some(store), Some(holdings)) = (&self.store, now.shards)
+                // What a failed store announces would make it discard history that no other node may have.
+                && self.failed_at.lock().is_none()
                 && self.roster.is_settled()
                 && self.roster.member(self.id).is_some_and(|(_, silent)| !silent)
             {

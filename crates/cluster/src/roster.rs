@@ -18,7 +18,7 @@ pub const COPIES: usize = 2;
 /// A node that has been silent this long is asked last.
 const QUIET: Duration = Duration::from_millis(1200);
 /// When a node has been silent this long, its shards are copied elsewhere.
-const ABSENT: Duration = Duration::from_secs(5);
+pub(crate) const ABSENT: Duration = Duration::from_secs(5);
 /// After a call to a node fails or is slow, the node is asked last for this long, and then until its next
 /// announcement.
 const PENALTY: Duration = Duration::from_secs(1);
@@ -29,7 +29,7 @@ pub type MemberInfo = Arc<Announcement>;
 
 pub struct Roster {
     /// How long a silent node is expected to come back with its history, before it is forgotten.
-    patience: Duration,
+    pub(crate) patience: Duration,
     state: Mutex<RosterState>,
     changed: Notify,
 }

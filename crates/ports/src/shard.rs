@@ -105,6 +105,9 @@ pub struct CopyStatus {
     pub frontier: Option<(Epoch, Position)>,
     /// Whether it has had no batch for a second.
     pub silent: bool,
+    /// Whether it is out of service because its disk is full or has failed.
+    #[serde(default)]
+    pub has_failed: bool,
     /// The shards that it keeps current.
     pub kept: ShardSet,
     /// Those of them for which it has nothing left to copy. It is empty until the node has caught up with its peers

@@ -1,5 +1,6 @@
 //! The cluster's logic against a model store, and its network against real sockets.
 
+mod failed_disks;
 mod formats;
 mod fuzz;
 mod model;

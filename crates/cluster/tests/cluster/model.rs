@@ -174,6 +174,8 @@ pub struct CopyState {
     /// It holds no groups, so every read of rows goes to the source.
     pub cold: bool,
     pub silent: bool,
+    /// Its disk has failed, so it has no complete shard.
+    pub has_failed: bool,
     pub delay: Duration,
     pub reads: usize,
     pub fills: usize,
@@ -225,6 +227,10 @@ impl StoreCopy for ModelCopy {
 
     fn status(&self) -> CopyStatus {
         let state = &mut *self.state.lock();
+        if state.has_failed {
+            state.complete = ShardSet::default();
+            return CopyStatus { kept: state.kept, has_failed: true, ..Default::default() };
+        }
         state.complete =
             state.kept.iter().filter(|shard| !state.copying || state.complete.contains(*shard)).collect();
         let CopyState { kept, complete, silent, .. } = *state;

@@ -21,8 +21,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::model::*;
 
-const PATIENCE: Duration = Duration::from_secs(30);
-const SECOND: Duration = Duration::from_secs(1);
+pub const PATIENCE: Duration = Duration::from_secs(30);
+pub const SECOND: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Network {
@@ -38,7 +38,7 @@ struct Network {
 }
 
 #[derive(Clone, Default)]
-struct World {
+pub struct World {
     network: Arc<Mutex<Network>>,
     history: Arc<Mutex<History>>,
 }
@@ -73,7 +73,7 @@ impl Register for World {
 }
 
 impl World {
-    async fn with_stores(count: u64) -> (World, Vec<Arc<ModelCopy>>, Cluster) {
+    pub async fn with_stores(count: u64) -> (World, Vec<Arc<ModelCopy>>, Cluster) {
         let (world, mut random) = (World::default(), StdRng::seed_from_u64(count));
         (0..200).for_each(|_| drop(world.history.lock().commit(&mut random)));
         let (copies, cluster) = ((0..count).map(|id| world.store(id)).collect(), world.serve());
@@ -144,7 +144,7 @@ impl World {
         self.network.lock().paused = ids.to_vec();
     }
 
-    fn everything(&self) -> Read {
+    pub fn everything(&self) -> Read {
         read_of(groups(0..GROUPS), Want::Rows { at: self.history.lock().head() })
     }
 
@@ -156,7 +156,7 @@ impl World {
     }
 }
 
-fn copies_of_each_shard(copies: &[Arc<ModelCopy>]) -> Vec<usize> {
+pub fn copies_of_each_shard(copies: &[Arc<ModelCopy>]) -> Vec<usize> {
     let count = |shard| copies.iter().filter(|copy| copy.status().complete.contains(shard)).count();
     let mut counts: Vec<_> = Shard::all().map(count).collect();
     counts.sort();

@@ -82,7 +82,8 @@ impl Disk for DirectoryDisk {
             .max_cached_files(Some(MAX_OPEN_FILES))
             .manual_journal_persist(true)
             .worker_threads(WORKER_THREADS)
-            .open()?;
+            .open()
+            .map_err(failed_read_of_tree)?;
         let memtable_bytes = MAX_MEMTABLE_BYTES.min(self.cache_bytes / 4);
         // Every compaction into the first level rewrites that level, and its size is a multiple of a table's, so
         // tables are kept small. Bloom filters are off, because every read is a range scan.
@@ -189,7 +190,7 @@ impl DirectoryVolume {
 impl Volume for DirectoryVolume {
     fn scan(&self, keys: Range<&[u8]>, visit: Visit<'_>) -> Result<(), DiskError> {
         for entry in self.map.range(keys) {
-            let (key, value) = entry.into_inner()?;
+            let (key, value) = entry.into_inner().map_err(failed_read_of_tree)?;
             if visit(&key, &value).is_break() {
                 break;
             }
@@ -237,7 +238,7 @@ impl Volume for DirectoryVolume {
 
     fn read_file(&self, file: u64, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
-        self.file(file, false)?.read_exact_at(&mut bytes, range.start)?;
+        self.file(file, false)?.read_exact_at(&mut bytes, range.start).map_err(failed_read)?;
         Ok(bytes)
     }
 
@@ -272,6 +273,23 @@ fn sync_with_ancestors(path: &Path) -> Result<(), DiskError> {
 
 fn unless_missing(result: io::Result<()>) -> Result<(), DiskError> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error.into()) })
+}
+
+/// The error for a failed read. A bad sector gives `EIO`, and so does any damage on a file system with checksums. Damage
+/// to the file system's own records gives `EBADMSG` or `EUCLEAN`.
+pub(super) fn failed_read(error: io::Error) -> DiskError {
+    const DAMAGE: [i32; 3] = [5, 74, 117];
+    match error.raw_os_error() {
+        Some(code) if DAMAGE.contains(&code) => DiskError::Unreadable(error.to_string()),
+        _ => error.into(),
+    }
+}
+
+fn failed_read_of_tree(error: fjall::Error) -> DiskError {
+    match error {
+        fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => failed_read(error),
+        other => other.into(),
+    }
 }
 
 impl From<io::Error> for DiskError {

@@ -30,6 +30,9 @@ pub enum DiskError {
          data directory"
     )]
     Unsupported(String),
+    /// The device or the file system failed a read. That may pass, but it is also how they report damage.
+    #[error("the store's disk could not be read: {0}")]
+    Unreadable(String),
     #[error("the store's disk failed: {0}")]
     Io(String),
 }

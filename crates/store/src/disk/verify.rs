@@ -11,6 +11,7 @@ use std::path::Path;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::DiskError;
+use super::directory::failed_read;
 
 const READ_BYTES: usize = 1 << 20;
 
@@ -62,7 +63,7 @@ fn verify_keyspace(keyspace: &Path) -> Result<(), DiskError> {
 
 fn verify_file(path: &Path, checksum: [u8; 16]) -> Result<(), DiskError> {
     let (mut file, mut hasher, mut buffer) = (File::open(path)?, Xxh3Default::new(), vec![0; READ_BYTES]);
-    while let length @ 1.. = file.read(&mut buffer)? {
+    while let length @ 1.. = file.read(&mut buffer).map_err(failed_read)? {
         hasher.update(&buffer[..length]);
     }
     if hasher.digest128().to_le_bytes() == checksum {
@@ -72,9 +73,9 @@ fn verify_file(path: &Path, checksum: [u8; 16]) -> Result<(), DiskError> {
     }
 }
 
-fn take<const BYTES: usize>(reader: &mut impl Read) -> io::Result<[u8; BYTES]> {
+fn take<const BYTES: usize>(reader: &mut impl Read) -> Result<[u8; BYTES], DiskError> {
     let mut bytes = [0; BYTES];
-    reader.read_exact(&mut bytes).map(|()| bytes)
+    reader.read_exact(&mut bytes).map(|()| bytes).map_err(failed_read)
 }
 
 fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {

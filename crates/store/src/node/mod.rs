@@ -33,8 +33,8 @@ use crate::{Config, Disk, DiskError};
 pub struct StoreNode {
     supervisor: Arc<Supervisor>,
     task: AbortHandle,
-    /// The shards that its disk had at the start. If the disk could not be opened because it is full, it may have had
-    /// any.
+    /// The shards that its disk had at the start. If the disk could not be opened because it is full or unreadable, it
+    /// may have had any.
     found: ShardSet,
 }
 
@@ -79,7 +79,7 @@ impl StoreNode {
         };
         let found = match &recovered {
             Ok(Some(replica)) => replica.coverage().kept(),
-            Err(DiskError::Full) => ShardSet::ALL,
+            Err(DiskError::Full | DiskError::Unreadable(_)) => ShardSet::ALL,
             _ => ShardSet::default(),
         };
         let supervisor = Arc::new(Supervisor::new(context));
@@ -146,6 +146,7 @@ impl StoreCopy for StoreNode {
         // While the disk is closed it still has its history, and peers must know that they should wait for it.
         let closed = || CopyStatus {
             kept: self.supervisor.context.shards.get().unwrap_or(self.found),
+            has_failed: self.supervisor.disk_error.lock().is_some(),
             ..Default::default()
         };
         self.supervisor.current.get().map_or_else(closed, |session| session.status())

@@ -185,6 +185,7 @@ impl StoreSession {
         CopyStatus {
             frontier: Some((self.replica.epoch, coverage.mark.frontier())),
             silent: self.is_silent(),
+            has_failed: false,
             kept: coverage.kept(),
             complete: coverage.shards(|range| range.complete && caught_up),
             resident_groups: resident.groups,

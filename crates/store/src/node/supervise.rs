@@ -17,6 +17,10 @@ use crate::DiskError;
 use crate::replica::Replica;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// If reads of the disk still fail this long after the first, it is taken to be damaged.
+const UNREADABLE_PATIENCE: Duration = Duration::from_secs(10);
+/// A failed read is forgotten after this long without another.
+const UNREADABLE_MEMORY: Duration = Duration::from_secs(600);
 /// The pause between two steps of the sweep, which keeps it to a small share of a core.
 const SWEEP_PAUSE: Duration = Duration::from_millis(10);
 
@@ -52,6 +56,8 @@ pub struct Supervisor {
     pub current: watch::Sender<Option<Arc<StoreSession>>>,
     /// Why the disk was last closed, until it is open again.
     pub disk_error: Mutex<Option<DiskError>>,
+    /// The first and the latest of the recent failed reads.
+    unreadable: Mutex<Option<[Instant; 2]>>,
     stopping: watch::Sender<bool>,
     ended: watch::Sender<bool>,
 }
@@ -62,6 +68,7 @@ impl Supervisor {
             context,
             current: watch::Sender::default(),
             disk_error: Mutex::default(),
+            unreadable: Mutex::default(),
             stopping: watch::Sender::default(),
             ended: watch::Sender::default(),
         }
@@ -108,8 +115,31 @@ impl Supervisor {
                     Some(LogEvent::Start(start)) = events.next() => SessionEnd::Outdated(start, events),
                 }
             }
-            Err(error) => SessionEnd::Failed(error),
+            Err(error) => {
+                // Room is made once for each time that the disk fills. A session that ends for that reason has made it.
+                if error == DiskError::Full && *self.disk_error.lock() != Some(DiskError::Full) {
+                    self.shed().await;
+                }
+                SessionEnd::Failed(error)
+            }
         }
+    }
+
+    async fn shed(&self) {
+        let (disk, config) = (self.context.disk.clone(), self.context.config.clone());
+        if let Err(error) = self.context.blocking(move || Replica::shed_unopened(disk.open()?, &config)).await
+        {
+            tracing::error!(%error, "old history could not be removed from the full disk");
+        }
+    }
+
+    /// Notes a failed read, and returns whether they have gone on for too long to be a passing failure.
+    fn stays_unreadable(&self) -> bool {
+        let (mut failures, now) = (self.unreadable.lock(), Instant::now());
+        let recent = failures.filter(|[_, latest]| now - *latest < UNREADABLE_MEMORY);
+        let first = recent.map_or(now, |[first, _]| first);
+        *failures = Some([first, now]).filter(|_| now - first < UNREADABLE_PATIENCE);
+        failures.is_none()
     }
 
     /// Waits before the disk is opened again, and first empties it if it is damaged. As after a crash, what was only
@@ -118,7 +148,12 @@ impl Supervisor {
         tracing::error!(%error, "the store is out of service until its disk works again");
         metrics::counter!("sharedview_store_disk_failures_total").increment(1);
         *self.disk_error.lock() = Some(error.clone());
-        if let DiskError::Corrupt(_) = error {
+        let is_damaged = match error {
+            DiskError::Corrupt(_) => true,
+            DiskError::Unreadable(_) => self.stays_unreadable(),
+            _ => false,
+        };
+        if is_damaged {
             let disk = self.context.disk.clone();
             if let Err(error) = self.context.blocking(move || disk.wipe()).await {
                 tracing::error!(%error, "the damaged disk could not be emptied");

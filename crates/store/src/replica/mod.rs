@@ -249,6 +249,12 @@ impl Replica {
         self.history.shed()
     }
 
+    /// The same for a volume that is too full for a replica to be opened on it.
+    pub fn shed_unopened(volume: Arc<dyn Volume>, config: &Config) -> Result<(), DiskError> {
+        let Some(saved) = SavedState::read(&*volume)? else { return Ok(()) };
+        History::open(volume, config, saved.history, &saved.coverage.catalog, saved.uptime)?.shed()
+    }
+
     /// Deletes a few of the rows of groups that are no longer resident. Returns whether there may be more.
     pub fn sweep(&self) -> Result<bool, DiskError> {
         self.resident.spaces.sweep(&*self.volume)

@@ -4,13 +4,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sv_model::{Key, Row};
 use sv_ports::StoreError;
 
+use super::NUMBER_BITS;
 use crate::disk::{DiskError, MAX_KEY_BYTES, Volume, WriteBatch};
 
 pub type Space = u64;
@@ -20,6 +20,9 @@ const PREFIX_BYTES: usize = 9;
 /// A value that refers to a [shared row](super::shared) begins with this. No row does, since the length of its first
 /// cell would have no end.
 const REFERENCE: &[u8] = &[u8::MAX; 5];
+/// The spaces of one opening are divided into lanes, which take turns. If every new space had the highest keys so far,
+/// the LSM tree would only ever move its tables down whole, and would never merge deletions into the rows that they delete.
+const LANE_BITS: u32 = 6;
 const SWEEP_KEYS: usize = 2048;
 const SWEEP_RANGES: usize = 256;
 /// A read seeks past the entries of a row that has changed often, once it has passed over this many.
@@ -135,7 +138,9 @@ impl RowRange {
 }
 
 pub struct Spaces {
-    next: AtomicU64,
+    first: Space,
+    /// How many spaces have been taken from each lane.
+    taken: Mutex<[u64; 1 << LANE_BITS]>,
     garbage: Mutex<VecDeque<Range<Vec<u8>>>>,
 }
 
@@ -153,21 +158,27 @@ impl Drop for SpaceLease {
 
 impl Spaces {
     pub fn new(first: Space) -> Arc<Spaces> {
-        Arc::new(Spaces { next: AtomicU64::new(first), garbage: Mutex::default() })
+        Arc::new(Spaces { first, taken: Mutex::new([0; _]), garbage: Mutex::default() })
     }
 
     /// After a restart, any earlier space that no resident group uses may have rows left in it.
     pub fn discard_all_but(&self, mut used: Vec<Space>) {
         used.sort_unstable();
         let mut gap = 0;
-        for space in used.into_iter().chain([self.next.load(Relaxed)]) {
+        for space in used.into_iter().chain([self.first]) {
             self.discard(gap..space);
             gap = space + 1;
         }
     }
 
     pub fn lease(self: &Arc<Spaces>, count: usize) -> SpaceLease {
-        let first = self.next.fetch_add(count as u64, Relaxed);
+        let mut taken = self.taken.lock();
+        let (lane, taken) = (0u64..)
+            .zip(taken.iter_mut())
+            .min_by_key(|(lane, taken)| (**taken, lane.reverse_bits()))
+            .expect("there are lanes");
+        let first = self.first + (lane << (NUMBER_BITS - LANE_BITS)) + *taken;
+        *taken += count as u64;
         SpaceLease { spaces: first..first + count as u64, owner: self.clone() }
     }
 
@@ -200,5 +211,46 @@ impl Spaces {
             volume.write(writes)?;
         }
         Ok(!self.garbage.lock().is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::{DirectoryDisk, Disk};
+
+    #[test]
+    fn the_rows_of_dropped_spaces_leave_a_real_disk() {
+        const WRITTEN_BYTES: u64 = 160 << 20;
+        const ROW_BYTES: usize = 2 << 10;
+        const ROWS: u8 = 32;
+        let (folder, random) = (tempfile::tempdir().unwrap(), &mut SmallRng::seed_from_u64(1));
+        let disk = DirectoryDisk::new(folder.path()).with_cache(1 << 20);
+        let (volume, spaces, mut kept) = (disk.open().unwrap(), Spaces::new(0), VecDeque::new());
+        for _ in 0..WRITTEN_BYTES / (u64::from(ROWS) * ROW_BYTES as u64) {
+            let lease = spaces.lease(1);
+            let row = |id| {
+                let mut value = vec![0; ROW_BYTES];
+                random.fill_bytes(&mut value);
+                (row_key(lease.spaces.start, &Key::from_encoded(&[id])).unwrap(), Some(value.into()))
+            };
+            volume.write((0..ROWS).map(row).collect()).unwrap();
+            kept.push_front(lease);
+            kept.truncate(16);
+            while spaces.sweep(&*volume).unwrap() {}
+        }
+        drop(volume);
+        // Compaction may be behind, and only an opening is sure to remove the tables that it has replaced.
+        let table_bytes = |_| {
+            let volume = disk.open().unwrap();
+            let tables = folder.path().join("rows/keyspaces/1/tables").read_dir().unwrap();
+            let bytes: u64 = tables.filter_map(|table| Some(table.ok()?.metadata().ok()?.len())).sum();
+            std::thread::sleep(std::time::Duration::from_millis(200));
+            drop(volume);
+            bytes
+        };
+        assert!((0..20).map(table_bytes).any(|bytes| bytes < WRITTEN_BYTES / 5));
     }
 }

@@ -4,6 +4,7 @@ mod cluster;
 mod clustering;
 mod database;
 mod disks;
+mod failing_disks;
 mod foreign_files;
 mod fuzz;
 mod handovers;

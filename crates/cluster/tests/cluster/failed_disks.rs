@@ -1,0 +1,27 @@
+//! A store node whose disk has failed still announces itself.
+
+use sv_ports::{Store, StoreCopy, StoreError};
+use tokio::time::sleep;
+
+use crate::placement::{PATIENCE, SECOND, World, copies_of_each_shard};
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_disk_has_failed_is_replaced_and_given_up_on_like_one_that_is_down() {
+    let (world, copies, cluster) = World::with_stores(3).await;
+    let own = copies[0].status().kept;
+    copies[0].state.lock().has_failed = true;
+    sleep(3 * SECOND).await;
+    assert_eq!(copies_of_each_shard(&copies[1..]), [1, 2], "a short failure moves nothing");
+    sleep(5 * SECOND).await;
+    assert_eq!(copies_of_each_shard(&copies[1..]), [2]);
+
+    copies[1..].iter().for_each(|copy| copy.state.lock().lost = own);
+    assert_eq!(cluster.read(world.everything()).await, Err(StoreError::Awaited));
+    sleep(PATIENCE).await;
+    assert_eq!(cluster.read(world.everything()).await, Err(StoreError::TooOld));
+    assert_eq!(copies[0].status().kept, own, "it must not be told to discard what it may still have");
+
+    copies[0].state.lock().has_failed = false;
+    sleep(3 * SECOND).await;
+    assert_eq!((copies[0].status().complete, copies_of_each_shard(&copies)), (own, vec![2]));
+}
