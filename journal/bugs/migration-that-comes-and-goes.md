@@ -15,7 +15,8 @@ All of these leave dead rows, which the slot's `catalog_xmin` keeps until the st
 rows were visible. `dead_rows.sql` takes the difference.
 
 - A table that has more dead rows in `pg_inherits` than are accounted for leaves. With event triggers it is an unannounced migration. Rows that an open transaction is making are told from its locks.
-- Without event triggers, a table also leaves if a later transaction than the one at which the stream stopped wrote its schema's row, and that row has two dead index entries. A rename always makes one, and a `GRANT` seldom does.
+- Without event triggers, a table also leaves if a later transaction than the one at which the stream stopped wrote its schema's row, and that row has two dead index entries. A rename always makes one. So does a `GRANT` on a full page, and
+  that is told apart by the entries under the schema's name, unless some schema has been dropped or renamed lately.
 
 A count cannot tell one dead row from another, so a new one could hide in the place of an old one that Postgres has removed. The monitor therefore lowers the counts every second. Without event triggers, a check that covers
 a time with no leader takes no dead row to be accounted for. What remains needs an old row of the same table to be removed within the same second, or an open transaction that is adding partitions to

@@ -42,6 +42,8 @@ LANGUAGE sql STABLE AS $$
   UNION ALL SELECT oid, xmin, xmax FROM pg_namespace
   UNION ALL SELECT oid, xmin, xmax FROM pg_type WHERE typtype = 'e'
   UNION ALL SELECT enumtypid, xmin, xmax FROM pg_enum
+  UNION ALL SELECT oid, xmin, xmax FROM pg_proc WHERE oid >= 16384 AND prorettype = 'cstring'::regtype
+  UNION ALL SELECT oid, xmin, xmax FROM pg_extension
   UNION ALL SELECT member, xmin, '0' FROM @name@.followed WHERE premises IS NOT NULL OR row_versions IS NOT NULL
 $$;
 
@@ -71,6 +73,7 @@ BEGIN
       UNION SELECT relnamespace FROM pg_class WHERE oid = table_root
       UNION SELECT unnest(ARRAY[oid, typnamespace]) FROM pg_type WHERE oid = ANY (types) AND typtype = 'e'
       UNION SELECT typrelid FROM pg_type WHERE oid = ANY (types) AND typrelid <> 0
+      UNION SELECT object FROM @name@.printers(types)
       UNION SELECT oid FROM pg_publication WHERE pubname = '@name@') ELSE '{}' END;
     DELETE FROM @name@.watched WHERE root = table_root AND object NOT IN (SELECT unnest(objects));
     INSERT INTO @name@.watched AS w SELECT table_root, object, @name@.bucket_of(object), version FROM @name@.object_versions(objects)
@@ -145,12 +148,13 @@ CREATE OR REPLACE FUNCTION @name@.full_xid(short xid, near xid8) RETURNS xid8 LA
 $$;
 
 -- A commit is visible a moment before it tells other sessions to drop what they have cached. In that moment a digest
--- would miss it, and a read would print old labels. It releases its locks only afterwards.
+-- would miss it, and a read would print old labels. It releases its locks only afterwards. A vacuum's transaction seems
+-- visible while it runs, since snapshots leave it out.
 CREATE OR REPLACE FUNCTION @name@.await_invalidations(committed pg_snapshot) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  WHILE EXISTS (SELECT FROM pg_lock_status() WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND granted
-      GROUP BY virtualtransaction
-      HAVING bool_and(pg_visible_in_snapshot(@name@.full_xid(transactionid, pg_snapshot_xmax(committed)), committed))) LOOP
+  WHILE EXISTS (SELECT FROM pg_lock_status(), @name@.full_xid(transactionid, pg_snapshot_xmax(committed)) id
+      WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND granted GROUP BY virtualtransaction
+      HAVING bool_and(CASE WHEN pg_visible_in_snapshot(id, committed) THEN pg_xact_status(id) = 'committed' ELSE false END)) LOOP
     PERFORM pg_sleep(0.001);
   END LOOP;
 END $$;
@@ -248,6 +252,23 @@ BEGIN
   END IF;
   RETURN json_build_object('secret', (SELECT secret FROM @name@.settings), 'snapshot', checked::text, 'inferred', inferred,
     'is_harmless', is_harmless, 'routine_seconds', CASE WHEN changed = '{}' THEN date_part('epoch', clock_timestamp() - now()) ELSE 0 END);
+END $$;
+
+-- Returns a check's outcome if it is short. Otherwise it keeps it for `take_outcome`, and returns null. Postgres would send
+-- a long one before the commit, and so undo the check if the leader had gone meanwhile.
+CREATE OR REPLACE FUNCTION @name@.short_outcome(outcome json) RETURNS json LANGUAGE plpgsql AS $$
+BEGIN
+  IF octet_length(outcome::text) < 4000 THEN RETURN outcome; END IF;
+  PERFORM set_config('@name@.outcome', outcome::text, false);
+  RETURN 'null';
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.take_outcome() RETURNS json LANGUAGE plpgsql AS $$
+DECLARE
+  outcome json := current_setting('@name@.outcome');
+BEGIN
+  PERFORM set_config('@name@.outcome', '', false);
+  RETURN outcome;
 END $$;
 
 -- Returns `catalog_poll::Reading`. The digest changes whenever `check_catalog` may have something to find.

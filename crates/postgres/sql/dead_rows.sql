@@ -5,11 +5,12 @@
 -- the transaction that deleted them. No query can read them, but EXPLAIN counts the entries that a bitmap scan finds.
 -- A *link* is a row of pg_inherits, and a table's `dead_links` are the dead ones that have been accounted for.
 
--- How many rows of the catalog have one of these keys, and are dead or not committed yet.
-CREATE OR REPLACE FUNCTION @name@.count_unseen_rows(catalog regclass, key name, objects oid[]) RETURNS int LANGUAGE plpgsql
+-- How many rows of the catalog have one of these keys, or with NULL any, and are dead or not committed yet.
+CREATE OR REPLACE FUNCTION @name@.count_unseen_rows(catalog regclass, key name, objects anyarray) RETURNS int LANGUAGE plpgsql
 SET enable_seqscan = off SET enable_bitmapscan = off SET enable_indexscan = on SET max_parallel_workers_per_gather = 0 SET jit = off AS $$
 DECLARE
-  query text := format('SELECT ctid FROM %s WHERE %I = ANY (%L)', catalog, key, objects);
+  query text := format('SELECT ctid FROM %s WHERE %I %s', catalog, key,
+    CASE WHEN objects IS NULL THEN '>= ' || quote_literal('') ELSE format('= ANY (%L)', objects) END);
   plan json;
 BEGIN
   -- A plain index scan removes the entries of the rows that were rolled back, or that the slot no longer keeps.
@@ -133,8 +134,20 @@ CREATE OR REPLACE FUNCTION @name@.current_schema_versions(root oid) RETURNS json
     UNION SELECT typnamespace FROM pg_type WHERE oid = ANY (@name@.custom_types(root)) AND typtype = 'e'))
 $$;
 
+-- Whether the schema may have been renamed twice. Each rename adds index entries. A GRANT does so too if the row's page is
+-- full, but under the same name. So may another schema that had this name meanwhile, but a swap needs a spare name.
+CREATE OR REPLACE FUNCTION @name@.may_have_had_other_name(schema oid) RETURNS bool LANGUAGE plpgsql AS $$
+DECLARE
+  entries int := @name@.count_unseen_rows('pg_namespace', 'oid', ARRAY[schema]);
+BEGIN
+  IF entries < 2 THEN RETURN false; END IF;
+  RETURN entries <> @name@.count_unseen_rows('pg_namespace', 'nspname', ARRAY(SELECT nspname FROM pg_namespace WHERE oid = schema))
+    OR @name@.count_unseen_rows('pg_namespace', 'nspname', NULL::name[])
+      > @name@.count_unseen_rows('pg_namespace', 'nspname', ARRAY(SELECT nspname FROM pg_namespace));
+END $$;
+
 -- Records the table if one of its schemas may have been renamed and renamed back, other than inside the transaction
--- `writer`. A GRANT writes the schema's row too. It usually adds no index entry, and each rename must.
+-- `writer`.
 CREATE OR REPLACE FUNCTION @name@.find_passing_schema_names(parent oid, writer xid[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   earlier jsonb := (SELECT schema_versions FROM @name@.followed WHERE member = parent);
@@ -143,7 +156,7 @@ BEGIN
   IF earlier IS NOT DISTINCT FROM versions THEN RETURN; END IF;
   UPDATE @name@.followed SET schema_versions = versions WHERE member = parent;
   IF EXISTS (SELECT FROM jsonb_each_text(versions) WHERE CASE WHEN earlier ->> key <> value AND value::xid <> ALL (writer)
-      THEN @name@.count_unseen_rows('pg_namespace', 'oid', ARRAY[key::oid]) >= 2 END) THEN
+      THEN @name@.may_have_had_other_name(key::oid) END) THEN
     PERFORM @name@.record_passing_migration(parent);
   END IF;
 END $$;
@@ -158,8 +171,11 @@ BEGIN
     WHERE member = parent AND dead_links IS NULL;
 END $$;
 
--- These tables joined under an earlier version.
+-- These tables joined under an earlier version, which recorded neither their dead rows nor their `printers`.
 DO $$ BEGIN
+  UPDATE @name@.followed SET row_versions = row_versions || coalesce((SELECT jsonb_object_agg(key, value)
+      FROM jsonb_each(@name@.current_row_versions(member)) WHERE key LIKE '% printer %'), '{}')
+    WHERE dead_links IS NULL AND row_versions IS NOT NULL AND EXISTS (SELECT FROM @name@.printers(@name@.custom_types(member)));
   PERFORM @name@.begin_counting_dead_rows(member) FROM @name@.followed
     WHERE dead_links IS NULL AND (premises IS NOT NULL OR row_versions IS NOT NULL);
 END $$;

@@ -36,6 +36,7 @@ BEGIN
       UNION ALL SELECT 'label ' || oid, 'Label', enumlabel::text, xmin FROM pg_enum WHERE enumtypid = used
       UNION ALL SELECT concat_ws(' ', 'attribute', used, attnum), 'Attribute', '', inside.xmin
         FROM pg_type t JOIN pg_attribute inside ON attrelid = typrelid WHERE t.oid = used AND attnum > 0
+      UNION ALL SELECT 'printer ' || object, 'Attribute', printer.content, printer.made FROM @name@.printers(ARRAY[used]) printer
     ) part(subject, kind, content, made)
     WHERE a.attrelid = root AND a.atttypid >= 16384
   -- Every GRANT writes a schema's row, so only its name counts.
@@ -108,6 +109,9 @@ DECLARE
   noted int8;
   migration json;
   migrations json[] := '{}';
+  -- Whether a rewrite can keep a table's changes out of the stream for a while, as it can a partition's.
+  can_stop_logging bool := EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@' AND puballtables)
+    OR EXISTS (SELECT FROM pg_am WHERE amtype = 't' AND amname <> 'heap');
 BEGIN
   -- The lock waits for a join that is under way.
   FOR table_root IN SELECT member FROM @name@.followed WHERE member = ANY (roots) AND row_versions IS NOT NULL ORDER BY 1 FOR UPDATE LOOP
@@ -116,7 +120,9 @@ BEGIN
     -- This is one statement, so that the definition and the new versions are of the very snapshot that was compared.
     WITH now AS MATERIALIZED (SELECT *, jsonb_build_array(kind, part.slot, content, version) AS entry FROM @name@.catalog_parts(table_root) part),
       compared AS (
-        SELECT json_agg(json_build_object('kind', coalesce(kind, old ->> 0), 'slot', coalesce(now.slot, (old ->> 1)::int),
+        SELECT json_agg(json_build_object(
+            'kind', CASE WHEN kind = 'Storage' AND can_stop_logging THEN 'PartitionStorage' ELSE coalesce(kind, old ->> 0) END,
+            'slot', coalesce(now.slot, (old ->> 1)::int),
             'change', CASE WHEN old IS NULL THEN 'Added' WHEN entry IS NULL THEN 'Removed'
               WHEN old ->> 2 = content THEN 'Reverted' ELSE 'Changed' END,
             -- A column's new type can be older than the column.

@@ -152,6 +152,11 @@ BEGIN
   -- Altering a type or a schema, or a concurrent detach, does not wait for that lock. So the triggers of those
   -- commands lock `settings` in a mode that conflicts with this one.
   LOCK @name@.settings IN SHARE MODE NOWAIT;
+  -- Nor does a GRANT on a column.
+  IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = root
+      AND CASE WHEN xmax <> '0'::xid THEN @name@.transaction_status(xmax) = 'in progress' END) THEN
+    RAISE lock_not_available;
+  END IF;
 END $$;
 
 -- The last step of a join. Returns false if the table has changed since the first, so that the join must start again.

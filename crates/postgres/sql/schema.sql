@@ -109,14 +109,26 @@ BEGIN
   RETURN CASE WHEN types = '{}' THEN types ELSE @name@.types_within(types) END;
 END $$;
 
--- A value that changes whenever a label or an attribute of one of the table's `custom_types` does.
+-- What decides the text of those of the types that an extension or a superuser has written in C: the output function, and
+-- the version of the extension. `object` is the oid of either, and `made` wrote its row.
+CREATE OR REPLACE FUNCTION @name@.printers(types oid[]) RETURNS TABLE (type_oid oid, object oid, content text, made xid)
+LANGUAGE sql STABLE AS $$
+  SELECT t.oid, printer.* FROM pg_type t, LATERAL (
+      SELECT oid, md5(concat_ws(' ', prolang, prosrc, probin)), xmin FROM pg_proc WHERE oid = typoutput
+      UNION ALL SELECT e.oid, extversion, e.xmin FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+        WHERE classid = 'pg_type'::regclass AND objid = t.oid AND refclassid = 'pg_extension'::regclass AND deptype = 'e') printer
+    WHERE t.oid = ANY (types) AND typtype = 'b' AND typoutput::oid >= 16384
+$$;
+
+-- A value that changes whenever a label, an attribute or a printer of one of the table's `custom_types` does.
 CREATE OR REPLACE FUNCTION @name@.type_versions(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
   types oid[] := @name@.custom_types(root);
 BEGIN
   IF types = '{}' THEN RETURN NULL; END IF;
   RETURN (SELECT string_agg(concat(ARRAY(SELECT xmin FROM pg_enum WHERE enumtypid = t.oid ORDER BY oid),
-      ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = typrelid ORDER BY attnum)), '' ORDER BY t.oid)
+      ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = typrelid ORDER BY attnum),
+      (SELECT string_agg(made::text, ' ' ORDER BY object) FROM @name@.printers(ARRAY[t.oid]))), '' ORDER BY t.oid)
     FROM pg_type t WHERE t.oid = ANY (types));
 END $$;
 

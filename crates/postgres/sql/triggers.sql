@@ -90,6 +90,10 @@ BEGIN
       ON CONFLICT (member) DO UPDATE SET root = parent, stamp = NULL, storage = excluded.storage, columns = excluded.columns,
         since = excluded.since;
   END IF;
+  -- A command keeps its lock on a partition that it removes.
+  IF removed <> '{}' AND NOT removed <@ ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock') THEN
+    PERFORM @name@.record_passing_migration(parent);
+  END IF;
   PERFORM @name@.remove_members(parent, removed);
   PERFORM @name@.account_for_links(parent, added, removed);
   RETURN removed <> '{}' OR EXISTS (SELECT FROM unnest(added) member WHERE pg_relation_size(member) > 0);
@@ -123,6 +127,11 @@ BEGIN
   PERFORM @name@.record_unannounced_rewrite(root);
   PERFORM @name@.remember_storage(root);
   IF @name@.why_unsupported(root) IS NULL THEN repartitioned := @name@.update_partitions(root); END IF;
+  IF EXISTS (SELECT FROM @name@.followed, unnest(@name@.custom_types(member)) used
+      WHERE member = announce_migration.root AND 'in ' || used <> ALL (premises)) THEN
+    PERFORM set_config('@name@.retyped', concat_ws(' ', nullif(current_setting('@name@.retyped', true), ''), root), true);
+    PERFORM @name@.check_at_commit();
+  END IF;
   novelties := @name@.update_baseline(root, true);
   -- If a partition's TRUNCATE trigger has changed, it may have been disabled, and so have missed a truncation.
   IF repartitioned IS NULL OR NOT @name@.is_intact(root) OR EXISTS (SELECT FROM unnest(novelties) subject WHERE subject LIKE 'trigger %') THEN
@@ -164,14 +173,21 @@ CREATE OR REPLACE FUNCTION @name@.announce_affected_tables(relations oid[], type
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   affected oid;
+  row_types oid[];
+  containing oid[];
 BEGIN
-  IF types <> '{}' OR schemas <> '{}' THEN
-    -- See `block_migrations`.
-    LOCK @name@.settings IN ROW EXCLUSIVE MODE;
-  END IF;
   -- A change to a parent reaches its children.
   relations := ARRAY(SELECT unnest(@name@.members(relation)) FROM unnest(relations) relation);
-  types := @name@.containing_types(types || ARRAY(SELECT reltype FROM pg_class WHERE oid = ANY (relations)));
+  row_types := ARRAY(SELECT reltype FROM pg_class WHERE oid = ANY (relations) AND reltype <> 0);
+  containing := @name@.containing_types(types || row_types);
+  -- A composite is reported as a relation. A table's row type counts only if more than its own array contains it.
+  IF types <> '{}' OR schemas <> '{}' OR cardinality(containing) > 2 * cardinality(row_types)
+      OR EXISTS (SELECT FROM pg_class WHERE oid = ANY (relations) AND relkind = 'c') THEN
+    -- See `block_migrations`.
+    LOCK @name@.settings IN ROW EXCLUSIVE MODE;
+    containing := @name@.containing_types(types || row_types);
+  END IF;
+  types := containing;
   relations := relations
     || ARRAY(SELECT inhparent FROM pg_inherits WHERE inhrelid = ANY (relations))
     || ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types));
@@ -185,6 +201,7 @@ BEGIN
     relations := relations || ARRAY(SELECT root FROM @name@.followed WHERE member = root AND stamp <> @name@.continuity_stamp(root));
   END IF;
   FOR affected IN SELECT DISTINCT root FROM @name@.followed WHERE member = ANY (relations) ORDER BY root LOOP
+    IF publication IS NOT TRUE THEN PERFORM @name@.record_unannounced_withdrawal(affected); END IF;
     PERFORM @name@.announce_migration(affected, types);
   END LOOP;
 END $$;
@@ -204,6 +221,13 @@ BEGIN
     ) written(writer) WHERE @name@.transaction_status(writer) = 'in progress');
 END $$;
 
+-- The types whose output function or extension the command has written.
+CREATE OR REPLACE FUNCTION @name@.reprinted_types() RETURNS oid[] LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN ARRAY(SELECT type_oid FROM @name@.printers(ARRAY(SELECT oid FROM pg_type WHERE oid >= 16384 AND typoutput::oid >= 16384))
+    WHERE CASE WHEN object IN (SELECT objid FROM pg_event_trigger_ddl_commands()) THEN @name@.transaction_status(made) = 'in progress' END);
+END $$;
+
 -- Runs after a command, and after it has dropped objects.
 CREATE OR REPLACE FUNCTION @name@.on_command() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on
@@ -221,9 +245,10 @@ BEGIN
   BEGIN
     IF @name@.are_triggers_suppressed() THEN RETURN; END IF;
     IF TG_EVENT = 'sql_drop' THEN
-      SELECT array_agg(CASE WHEN object_type IN ('trigger', 'table constraint')
+      SELECT array_agg(CASE WHEN object_type IN ('trigger', 'table constraint', 'default value')
             THEN to_regclass(format('%I.%I', address_names[1], address_names[2]))::oid ELSE objid END)
-          FILTER (WHERE object_type IN ('table', 'table column', 'composite type column', 'trigger', 'table constraint')),
+          FILTER (WHERE object_type IN ('table', 'table column', 'composite type column', 'trigger', 'table constraint')
+            OR object_type = 'default value' AND TG_TAG LIKE 'DROP%'),
           bool_or(object_type LIKE 'publication%')
         INTO relations, publication FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary;
     ELSE
@@ -238,11 +263,17 @@ BEGIN
           -- A new table matters only as a partition or a child.
           WHEN command_tag = 'CREATE TABLE' THEN EXISTS (SELECT FROM pg_inherits WHERE inhrelid = objid)
           ELSE true END;
-      -- These commands report no table, yet can put a column's catalog row back as it was. That would look like an
-      -- unannounced migration that was undone, so announce the tables that deviate.
-      IF TG_TAG IN ('REVOKE', 'DROP OWNED') AND @name@.has_unannounced_migration(@name@.changed_tables()) THEN
-        relations := ARRAY(SELECT root FROM @name@.followed, @name@.deviations(root, premises) WHERE premises IS NOT NULL);
+      IF TG_TAG ~ 'FUNCTION|ROUTINE|EXTENSION' THEN types := nullif(types || @name@.reprinted_types(), '{}'); END IF;
+      -- These commands report no table, yet can write a column's catalog row. That would look like an unannounced
+      -- migration that was undone, so announce the tables in which they have.
+      IF TG_TAG IN ('GRANT', 'REVOKE', 'DROP OWNED') THEN
+        relations := ARRAY(SELECT root FROM @name@.followed WHERE member = root AND CASE WHEN EXISTS (SELECT FROM pg_attribute a
+            WHERE attrelid = root AND attnum > 0 AND CASE WHEN age(a.xmin) <= 0 THEN @name@.transaction_status(a.xmin) = 'in progress' END)
+          THEN premises IS NULL OR EXISTS (SELECT FROM @name@.deviations(root, premises)) END);
       END IF;
+      -- A temporary table is not followed, but it can be the child of one that is.
+      relations := relations || ARRAY(SELECT inhparent FROM pg_event_trigger_ddl_commands() JOIN pg_inherits ON inhrelid = objid
+        WHERE schema_name = 'pg_temp' AND object_type = 'table');
     END IF;
     -- A trigger on a temporary table is not reported as temporary.
     relations := (SELECT array_agg(relation) FROM unnest(relations) relation WHERE relation IS NOT NULL
@@ -311,7 +342,7 @@ BEGIN
     END IF;
     -- DETACH PARTITION CONCURRENTLY cannot run inside a function, so its text is the client's query.
     IF TG_TAG = 'ALTER TABLE' AND current_query() COLLATE "C" ~* '\mdetach\M.*\mconcurrently\M' THEN
-      PERFORM @name@.check_for_detach_at_commit();
+      PERFORM @name@.check_at_commit();
     END IF;
   EXCEPTION WHEN OTHERS THEN
     PERFORM @name@.give_up(NULL, SQLERRM);
@@ -323,7 +354,7 @@ END $$;
 CREATE TABLE IF NOT EXISTS @name@.detaching ();
 ALTER TABLE @name@.detaching REPLICA IDENTITY FULL;
 
-CREATE OR REPLACE FUNCTION @name@.check_for_detach_at_commit() RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
+CREATE OR REPLACE FUNCTION @name@.check_at_commit() RETURNS void LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
   place tid;
 BEGIN
@@ -331,10 +362,11 @@ BEGIN
   DELETE FROM @name@.detaching WHERE ctid = place;
 END $$;
 
--- Runs at commit, and makes the table leave if this transaction has begun to detach one of its partitions.
+-- Runs at commit, and makes the table leave if this transaction has begun to detach one of its partitions. So does one in
+-- `retyped`, which has begun to use a type, if a change to that type may have overlapped and so not seen the table.
 CREATE OR REPLACE FUNCTION @name@.on_detach() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET lock_timeout = '1s' AS $$
-DECLARE
+<<on_commit>> DECLARE
   root oid;
 BEGIN
   SELECT pg_partition_root(inhparent) INTO root FROM pg_inherits
@@ -344,6 +376,15 @@ BEGIN
     LOCK @name@.settings IN ROW EXCLUSIVE MODE;
     PERFORM @name@.record_departure(root);
   END IF;
+  FOREACH root IN ARRAY coalesce(string_to_array(current_setting('@name@.retyped', true), ' '), '{}') LOOP
+    IF EXISTS (SELECT FROM pg_locks WHERE relation = '@name@.settings'::regclass AND mode = 'RowExclusiveLock'
+        AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND pid IS DISTINCT FROM pg_backend_pid()) THEN
+      PERFORM @name@.record_departure(root);
+    ELSIF EXISTS (SELECT FROM @name@.followed f, @name@.deviations(member, premises) WHERE member = on_commit.root AND subject LIKE 'in %') THEN
+      PERFORM @name@.record_departure(root);
+    END IF;
+  END LOOP;
+  PERFORM set_config('@name@.retyped', '', true);
   RETURN NULL;
 EXCEPTION WHEN OTHERS THEN
   PERFORM @name@.give_up(root, SQLERRM);

@@ -44,11 +44,14 @@ BEGIN
 END $$;
 
 -- Whether a member has been rewritten with other values. That changes both signs: VACUUM FULL changes only the
--- storage, and a harmless migration only the columns.
+-- storage, and a harmless migration only the columns. A table that no publication names can also be made unlogged and
+-- logged again, which changes only its TOAST table.
 CREATE OR REPLACE FUNCTION @name@.was_rewritten(joined oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN EXISTS (SELECT FROM @name@.followed f JOIN @name@.rewrite_signs() now ON relation = member
-    WHERE root = joined AND CASE WHEN f.storage <> now.storage THEN f.columns <> now.columns END);
+    WHERE root = joined AND CASE WHEN f.storage <> now.storage THEN f.columns <> now.columns
+      OR EXISTS (SELECT FROM pg_publication, pg_class c
+        WHERE pubname = '@name@' AND puballtables AND c.oid = member AND reltoastrelid <> 0) END);
 END $$;
 
 -- The table's subjects and their current states. `made` is the transaction that wrote the state, if it is in one
@@ -71,10 +74,11 @@ BEGIN
       FROM unnest(members) member LEFT JOIN pg_trigger t ON tgrelid = member AND tgname = '@name@_truncated'
     UNION ALL SELECT 'in ' || enumtypid, concat_ws(' ', oid, xmin), xmin FROM pg_enum WHERE enumtypid = ANY (types)
     UNION ALL SELECT 'in ' || t.oid, concat_ws(' ', attnum, a.xmin), a.xmin
-      FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid WHERE t.oid = ANY (types);
+      FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid WHERE t.oid = ANY (types)
+    UNION ALL SELECT 'printer ' || object, content, printer.made FROM @name@.printers(types) printer;
   END IF;
   -- In the pairs below whose state is an `xmin`, the subject is what the row says. A row that says the same under a
-  -- new `xmin` has been changed and changed back. A repeated GRANT does that too, so rows with privileges are exempt.
+  -- new `xmin` has been changed and changed back. A repeated GRANT does that too, so types with privileges are exempt.
   -- Many commands write pg_class, so the table's row type stands in for it.
   RETURN QUERY SELECT trace.* FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_type t ON t.oid = reltype,
     LATERAL (VALUES ('name', (relname, relnamespace)::text, c.xmin), ('schema ' || n.oid, nspname::text, n.xmin),
@@ -85,13 +89,14 @@ BEGIN
     LATERAL (VALUES ('name ' || t.oid, (typname, typnamespace)::text, t.xmin), ('schema ' || n.oid, nspname::text, n.xmin),
       ((typname, typnamespace, typowner)::text, CASE WHEN typacl IS NULL THEN t.xmin::text END, t.xmin)) trace
     WHERE t.oid = ANY (types) AND typtype = 'e'
-  UNION ALL SELECT trace.*, a.xmin FROM pg_attribute a LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum,
+  UNION ALL SELECT trace.*, a.xmin FROM pg_attribute a,
     LATERAL (VALUES ('column ' || attnum, (attname, atttypid, attcollation)::text),
       ('column ' || attnum, CASE WHEN NOT attnotnull THEN 'nullable' END),
       -- Every new column is a deviation, since a partition or a vacuum can hide that it had a default.
       ('column', attnum::text),
-      ((attnum, attname, atttypid, attcollation, attnotnull, atthasmissing, d.oid)::text,
-        CASE WHEN attacl IS NULL THEN a.xmin::text END)) trace
+      -- Only a vacuum writes a column's row and fires no trigger, and REASSIGN OWNED if the column has privileges.
+      (('version', attnum, atthasmissing)::text, CASE WHEN attacl IS NULL THEN a.xmin::text END),
+      (('version', attnum, atthasmissing, (SELECT relowner FROM pg_class WHERE oid = root))::text, a.xmin::text)) trace
     WHERE attrelid = root AND attnum > 0;
 END $$;
 
@@ -190,6 +195,16 @@ BEGIN
   INSERT INTO @name@.lapses (misled) SELECT secret FROM @name@.settings WHERE CASE
     WHEN EXISTS (SELECT FROM @name@.replaced_storage() WHERE root = joined AND columns <> (SELECT now.columns FROM @name@.rewrite_signs() now WHERE relation = member)
       AND member::text <> ALL (string_to_array(current_setting('@name@.excused', true), ' ')))
+    THEN NOT @name@.has_departed(joined) END;
+END $$;
+
+-- The same for a table that was dropped from the publication meanwhile, which leaves no row to say by whom. The caller's
+-- own command has not changed the publication.
+CREATE OR REPLACE FUNCTION @name@.record_unannounced_withdrawal(joined oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO @name@.lapses (misled) SELECT secret FROM @name@.settings, @name@.followed WHERE member = joined AND CASE
+    WHEN premises IS NOT NULL AND EXISTS (SELECT FROM pg_class WHERE oid = joined)
+      AND regexp_replace(stamp, ' [^ ]*$', '') <> @name@.publication_version(joined)
     THEN NOT @name@.has_departed(joined) END;
 END $$;
 

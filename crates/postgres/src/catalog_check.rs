@@ -30,6 +30,7 @@ pub const RETRY: Duration = Duration::from_millis(1);
 pub const COMMIT_INVISIBLE: &str = "a commit that may be a migration is in the WAL but is not visible yet: \
     check that the synchronous standbys are up";
 const CATALOG_LOCKED: &str = "a system catalog, or a table of the engine's own, is locked: see pg_locks";
+pub const CHECK_IS_LONG: &str = "Postgres is still checking the tables that a large migration has changed";
 
 /// How a session learns that the catalog may have changed.
 #[derive(Clone, Copy, PartialEq)]
@@ -109,8 +110,11 @@ pub struct Outcome {
 pub async fn check(session: &SessionState, writer: &[Xid], position: Position) -> Result<Outcome> {
     let AcquiredSlot { slot, walsender, .. } = &session.acquired;
     let parameters = [slot, walsender, &*array(writer.iter().map(Xid::to_string)), &*position.to_string()];
-    let outcome: Outcome =
-        call(session, "SELECT @name@.check_catalog($1, $2, $3, $4, true)", &parameters).await?;
+    let sql = "SELECT @name@.short_outcome(@name@.check_catalog($1, $2, $3, $4, true))";
+    let outcome: Outcome = match call(session, sql, &parameters).await? {
+        Some(outcome) => outcome,
+        None => call(session, "SELECT @name@.take_outcome()", &[]).await?,
+    };
     session.has_catalog_changed.store(true, Ordering::SeqCst);
     match outcome.secret == session.acquired.installation.secret {
         true => Ok(outcome),
@@ -151,7 +155,11 @@ pub async fn call<T: DeserializeOwned>(session: &SessionState, sql: &str, parame
                 session.symptoms.lock().catalog_check = Some(CATALOG_LOCKED)
             }
             Err(error) if error.is(code::OBJECT_IN_USE) => return Err(Error::StreamEnded),
-            outcome => return outcome,
+            outcome => {
+                let is_over = |symptom: &mut &str| [CATALOG_LOCKED, CHECK_IS_LONG].contains(symptom);
+                session.symptoms.lock().catalog_check.take_if(is_over);
+                return outcome;
+            }
         }
         sleep(RETRY).await;
     }

@@ -50,7 +50,7 @@ enum Kind {
     /// The name or the schema of an enum that the column's type is made of.
     EnumName,
     Label,
-    /// An attribute of a composite that the column's type is made of.
+    /// An attribute of a composite that the column's type is made of, or what prints such a type of an extension.
     Attribute,
 }
 

@@ -18,7 +18,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::catalog_check::Detection;
+use crate::catalog_check::{CHECK_IS_LONG, Detection};
 use crate::client::{Connection, answered};
 use crate::config::Target;
 use crate::error::{Error, Result, code};
@@ -41,6 +41,8 @@ const IMPATIENT_LOCK_TIMEOUT: &str = "10ms";
 /// The `lock_timeout` of everything but reads. It is longer than `deadlock_timeout`, after which autovacuum gives
 /// way.
 const LOCK_TIMEOUT: &str = "2s";
+/// How often Postgres is asked whether it is still working on a call that the stream waits for.
+const WORK_INTERVAL: Duration = Duration::from_secs(3);
 
 /// What was true when the slot was taken, and must stay so for as long as the session lasts.
 pub struct AcquiredSlot {
@@ -78,7 +80,8 @@ pub struct SessionState {
     pub locked: Mutex<LockedTables>,
     pub symptoms: Mutex<Symptoms>,
     patient_joins: Semaphore,
-    stream_connection: tokio::sync::Mutex<Option<Connection>>,
+    /// It comes with the process id of its backend.
+    stream_connection: tokio::sync::Mutex<Option<(Connection, String)>>,
     ended: CancellationToken,
     reason: OnceLock<IngestError>,
 }
@@ -136,14 +139,45 @@ impl SessionState {
     }
 
     /// Makes a call that the stream waits for. These have a connection of their own, so that no read can delay them,
-    /// and always the same one, in which the catalog check keeps its prepared statements.
+    /// and always the same one, in which the catalog check keeps its prepared statements. A call may take as long as
+    /// Postgres is seen to work on it, since it would only have to start again.
     pub async fn call_for_stream<T: DeserializeOwned>(&self, sql: &str, parameters: &[&str]) -> Result<T> {
         let mut kept = self.stream_connection.lock().await;
-        let connection = match &mut *kept {
-            Some(connection) => connection,
-            None => kept.insert(self.acquired.primary.connect().await?),
+        let (connection, backend) = match &mut *kept {
+            Some(kept) => kept,
+            None => {
+                let mut connection = self.acquired.primary.connect().await?;
+                let backend =
+                    answered(connection.json("SELECT to_json(pg_backend_pid()::text)", &[])).await?;
+                kept.insert((connection, backend))
+            }
         };
-        answered(connection.json(&self.target.sql(sql), parameters)).await
+        let sql = self.target.sql(sql);
+        tokio::select! {
+            biased;
+            outcome = connection.json(&sql, parameters) => outcome,
+            error = self.silence_of(backend) => Err(error),
+        }
+    }
+
+    /// Returns once the backend has not been seen to work for as long as an answer may take.
+    async fn silence_of(&self, backend: &str) -> Error {
+        let is_working = "SELECT to_json(EXISTS (SELECT FROM pg_stat_get_activity($1) \
+            WHERE wait_event_type IS DISTINCT FROM 'Client'))";
+        let sign_of_work = || async {
+            loop {
+                sleep(WORK_INTERVAL).await;
+                if let Ok(true) = self.call(Priority::Move, is_working, &[backend]).await {
+                    return Ok(());
+                }
+            }
+        };
+        loop {
+            match answered(sign_of_work()).await {
+                Ok(()) => _ = self.symptoms.lock().catalog_check.get_or_insert(CHECK_IS_LONG),
+                Err(error) => return error,
+            }
+        }
     }
 
     pub fn health(&self) -> SourceHealth {

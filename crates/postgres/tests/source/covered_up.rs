@@ -14,6 +14,8 @@ on_each_version!(
     a_command_that_mends_the_trigger_does_not_hide_a_truncation,
     a_partition_that_was_not_prepared_gives_no_change,
     what_is_harmless_is_not_taken_for_either,
+    a_harmless_change_or_a_privilege_does_not_hide_an_undoing,
+    a_command_that_it_overlaps_does_not_hide_a_removal,
 );
 
 const SWAP: &str = "ALTER TABLE t RENAME a TO x; ALTER TABLE t RENAME z TO a; ALTER TABLE t RENAME x TO z";
@@ -156,4 +158,75 @@ async fn what_is_harmless_is_not_taken_for_either(options: PostgresOptions) -> R
     world.overlap("ALTER TABLE s.t ALTER id SET STATISTICS 7", &meanwhile).await?;
     assert!(!world.resume(catalog).await?.news().await?.contains(&"left".into()));
     Ok(())
+}
+
+async fn a_harmless_change_or_a_privilege_does_not_hide_an_undoing(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    let defaults = format!("{SWAP}; ALTER TABLE t ALTER a SET DEFAULT 1, ALTER z SET DEFAULT now()");
+    for (before, undo) in [("", &*defaults), ("GRANT SELECT (a, z) ON s.t TO PUBLIC", SWAP)] {
+        let catalog = world.follow_and_stop().await?;
+        for step in [before, &world.switched_off(SWAP), WITNESS, &world.switched_off(undo)] {
+            world.postgres.execute(step).await?;
+        }
+        world.assert_starts_over(world.resume(catalog).await?, undo).await?;
+    }
+    Ok(())
+}
+
+async fn a_command_that_it_overlaps_does_not_hide_a_removal(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    world.postgres.execute(PAUSE).await?;
+    for sql in ["DROP TABLE leaf", "ALTER PUBLICATION sharedview DROP TABLE parted; UPDATE parted SET a = 2"]
+    {
+        let catalog = world.follow_and_stop().await?;
+        let command = "ALTER TABLE s.parted ALTER id SET STATISTICS 7";
+        world.overlap(command, &[&world.switched_off(sql), WITNESS]).await?;
+        world.assert_starts_over(world.resume(catalog).await?, sql).await?;
+    }
+    Ok(())
+}
+
+/// Whether any change is passed on before every client is made to refetch.
+async fn passes_a_change_on(world: &World, catalog: Catalog) -> bool {
+    let mut follower = world.resume(catalog).await.unwrap();
+    _ = follower.news().await;
+    !follower.changes.is_empty()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a state with swapped columns was passed on")]
+async fn known_issue_a_command_that_writes_the_same_rows_hides_it() {
+    let world = World::start(PostgresOptions::default()).await.unwrap();
+    world.postgres.execute(PAUSE).await.unwrap();
+    let catalog = world.follow_and_stop().await.unwrap();
+    let command = "ALTER TABLE s.t ALTER a SET STATISTICS 7, ALTER z SET STATISTICS 7";
+    world.overlap(command, &[&world.switched_off(SWAP), WITNESS]).await.unwrap();
+    assert!(!passes_a_change_on(&world, catalog).await, "a state with swapped columns was passed on");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a state with another schema was passed on")]
+async fn known_issue_a_schema_that_is_renamed_and_renamed_back_is_missed() {
+    let world = World::start(PostgresOptions::default()).await.unwrap();
+    let catalog = world.follow_and_stop().await.unwrap();
+    let [away, back] =
+        ["ALTER SCHEMA s RENAME TO old", "ALTER SCHEMA old RENAME TO s"].map(|sql| world.switched_off(sql));
+    for step in [&away, "INSERT INTO old.witness DEFAULT VALUES", &back] {
+        world.postgres.execute(step).await.unwrap();
+    }
+    assert!(!passes_a_change_on(&world, catalog).await, "a state with another schema was passed on");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a state without the unlogged write was passed on")]
+async fn known_issue_a_narrow_table_that_was_unlogged_is_missed() {
+    let world = World::start(PostgresOptions { version: 15, ..Default::default() }).await.unwrap();
+    let publish = "CREATE PUBLICATION sharedview FOR ALL TABLES WITH (publish_via_partition_root)";
+    world.postgres.execute(publish).await.unwrap();
+    let catalog = world.follow_and_stop().await.unwrap();
+    let sql = "ALTER TABLE narrow SET UNLOGGED; UPDATE narrow SET a = 2; ALTER TABLE narrow SET LOGGED";
+    for step in [&world.switched_off(sql), WITNESS] {
+        world.postgres.execute(step).await.unwrap();
+    }
+    assert!(!passes_a_change_on(&world, catalog).await, "a state without the unlogged write was passed on");
 }

@@ -11,6 +11,7 @@ use crate::switched_off::World;
 on_each_version!(
     what_came_and_went_costs_its_table,
     a_partition_that_went_earlier_does_not_hide_one_that_comes_and_goes,
+    a_table_that_was_unlogged_for_a_while_leaves,
     what_has_not_committed_or_was_seen_to_go_costs_nothing,
     rows_that_were_truncated_with_their_new_partition_are_not_passed_on,
     nothing_is_passed_on_of_a_partition_that_the_triggers_did_not_see,
@@ -37,6 +38,7 @@ async fn what_came_and_went_costs_its_table(options: PostgresOptions) -> Result<
         // This makes Postgres forget that the table has had a child.
         (inherit, "DROP TABLE child; ANALYZE t", 1),
         ("ALTER SCHEMA s RENAME TO old", "ALTER SCHEMA old RENAME TO s", 3),
+        ("ALTER SCHEMA s RENAME TO old; CREATE SCHEMA s", "DROP SCHEMA s; ALTER SCHEMA old RENAME TO s", 3),
         (
             "ALTER SCHEMA s RENAME TO old",
             "ALTER SCHEMA old RENAME TO s; GRANT USAGE ON SCHEMA s TO PUBLIC",
@@ -74,8 +76,28 @@ async fn a_partition_that_went_earlier_does_not_hide_one_that_comes_and_goes(
     Ok(())
 }
 
+/// Postgres refuses this for a table that a publication names, but not for one that is published with all others.
+async fn a_table_that_was_unlogged_for_a_while_leaves(options: PostgresOptions) -> Result<()> {
+    let generated = if options.version >= 18 { ", publish_generated_columns = stored" } else { "" };
+    let owner = Owner::start(options.clone()).await?;
+    let publish =
+        format!("CREATE PUBLICATION sharedview FOR ALL TABLES WITH (publish_via_partition_root{generated})");
+    owner.postgres.execute(&publish).await?;
+    let mut follower = owner.follow().await?;
+    let unlogged = "ALTER TABLE t SET UNLOGGED; UPDATE t SET a = 2; ALTER TABLE t SET LOGGED";
+    owner.run(unlogged).await?;
+    assert_eq!(follower.news().await?, ["left"]);
+
+    let world = World::start(options).await?;
+    world.postgres.execute(&publish).await?;
+    let catalog = world.follow_and_stop().await?;
+    world.postgres.execute(&world.switched_off(unlogged)).await?;
+    world.postgres.execute("INSERT INTO s.witness DEFAULT VALUES").await?;
+    world.assert_starts_over(world.resume(catalog).await?, unlogged).await
+}
+
 async fn what_has_not_committed_or_was_seen_to_go_costs_nothing(options: PostgresOptions) -> Result<()> {
-    let owner = Owner::start(options).await?;
+    let owner = Owner::start(options.clone()).await?;
     let mut follower = owner.follow().await?;
     owner.run("DROP TABLE leaf").await?;
     assert_eq!(follower.news().await?, ["left"]);
@@ -93,9 +115,10 @@ async fn what_has_not_committed_or_was_seen_to_go_costs_nothing(options: Postgre
         assert_eq!(follower.news().await?, [""; 0], "{sql}");
     }
 
-    owner.renew(&mut follower).await?;
-    let grant = "GRANT USAGE ON SCHEMA s TO PUBLIC";
-    follower = owner.unattended(follower, &["CREATE TEMP TABLE scratch ()", grant, WITNESS, grant]).await?;
+    // These fill pages, as the grants to the readers of many tables do.
+    let grant = &*"GRANT USAGE ON SCHEMA s TO PUBLIC;".repeat(300);
+    let owner = Owner::start(options).await?;
+    let mut follower = owner.unattended(owner.follow().await?, &[grant, WITNESS, grant]).await?;
     assert_eq!(follower.news().await?, ["> 7"]);
     Ok(())
 }
@@ -145,12 +168,18 @@ async fn a_partition_that_the_triggers_saw_come_and_go_costs_only_its_table(
 ) -> Result<()> {
     let world = World::start(options).await?;
     let write = "INSERT INTO parted VALUES (11)";
+    let middle = "CREATE TABLE middle PARTITION OF parted DEFAULT PARTITION BY RANGE (id);
+        CREATE TABLE inside PARTITION OF middle DEFAULT";
+    let again = "ALTER TABLE parted ATTACH PARTITION middle DEFAULT";
     for steps in [
         &[ATTACH, write, DETACH][..],
         &[ATTACH, write, "DROP TABLE loose"],
         &[&format!("{ATTACH}; {write}; {DETACH}")],
         &[ATTACH, write, DETACH, ATTACH, "UPDATE parted SET a = 1", DETACH, ATTACH],
         &[ATTACH, write, "DROP TABLE parted"],
+        &[middle, write, "ALTER TABLE parted DETACH PARTITION middle"],
+        &[middle, write, "DROP TABLE middle"],
+        &[middle, write, "DROP TABLE inside", "ALTER TABLE parted DETACH PARTITION middle", again],
     ] {
         let catalog = world.follow_and_stop().await?;
         for step in steps {

@@ -1,0 +1,53 @@
+//! Checks of the catalog that take long, or that could wait for something which does not concern them.
+
+use anyhow::Result;
+use sv_testbed::PostgresOptions;
+
+use crate::follower::{start, until};
+use crate::inferred::{Owner, REWRITE, WITNESS};
+
+on_each_version!(
+    a_check_may_take_as_long_as_postgres_works_on_it,
+    a_check_is_kept_although_its_leader_has_gone,
+    a_check_does_not_wait_for_a_vacuum
+);
+
+async fn a_check_may_take_as_long_as_postgres_works_on_it(options: PostgresOptions) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    let mut follower = owner.follow().await?;
+    // This stands for the work on thousands of tables, and lasts longer than a silent server is waited for.
+    let slow = "CREATE OR REPLACE FUNCTION sharedview.adopt_partitions(parent oid) RETURNS void
+        LANGUAGE sql AS 'SELECT pg_sleep(11)'";
+    owner.run(&format!("{slow}; {REWRITE}; {WITNESS}")).await?;
+    assert_eq!(follower.news().await?, ["Columns([5])", "> 7"]);
+    Ok(())
+}
+
+/// A vacuum that waits to truncate a table has a transaction id, but no snapshot lists that as running.
+async fn a_check_does_not_wait_for_a_vacuum(options: PostgresOptions) -> Result<()> {
+    let (postgres, _follower) = start(options, "").await?;
+    let vacuum = postgres.connect().await?;
+    vacuum.batch_execute("BEGIN").await?;
+    let next: i64 = vacuum.query_one("SELECT pg_current_xact_id()::text::int8 + 1", &[]).await?.get(0);
+    postgres
+        .execute(&format!(
+            "SET statement_timeout = '30s'; SELECT sharedview.await_invalidations('{next}:{next}:')"
+        ))
+        .await
+}
+
+/// Postgres ends a session that cannot send, and a long answer is sent before the commit.
+async fn a_check_is_kept_although_its_leader_has_gone(options: PostgresOptions) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    let (postgres, follower) = (&owner.postgres, owner.follow().await?);
+    let holder = postgres.connect().await?;
+    holder.batch_execute("SELECT pg_advisory_lock(1)").await?;
+    let held = "CREATE OR REPLACE FUNCTION sharedview.adopt_partitions(parent oid) RETURNS void
+        LANGUAGE sql SET lock_timeout = 0 AS 'SELECT pg_advisory_xact_lock(1)'";
+    let columns = Vec::from_iter((0..1000).map(|number| format!("ADD c{number} int"))).join(", ");
+    owner.run(&format!("{held}; ALTER TABLE t {columns}")).await?;
+    until(postgres, "SELECT bool_or(wait_event = 'advisory') FROM pg_stat_activity").await?;
+    follower.stop(postgres).await?;
+    holder.batch_execute("SELECT pg_advisory_unlock(1)").await?;
+    until(postgres, "SELECT EXISTS (TABLE sharedview.inferred)").await
+}

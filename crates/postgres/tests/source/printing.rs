@@ -1,0 +1,74 @@
+//! Types of an extension, whose text depends on code that the extension can replace.
+
+use anyhow::Result;
+use sv_model::Catalog;
+use sv_testbed::PostgresOptions;
+
+use crate::follower::{Follower, start};
+use crate::inferred::Owner;
+use crate::switched_off::World;
+
+on_each_version!(
+    a_new_output_function_or_version_rewrites_the_column,
+    a_new_output_function_is_noticed_with_the_triggers_off,
+);
+
+/// The type is stored as an `int4`. It belongs to an extension that every server has.
+const SCHEMA: &str = "CREATE TYPE public.code;
+    CREATE FUNCTION public.code_in(cstring) RETURNS public.code LANGUAGE internal IMMUTABLE STRICT AS 'int4in';
+    CREATE FUNCTION public.code_out(public.code) RETURNS cstring LANGUAGE internal IMMUTABLE STRICT AS 'int4out';
+    CREATE TYPE public.code (INPUT = public.code_in, OUTPUT = public.code_out, LIKE = int4);
+    CREATE EXTENSION hstore SCHEMA public VERSION '1.7';
+    CREATE TABLE public.coded (id int PRIMARY KEY, codes public.code[], tags public.hstore);
+    INSERT INTO public.coded VALUES (1, '{-1}')";
+const REPLACE: &str = "CREATE OR REPLACE FUNCTION public.code_out(public.code) RETURNS cstring
+    LANGUAGE internal IMMUTABLE STRICT AS 'oidout'";
+
+async fn a_new_output_function_or_version_rewrites_the_column(options: PostgresOptions) -> Result<()> {
+    for has_triggers in [true, false] {
+        let owner = Owner::start(options.clone()).await?;
+        let postgres = &owner.postgres;
+        postgres.execute(&format!("{SCHEMA}; ALTER TABLE coded OWNER TO app")).await?;
+        let url = if has_triggers { postgres.url() } else { owner.url.clone() };
+        let mut follower = Follower::open(&url, Catalog::default()).await?;
+        follower.join("coded").await?;
+        assert_eq!(follower.scan("coded").await?, ["1|{-1}|~"]);
+        for (sql, expected) in [
+            ("COMMENT ON FUNCTION code_out IS ''; COMMENT ON EXTENSION hstore IS ''", None),
+            (REPLACE, Some("Columns([1])")),
+            ("ALTER EXTENSION hstore UPDATE", Some("Columns([2])")),
+        ] {
+            postgres.execute(sql).await?;
+            let mut news = follower.news().await?;
+            news.dedup();
+            assert_eq!(news, Vec::from_iter(expected), "{sql}");
+        }
+        assert_eq!(follower.scan("coded").await?, ["1|{4294967295}|~"]);
+    }
+    Ok(())
+}
+
+async fn a_new_output_function_is_noticed_with_the_triggers_off(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    world.postgres.execute(SCHEMA).await?;
+    let mut follower = world.follow().await?;
+    follower.join("coded").await?;
+    world.postgres.execute(&world.switched_off(REPLACE)).await?;
+    world.postgres.execute("UPDATE coded SET id = 2").await?;
+    world.assert_starts_over(follower, REPLACE).await
+}
+
+/// This output function reads a table's name, as another might read a setting or be in a library that was replaced.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the text changed unnoticed")]
+async fn known_issue_an_output_function_can_change_its_mind() {
+    let schema =
+        SCHEMA.replace("int4in", "regclassin").replace("int4out", "regclassout").replace("-1", "named");
+    let schema = format!("CREATE TABLE named (); {schema}");
+    let (postgres, mut follower) = start(PostgresOptions::default(), &schema).await.unwrap();
+    follower.join("coded").await.unwrap();
+    let before = follower.scan("coded").await.unwrap();
+    postgres.execute("ALTER TABLE named RENAME TO renamed").await.unwrap();
+    let is_noticed = !follower.news().await.unwrap().is_empty();
+    assert!(is_noticed || follower.scan("coded").await.unwrap() == before, "the text changed unnoticed");
+}
