@@ -76,6 +76,26 @@ fn batches(random: &mut SmallRng, inputs: usize) {
     assert!(worst < MAX_GROWTH_BYTES && accepted > inputs / 50 && accepted < inputs / 2);
 }
 
+/// A list of one small item over and over compresses 250 times, and each item takes many times its size once decoded.
+fn repetitions() {
+    let change = |new| Change { table: TableId(1), old: None, new };
+    let transaction =
+        Transaction { changes: Default::default(), catalog: None, ..sample::batch().transactions[0] };
+    let with =
+        |change: Change| Transaction { changes: vec![change; 1_000_000].into(), ..transaction.clone() };
+    for transactions in [
+        vec![with(change(None))],
+        vec![with(change(Some(Row::default())))],
+        vec![transaction.clone(); 300_000],
+    ] {
+        let input = Batch { transactions, ..sample::batch() }.encode();
+        ALLOCATOR.reset_peak_usage();
+        let before = ALLOCATOR.current_usage();
+        assert!(Batch::decode(&input).is_err());
+        assert!(ALLOCATOR.peak_usage() - before < 300 * input.len() + MAX_GROWTH_BYTES);
+    }
+}
+
 /// Whatever the saved log holds, a reader's stream is a chain, and looking at it ends.
 async fn records(random: &mut SmallRng, inputs: usize) {
     let memory = MemoryLog::new(0);
@@ -123,5 +143,6 @@ async fn no_fuzzed_input_makes_a_decoder_panic_or_allocate_without_bound() {
     let inputs = std::env::var("FUZZ_INPUTS").map_or(200_000, |inputs| inputs.parse().unwrap());
     let mut random = SmallRng::seed_from_u64(inputs as u64);
     batches(&mut random, inputs);
+    repetitions();
     records(&mut random, inputs / 50).await;
 }

@@ -131,6 +131,9 @@ const FORMAT: u8 = 3;
 const MAX_EXPANSION: usize = 255;
 /// No more room than this is made for a list before its items have been seen.
 const TRUSTED_COUNT: usize = 1024;
+/// A batch may have this many transactions and changes, and one more for each byte of its encoding. An ingester's have
+/// far fewer. A list that repeats itself would otherwise take thousands of times its compressed size in memory.
+const FREE_ITEMS: usize = 1 << 16;
 
 impl Batch {
     /// Splits the transactions into runs in which only the first may change the catalog.
@@ -193,7 +196,11 @@ impl Batch {
         }
         let plain = decompress(rest).ok_or(DecodeError::Damaged)?;
         let Encoded { epoch, from, to, transactions, catalogs, unchanged } = format::decode(&plain)?;
-        let mut transactions = unpack(&plain.slice_ref(transactions)).map_err(|_| DecodeError::Damaged)?;
+        let mut transactions =
+            unpack(&plain.slice_ref(transactions), FREE_ITEMS + encoded.len()).ok_or(DecodeError::Damaged)?;
+        if !unchanged.is_sorted_by(|earlier, later| (earlier.0, earlier.1) < (later.0, later.1)) {
+            return Err(DecodeError::Damaged);
+        }
         for (index, catalog) in catalogs {
             transactions.get_mut(index).ok_or(DecodeError::Damaged)?.catalog = Some(catalog);
         }
@@ -207,16 +214,10 @@ impl Batch {
             .ok_or(DecodeError::Damaged)
     }
 
-    /// Checks the invariants that readers of a decoded batch rely on.
+    /// Checks the invariants that readers of a decoded batch rely on, besides those that [`unpack`] has.
     fn is_well_formed(&self) -> bool {
-        let fits = |t: &Transaction| {
-            self.from < Mark::whole(t.position)
-                && t.position <= self.to.position
-                && t.changes.iter().all(|change| change.rows().next().is_some())
-        };
-        self.from <= self.to
-            && self.transactions.is_sorted_by(|earlier, later| earlier.position < later.position)
-            && self.transactions.iter().all(fits)
+        let fits = |t: &Transaction| self.from < Mark::whole(t.position) && t.position <= self.to.position;
+        self.from <= self.to && self.transactions.iter().all(fits)
     }
 }
 
@@ -232,23 +233,33 @@ fn decompress(checked: &[u8]) -> Option<Bytes> {
     intact.then(|| lz4_flex::decompress(block, size).ok().map(Bytes::from))?
 }
 
+/// It gives up at the first change that has no row, or transaction that is out of order.
+///
 /// The rows stay slices of `packed`, because every node reads every batch and wants almost none of them.
 /// Whoever keeps a row must take [`Row::detached`].
-fn unpack(packed: &Bytes) -> postcard::Result<Vec<Transaction>> {
+fn unpack(packed: &Bytes, most_items: usize) -> Option<Vec<Transaction>> {
     let input = &mut postcard::Deserializer::from_bytes(packed);
     let row = |encoded: Option<&[u8]>| encoded.map(|encoded| Row::from_encoded(packed.slice_ref(encoded)));
-    let count = usize::deserialize(&mut *input)?;
+    let count = usize::deserialize(&mut *input).ok()?;
+    let mut items_left = most_items.checked_sub(count)?;
     let mut transactions = Vec::with_capacity(count.min(TRUSTED_COUNT));
     for _ in 0..count {
-        let (position, xid, committed_at, count): (_, _, _, usize) = Deserialize::deserialize(&mut *input)?;
+        let (position, xid, committed_at, count): (_, _, _, usize) =
+            Deserialize::deserialize(&mut *input).ok()?;
+        items_left = items_left.checked_sub(count)?;
+        if transactions.last().is_some_and(|last: &Transaction| last.position >= position) {
+            return None;
+        }
         let mut changes = SmallVec::with_capacity(count.min(TRUSTED_COUNT));
         for _ in 0..count {
-            let (table, old, new) = Deserialize::deserialize(&mut *input)?;
-            changes.push(Change { table, old: row(old), new: row(new) });
+            let (table, old, new) = Deserialize::deserialize(&mut *input).ok()?;
+            let change = Change { table, old: row(old), new: row(new) };
+            change.rows().next()?;
+            changes.push(change);
         }
         transactions.push(Transaction { position, xid, committed_at, catalog: None, changes });
     }
-    Ok(transactions)
+    Some(transactions)
 }
 
 #[cfg(test)]

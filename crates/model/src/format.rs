@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::de::Error as _;
+use serde::de::{Error as _, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize};
 
 const CRITICAL: char = '!';
@@ -47,10 +47,15 @@ pub fn append(mut bytes: Vec<u8>, message: &(impl Serialize + ?Sized)) -> Vec<u8
 
 /// The caller must have verified a checksum, or damage can be mistaken for another build's work.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
-    let mut input = rmp_serde::Deserializer::from_read_ref(bytes);
-    input.set_max_depth(MAX_DEPTH);
+    let open = || {
+        let mut input = rmp_serde::Deserializer::from_read_ref(bytes);
+        input.set_max_depth(MAX_DEPTH);
+        input
+    };
+    // serde makes up to a megabyte of room for each list that claims to be long, so the claims are checked first.
+    IgnoredAny::deserialize(&mut open()).map_err(|_| DecodeError::Damaged)?;
     let mut critical = None;
-    let message = serde_ignored::deserialize(&mut input, |skipped| match skipped {
+    let message = serde_ignored::deserialize(&mut open(), |skipped| match skipped {
         serde_ignored::Path::Map { key, .. } if key.starts_with(CRITICAL) => critical = Some(key),
         _ => {}
     });
