@@ -8,7 +8,7 @@ use foldhash::HashSet;
 use futures::StreamExt;
 use serde::Deserialize;
 use smallvec::SmallVec;
-use sv_model::{Column, Key, KeyForm, KeySpec, Position, Row, Table, TypeKind};
+use sv_model::{Column, JsonStep, Key, KeyForm, KeySpec, Position, Row, Table, TypeKind};
 use sv_ports::{Fill, FillPart, IngestError, KeysToRead, Priority};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::Instant;
@@ -26,6 +26,7 @@ use crate::visibility::Snapshot;
 const PART_BYTES: usize = 1 << 20;
 /// How long the receiver may take to accept a part. If it stops, it must not keep a connection and a lock for ever.
 const READER_TIMEOUT: Duration = Duration::from_secs(30);
+const TEXT_OID: u32 = 25;
 
 /// The statement's last row. Rows are read by name, so it also says what those names meant.
 #[derive(Deserialize)]
@@ -184,16 +185,21 @@ impl Read {
         let sql = self.session.target.sql("SELECT @name@.invalid_keys($1, $2, $3)");
         let mut invalid = HashSet::<usize>::default();
         for (index, (Column { ty, .. }, (_, form))) in self.columns.iter().zip(&self.by.0).enumerate() {
-            let is_array = match form {
-                _ if form.is_plain() => ty.dimensions > 0,
-                KeyForm::Elements(_) | KeyForm::JsonLeaves => false,
-                // Any text will do as the key.
-                _ => continue,
+            let (oid, is_array) = match form {
+                _ if form.is_plain() => (ty.oid, ty.dimensions > 0),
+                KeyForm::Elements(_) | KeyForm::JsonLeaves => (ty.oid, false),
+                // Any text will do as the key, if the database's encoding has its characters.
+                _ => (TEXT_OID, false),
             };
-            let cells = array(self.key_column(index).map(hex));
+            // The same goes for the names in a jsonb path, which are sent with every key.
+            let names = match form {
+                KeyForm::JsonText(steps) => String::from_iter(steps.iter().filter_map(JsonStep::constant)),
+                _ => String::new(),
+            };
+            let cells = array(self.key_column(index).map(|cell| hex(&[names.as_bytes(), cell].concat())));
             invalid.extend(
                 connection
-                    .json::<Vec<usize>>(&sql, &[&cells, &ty.oid.to_string(), &is_array.to_string()])
+                    .json::<Vec<usize>>(&sql, &[&cells, &oid.to_string(), &is_array.to_string()])
                     .await?,
             );
         }

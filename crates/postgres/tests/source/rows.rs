@@ -1,7 +1,8 @@
 //! What changes look like, and that reads print the same.
 
 use anyhow::Result;
-use sv_model::{ArrangementId, TypeKind};
+use sv_model::value::text::Casing;
+use sv_model::{ArrangementId, JsonStep, Key, KeyForm, KeySpec, TypeKind};
 use sv_ports::CatalogEvent;
 use sv_postgres::{Config, doctor};
 use sv_testbed::PostgresOptions;
@@ -67,6 +68,21 @@ async fn reads_and_the_stream_print_alike(mut options: PostgresOptions) -> Resul
     assert_eq!(follower.read("é\"t", &[11], &["ß", "☃"]).await?.rows, [streamed]);
 
     let table = follower.table("é\"t");
+    let field = |name: &str| KeyForm::JsonText(vec![JsonStep::Field(name.into())]);
+    for (part, key, rows) in [
+        ((11, KeyForm::Lower(Casing::Ascii)), "ß", 1),
+        ((11, KeyForm::Upper(Casing::Ascii)), "ß", 1),
+        ((11, KeyForm::Prefix(1)), "ß", 1),
+        ((12, KeyForm::JsonNames), "a", 1),
+        ((12, field("a")), "1", 1),
+        ((12, field("☃")), "1", 0),
+    ] {
+        let keys = [key, "☃"].map(|key| Key::new([Some(key.as_bytes())]));
+        assert_eq!(
+            follower.read_keys(table.clone(), KeySpec(vec![part]), keys.into()).await?.rows.len(),
+            rows
+        );
+    }
     let [.., moods, pair, short, _] = &table.columns[..] else { panic!() };
     assert_eq!((&moods.ty.kind, moods.ty.dimensions), (&TypeKind::Enum(vec!["sad".into(), "ok".into()]), 1));
     assert_eq!(pair.ty.kind, TypeKind::Composite);
