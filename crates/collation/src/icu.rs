@@ -16,6 +16,10 @@ use crate::{Mismatch, is_combining};
 const MAJOR_VERSIONS: RangeInclusive<u32> = 55..=120;
 const UCOL_DEFAULT: i32 = -1;
 const UCOL_DEFAULT_STRENGTH: i32 = 2;
+/// Attributes with a value: `UCOL_FRENCH_COLLATION` on, which reads accents backwards, and `UCOL_ALTERNATE_HANDLING`
+/// shifted. With either, what a character weighs depends on those far before it. A comparison skips the prefix that two
+/// texts share and can then miss that, so it is not transitive.
+const INTRANSITIVE_ATTRIBUTES: [(i32, i32); 2] = [(0, 17), (1, 20)];
 
 /// They are never unloaded, so their functions stay valid.
 static INSTALLED: LazyLock<Vec<Icu>> = LazyLock::new(|| MAJOR_VERSIONS.filter_map(Icu::load).collect());
@@ -47,6 +51,8 @@ struct Icu {
     open_rules: unsafe extern "C" fn(*const u16, i32, i32, i32, *mut c_void, *mut Status) -> Option<Handle>,
     get_rules: unsafe extern "C" fn(Handle, *mut i32) -> *const u16,
     get_version: unsafe extern "C" fn(Handle, *mut [u8; 4]),
+    get_attribute: unsafe extern "C" fn(Handle, i32, *mut Status) -> i32,
+    get_sort_key: unsafe extern "C" fn(Handle, *const u16, i32, *mut u8, i32) -> i32,
     strcoll_utf8: unsafe extern "C" fn(Handle, *const u8, i32, *const u8, i32, *mut Status) -> i32,
     close: unsafe extern "C" fn(Handle),
     _library: Library,
@@ -63,6 +69,8 @@ impl Icu {
                 open_rules: function(&library, "ucol_openRules", major)?,
                 get_rules: function(&library, "ucol_getRules", major)?,
                 get_version: function(&library, "ucol_getVersion", major)?,
+                get_attribute: function(&library, "ucol_getAttribute", major)?,
+                get_sort_key: function(&library, "ucol_getSortKey", major)?,
                 strcoll_utf8: function(&library, "ucol_strcollUTF8", major)?,
                 close: function(&library, "ucol_close", major)?,
                 _library: library,
@@ -126,6 +134,22 @@ impl IcuCollator {
         Some(IcuCollator { icu, handle }).filter(|_| status <= 0)
     }
 
+    fn sort_key(&self, text: &str) -> Vec<u8> {
+        let text = Vec::from_iter(text.encode_utf16());
+        let mut key = vec![0; 2 * text.len() + 16];
+        loop {
+            let [length, room] = [text.len(), key.len()].map(|it| it.try_into().unwrap_or(i32::MAX));
+            // SAFETY: the collator is open, and neither length is more than that of its buffer.
+            let needed = unsafe {
+                (self.icu.get_sort_key)(self.handle, text.as_ptr(), length, key.as_mut_ptr(), room)
+            };
+            key.resize(needed.try_into().unwrap_or(0), 0);
+            if needed <= room {
+                return key;
+            }
+        }
+    }
+
     /// The version as Postgres prints it, which is without zeros after the second number.
     fn version(&self) -> String {
         let mut parts = [0; 4];
@@ -146,6 +170,16 @@ impl Collator for IcuCollator {
         };
         assert!(status <= 0, "ICU fails to compare valid text only if it is out of memory");
         order.cmp(&0)
+    }
+
+    fn is_transitive(&self) -> bool {
+        // SAFETY: the collator is open.
+        let value_of = |attribute| unsafe { (self.icu.get_attribute)(self.handle, attribute, &mut 0) };
+        INTRANSITIVE_ATTRIBUTES.iter().all(|(attribute, value)| value_of(*attribute) != *value)
+    }
+
+    fn sort(&self, a: &str, b: &str) -> Ordering {
+        if self.is_transitive() { self.compare(a, b) } else { self.sort_key(a).cmp(&self.sort_key(b)) }
     }
 
     fn is_slow(&self, character: char) -> bool {

@@ -175,7 +175,7 @@ struct CollatedText {
 impl Ord for CollatedText {
     fn cmp(&self, other: &CollatedText) -> Ordering {
         let (a, b) = if self.descending { (other, self) } else { (self, other) };
-        self.order.compare(&a.text, &b.text).then_with(|| self.rest.cmp(&other.rest))
+        self.order.sort(&a.text, &b.text).then_with(|| self.rest.cmp(&other.rest))
     }
 }
 

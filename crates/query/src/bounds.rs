@@ -122,8 +122,11 @@ impl Search<'_> {
             (Op::Compare(comparison, order), [left, right]) => self
                 .comparison(*comparison, left, right)
                 .or_else(|| self.comparison(comparison.flipped(), right, left))
-                // A range in one collation is scattered in another.
-                .filter(|(place, _)| !comparison.orders() || *order == self.columns[*place].ty.text_order()),
+                // A range in one collation is scattered in another, and may be in its own if that is not transitive.
+                .filter(|(place, _)| {
+                    !comparison.orders()
+                        || *order == self.columns[*place].ty.text_order() && order.is_transitive()
+                }),
             (Op::Member(_, constant), [operand]) => {
                 let place = self.column(operand)?;
                 let points = self.params.keys(*constant).iter();
@@ -134,7 +137,7 @@ impl Search<'_> {
                 let place = self.column(operand)?;
                 Some((place, Test::OneOf(vec![point(&self.columns[place], None)?])))
             }
-            (Op::Not, [Expr { op: Op::IsNull, arguments }]) => {
+            (Op::Not, [Expr { op: Op::IsNull, arguments, .. }]) => {
                 Some((self.column(&arguments[0])?, Test::NotNull))
             }
             _ => None,

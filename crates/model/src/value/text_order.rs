@@ -23,11 +23,21 @@ const UNOPENED: EvalError = EvalError("this node has not opened the collation's 
 pub trait Collator: Send + Sync + 'static {
     fn compare(&self, a: &str, b: &str) -> Ordering;
 
+    /// Whether [`Collator::compare`] is transitive. If it is not, [`Collator::sort`] must be.
+    fn is_transitive(&self) -> bool {
+        true
+    }
+
+    /// A total order that agrees with [`Collator::compare`] except where that goes wrong.
+    fn sort(&self, a: &str, b: &str) -> Ordering {
+        self.compare(a, b)
+    }
+
     /// Whether a comparison can take time in proportion to the square of the length of a run of such characters.
     fn is_slow(&self, character: char) -> bool;
 }
 
-/// A total order of strings, in which only equal bytes are equal. The default is the order of the bytes.
+/// An order of strings, in which only equal bytes are equal. The default is the order of the bytes.
 ///
 /// There are no sort keys, because those of glibc disagree with its own comparisons.
 #[derive(Clone, Default)]
@@ -107,8 +117,26 @@ impl TextOrder {
     /// decide between those that the library finds equal.
     #[inline]
     pub fn compare(&self, a: &str, b: &str) -> Ordering {
-        let Some(library) = self.0.as_ref().filter(|_| a != b) else { return a.cmp(b) };
-        library.collator.as_ref().expect("the check has passed").compare(a, b).then_with(|| a.cmp(b))
+        self.collator_for(a, b)
+            .map_or(Ordering::Equal, |collator| collator.compare(a, b))
+            .then_with(|| a.cmp(b))
+    }
+
+    /// The same as a total order, for sorting.
+    #[inline]
+    pub fn sort(&self, a: &str, b: &str) -> Ordering {
+        self.collator_for(a, b).map_or(Ordering::Equal, |collator| collator.sort(a, b)).then_with(|| a.cmp(b))
+    }
+
+    /// Whether [`TextOrder::sort`] always agrees with [`TextOrder::compare`].
+    pub fn is_transitive(&self) -> bool {
+        self.0.as_ref().is_none_or(|library| library.collator.as_ref().is_some_and(|it| it.is_transitive()))
+    }
+
+    #[inline]
+    fn collator_for(&self, a: &str, b: &str) -> Option<&dyn Collator> {
+        let library = self.0.as_ref().filter(|_| a != b)?;
+        Some(library.collator.as_deref().expect("the check has passed"))
     }
 }
 

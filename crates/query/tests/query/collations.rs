@@ -1,11 +1,12 @@
 //! Text in the orders of libc and ICU, against a real Postgres of each version.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rand::prelude::*;
 use sv_collation::{Mismatch, reproduce, unicode_order};
 use sv_model::collation::{CollationId, CollationReport};
-use sv_model::{Catalog, TableId};
+use sv_model::{Catalog, Order, Row, SortColumn, SortType, TableId};
 use sv_postgres::{Config, Describer};
 use sv_query::{CollationChoice, Collations, KnownCollation, KnownCollations, OrderBy, Query};
 use sv_testbed::libraries::{self, rerun_with_libraries};
@@ -119,6 +120,39 @@ async fn a_library_must_have_the_sources_version_and_its_order_of_the_sample() {
             mismatch(&english, &|it| it.collation.order = name.into()),
             Mismatch::NoLocale(name.into())
         );
+    }
+}
+
+/// A sort panics if its order is not transitive, and in some collations ICU's comparison is not.
+#[tokio::test]
+async fn rows_are_in_a_total_order_even_if_they_differ_in_marks_and_ignorable_characters() {
+    if rerun_with_libraries().unwrap() {
+        return;
+    }
+    let oracle = Oracle::with_locale(18, LIBC, libraries::environment().unwrap()).await;
+    let mut texts = vec![String::new(), "ê".into(), "1".into(), "-".into()];
+    for place in 0..84 {
+        texts.extend(['\u{301}', '\u{300}', '\u{ad}', '0'].map(|next| format!("{}{next}", texts[place])));
+    }
+    let others = ["'fr-CA'", "'th'", "'en-u-kn-true'", "'und', rules = '[backwards 2]'"];
+    let others = others.map(|locale| format!("provider = icu, locale = {locale}"));
+    let mut orders = vec![unicode_order()];
+    for definition in DEFINITIONS.iter().map(|it| it.1).chain(others.iter().map(String::as_str)) {
+        orders.push(reproduce(&define(&oracle, &format!("c{}", orders.len()), definition).await).unwrap());
+    }
+    for order in orders {
+        let ty = SortType::Collated { order: order.clone(), is_padded: false };
+        let by = Order { columns: vec![SortColumn { slot: 0, ty, descending: false, nulls_first: false }] };
+        let key = |text: &str| by.key(&Row::new([Some(text.as_bytes())])).unwrap();
+        let keys = Vec::from_iter(texts.iter().map(|text| key(text)));
+        // An order is transitive exactly if no two items come after equally many others.
+        let ranks = keys.iter().map(|key| keys.iter().filter(|other| *other < key).count());
+        assert_eq!(BTreeSet::from_iter(ranks).len(), keys.len(), "{order:?}");
+
+        let words = ["cote", "coté", "côte", "côté", "co-te", "Cote", "cote 9", "cote 10", ""];
+        for (a, b) in words.iter().flat_map(|a| words.map(|b| (a, b))) {
+            assert_eq!(key(a).cmp(&key(b)), order.compare(a, b), "{a} and {b} in {order:?}");
+        }
     }
 }
 
