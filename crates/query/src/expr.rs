@@ -15,6 +15,9 @@ use crate::{Origin, SelectId};
 pub struct Expr {
     pub op: Op,
     pub arguments: Vec<Expr>,
+    /// Who chose a constant that is not a boolean. Planning takes it away along with the constant.
+    #[serde(skip)]
+    pub origin: Origin,
 }
 
 /// The operator of a node. Digests include each variant's number, so add a new one just before `List`.
@@ -120,7 +123,7 @@ impl Comparison {
 
 impl Expr {
     pub fn new(op: Op, arguments: impl IntoIterator<Item = Expr>) -> Expr {
-        Expr { op, arguments: arguments.into_iter().collect() }
+        Expr { op, arguments: arguments.into_iter().collect(), origin: Origin::Author }
     }
 
     pub fn boolean(value: bool) -> Expr {

@@ -27,6 +27,8 @@ pub struct Lookup {
     pub replaces: Option<usize>,
     /// Whether it is a range with an open end, or one that spans over half of the column's values.
     pub is_broad: bool,
+    /// The places of the conditions that its keys come from.
+    pub places: Vec<usize>,
 }
 
 impl Lookup {
@@ -65,6 +67,7 @@ impl Recognizer<'_> {
                     constant: Some(*constant),
                     replaces: Some(place),
                     is_broad: false,
+                    places: vec![place],
                 });
             }
             (Op::Quantified { comparison: Comparison::Equal, all: false, .. }, [item, array]) => {
@@ -85,6 +88,7 @@ impl Recognizer<'_> {
             constant: None,
             replaces: is_exact.then_some(place),
             is_broad: false,
+            places: vec![place],
         })
     }
 
@@ -167,12 +171,15 @@ impl Recognizer<'_> {
 
     /// One lookup for each column that is compared with constants, which has the buckets between its tightest bounds.
     fn ranges(&self, conditions: &[&Expr]) -> Vec<Lookup> {
-        let mut ranges = BTreeMap::<Slot, [f64; 2]>::new();
-        for (slot, is_lower, place) in conditions.iter().filter_map(|condition| self.bound(condition)) {
-            let [low, high] = ranges.entry(slot).or_insert([f64::NEG_INFINITY, f64::INFINITY]);
-            if is_lower { *low = low.max(place) } else { *high = high.min(place) }
+        let mut ranges = BTreeMap::<Slot, ([f64; 2], Vec<usize>)>::new();
+        for (place, condition) in conditions.iter().enumerate() {
+            let Some((slot, is_lower, bound)) = self.bound(condition) else { continue };
+            let ([low, high], places) =
+                ranges.entry(slot).or_insert(([f64::NEG_INFINITY, f64::INFINITY], Vec::new()));
+            places.push(place);
+            if is_lower { *low = low.max(bound) } else { *high = high.min(bound) }
         }
-        let lookup = |(slot, range): (Slot, [f64; 2])| {
+        let lookup = |(slot, (range, places)): (Slot, ([f64; 2], Vec<usize>))| {
             let column = self.table.column(slot)?;
             let ty = Ty::of(&column.ty);
             let extent = column
@@ -195,7 +202,15 @@ impl Recognizer<'_> {
                 return None;
             }
             let is_broad = grid.has_open_end() || spans_over(0.5);
-            Some(Lookup { slot, form: KeyForm::Bucket(grid), keys, constant: None, replaces: None, is_broad })
+            Some(Lookup {
+                slot,
+                form: KeyForm::Bucket(grid),
+                keys,
+                constant: None,
+                replaces: None,
+                is_broad,
+                places,
+            })
         };
         ranges.into_iter().filter_map(lookup).collect()
     }

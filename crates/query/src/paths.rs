@@ -220,7 +220,7 @@ impl AccessPathChooser<'_> {
         let lookups = Recognizer { table: self.table, constants: self.constants, leading: self.leading }
             .lookups(conditions);
         let others = conditions.iter().enumerate().filter_map(|(place, it)| self.access(place, it, purpose));
-        self.composite(lookups, purpose).into_iter().chain(others).collect()
+        self.composite(lookups, conditions, purpose).into_iter().chain(others).collect()
     }
 
     fn access(&self, place: usize, condition: &Expr, purpose: Purpose) -> Option<Access> {
@@ -250,25 +250,32 @@ impl AccessPathChooser<'_> {
             kind,
             distinct: Reverse(columns().filter_map(|column| distinct(self.table, column)).max()),
         };
-        let origin = if kind == Kind::Equality { Origin::Author } else { self.origin_of(&source) };
+        let origin = self.origin_of(condition);
         Some(Access { ways: vec![(by, source)], cost, replaces: [place].into(), origin })
     }
 
-    fn origin_of(&self, source: &Source) -> Origin {
-        let origin = self.origins.as_ref().and_then(|origins| match source {
-            Source::Keys(Keys::Constant(constant)) => origins.constants.get(constant).copied(),
-            Source::Keys(Keys::Values(select)) => origins.selects.get(select).copied(),
-            // Where a client has chosen any constant, it may have chosen this one.
-            Source::Computed(_) => Some(Origin::Client),
-        });
-        origin.unwrap_or_default()
+    /// Who chose the constants of a condition, or the values of its subquery.
+    fn origin_of(&self, condition: &Expr) -> Origin {
+        let Some(origins) = &self.origins else { return Origin::Author };
+        let own = match &condition.op {
+            Op::In { select, .. } => return origins.selects.get(select).copied().unwrap_or_default(),
+            Op::Constant(_, constant) | Op::Member(_, constant) => origins.constants.get(constant).copied(),
+            _ => None,
+        };
+        condition
+            .arguments
+            .iter()
+            .map(|argument| self.origin_of(argument))
+            .chain(own)
+            .max()
+            .unwrap_or_default()
     }
 
     /// The best of the lookups, together with the others that make it more selective.
-    fn composite(&self, lookups: Vec<Lookup>, purpose: Purpose) -> Option<Access> {
+    fn composite(&self, lookups: Vec<Lookup>, conditions: &[&Expr], purpose: Purpose) -> Option<Access> {
         let column = |lookup: &Lookup| self.table.column(lookup.slot).expect("the filter reads it");
         let mut parts: Vec<_> =
-            lookups.into_iter().map(|it| (self.alone(&it, column(&it), purpose), it)).collect();
+            lookups.into_iter().map(|it| (self.alone(&it, column(&it), conditions, purpose), it)).collect();
         parts.sort_by_key(
             |(access, _)| if purpose == Purpose::Routing { (false, access.cost) } else { access.rank() },
         );
@@ -333,7 +340,7 @@ impl AccessPathChooser<'_> {
         Some(whole)
     }
 
-    fn alone(&self, lookup: &Lookup, column: &Column, purpose: Purpose) -> Access {
+    fn alone(&self, lookup: &Lookup, column: &Column, conditions: &[&Expr], purpose: Purpose) -> Access {
         let kind = match &lookup.form {
             _ if lookup.is_broad => Kind::BroadRange,
             form if form.is_plain() => Kind::Equality,
@@ -349,7 +356,9 @@ impl AccessPathChooser<'_> {
         let source = lookup
             .constant
             .map_or_else(|| Source::Computed(lookup.keys.clone()), |it| Source::Keys(Keys::Constant(it)));
-        let (by, origin) = (KeySpec(vec![(lookup.slot, lookup.form.clone())]), self.origin_of(&source));
+        let by = KeySpec(vec![(lookup.slot, lookup.form.clone())]);
+        let origin =
+            lookup.places.iter().map(|place| self.origin_of(conditions[*place])).max().unwrap_or_default();
         Access { ways: vec![(by, source)], cost, replaces: lookup.replaces.into_iter().collect(), origin }
     }
 

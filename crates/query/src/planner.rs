@@ -256,6 +256,10 @@ impl Planner<'_> {
             // Two spellings of one query may number their tables differently.
             Op::Column { slot, ty, .. } => Op::Column { relation: 0, slot, ty },
             Op::Literal(ty, Some(text)) if ty != Ty::Bool => {
+                let origin = std::mem::take(&mut expr.origin);
+                if let Some(origins) = &mut self.origins {
+                    origins.constants.insert(self.constants.len(), origin);
+                }
                 self.constants.push(vec![Key::new([Some(text.as_bytes())])]);
                 Op::Constant(ty, self.constants.len() - 1)
             }

@@ -147,11 +147,6 @@ impl SubsetPlan {
         self.select().paths.iter().all(is_indexed).then(|| self.plan.expected_rows(&self.params))
     }
 
-    /// Whether each of its own groups is one row, which is found by its primary key.
-    pub fn is_by_primary_key(&self) -> bool {
-        self.select().paths.iter().all(|path| self.plan.table.is_identified_by(&path.index.by))
-    }
-
     /// The arrangements of its own access paths.
     pub fn arrangements(&self) -> Vec<Arrangement> {
         self.plan.arrangements()

@@ -38,9 +38,9 @@ pub(crate) struct SubsetPaths {
 
 impl SubsetPaths {
     pub async fn prefers_own(&self, shape: &Shape, client: &Client, plan: &SubsetPlan) -> bool {
-        // A client that chose the keys could tell from the delay how many rows other users have under them.
+        // A client that chose the keys could tell from the delay, or from its budget, what other users have under them.
         let is_scan = client.shared.plan.selects[Plan::OUTER].paths.iter().any(|path| path.is_scan());
-        let may_choose = is_scan || !shape.has_claims() || plan.is_by_primary_key();
+        let may_choose = is_scan || !shape.has_claims();
         let Some(own_rows) = plan.rows_by_own_paths().filter(|_| may_choose) else { return false };
         let (rows, groups) = {
             let engine = &client.node.state.read().engine;

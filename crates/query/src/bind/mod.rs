@@ -127,7 +127,7 @@ impl<'a> Binder<'a> {
         let typed = self.bind_node(node, context)?;
         let origin = self.origin;
         self.origin = origin.max(siblings);
-        Ok(Typed { origin, allowance: Some(self.allowance.clone()), ..typed })
+        Ok(Typed { origin, allowance: Some(self.allowance.clone()), ..typed }.chosen_by(origin))
     }
 
     fn bind_node(&mut self, node: &'a Node, context: Context) -> Checked<Typed> {

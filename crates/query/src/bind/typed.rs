@@ -60,6 +60,14 @@ impl Typed {
         Ok(if column.collation.deterministic { typed } else { typed.computed() })
     }
 
+    /// If it is a constant that planning will lift out, notes who chose it.
+    pub fn chosen_by(mut self, origin: Origin) -> Typed {
+        if self.literal().flatten().is_some() && self.ty != Ty::Bool {
+            self.expr.origin = origin;
+        }
+        self
+    }
+
     /// Wraps the expression so that it no longer counts as a plain column, and no access path can use it.
     pub fn computed(self) -> Typed {
         Typed { expr: Expr::new(Op::Coalesce, [self.expr]), ..self }
@@ -71,6 +79,7 @@ impl Typed {
         let collation =
             if ty.element().is_text() { Derivation::among(&arguments) } else { Derivation::default() };
         let is_constant = arguments.iter().all(|argument| argument.literal().is_some());
+        let origin = arguments.iter().map(|argument| argument.expr.origin).max().unwrap_or_default();
         let allowance = arguments.iter().find_map(|argument| argument.allowance.clone());
         let expr = Expr::new(op, arguments.into_iter().map(|argument| argument.expr));
         let typed = Typed { allowance: allowance.clone(), ..Typed::new(expr, ty) };
@@ -79,7 +88,7 @@ impl Typed {
         } else {
             typed
         };
-        Ok(Typed { collation, allowance, ..typed })
+        Ok(Typed { collation, allowance, ..typed }.chosen_by(origin))
     }
 
     pub fn call(function: Function, arguments: impl IntoIterator<Item = Typed>, ty: Ty) -> Checked<Typed> {
@@ -147,12 +156,9 @@ impl Typed {
                 Value::input(to, text, &self.allowance())
                     .map_err(|error| format!("'{shown}' is not a valid {to}: {error}"))
             });
+            let constant = Typed::constant(&value?, to.clone()).chosen_by(self.expr.origin);
             let collation = if to.element().is_text() { self.collation } else { Derivation::default() };
-            return Ok(Typed {
-                collation,
-                allowance: self.allowance,
-                ..Typed::constant(&value?, to.clone())
-            });
+            return Ok(Typed { collation, allowance: self.allowance, ..constant });
         }
         // These change neither the value nor its key, so a column stays a plain column.
         let is_text = |ty: &Ty| matches!(ty, Ty::Text | Ty::Varchar);

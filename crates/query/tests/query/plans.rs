@@ -92,6 +92,34 @@ fn a_path_from_a_claim_is_taken_before_one_that_the_client_chose() {
 }
 
 #[test]
+fn a_derived_key_from_a_claim_is_taken_before_one_that_the_client_chose() {
+    let columns = ["id int4", "label text", "readers int4[]", "doc jsonb", "path text", "level int4"];
+    let catalog = altered(&schema::catalog([schema::table(1, "tasks", &columns)]), 1, |tasks| {
+        for column in &mut tasks.columns {
+            column.indexed = true;
+            column.hints.operators = ["=", ">=", "~>=~", "@>", "?"].map(String::from).into();
+        }
+    });
+    for (condition, expected) in [
+        ("$1 = ANY (readers)", "readers=7"),
+        ("$1::int8 = ANY (readers)", "readers=7"),
+        ("readers && ARRAY[$1::int, 0]", "readers=0, 7"),
+        ("readers @> ARRAY[$1::int]", "readers=7"),
+        ("doc ? $1", "doc=7"),
+        ("path LIKE $1 || '/%'", "path=7/"),
+        ("level BETWEEN $1 AND $1", "level=7"),
+        ("($1 = ANY (readers) OR level = 0)", "readers=7 | level=0"),
+        ("$1 = ANY (readers) AND doc ? $2", "readers=7"),
+        // The client has a hand in this key.
+        ("readers && ARRAY[$1::int, $2::int]", "label,readers=8, 7, 8, 8!"),
+    ] {
+        let origins = [(1, Origin::Claim), (2, Origin::Client)].into();
+        let named = Shape { origins, ..shape("tasks", &format!("{condition} AND label = $2"), &["7", "8"]) };
+        assert_eq!(routes_of(&catalog, &named), expected, "{condition}");
+    }
+}
+
+#[test]
 fn hints_turn_a_filter_away_from_a_poor_column() {
     let filter = format!("status = 'open' AND {ACTIVE}");
     let few = altered(&kestrel(), 1, |tasks| {

@@ -99,6 +99,20 @@ async fn a_subset_makes_the_source_read_only_its_users_rows_or_what_the_budget_a
 }
 
 #[tokio::test]
+async fn a_subset_cannot_make_the_source_read_another_users_row_by_its_primary_key() {
+    let notes = "CREATE TABLE notes (id int PRIMARY KEY, owner int); CREATE INDEX ON notes (owner);
+        INSERT INTO notes SELECT n, n % 2 FROM generate_series(1, 10000) n; ANALYZE";
+    let shapes = "[shapes.notes]\ntable = 'notes'\nwhere = 'owner = $1'\nparams = [{ claim = 'sub' }]";
+    let (world, _) = world_with(shapes, notes, &["--jwt-secret", KEY]).await;
+    let me = user(&world, json!({}));
+    for id in 1..=4 {
+        let page = post(&me, "/v1/shapes/notes?offset=-1", &json!({ "where": format!("id = {id}") })).await;
+        assert_eq!(page.column("id").len(), id % 2);
+    }
+    assert_eq!(world.engine.metric("sharedview_source_groups_read_total").await.unwrap(), 1.0);
+}
+
+#[tokio::test]
 async fn subsets_cannot_take_the_arrangements_that_shapes_need() {
     let wide = "CREATE TABLE points (id int PRIMARY KEY, x float8, y float8, z float8);
         CREATE INDEX ON points (x); CREATE INDEX ON points (y); CREATE INDEX ON points (z);
