@@ -8,6 +8,8 @@ SELECT classid, objid FROM (
     WHERE (classid = 'pg_proc'::regclass OR classid = 'pg_class'::regclass AND label[1]::int > @version@) AND label[2] = (SELECT whole FROM (
 @checksum@) sums))
 UNION ALL SELECT 'pg_publication'::regclass, oid FROM pg_publication p WHERE pubname = '@name@_facts' AND (puballtables
-  OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid)
+  -- The doctor must work while that catalog is locked, which is one of the things that it reports.
+  OR EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_publication_namespace'::regclass
+    AND refclassid = 'pg_publication'::regclass AND refobjid = p.oid)
   OR EXISTS (SELECT FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid
     WHERE prpubid = p.oid AND relnamespace IS DISTINCT FROM to_regnamespace('@name@')))

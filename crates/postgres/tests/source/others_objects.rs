@@ -46,6 +46,7 @@ async fn a_schema_of_the_engines_name_is_left_alone(options: PostgresOptions) ->
         ("FUNCTION sharedview.head()", "RETURNS int RETURN 1"),
         ("TYPE sharedview.mood", "AS ENUM ()"),
         ("PUBLICATION sharedview_facts", "FOR ALL TABLES"),
+        ("PUBLICATION sharedview_facts", "FOR TABLES IN SCHEMA public"),
     ] {
         postgres.execute(&format!("CREATE {object} {definition}")).await?;
         let name = object.split_once(' ').unwrap().1;
