@@ -4,7 +4,7 @@
 
 A healthy node served old rows after one bit of the LSM tree's manifest was flipped (`store/flipped-bit-in-manifest-gives-old-rows`), or aborted at every start
 (`store/flipped-bit-in-manifest-aborts-every-start`). With a table file from a backup its first syncs lacked rows (`store/foreign-table-file-loses-rows`), and with a history file from
-a backup a resume skipped a commit (`store/foreign-history-file-is-believed`). A journal from another directory was believed too, if it had made as many writes.
+a backup a resume skipped a commit (`store/foreign-history-file-is-believed`). A journal from another directory was believed too, if it had made as many writes, and a flipped bit in the sequence number of a journal's last write aborted every start.
 
 ## Cause
 
@@ -13,7 +13,7 @@ numbers of writes both began at the same value each time.
 
 ## Fix
 
-- Before the tree is opened, `disk/verify.rs` compares each manifest with the checksum in `current`, and each table with the checksum in the manifest. It holds the tree's lock meanwhile.
+- Before the tree is opened, `disk/verify.rs` compares each manifest with the checksum in `current`, and each table with the checksum in the manifest. It also looks for a sequence number in the journals on which the tree would panic. It holds the tree's lock meanwhile.
 - Each opening of the disk draws a random number. The numbers of new history files go on from there, so a foreign file has the wrong name, or fails its checksums if it is renamed.
 - The numbers of writes go on from there too. A journal that does not continue the tables fails to remove their last number, and that was already taken for damage.
 

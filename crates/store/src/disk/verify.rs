@@ -5,7 +5,7 @@
 //! the same name from a backup. A damaged manifest can make the tree panic, so this must come first.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, BufReader, ErrorKind, Read};
 use std::path::Path;
 
 use xxhash_rust::xxh3::Xxh3Default;
@@ -25,6 +25,8 @@ pub fn verify_tree(rows: &Path) -> Result<(), DiskError> {
     })?;
     let mut keyspaces = if_present(fs::read_dir(rows.join("keyspaces")))?.into_iter().flatten();
     let outcome = keyspaces.try_for_each(|keyspace| verify_keyspace(&keyspace?.path()));
+    let outcome =
+        outcome.and_then(|()| fs::read_dir(rows)?.try_for_each(|file| verify_journal(&file?.path())));
     // Closing the file would not release the lock while a child process that is being started still shares it.
     lock.unlock()?;
     outcome
@@ -59,6 +61,47 @@ fn verify_keyspace(keyspace: &Path) -> Result<(), DiskError> {
         }
     }
     Ok(())
+}
+
+/// The checksum of a write in a journal leaves out its sequence number. The count of writes finds a number that is out
+/// of order, but the tree panics before that on one whose highest bit is set. All other damage is left to the tree.
+fn verify_journal(path: &Path) -> Result<(), DiskError> {
+    if path.extension().is_none_or(|extension| extension != "jnl") {
+        return Ok(());
+    }
+    match has_impossible_number(&mut BufReader::new(File::open(path)?)) {
+        Ok(true) => Err(DiskError::Corrupt(format!("{} has an impossible sequence number", path.display()))),
+        // The journal ends there, perhaps in the middle of a write.
+        Ok(false) | Err(DiskError::Corrupt(_)) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+fn has_impossible_number(journal: &mut BufReader<File>) -> Result<bool, DiskError> {
+    const START: u8 = 1;
+    const ITEM: u8 = 2;
+    const END: u8 = 3;
+    loop {
+        let skipped = match take(journal)? {
+            [START] => {
+                let (_items, number) = (take::<4>(journal)?, u64::from_le_bytes(take(journal)?));
+                if number.leading_zeros() == 0 {
+                    return Ok(true);
+                }
+                0
+            }
+            [ITEM] => {
+                let (_kinds_and_keyspace, key_bytes) =
+                    (take::<10>(journal)?, u16::from_le_bytes(take(journal)?));
+                let (_plain_bytes, value_bytes) = (take::<4>(journal)?, u32::from_le_bytes(take(journal)?));
+                i64::from(key_bytes) + i64::from(value_bytes)
+            }
+            // A checksum, and a mark of four bytes.
+            [END] => 12,
+            _ => return Ok(false),
+        };
+        journal.seek_relative(skipped)?;
+    }
 }
 
 fn verify_file(path: &Path, checksum: [u8; 16]) -> Result<(), DiskError> {

@@ -119,3 +119,20 @@ async fn a_file_of_history_from_another_directory_is_not_believed_under_either_n
         cluster.stop(0).await;
     }
 }
+
+/// No checksum covers a write's sequence number, and the tree panics on one whose highest bit is set.
+#[test]
+fn an_impossible_sequence_number_in_a_journal_is_damage() {
+    const END_OF_WRITE: &[u8] = b"FJL\x03";
+    let folder = tempfile::tempdir().unwrap();
+    write(folder.path(), 0..3, b'a');
+    // An opening cuts off the journal's unused end.
+    assert_eq!(read(folder.path()).unwrap(), "aaa");
+    let journal = folder.path().join("rows/0.jnl");
+    let mut bytes = fs::read(&journal).unwrap();
+    let ends = Vec::from_iter((0..bytes.len()).filter(|at| bytes[..*at].ends_with(END_OF_WRITE)));
+    // The last write begins with a tag, a count of four bytes, and its number.
+    bytes[ends[1] + 12] ^= 0x80;
+    fs::write(&journal, bytes).unwrap();
+    assert_damaged(folder.path(), "the journal");
+}
