@@ -9,12 +9,13 @@ A window that was ten times as far behind took a hundred times as long to resume
 - Each ordered read at an old position scanned all the group's later history, to find what its few rows had been.
 - A group with many later changes had them sorted on disk again for each position at which it was read.
 - A client waited only 50 ms for a similar cohort. Pages that took longer than that were therefore not shared, which made them slower still.
+- A window's margin was kept for its next page for only 2 to 4 s. Once pages took longer, each began by reading the window at an old position, which made them longer still. So did each page that had not reached a client.
 
 ## Fix
 
 An ordered read stops scanning when it has found its rows, or after 16 chunks. It then looks them up in the undo that other reads use. An undo on disk serves later positions too, and a read of it seeks past the changes that it does not need.
 
-Clients that are more than 16 MiB of log behind wait for up to 2 s to share a page.
+Clients that are more than 16 MiB of log behind wait for up to 2 s to share a page. A window's margin now waits with its client's request, and a page does not read the windows that it has not reached.
 
 ## Cost
 
@@ -22,4 +23,4 @@ Such a client can wait that long behind a slow cohort of its own plan. An ordere
 
 ## Tests
 
-`old_positions.rs` in the store's tests counts the bytes that are read and written. A test in the engine's `backlogs.rs` counts cohorts.
+`old_positions.rs` in the store's tests counts the bytes that are read and written. Two tests in the engine's `backlogs.rs` count cohorts, and the reads of windows.

@@ -91,7 +91,7 @@ impl CatchUps {
         self.running.get(id).map(|(class, _)| class.priority)
     }
 
-    pub fn request(&mut self, context: &mut Context, member: Member, only: Option<SubscriptionId>) {
+    pub fn request(&mut self, context: &mut Context, mut member: Member, only: Option<SubscriptionId>) {
         assert!(
             member.from.begun() <= context.frontier(),
             "the engine has not reached the client's position"
@@ -103,6 +103,7 @@ impl CatchUps {
             return context.refuse(member.request, Reason::TooManyRequests);
         }
         let from = member.from.complete();
+        member.margin = context.windows.take_between_pages(member.subscription, from);
         let lag = ((context.frontier().0 - from.0) / SHORT_LAG + 1).ilog2();
         let class = Class { priority: context.priority_of(member.subscription, from), plan, lag, only };
         self.waiting.entry(class).or_default().gathered.push_back(member);

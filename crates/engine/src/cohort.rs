@@ -21,6 +21,7 @@ use crate::event::{Candidate, Event};
 use crate::ids::{RequestId, SubscriptionId};
 use crate::interface::{Effect, ReadRequest, Reason};
 use crate::loads::Asker;
+use crate::margins::margin::Margin;
 use crate::moved_rows::{MovedRows, Writes};
 use crate::moves::Locator;
 use crate::pipelines::Pipelines;
@@ -53,6 +54,8 @@ pub struct Member {
     pub request: RequestId,
     pub subscription: SubscriptionId,
     pub from: Progress,
+    /// A window's margin from the end of the client's last page. It waits here for however long the request does.
+    pub margin: Option<Box<Margin>>,
 }
 
 pub struct Cohort {
@@ -419,13 +422,16 @@ impl Cohort {
     ) -> Stages {
         let (mut stages, unfinished) =
             (Stages::default(), unfinished.map(|cut| Arc::new(Bundle::Cuts(vec![cut]))));
-        let starts =
-            Vec::from_iter(self.members.iter().map(|(id, members)| (*id, members[0].from.complete())));
-        for (id, after) in starts {
+        // Those that the page has not reached keep their margins, and their windows are not read.
+        let ahead = self.members.extract_if(.., |_, members| members[0].from.complete() > through);
+        self.passed_over.extend(ahead.flat_map(|(_, members)| members));
+        let firsts = self.members.iter_mut().map(|(id, members)| (*id, &mut members[0]));
+        let starts = Vec::from_iter(firsts.map(|(id, it)| (id, it.from.complete(), it.margin.take())));
+        for (id, after, margin) in starts {
+            let margin = margin.or_else(|| context.windows.take_between_pages(id, after));
             let bundles = routed.remove(&id).into_iter().flatten().chain(unfinished.clone()).collect();
-            if let Err(reason) =
-                stages.add(context, (self.asker(), id), Span { after: after.min(through), through }, bundles)
-            {
+            let start = (Span { after, through }, margin);
+            if let Err(reason) = stages.add(context, (self.asker(), id), start, bundles) {
                 self.refuse(context, id, reason);
             }
         }

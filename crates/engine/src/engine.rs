@@ -79,11 +79,15 @@ impl Engine {
                 }
             }
             Input::CatchUp { request, subscription, from } => {
-                self.catch_ups.request(context, Member { request, subscription, from }, None)
+                self.catch_ups.request(context, Member { request, subscription, from, margin: None }, None)
             }
             Input::Hydrate { request, subscription } => {
                 let from = Progress::Through(context.frontier());
-                self.catch_ups.request(context, Member { request, subscription, from }, Some(subscription))
+                self.catch_ups.request(
+                    context,
+                    Member { request, subscription, from, margin: None },
+                    Some(subscription),
+                )
             }
             Input::Await(id) => {
                 if let Some(plan) =

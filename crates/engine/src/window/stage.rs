@@ -246,15 +246,14 @@ fn side<'e>(
 pub struct Stages(VecDeque<WindowStage>);
 
 impl Stages {
-    /// `span` is the part of the cohort's page that the subscription's clients lack.
+    /// `span` is the part of the cohort's page that the subscription's clients lack, and `margin` is from its start.
     pub fn add(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         (asker, id): (Asker, SubscriptionId),
-        mut span: Span,
+        (mut span, margin): (Span, Option<Box<Margin>>),
         bundles: Vec<Arc<Bundle>>,
     ) -> Result<(), Reason> {
-        let margin = context.windows.take_between_pages(id, span.after);
         // With no rows to decide, the window is read only to learn that it can be. At the end of the span that is
         // usually the same read as the one with which it goes live.
         if bundles.is_empty() && margin.is_none() {

@@ -1,5 +1,7 @@
 //! What it costs to catch up on a backlog, in work that the engine counts.
 
+use std::collections::BTreeMap;
+
 use sv_engine::{Effect, Input, Limits, Progress, SubscriptionId, TICK};
 use sv_model::{Mark, Position};
 
@@ -164,4 +166,44 @@ fn clients_that_are_far_behind_share_their_pages_even_if_those_are_slow() {
     node.settle();
     assert_eq!(node.effects.iter().filter(|it| matches!(it, Effect::CaughtUp { .. })).count(), 10);
     assert_eq!(node.engine.statistics().counters.cohorts, 2);
+}
+
+/// Two windows catch up on the edits of one task, from places that are several pages apart. Every read of the store takes
+/// so many ticks. Returns how many times a window's rows were read.
+fn window_reads(ticks: usize) -> u64 {
+    let mut node = Node::new(Database::new(&TABLES), Limits { page_bytes: 100, ..LIMITS });
+    let windows =
+        [3, 4].map(|limit| node.subscribe("tasks", &format!("project = 1 ORDER BY id LIMIT {limit}")));
+    let mut asked = BTreeMap::new();
+    for subscription in windows {
+        commit(&mut node, [put(0, 0, 1, -1)]);
+        asked.insert(node.new_request(), (subscription, node.engine.mark().frontier()));
+        (0..100).for_each(|edit| commit(&mut node, [put(0, 0, 1, edit)]));
+    }
+    for (&request, &(subscription, from)) in &asked {
+        node.step(Input::CatchUp { request, subscription, from: Progress::Through(from) });
+    }
+    while !asked.is_empty() {
+        node.work_until_idle();
+        for _ in 0..ticks {
+            node.now += TICK;
+            node.step(Input::Tick);
+        }
+        (0..node.reads.len()).for_each(|_| node.answer(0));
+        node.work_until_idle();
+        for effect in std::mem::take(&mut node.effects) {
+            let Effect::CaughtUp { request, reached: from, .. } = effect else { continue };
+            match from.complete() < node.engine.mark().frontier() {
+                true => node.step(Input::CatchUp { request, subscription: asked[&request].0, from }),
+                false => _ = asked.remove(&request),
+            }
+        }
+    }
+    node.engine.statistics().counters.window_reads
+}
+
+#[test]
+fn a_window_is_not_read_again_for_each_page_however_slow_the_pages_are() {
+    // Each window is read where its client begins, and where it goes live.
+    assert_eq!([window_reads(0), window_reads(50)], [4, 4]);
 }
