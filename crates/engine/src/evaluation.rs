@@ -3,6 +3,7 @@
 //! Live delivery and catch-up both end here. Either may offer a subscription more candidates than concern it,
 //! in any order and more than once. What comes out depends only on the query and the log.
 
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use sv_model::{Position, Row};
@@ -50,6 +51,24 @@ pub fn decide(
     Ok(is_sent.then_some(operation))
 }
 
+/// A candidate, which equals another of the same row in the same place in the stream.
+struct Offer(Arc<Candidate>);
+
+impl PartialEq for Offer {
+    fn eq(&self, Offer(other): &Offer) -> bool {
+        Arc::ptr_eq(&self.0, other)
+            || (self.0.order(), &self.0.before, &self.0.after) == (other.order(), &other.before, &other.after)
+    }
+}
+
+impl Eq for Offer {}
+
+impl Hash for Offer {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.0.position, &self.0.primary_key).hash(state);
+    }
+}
+
 /// One subscription's decisions on some bundles. It can stop when its budget is spent, and go on later.
 pub struct Evaluation {
     /// The subscription already has everything up to here.
@@ -58,6 +77,8 @@ pub struct Evaluation {
     todo: Vec<(Arc<Bundle>, usize)>,
     /// The addresses of the parts that have been opened. Nested subqueries can lead to one in many ways.
     opened: Set<usize>,
+    /// The moved rows that have been decided, if there are several bundles. Each changed view can lead to the same ones.
+    decided: Option<Set<Offer>>,
     memo: Memo,
     events: Vec<Event>,
 }
@@ -66,13 +87,16 @@ impl Evaluation {
     pub fn new(after: Progress, bundles: impl Iterator<Item = Arc<Bundle>>) -> Evaluation {
         let mut todo: Vec<_> = bundles.map(|bundle| (bundle, 0)).collect();
         todo.reverse();
-        Evaluation { after, todo, opened: Set::default(), memo: Memo::default(), events: Vec::new() }
+        let decided = (todo.len() > 1).then(Set::default);
+        Evaluation { after, todo, opened: Set::default(), decided, memo: Memo::default(), events: Vec::new() }
     }
 
     /// Returns whether every candidate has been decided.
     pub fn run(&mut self, reader: Reader<'_>, budget: &mut Budget) -> Result<bool, EvalError> {
         // If the filter is nothing but its key, a move treats all the rows of a group alike.
         let moves_whole_groups = reader.plan.outer().keyed && reader.plan.only_index().is_some();
+        // Under one or two subqueries, deciding a row again is about as quick as finding that it has been decided.
+        let may_repeat = reader.plan.plan.selects.len() > 3;
         while let Some((bundle, done)) = self.todo.last_mut() {
             let rows = match &**bundle {
                 Bundle::Rows { rows, .. } => &rows[*done..],
@@ -95,7 +119,12 @@ impl Evaluation {
                 }
                 *done += 1;
                 budget.charge(1);
-                if self.after.includes(candidate.order()) {
+                let is_repeated = |decided: &mut Set<Offer>| {
+                    candidate.is_moved && !decided.insert(Offer(candidate.clone()))
+                };
+                if self.after.includes(candidate.order())
+                    || self.decided.as_mut().filter(|_| may_repeat).is_some_and(is_repeated)
+                {
                     continue;
                 }
                 let operation = match last_move {

@@ -81,3 +81,31 @@ fn a_subquery_that_is_costly_on_each_of_many_rows_fails_and_does_not_stop_the_en
     let too_much = Reason::FilterFailed(TOO_MUCH_WORK);
     assert!(matches!(node.effects.pop(), Some(Effect::Refused { reason, .. }) if reason == too_much));
 }
+
+/// A user reaches projects through three levels. Returns the turns that it takes to give all of the user's teams the
+/// same projects. Their rows are read several times over, since the changed views are divided among the reads.
+fn turns_to_share_projects_under_three_levels(teams: i64) -> usize {
+    let mut node = Node::new(Database::new(&TABLES), LIMITS);
+    let commit = |node: &mut Node, writes: Vec<Write>| {
+        node.log.extend(node.database.commit(writes, usize::MAX));
+        node.follow_all();
+    };
+    commit(&mut node, pairs(0, PROJECTS, 10 * TASKS_EACH).chain(pairs(2, teams, 1)).collect());
+    let colleagues = VISIBLE.replace("= ?", "IN (SELECT member FROM members WHERE team = 0)");
+    for user in 0..USERS {
+        let subscription = node.subscribe("tasks", &format!("{colleagues} AND assignee <> {}", -1 - user));
+        let (request, at) = (node.new_request(), node.engine.mark().frontier());
+        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        node.settle();
+    }
+    node.turns = 0;
+    commit(&mut node, pairs(1, teams, PROJECTS).collect());
+    node.settle();
+    node.turns
+}
+
+#[test]
+fn nor_once_for_each_read_that_finds_it_under_a_deep_plan() {
+    let [one, many] = [1, 8].map(turns_to_share_projects_under_three_levels);
+    assert!(many <= 6 * one, "{one} turns with one team, and {many} with eight");
+}
