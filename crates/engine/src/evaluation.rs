@@ -26,14 +26,18 @@ pub fn decide(
     let now = reader.at(candidate.position, memo);
     let earlier = now.before();
     // A spread says under which group each row is sent, if it is in any of the subscription's, without reading the row.
-    let firsts =
-        candidate.spread.as_ref().map(|it| it.groups.each_ref().map(|it| reader.first_own_group(it)));
+    let firsts = match candidate.spread.as_ref().map(|spread| &spread.groups) {
+        Some([old, new]) => Some([earlier.first_reached(old)?, now.first_reached(new)?]),
+        None => None,
+    };
+    let outer = reader.plan.outer();
     if firsts.is_some_and(|firsts| !firsts.contains(&Some(&candidate.group))) {
         return Ok(None);
     }
     let includes = |probe: Probe<'_>, row: &Option<Row>, side: usize| match (row, firsts) {
         (None, _) => Ok(false),
-        (Some(row), Some(firsts)) => Ok(firsts[side].is_some() && probe.matches(Plan::OUTER, row)?),
+        (Some(_), Some(firsts)) if firsts[side].is_none() => Ok(false),
+        (Some(row), Some(_)) => Ok(outer.keyed && outer.admits(row) || probe.matches(Plan::OUTER, row)?),
         (Some(row), None) => probe.includes(row),
     };
     let (was, is) = (includes(earlier, &candidate.before, 0)?, includes(now, &candidate.after, 1)?);

@@ -77,7 +77,8 @@ impl Event {
 /// member has a subscription. Without it, each member would cost as much as the whole row.
 #[derive(Debug)]
 pub(crate) struct Spread {
-    /// The groups of the old row and of the new one that some subscription's constants name, in order.
+    /// The groups of the old row and of the new one, in order. Of an array's, it has only those that some
+    /// subscription's constants name.
     pub groups: [Box<[Group]>; 2],
     candidates: usize,
     encoded: [OnceLock<Box<[u8]>>; 3],

@@ -71,8 +71,18 @@ impl SharedPlan {
     /// has many, to tell which of them concern anybody, and to route the row by them.
     pub fn is_indexed(&self, path: PathId) -> bool {
         self.select_of(path) != Plan::OUTER
-            || self.outer().paths.iter().any(|path| path.index.by.is_multivalued())
+            || self.has_multivalued_path()
             || self.routes.iter().flatten().any(|it| *it == path)
+    }
+
+    fn has_multivalued_path(&self) -> bool {
+        self.outer().paths.iter().any(|path| path.index.by.is_multivalued())
+    }
+
+    /// Whether a row can be in any number of groups, and can also be routed by the access paths: their keys are
+    /// constants, or they are the plan's route anyway.
+    pub fn can_spread(&self) -> bool {
+        self.has_multivalued_path() && (self.has_own_groups() || self.outer().keyed)
     }
 
     pub fn outer(&self) -> &Select {

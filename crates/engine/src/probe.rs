@@ -7,7 +7,7 @@ use std::cell::Cell;
 
 use sv_model::value::TOO_MUCH_WORK;
 use sv_model::{Group, Key, Position, Row};
-use sv_query::{AccessPath, EvalError, Keys, Params, SelectId, Subqueries};
+use sv_query::{EvalError, Keys, Params, SelectId, Subqueries};
 
 use crate::budget::filter_units;
 use crate::ids::{Map, PathId, Set};
@@ -58,20 +58,6 @@ impl<'a> Reader<'a> {
     /// The subscription must be a window.
     pub fn limit(self) -> usize {
         self.plan.plan.limit(self.params).expect("only a window has a limit")
-    }
-
-    /// The first of some groups, which are in order, that the subscription's constants name.
-    pub fn first_own_group(self, groups: &[Group]) -> Option<&Group> {
-        let first = |path: &AccessPath| {
-            let Keys::Constant(constant) = path.keys else { unreachable!("the plan has its own groups") };
-            let find = |key| {
-                groups
-                    .binary_search_by_key(&(path.index.arrangement, key), |it| (it.arrangement, &it.key))
-                    .ok()
-            };
-            self.params.keys(constant).iter().find_map(find)
-        };
-        self.plan.outer().paths.iter().filter_map(first).min().map(|place| &groups[place])
     }
 
     /// The memo must have been used with no other subscription's constants.
@@ -134,6 +120,27 @@ impl<'a> Probe<'a> {
             }
         }
         Ok(first.as_ref() == Some(group))
+    }
+
+    /// The first of a row's groups, which are in order, that the subscription reaches.
+    pub fn first_reached<'g>(&self, groups: &'g [Group]) -> Result<Option<&'g Group>, EvalError> {
+        let mut first = groups.len();
+        for path in &self.reader.plan.outer().paths {
+            let start = groups.partition_point(|group| group.arrangement < path.index.arrangement);
+            let end = groups.partition_point(|group| group.arrangement <= path.index.arrangement);
+            if let Keys::Constant(constant) = path.keys {
+                let find = |key| groups[start..end].binary_search_by(|group| group.key.cmp(key)).ok();
+                let found = self.reader.params.keys(constant).iter().find_map(find);
+                first = found.map_or(first, |place| first.min(start + place));
+                continue;
+            }
+            for (place, group) in groups.iter().enumerate().take(end).skip(start) {
+                if place < first && self.reaches(path.keys, &group.key)? {
+                    first = place;
+                }
+            }
+        }
+        Ok(groups.get(first))
     }
 
     /// Visits the groups that hold the subscription's rows, some perhaps more than once.

@@ -179,7 +179,7 @@ impl<'a> Router<'a> {
         let primary_key =
             self.plan.plan.table.primary_key_of(change.rows().next().expect("a change has a row"));
         let groups = self.access_groups(change.rows());
-        let spread = (groups.len() > MANY_CANDIDATES && self.plan.has_own_groups()).then(|| {
+        let spread = (groups.len() > MANY_CANDIDATES && self.plan.can_spread()).then(|| {
             let of_each = [&old, &new].map(|row| self.access_groups(row.iter()).into_boxed_slice());
             Arc::new(Spread::new(of_each, groups.len()))
         });

@@ -66,9 +66,12 @@ fn change(
 
 #[test]
 fn a_row_counts_once_among_the_buffered_bytes_however_many_members_follow_it() {
-    for filter in
-        ["'?' = ANY (members)", "'?' = ANY (members) AND status = 1", "'?' = ANY (members) OR owner = ?"]
-    {
+    for filter in [
+        "'?' = ANY (members)",
+        "'?' = ANY (members) AND status = 1",
+        "'?' = ANY (members) OR owner = ?",
+        "'?' = ANY (members) OR id IN (SELECT id FROM teams WHERE owner = 9999)",
+    ] {
         // The row has 24 KB, and there is room for 1 KB and a little for each member.
         let node = &mut node(Limits { buffer_bytes: 400 << 10, ..LIMITS });
         (0..200).for_each(|member| _ = follow(node, &filter.replace('?', &member.to_string())));
@@ -80,13 +83,20 @@ fn a_row_counts_once_among_the_buffered_bytes_however_many_members_follow_it() {
 #[test]
 fn each_member_is_given_exactly_what_happened_to_the_row() {
     type Test = fn(&Team, u32) -> bool;
-    let filters: [(&str, Test); 7] = [
+    let filters: [(&str, Test); 9] = [
         ("'?' = ANY (members)", |team, it| team.members.contains(&it)),
         ("'?' = ANY (members) AND status = 1", |team, it| team.members.contains(&it) && team.status == 1),
         ("'?' = ANY (members) AND status < owner", |team, it| {
             team.members.contains(&it) && team.status < team.owner
         }),
         ("'?' = ANY (members) OR owner = ?", |team, it| team.members.contains(&it) || team.owner == it),
+        ("'?' = ANY (members) OR id IN (SELECT id FROM teams WHERE owner = ?)", |team, it| {
+            team.members.contains(&it) || team.owner == it
+        }),
+        (
+            "status < owner AND ('?' = ANY (members) OR id IN (SELECT id FROM teams WHERE owner = ?))",
+            |team, it| team.status < team.owner && (team.members.contains(&it) || team.owner == it),
+        ),
         ("members && '{?,3}'", |team, it| team.members.contains(&it) || team.members.contains(&3)),
         ("id IN (SELECT id FROM teams WHERE '?' = ANY (members))", |team, it| team.members.contains(&it)),
         ("id IN (SELECT id FROM teams WHERE '?' = ANY (members) AND status = 1)", |team, it| {
@@ -127,4 +137,23 @@ fn a_member_s_view_keeps_no_copy_of_the_array_by_which_it_found_the_row() {
     (0..200).for_each(|member| _ = follow(node, &filter(member)));
     let given = change(node, None, Some(&Team { owner: 0, status: 1, members: (0..5000).collect() }));
     assert_eq!(given.values().filter(|it| **it == [Operation::Insert]).count(), 200);
+}
+
+#[test]
+fn a_row_that_is_in_many_groups_without_an_array_is_routed_as_usual() {
+    let names = ["id", "status", "a", "b", "c", "d", "e", "f", "g", "h", "i", "j"];
+    let mut database = Database::new(&[("teams", &names)]);
+    let table = Arc::make_mut(Arc::make_mut(&mut database.catalog).tables.get_mut(&TEAMS).unwrap());
+    table.columns[1].indexed = false;
+    let node = &mut Node::new(database, LIMITS);
+    let any_column = Vec::from_iter(names[2..].iter().map(|name| format!("{name} = 2"))).join(" OR ");
+    follow(node, &format!("status = 1 AND ({any_column})"));
+    for value in [1, 2] {
+        let cells = [1].into_iter().chain([value; 10]).map(Some).collect();
+        node.effects.clear();
+        node.log.extend(node.database.commit([(0, 1, Some(cells))], usize::MAX));
+        node.follow_all();
+        node.settle();
+    }
+    assert!(node.effects.iter().any(|it| matches!(it, Effect::Deliver { events, .. } if events.len() == 1)));
 }
