@@ -173,6 +173,9 @@ impl ClusterNode {
             (NodeRequest::Collation(history, id), _, Ok(ingest)) => {
                 ingest.collation(history, id).await.map_or_else(NodeReply::IngestFailed, NodeReply::Collation)
             }
+            (NodeRequest::Snapshot, _, Ok(ingest)) => {
+                ingest.snapshot().await.map_or_else(NodeReply::IngestFailed, NodeReply::Snapshot)
+            }
             (NodeRequest::Head, _, Ok(ingest)) => position(ingest.head().await),
             (NodeRequest::ConfirmedHead, _, Ok(ingest)) => position(ingest.confirmed_head().await),
             _ => NodeReply::IngestFailed(IngestError::NotLeader),

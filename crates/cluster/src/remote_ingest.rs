@@ -7,7 +7,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use sv_model::collation::{CollationId, CollationReport};
 use sv_model::{Arrangement, ColumnId, Position, SourceHistory, TableId, TableName};
-use sv_ports::{Fill, FillRequest, Health, Ingest, IngestError, Outage};
+use sv_ports::{Fill, FillRequest, Health, Ingest, IngestError, Outage, SourceSnapshot};
 use tokio::time::{Instant, sleep};
 
 use crate::wire::{NodeReply, NodeRequest};
@@ -106,6 +106,13 @@ impl Ingest for Cluster {
 
     async fn confirmed_head(&self) -> Result<Position, IngestError> {
         ask_position(self, NodeRequest::ConfirmedHead).await
+    }
+
+    async fn snapshot(&self) -> Result<SourceSnapshot, IngestError> {
+        match wait_and_ask(self, NodeRequest::Snapshot).await? {
+            NodeReply::Snapshot(snapshot) => Ok(snapshot),
+            _ => Err(misfit().into()),
+        }
     }
 
     async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError> {

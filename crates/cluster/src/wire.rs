@@ -10,7 +10,8 @@ use sv_model::{
     Arrangement, ColumnId, DecodeError, Position, SourceHistory, TableId, TableName, UnknownFields, format,
 };
 use sv_ports::{
-    FillPart, FillRequest, Health, IngestError, NodeId, Page, Priority, Read, ShardSet, StoreError,
+    FillPart, FillRequest, Health, IngestError, NodeId, Page, Priority, Read, ShardSet, SourceSnapshot,
+    StoreError,
 };
 
 /// The range of versions that this build speaks. A new field or variant needs no new version: see
@@ -38,6 +39,7 @@ pub enum NodeRequest {
     Collation(SourceHistory, CollationId),
     Head,
     ConfirmedHead,
+    Snapshot,
     /// The only request that has more than one reply.
     Fill(FillRequest),
     /// Asks a store node whether the log has stopped reaching it, or an ingester whether NATS has. The call does not
@@ -64,6 +66,7 @@ impl NodeRequest {
             NodeRequest::Copy { .. }
             | NodeRequest::Silence
             | NodeRequest::Head
+            | NodeRequest::Snapshot
             | NodeRequest::ConfirmedHead => Priority::Move,
             NodeRequest::IngestHealth
             | NodeRequest::StoreHealth
@@ -81,6 +84,7 @@ pub enum NodeReply {
     Copy(Bytes),
     Position(Position),
     Collation(CollationReport),
+    Snapshot(SourceSnapshot),
     Fill(FillPart),
     IngestFailed(IngestError),
     /// It is `None` if the node has not started to follow the log.

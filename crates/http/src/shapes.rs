@@ -232,6 +232,7 @@ impl Shapes {
                 self.changes(subscription, handle, [*after, exact_from], continuation, grant).await?
             }
             Offset::Start => {
+                Box::pin(self.serve.await_snapshot(subscription)).await;
                 // A migration's catalog arrives before its rows. Waiting makes the schema header match the rows
                 // that are sent.
                 Box::pin(self.serve.between_transactions()).await?;
@@ -247,6 +248,7 @@ impl Shapes {
             }
             Offset::Foreign => unreachable!("an offset of another engine is never admitted"),
             Offset::Now => {
+                Box::pin(self.serve.await_snapshot(subscription)).await;
                 let (head, snapshot) = subscription.head_with_snapshot();
                 let mut framer = Framer::new(subscription.plan(), Format::Array);
                 // No change will name the transactions before this point, and the client may be waiting for one.

@@ -81,6 +81,9 @@ impl SubsetAnswer<'_> {
         let admitted = |subscription, handle| ready(Ok((subscription, handle)));
         let (subscription, handle) = admit(&self.shapes.serve, self.shape, &client, admitted).await?;
         let reader = self.plan(&subscription).await?;
+        if step.is_some() {
+            self.shapes.serve.await_snapshot(&subscription).await;
+        }
         if !self.continuation.wants_only_changes {
             // The client will have every row from its stream, and does not adopt this reply's offset. During a first
             // sync it refuses two subsets that disagree about a row, so they are read where that sync is.

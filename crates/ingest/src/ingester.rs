@@ -7,7 +7,8 @@ use async_trait::async_trait;
 use sv_model::collation::{CollationId, CollationReport};
 use sv_model::{Arrangement, ColumnId, Epoch, KeySpec, Position, SourceHistory, TableId, TableName};
 use sv_ports::{
-    Fill, FillRequest, Health, Ingest, IngestError, LogWriter, Outage, Source, SourceHealth, watch,
+    Fill, FillRequest, Health, Ingest, IngestError, LogWriter, Outage, Source, SourceHealth, SourceSnapshot,
+    watch,
 };
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -151,6 +152,10 @@ impl Ingest for Ingester {
         let (own, head) = ((leadership.epoch, leadership.server), leadership.head().await?);
         let current = self.log.current_writer().await.map_err(|error| Outage::Log(error.to_string()))?;
         if current == Some(own) { Ok(head) } else { Err(IngestError::NotLeader) }
+    }
+
+    async fn snapshot(&self) -> Result<SourceSnapshot, IngestError> {
+        self.leadership().await?.snapshot().await
     }
 
     async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError> {

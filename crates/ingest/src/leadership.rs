@@ -18,7 +18,7 @@ use sv_model::{
 };
 use sv_ports::{
     CatalogEvent, IngestError, Outage, SavedLog, SharedReading, SingleFlight, SourceServer, SourceSession,
-    watch,
+    SourceSnapshot, watch,
 };
 use tokio::sync::{OwnedMutexGuard, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
@@ -74,6 +74,7 @@ pub struct Leadership {
     collations: tokio::sync::Mutex<BTreeMap<CollationId, CollationReport>>,
     usage: Mutex<Usage>,
     head: SharedReading<Result<Position, IngestError>>,
+    snapshot: SharedReading<Result<SourceSnapshot, IngestError>>,
     /// The latest head that anybody was given.
     given_head: watch::Sender<Position>,
 }
@@ -97,6 +98,7 @@ impl Leadership {
             collations: Default::default(),
             usage: Mutex::default(),
             head: SharedReading::new(HEAD_INTERVAL),
+            snapshot: SharedReading::new(HEAD_INTERVAL),
             given_head: watch::Sender::default(),
             epoch: saved.checkpoint.epoch,
             server: saved.server,
@@ -293,7 +295,19 @@ impl Leadership {
     pub async fn head(self: Arc<Self>) -> Result<Position, IngestError> {
         let leadership = self.clone();
         let head = self.head.get(async move { leadership.while_leading(leadership.session.head()).await });
-        head.await.inspect(|head| _ = self.given_head.send_replace(*head))
+        head.await.inspect(|head| self.give_head(*head))
+    }
+
+    pub async fn snapshot(self: Arc<Self>) -> Result<SourceSnapshot, IngestError> {
+        let leadership = self.clone();
+        let read = async move { leadership.while_leading(leadership.session.snapshot()).await };
+        self.snapshot.get(read).await.inspect(|it| self.give_head(it.position))
+    }
+
+    /// Somebody will wait for the stream to reach the position.
+    fn give_head(&self, head: Position) {
+        let latest = head.max(*self.given_head.borrow());
+        self.given_head.send_replace(latest);
     }
 
     /// Commits an empty transaction if the stream stops short of a head. Postgres's flushed WAL can end inside a

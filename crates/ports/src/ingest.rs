@@ -4,7 +4,7 @@ use async_trait::async_trait;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use sv_model::collation::{CollationId, CollationReport};
-use sv_model::{Arrangement, ColumnId, Key, Position, Priority, Row, SourceHistory, TableId, TableName};
+use sv_model::{Arrangement, ColumnId, Key, Position, Priority, Row, SourceHistory, TableId, TableName, Xid};
 
 use crate::{Health, Outage};
 
@@ -21,6 +21,10 @@ pub enum IngestError {
 }
 
 impl IngestError {
+    pub(crate) fn no_snapshots() -> IngestError {
+        IngestError::Invalid("this source has no snapshots".into())
+    }
+
     pub(crate) fn no_collations() -> IngestError {
         IngestError::Invalid("this source orders text only by its bytes".into())
     }
@@ -53,6 +57,15 @@ pub enum FillPart {
 
 /// The rows must be discarded unless the stream reaches [`FillPart::End`].
 pub type Fill = BoxStream<'static, Result<FillPart, IngestError>>;
+
+/// Every transaction below `next` had ended, except those that were `running`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SourceSnapshot {
+    pub next: Xid,
+    pub running: Vec<Xid>,
+    /// None of those that had ended committed after this.
+    pub position: Position,
+}
 
 /// The calls that change the catalog are idempotent. Each returns a position at which the change is in the catalog.
 #[async_trait]
@@ -87,6 +100,11 @@ pub trait Ingest: Send + Sync + 'static {
     /// old primary would give a position of another history.
     async fn confirmed_head(&self) -> Result<Position, IngestError> {
         self.head().await
+    }
+
+    /// Which transactions have ended, as the source sees it now.
+    async fn snapshot(&self) -> Result<SourceSnapshot, IngestError> {
+        Err(IngestError::no_snapshots())
     }
 
     async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError>;

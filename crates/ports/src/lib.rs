@@ -20,7 +20,7 @@ mod turns;
 pub mod watch;
 
 pub use health::{Health, SourceHealth};
-pub use ingest::{Fill, FillPart, FillRequest, Ingest, IngestError};
+pub use ingest::{Fill, FillPart, FillRequest, Ingest, IngestError, SourceSnapshot};
 pub use log::{
     Anchor, Conflict, Log, LogEnd, LogError, LogEvent, LogWriter, Publisher, Register, ResumePoint, SavedLog,
 };

@@ -13,7 +13,7 @@ use sv_model::{
     Position, Slot, Table, TableId, TableName,
 };
 
-use crate::{Anchor, Fill, IngestError, Outage, Priority, SavedLog, SourceHealth};
+use crate::{Anchor, Fill, IngestError, Outage, Priority, SavedLog, SourceHealth, SourceSnapshot};
 
 /// Something that all nodes must agree on. It travels through the source's own log, so that every
 /// ingester finds it at the same position.
@@ -205,6 +205,10 @@ pub trait SourceSession: Send + Sync + 'static {
     }
 
     async fn head(&self) -> Result<Position, IngestError>;
+
+    async fn snapshot(&self) -> Result<SourceSnapshot, IngestError> {
+        Err(IngestError::no_snapshots())
+    }
 
     async fn restart_record(&self, saved: &SavedLog) -> Result<RestartRecord, IngestError>;
 

@@ -12,7 +12,7 @@ use sv_model::collation::{CollationId, CollationReport};
 use sv_model::{Arrangement, Catalog, Column, Epoch, Incarnation, Position, Table, TableId, TableName};
 use sv_ports::{
     CatalogEvent, Fill, IngestError, KeysToRead, Outage, Priority, RestartRecord, SavedLog, SourceHealth,
-    SourceSession,
+    SourceSession, SourceSnapshot,
 };
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
@@ -28,7 +28,7 @@ use crate::locks::LockedTables;
 use crate::money::MoneyLocale;
 use crate::pool::Pool;
 use crate::symptoms::Symptoms;
-use crate::visibility::PendingCommits;
+use crate::visibility::{PendingCommits, Snapshot};
 use crate::{collations, incarnations, read};
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -308,6 +308,14 @@ impl SourceSession for Session {
 
     async fn head(&self) -> Result<Position, IngestError> {
         Ok(self.0.call(Priority::Move, "SELECT @name@.head()", &[]).await?)
+    }
+
+    async fn snapshot(&self) -> Result<SourceSnapshot, IngestError> {
+        // The statement's snapshot is taken before the position is read. An asynchronous commit is visible before it
+        // is flushed, so the position is the end of what has been written.
+        let sql = "SELECT json_build_array(pg_current_snapshot()::text, pg_current_wal_insert_lsn() - '0/0')";
+        let (snapshot, end): (Snapshot, Position) = self.0.call(Priority::Move, sql, &[]).await?;
+        Ok(snapshot.ending_at(end.before()))
     }
 
     async fn restart_record(&self, saved: &SavedLog) -> Result<RestartRecord, IngestError> {

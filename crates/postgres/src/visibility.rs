@@ -6,6 +6,7 @@
 
 use serde::Deserialize;
 use sv_model::{Position, Xid};
+use sv_ports::SourceSnapshot;
 
 #[derive(Clone)]
 pub struct PendingCommits {
@@ -50,6 +51,10 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    pub fn ending_at(self, position: Position) -> SourceSnapshot {
+        SourceSnapshot { next: self.next, running: self.running, position }
+    }
+
     /// Whether it sees a transaction that has committed. The slot keeps streamed ids within 2³¹ of now.
     pub fn sees(&self, xid: Xid) -> bool {
         self.next.wrapping_sub(xid) as i32 > 0 && self.running.binary_search(&xid).is_err()

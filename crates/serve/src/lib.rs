@@ -37,6 +37,7 @@ mod scans;
 mod serve;
 mod shared;
 mod snapshot;
+mod source_snapshots;
 mod state;
 mod subscription;
 mod subset;

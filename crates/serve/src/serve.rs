@@ -15,6 +15,7 @@ use crate::node::Node;
 use crate::overload::Overload;
 use crate::planner::Planner;
 use crate::refusal::Refusal;
+use crate::source_snapshots::SourceSnapshots;
 use crate::subscription::Subscription;
 use crate::subset::SubsetReader;
 use crate::{driver, hearing};
@@ -31,6 +32,7 @@ pub struct Status {
 pub struct Serve {
     node: Arc<Node>,
     planner: Arc<Planner>,
+    snapshots: Arc<SourceSnapshots>,
     _tasks: Arc<JoinSet<Infallible>>,
 }
 
@@ -48,7 +50,9 @@ impl Serve {
         tasks.spawn(
             async move { returned.hearing.after_each_return(|| returned.catch_up_with_source()).await },
         );
-        Serve { planner: Arc::new(Planner::new(node.clone())), node, _tasks: Arc::new(tasks) }
+        let snapshots = Arc::<SourceSnapshots>::default();
+        tasks.spawn(snapshots.clone().run(node.clone()));
+        Serve { planner: Arc::new(Planner::new(node.clone())), node, snapshots, _tasks: Arc::new(tasks) }
     }
 
     /// Fails with the reason while the node is starting, is cut off from the log, or is catching up after either.
@@ -135,8 +139,17 @@ impl Serve {
     /// its log ends, and so fails while the source is down.
     pub async fn overtake_all_nodes(&self) -> Result<(), Refusal> {
         self.health()?;
-        let epoch = self.node.log.current_epoch().await?.filter(|epoch| Some(*epoch) == self.node.epoch());
-        self.node.pass_head(epoch.ok_or(Refusal::Unavailable("this node is behind the log"))?).await
+        let epoch = self.node.epoch().ok_or(Refusal::Unavailable("this node is behind the log"))?;
+        self.node.pass_head(epoch).await
+    }
+
+    /// Call it before choosing the position of a client's first rows, so that their snapshot can include the writes from
+    /// before the node started or the tables joined. It seldom waits, and gives up after a few seconds.
+    pub async fn await_snapshot(&self, subscription: &Subscription) {
+        let joined = subscription.plan().tables.iter().map(|table| table.schema_version).max();
+        self.snapshots
+            .await_one_since(&self.node, subscription.identity().epoch, joined.unwrap_or_default())
+            .await;
     }
 
     /// A transaction's catalog comes with its first part, and only after its last does the frontier follow.

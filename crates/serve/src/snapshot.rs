@@ -1,14 +1,16 @@
 //! Which transactions a first sync includes, for clients that wait to see their own write.
 //!
-//! The log names only transactions that committed and changed a followed table. An id that it has skipped
-//! may still be running, so it is reported as such until enough others have been skipped after it.
-//! `journal/clients.md` says why this is not a snapshot from the source.
-
-use std::collections::VecDeque;
+//! The log names only transactions that committed and changed a followed table. An id that it has skipped may still be
+//! running, and only a snapshot from the source can say that it is not. So a transaction is claimed only if the log has
+//! named it, or it had ended in a snapshot whose position the node has passed. Nothing is guessed.
 
 use sv_model::{Position, Xid};
+use sv_ports::SourceSnapshot;
 
-const MAX_SKIPPED: usize = 128;
+/// Every first sync lists the skipped ids. A commit that would skip more is not claimed until a snapshot has shown it.
+const MAX_SKIPPED: usize = 512;
+/// A new snapshot is wanted when the log has skipped this many more ids.
+const SKIPPED_PER_SNAPSHOT: usize = 64;
 
 /// Every transaction below `next` is included, except those that may be `running`.
 #[derive(Clone, Debug, PartialEq)]
@@ -17,34 +19,58 @@ pub struct Snapshot {
     pub running: Vec<Xid>,
 }
 
+/// Ids wrap around, and compare by their distance.
+fn distance(from: Xid, to: Xid) -> i32 {
+    to.wrapping_sub(from) as i32
+}
+
+impl Snapshot {
+    fn includes(&self, xid: Xid) -> bool {
+        distance(self.next, xid) < 0 && !self.running.contains(&xid)
+    }
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Committed {
-    next: Option<Xid>,
-    /// The position of the newest commit.
+    /// It is `None` until the source has given a snapshot.
+    known: Option<Snapshot>,
+    /// No transaction that it claims committed after this.
     pub newest: Position,
-    /// Oldest first, each with the position of the commit that skipped it.
-    skipped: VecDeque<(Xid, Position)>,
+    skipped_since_snapshot: usize,
 }
 
 impl Committed {
     pub fn note(&mut self, xid: Xid, position: Position) {
-        self.newest = position;
-        // Ids wrap around, and compare by their distance.
-        let ahead = self.next.map_or(i32::MAX, |next| xid.wrapping_sub(next) as i32);
-        if ahead < 0 {
-            return self.skipped.retain(|(skipped, _)| *skipped != xid);
+        let Some(Snapshot { next, running }) = &mut self.known else { return };
+        self.newest = self.newest.max(position);
+        let Ok(gap) = usize::try_from(distance(*next, xid)) else {
+            return running.retain(|skipped| *skipped != xid);
+        };
+        self.skipped_since_snapshot = self.skipped_since_snapshot.saturating_add(gap);
+        if gap == 0 || running.len() + gap <= MAX_SKIPPED {
+            running.extend((0..gap as Xid).map(|step| next.wrapping_add(step)));
+            *next = xid.wrapping_add(1);
         }
-        let gap = 1..=ahead.min(MAX_SKIPPED as i32) as Xid;
-        self.skipped.extend(gap.rev().map(|back| (xid.wrapping_sub(back), position)));
-        self.skipped.drain(..self.skipped.len().saturating_sub(MAX_SKIPPED));
-        self.next = Some(xid.wrapping_add(1));
     }
 
-    /// Ids that were skipped by the time a table `joined` are its earlier writers, which the join waited for.
-    pub fn snapshot(&self, joined: Position) -> Option<Snapshot> {
-        let next = self.next?;
-        let running = self.skipped.iter().filter(|(xid, at)| *at > joined && *xid < next);
-        Some(Snapshot { next, running: running.map(|(xid, _)| *xid).collect() })
+    /// Adds what the source's snapshot shows. The node must have passed its position.
+    pub fn learn(&mut self, SourceSnapshot { next, running, position }: SourceSnapshot) {
+        let new = Snapshot { next, running };
+        let old = self.known.take().unwrap_or_else(|| new.clone());
+        let (mut later, earlier) = if distance(old.next, new.next) > 0 { (new, old) } else { (old, new) };
+        later.running.retain(|xid| !earlier.includes(*xid));
+        *self =
+            Committed { known: Some(later), newest: self.newest.max(position), skipped_since_snapshot: 0 };
+    }
+
+    pub fn wants_snapshot(&self) -> bool {
+        self.known.is_none() || self.skipped_since_snapshot > SKIPPED_PER_SNAPSHOT
+    }
+
+    /// Clients compare ids as plain numbers, so those from before a wraparound are left out.
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        let Snapshot { next, running } = self.known.as_ref()?;
+        Some(Snapshot { next: *next, running: running.iter().copied().filter(|xid| xid < next).collect() })
     }
 }
 
@@ -52,17 +78,33 @@ impl Committed {
 mod tests {
     use super::*;
 
-    fn after(xids: &[Xid]) -> Snapshot {
+    fn source(next: Xid, running: &[Xid]) -> SourceSnapshot {
+        SourceSnapshot { next, running: running.to_vec(), position: Position(1) }
+    }
+
+    fn after(next: Xid, xids: &[Xid]) -> Committed {
         let mut committed = Committed::default();
-        (1..).zip(xids).for_each(|(position, xid)| committed.note(*xid, Position(position)));
-        committed.snapshot(Position(1)).unwrap()
+        committed.learn(source(next, &[]));
+        (2..).zip(xids).for_each(|(position, xid)| committed.note(*xid, Position(position)));
+        committed
     }
 
     #[test]
-    fn a_skipped_id_runs_until_it_commits_or_many_more_are_skipped() {
-        assert_eq!(after(&[700, 703]), Snapshot { next: 704, running: vec![701, 702] });
-        assert_eq!(after(&[700, 703, 701]), Snapshot { next: 704, running: vec![702] });
-        assert_eq!(after(&[700, 702, 9000]).running, Vec::from_iter(8872..9000));
-        assert_eq!(after(&[Xid::MAX - 1, 2]), Snapshot { next: 3, running: vec![0, 1] });
+    fn a_skipped_id_runs_until_it_commits_or_the_source_says_that_it_has_ended() {
+        let is = |committed: &Committed, next, running: &[Xid]| {
+            assert_eq!(committed.snapshot(), Some(Snapshot { next, running: running.to_vec() }));
+        };
+        is(&after(700, &[700, 703]), 704, &[701, 702]);
+        is(&after(700, &[700, 703, 701]), 704, &[702]);
+        is(&after(Xid::MAX - 1, &[Xid::MAX - 1, 2]), 3, &[0, 1]);
+
+        let mut committed = after(700, &[700, 702, 9000]);
+        is(&committed, 703, &[701]);
+        assert!(committed.wants_snapshot());
+        // The log can name a commit before the source shows it.
+        committed.learn(source(9001, &[701, 702, 8000]));
+        is(&committed, 9001, &[701, 8000]);
+        committed.learn(source(8500, &[8000]));
+        is(&committed, 9001, &[8000]);
     }
 }

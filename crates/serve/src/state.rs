@@ -11,7 +11,7 @@ use sv_engine::{
     Effect, Engine, Event, Input, Map, Progress, ReadFailure, ReadId, Reason, RequestId, SubscriptionId,
     SubsetRead,
 };
-use sv_model::{Arrangement, Batch, Checkpoint, ColumnId, Cursor, Page, Position, Row, TableName};
+use sv_model::{Arrangement, Batch, Checkpoint, ColumnId, Cursor, Page, Position, Row, TableName, Xid};
 use sv_ports::StoreError;
 use sv_query::{Digest, Params, Plan};
 use tokio::sync::oneshot;
@@ -84,6 +84,8 @@ pub(crate) struct State {
     /// The events that were last added to a tail. The next tail often shares them.
     last_events: Arc<[Event]>,
     pub committed: Committed,
+    /// The commits that have come while a snapshot of the source is on its way, which that may be too old to show.
+    pub commits_since_asking: Option<Vec<(Xid, Position)>>,
     pub timeline: Timeline,
     pub delays: Delays,
     pub scans: ScanCosts,
@@ -114,6 +116,7 @@ impl State {
             tail_bytes,
             last_events,
             committed,
+            commits_since_asking: None,
             timeline: Timeline::new(config.subset_rewind.max(config.lease)),
             delays,
             scans: ScanCosts::default(),
@@ -143,7 +146,7 @@ impl State {
     }
 
     pub fn start(&mut self, checkpoint: Checkpoint) {
-        (self.committed, self.delays) = Default::default();
+        (self.committed, self.commits_since_asking, self.delays) = Default::default();
         self.timeline.clear();
         self.step(Input::Start(checkpoint));
     }
@@ -151,6 +154,9 @@ impl State {
     pub fn follow(&mut self, batch: Arc<Batch>) {
         for transaction in batch.transactions.iter().filter(|it| it.position <= batch.to.frontier()) {
             self.committed.note(transaction.xid, transaction.position);
+            if let Some(commits) = &mut self.commits_since_asking {
+                commits.push((transaction.xid, transaction.position));
+            }
         }
         self.delays.arrived(&batch);
         self.step(Input::Batch(batch));

@@ -101,7 +101,7 @@ impl Subscription {
         self.0.head()
     }
 
-    /// [`Subscription::head`], and the transactions that it includes, unless the node has yet to see one.
+    /// [`Subscription::head`], and the transactions that it includes, unless the source has yet to give a snapshot.
     pub fn head_with_snapshot(&self) -> (Position, Option<Snapshot>) {
         // The lock keeps the driver from moving the two apart.
         let state = self.0.node.state.read();
@@ -114,10 +114,9 @@ impl Subscription {
     }
 
     fn snapshot_in(&self, state: &State, position: Position) -> Option<Snapshot> {
-        let joined = self.plan().tables.iter().map(|table| table.schema_version).max().unwrap_or_default();
         let current = Some(&state.committed).filter(|committed| committed.newest <= position);
         let committed = current.or_else(|| state.timeline.committed_by(position))?;
-        committed.snapshot(joined).filter(|_| state.engine.epoch() == self.identity().epoch)
+        committed.snapshot().filter(|_| state.engine.epoch() == self.identity().epoch)
     }
 
     /// How much the source has read for this subscription's first syncs and views, since the last call.

@@ -17,6 +17,7 @@ mod operations;
 mod program;
 mod proxies;
 mod scans;
+mod snapshots;
 mod streams;
 mod subsets;
 

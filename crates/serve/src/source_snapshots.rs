@@ -1,0 +1,80 @@
+//! Asks the source which transactions have ended, so that first syncs can [say so](crate::snapshot).
+//!
+//! A node asks when a first sync needs it, and from then on whenever the log has skipped many ids, but at most twice a
+//! second. A first sync waits only for the first attempt since the node started, or since its table joined or was
+//! migrated. A write from before then is in no batch that the node has seen.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sv_model::{Epoch, Position};
+use sv_ports::{SourceSnapshot, watch};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use crate::node::Node;
+
+const INTERVAL: Duration = Duration::from_millis(500);
+/// An attempt takes no longer than this, and nobody waits longer for one.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Stands beside the node, and knows when it last asked.
+#[derive(Default)]
+pub(crate) struct SourceSnapshots {
+    is_wanted: Notify,
+    /// Where the node was when it began the last attempt that has ended.
+    tried_at: watch::Sender<Option<(Epoch, Position)>>,
+}
+
+impl SourceSnapshots {
+    /// Returns once an attempt has ended that began at the position or later.
+    pub async fn await_one_since(&self, node: &Node, epoch: Epoch, position: Position) {
+        let is_tried = |at: &Option<(Epoch, Position)>| at.filter(|at| at.0 == epoch && at.1 >= position);
+        if is_tried(&self.tried_at.borrow()).is_some() {
+            return;
+        }
+        let tried = async {
+            if node.pass(epoch, position).await.is_ok() && node.epoch() == Some(epoch) {
+                self.is_wanted.notify_one();
+                self.tried_at.until(is_tried).await;
+            }
+        };
+        _ = timeout(PATIENCE, tried).await;
+    }
+
+    pub async fn run(self: Arc<Self>, node: Arc<Node>) -> Infallible {
+        self.is_wanted.notified().await;
+        let mut has_failed = !self.try_once(&node).await;
+        loop {
+            let pause = if has_failed { PATIENCE } else { INTERVAL };
+            let is_wanted = timeout(pause, self.is_wanted.notified()).await.is_ok();
+            if is_wanted || has_failed || node.state.read().committed.wants_snapshot() {
+                has_failed = !self.try_once(&node).await;
+            }
+        }
+    }
+
+    async fn try_once(&self, node: &Node) -> bool {
+        let Some((epoch, mark)) = *node.progress.borrow() else { return false };
+        node.state.write().commits_since_asking = Some(Vec::new());
+        let snapshot = timeout(PATIENCE, passed_snapshot(node, epoch)).await.ok().flatten();
+        let is_learnt = {
+            let state = &mut *node.state.write();
+            // The list is gone if the node has started again from a checkpoint.
+            let learnt = snapshot.zip(state.commits_since_asking.take()).map(|(snapshot, commits)| {
+                state.committed.learn(snapshot);
+                commits.into_iter().for_each(|(xid, position)| state.committed.note(xid, position));
+            });
+            learnt.is_some()
+        };
+        self.tried_at.send_replace(Some((epoch, mark.frontier())));
+        is_learnt
+    }
+}
+
+async fn passed_snapshot(node: &Node, epoch: Epoch) -> Option<SourceSnapshot> {
+    let snapshot = node.ingest.snapshot().await.ok()?;
+    node.pass(epoch, snapshot.position).await.ok()?;
+    Some(snapshot)
+}

@@ -1,0 +1,29 @@
+# `awaitTxId` succeeded before the commit, or timed out after a restart
+
+## How it showed
+
+A first sync's `snapshot-end` claimed a transaction that was still open, once 128 later ids had been skipped. After a restart it called a committed one running.
+Scripts: `engine/await-txid-succeeds-before-the-commit`, `engine/await-txid-times-out-after-a-restart`.
+
+## Cause
+
+The log names only commits to followed tables, and the node guessed about every other id: the last 128 were running, and older ones had ended, as had all from before a table joined.
+
+## Fix
+
+Nothing is guessed. A node asks the leader for a Postgres snapshot with the end of the WAL, and uses it once it has passed that position. A transaction is claimed if it had ended in a snapshot, or if the log has named it.
+If the list of skipped ids would pass 512, later commits are not claimed until the next snapshot. So the error that is left is a timeout, and never a false success.
+
+## Cost
+
+The first client of a node, and the first after a table joins or is migrated, waits for one query and for the stream to pass it. That is usually milliseconds, half a second if Postgres has unflushed WAL and is idle, and at most 5 s.
+A node asks again at most twice a second, and only while ids are being skipped. The list in a first sync can be 6 KB, where it was 1.7 KB.
+There is a new call between nodes. An older leader refuses it, and first syncs then have no `snapshot-end` until the leader is upgraded.
+
+## Tests
+
+`protocol/snapshots.rs`.
+
+### Tests that changed
+
+`a_skipped_id_runs_until_it_commits_or_many_more_are_skipped` asserted the guess. `a_skipped_id_runs_until_it_commits_or_the_source_says_that_it_has_ended` replaces it.
