@@ -17,6 +17,9 @@ An ordered read stops scanning when it has found its rows, or after 16 chunks. I
 
 Clients that are more than 16 MiB of log behind wait for up to 2 s to share a page. A window's margin now waits with its client's request, and a page does not read the windows that it has not reached.
 
+**What is left.** The forty windows have been tried only on four cores that were shared with other work, and had none idle. There 22 of them were not current after 30 s of load, and all were 13 s after it ended.
+Most of the time goes on each window's first read of 50,000 groups at an old position, which looks in the history of every group that has changed since.
+
 ## Cost
 
 Such a client can wait that long behind a slow cohort of its own plan. An ordered read behind a long history now writes an undo to disk.

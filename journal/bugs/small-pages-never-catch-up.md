@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Seed 1 of the end-to-end test `deep`, which has pages of 200 bytes, sometimes ended with `NoRecovery` on a busy machine. With three copies of it on each core, 4 of 6 did.
+Seed 1 of the end-to-end test `deep`, which has pages of 200 bytes, sometimes ended with `NoRecovery` on a busy machine. With three copies of it on each core, 10 of 12 did.
 
 ## Cause
 
@@ -13,12 +13,16 @@ A page of 200 bytes then kept about ten rows. So a backlog cost its rows times t
 
 A page of catch-up has at least 64 bytes of room for each value in the views that it walks, up to 1 MiB. What it delivers is then in proportion to what it costs to begin.
 
-With three copies on each core, none of 12 runs ended with `NoRecovery`.
+With three copies on each core, none of 36 runs then ended with `NoRecovery`. But most were `Late`, as some had been before: live delivery itself was short of CPU, and its slowest change took 15 to 22 s.
+Counters showed that it decided each row nearly three times, since the changed views are divided among several reads, and those find the same rows. Under three subqueries or more, a subscription now decides a moved row once.
+
+After that 9 of 12 passed with three copies on each core, the slowest change taking 13.5 to 16.4 s of the 15 s allowed. With two copies it took 9 s. Seeds 2 to 10 passed with one core each. The slowest of them took 14 s, with a buffer of 2 KiB.
+All these were debug builds, on a machine with a load of 70 to 130 on 32 cores.
 
 ## Cost
 
-If `--page-bytes` is under its default, a page of missed changes can be larger than that under a large subquery. The default is not affected.
+If `--page-bytes` is under its default, a page of missed changes can be larger than that under a large subquery. The default is not affected. Under a deep plan, each moved row costs a lookup in a set.
 
 ## Tests
 
-`backlogs.rs` in the engine's tests counts the groups that are read for each event. It was 28 under 50 projects and 202 under 400.
+`backlogs.rs` in the engine's tests counts the groups that are read for each event. It was 28 under 50 projects and 202 under 400. A test in `cost.rs` counts the turns for rows that eight reads find.
