@@ -312,7 +312,7 @@ CREATE OR REPLACE FUNCTION @name@.begin_checks() RETURNS json LANGUAGE plpgsql A
 BEGIN
   PERFORM FROM @name@.judged FOR SHARE;
   PERFORM set_config('@name@.probe', pg_current_xact_id()::text, false);
-  PERFORM @name@.request_check(), pg_logical_emit_message(true, '@name@', '');
+  PERFORM @name@.request_check(), @name@.write_watermark();
   RETURN json_build_object('probe', pg_current_xact_id()::xid::text::int8,
     'inferred', ARRAY(SELECT migration FROM @name@.inferred ORDER BY noted));
 END $$;

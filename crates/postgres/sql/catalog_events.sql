@@ -5,6 +5,8 @@
 CREATE TABLE IF NOT EXISTS @name@.facts (history text, message json NOT NULL);
 -- If a publication FOR ALL TABLES takes this table in, deleting from it needs a replica identity.
 ALTER TABLE @name@.facts REPLICA IDENTITY FULL;
+-- Every read writes here, and would have to wait for a vacuum that truncates the table.
+ALTER TABLE @name@.facts SET (vacuum_truncate = off);
 
 -- A value that changes whenever the publication of catalog events is altered. It is NULL unless that carries them
 -- all.
@@ -34,6 +36,13 @@ DECLARE
 BEGIN
   INSERT INTO @name@.facts VALUES (history, message) RETURNING ctid INTO place;
   DELETE FROM @name@.facts WHERE ctid = place;
+END $$;
+
+-- Makes Postgres stream this transaction, by an event that says nothing. Returns a position that is not after its commit.
+CREATE OR REPLACE FUNCTION @name@.write_watermark() RETURNS int8 LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM @name@.emit_in(NULL, 'null');
+  RETURN pg_current_wal_insert_lsn() - '0/0';
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.emit(message json) RETURNS void LANGUAGE sql AS $$

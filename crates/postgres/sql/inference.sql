@@ -146,7 +146,7 @@ BEGIN
   IF cardinality(migrations) > 0 THEN
     DELETE FROM @name@.inferred i USING pg_get_replication_slots() s WHERE slot_name = slot AND i.noted < restart_lsn - '0/0';
     -- Only a transaction can carry a change of the engine's catalog, and the stream may have no other.
-    PERFORM pg_logical_emit_message(true, '@name@', '');
+    PERFORM @name@.write_watermark();
   END IF;
   RETURN migrations;
 END $$;

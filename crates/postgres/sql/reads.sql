@@ -106,7 +106,7 @@ BEGIN
   EXECUTE 'CLOSE ALL; DEALLOCATE ALL; UNLISTEN *';
   PERFORM pg_advisory_unlock_all();
   RETURN receipt || jsonb_build_object(
-    'watermark', pg_logical_emit_message(true, '@name@', '') - '0/0',
+    'watermark', @name@.write_watermark(),
     'walsender', (SELECT active_pid::text FROM pg_get_replication_slots() WHERE slot_name = slot),
     'has_unknown_member', @name@.has_unknown_member((receipt ->> 'table')::oid),
     'money_locale', current_setting('lc_monetary'));

@@ -20,6 +20,10 @@ INSERT INTO @name@.settings SELECT gen_random_uuid()::text || gen_random_uuid(),
 DO $$ BEGIN PERFORM set_config('@name@.quiet', md5(secret || pg_current_xact_id()), true) FROM @name@.settings; END $$;
 -- `channel` is the value that `events_publication_version` had when the history began.
 ALTER TABLE @name@.settings ADD IF NOT EXISTS channel text;
+-- Any role can write a logical message that the walsender fails on, so the engine does not ask for them. Earlier builds
+-- did, and all leaders of a history must be sent the same transactions, so this is NULL in a history that one of those began.
+ALTER TABLE @name@.settings ADD IF NOT EXISTS ignores_messages bool;
+ALTER TABLE @name@.settings ALTER ignores_messages SET DEFAULT true;
 
 -- One row for each member of each followed table. Only a root has a `stamp`, which is the value that
 -- `continuity_stamp` had when it joined.

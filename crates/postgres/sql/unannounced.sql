@@ -144,7 +144,8 @@ END $$;
 -- and so begins an epoch.
 CREATE OR REPLACE FUNCTION @name@.begin_new_history() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  UPDATE @name@.settings SET secret = gen_random_uuid()::text || gen_random_uuid(), channel = @name@.events_publication_version();
+  UPDATE @name@.settings SET secret = gen_random_uuid()::text || gen_random_uuid(), channel = @name@.events_publication_version(),
+    ignores_messages = true;
   DELETE FROM @name@.followed;
   DELETE FROM @name@.watched;
   DELETE FROM @name@.inferred;

@@ -29,7 +29,8 @@ pub struct EventTable {
 }
 
 impl EventTable {
-    /// Returns the message in a change to the table, if the change is an insert that belongs to this history.
+    /// Returns the message in a change to the table, if the change is an insert that belongs to this history. A
+    /// watermark has none.
     pub fn read(&self, change: RawChange<'_>) -> Result<Option<Message>> {
         let Some([None, Some(row)]) = change.tuples()? else { return Ok(None) };
         // Skipping a real catalog event would make answers wrong.

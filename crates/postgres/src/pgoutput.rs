@@ -17,8 +17,8 @@ pub enum Output<'a> {
     Relation(Announcement),
     Change(TableId, RawChange<'a>),
     Truncate(Vec<TableId>),
-    /// A logical message. Any role can write these, so they are never read. The engine writes them only so that a
-    /// watermark's transaction is not skipped as empty.
+    /// A logical message. Any role can write these, so they are never read. They are asked for only in a history that
+    /// an earlier build began, which wrote its watermarks as messages.
     Message,
     Other,
 }

@@ -277,7 +277,7 @@ impl SourceSession for Session {
 
     async fn emit(&self, catalog_event: Option<CatalogEvent>) -> Result<(), IngestError> {
         let Some(catalog_event) = catalog_event else {
-            let sql = "SELECT NULL FROM pg_logical_emit_message(true, '@name@', '')";
+            let sql = "SELECT NULL FROM @name@.write_watermark()";
             return Ok(self.0.call(Priority::Move, sql, &[]).await?);
         };
         let message = serde_json::json!({ "Fact": catalog_event }).to_string();

@@ -187,8 +187,9 @@ impl PostgresSource {
         let server = SourceServer { timeline: number(&timeline)?, started_at: number(&started_at)? };
         // With another secret the catalog events in the log do not count, so that is another history too.
         let about = "SELECT pg_backend_pid(), (SELECT oid FROM pg_database WHERE datname = current_database()), \
-            left(md5(secret), 16) FROM @name@.settings";
-        let [walsender, database, secret_hash] = first_row(&mut replication, &self.target.sql(about)).await?;
+            left(md5(secret), 16), (ignores_messages IS NOT TRUE)::text FROM @name@.settings";
+        let [walsender, database, secret_hash, messages] =
+            first_row(&mut replication, &self.target.sql(about)).await?;
         let [_] = first_row(&mut replication, money::PIN).await?;
         let [money] = first_row(&mut replication, &format!("SELECT {}", money::LOCALE)).await?;
         let money: MoneyLocale =
@@ -199,7 +200,7 @@ impl PostgresSource {
         }
         let detection = Detection::choose(&mut replication, control, &self.target).await?;
         let options = self.target.sql(&format!(
-            "proto_version '2', streaming '{streaming}', publication_names '@name@,@name@_facts', messages 'true'"
+            "proto_version '2', streaming '{streaming}', publication_names '@name@,@name@_facts', messages '{messages}'"
         ));
         let slot = inspected.slot_name.clone();
         // A slot that an earlier release made, or that came through `pg_upgrade`, is not yet copied to standbys.

@@ -26,6 +26,7 @@ mod follower;
 mod identities;
 mod impostors;
 mod inferred;
+mod logical_messages;
 mod long_checks;
 mod migrations;
 mod one_tables_trouble;
