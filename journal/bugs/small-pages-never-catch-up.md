@@ -13,7 +13,7 @@ A page of 200 bytes then kept about ten rows. So a backlog cost its rows times t
 
 A page of catch-up has at least 64 bytes of room for each value in the views that it walks, up to 1 MiB. What it delivers is then in proportion to what it costs to begin.
 
-With three copies on each core, none of 36 runs then ended with `NoRecovery`. But most were `Late`, as some had been before: live delivery itself was short of CPU, and its slowest change took 15 to 22 s.
+With three copies on each core, none of 30 runs then ended with `NoRecovery`. But most were `Late`, as some had been before: live delivery itself was short of CPU, and its slowest change took 15 to 23 s.
 Counters showed that it decided each row nearly three times, since the changed views are divided among several reads, and those find the same rows. Under three subqueries or more, a subscription now decides a moved row once.
 
 After that 9 of 12 passed with three copies on each core, the slowest change taking 13.5 to 16.4 s of the 15 s allowed. With two copies it took 9 s. Seeds 2 to 10 passed with one core each. The slowest of them took 14 s, with a buffer of 2 KiB.
