@@ -1,4 +1,4 @@
-# A migration that was undone between two checks gave wrong states
+# A migration that was undone between two checks gave wrong states (partly open)
 
 ## How it showed
 
@@ -19,7 +19,7 @@ rows were visible. `dead_rows.sql` takes the difference.
   that is told apart by the entries under the schema's name, unless some schema has been dropped or renamed lately.
 
 A count cannot tell one dead row from another, so a new one could hide in the place of an old one that Postgres has removed. The monitor therefore lowers the counts every second. Without event triggers, a check that covers
-a time with no leader takes no dead row to be accounted for. What remains needs an old row of the same table to be removed within the same second, or an open transaction that is adding partitions to
+a time with no leader takes no dead row to be accounted for. What remains needs an old row of the same table to be removed within the same second, or an open transaction that is adding nested partitions, or partitions to
 several tables at the moment of the check. With event triggers it needs a superuser too, and the second lasts for as long as there is no leader.
 
 | option | why not |
@@ -37,7 +37,7 @@ written to while no ingester leads and the dead row of an earlier partition rema
 ## Tests
 
 In `crates/postgres/tests/source/passing.rs`: `what_came_and_went_costs_its_table`, `a_partition_that_went_earlier_does_not_hide_one_that_comes_and_goes`, `nothing_is_passed_on_of_a_partition_that_the_triggers_did_not_see` and, against needless
-refetches, `what_has_not_committed_or_was_seen_to_go_costs_nothing`.
+refetches, `what_has_not_committed_or_was_seen_to_go_costs_nothing`. `known_issue_an_open_transaction_with_several_new_partitions_hides_one_that_came_and_went` is expected to fail.
 
 ## Tests that changed
 

@@ -244,3 +244,24 @@ async fn a_table_that_is_unfit_for_a_moment_during_a_command_leaves(options: Pos
     assert_eq!(follower.news().await?, ["left"]);
     Ok(())
 }
+
+/// The links of the open transaction's other partitions are taken to be the table's, and so explain its dead one.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the partition came and went unnoticed")]
+async fn known_issue_an_open_transaction_with_several_new_partitions_hides_one_that_came_and_went() {
+    let news = async {
+        let owner = Owner::start(PostgresOptions::default()).await?;
+        let mut follower = owner.follow().await?;
+        let (holder, maker) = (owner.postgres.connect().await?, owner.postgres.connect().await?);
+        holder.batch_execute("BEGIN; SELECT FROM sharedview.judged FOR UPDATE").await?;
+        for step in [ATTACH, WITNESS, DETACH] {
+            owner.run(step).await?;
+        }
+        let make = "BEGIN; CREATE TABLE s.middle PARTITION OF s.parted DEFAULT PARTITION BY RANGE (id);
+            CREATE TABLE s.inside PARTITION OF s.middle DEFAULT";
+        maker.batch_execute(make).await?;
+        holder.batch_execute("COMMIT").await?;
+        follower.news().await
+    };
+    assert_eq!(news.await.unwrap(), ["left", "> 7"], "the partition came and went unnoticed");
+}
