@@ -21,7 +21,7 @@ Nothing bounded the product of a row's size and the number of its groups:
 
 - A large row that has been copied often is stored once, and further groups refer to it (`replica/shared.rs`). The writer and fills both go through that, and the writer also writes in parts.
 - The merge leaves a large change in its block until the group's turn has come.
-- An ordered page ends once the copies of a row pass 1 MiB. It then has a cursor, so no reader takes the other groups for empty, and readers use only the first group's copy anyway.
+- An ordered page ends once the copies of a row pass 1 MiB. It then has a cursor, so no reader takes the other groups for empty. Most readers use only the first group's copy, and [a move works out the others](window-misses-a-large-moved-row.md).
 - Beside an array's elements, a part of a key may have 256 bytes. A row with a longer value has no such keys, and the planner gives a query with a longer constant a key of fewer parts. So no query is refused.
   Only an earlier build's serve node can still ask for such a group, and the store and the ingester refuse that.
 - In the engine, the candidates of such a change share one `Spread`, which has their encoding and the row's groups, and is counted once. They are routed by the access paths alone. A row that was found by an element of

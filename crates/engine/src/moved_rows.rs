@@ -129,10 +129,31 @@ impl MovedRows {
         }
         self.scan.advance(asked, &page);
         if self.quotas.is_some() && page.more.is_some() {
+            self.consider_unsent_copies(router, asked, &page, budget);
             self.cut_at_quotas(router, asked, &page);
         }
         if self.end != end || self.end.cursor().is_some() {
             self.drop_groups_past_end(router);
+        }
+    }
+
+    /// An ordered page may end among the copies of its last row, and the others are never sent. Each group's copy is
+    /// wanted here, since different moves need different groups.
+    fn consider_unsent_copies(
+        &mut self,
+        router: Router<'_>,
+        asked: &[Group],
+        page: &Page,
+        budget: &mut Budget,
+    ) {
+        let row = page.items.last().and_then(|item| item.new.as_ref()).expect("the page ends with a row");
+        let copies = page.items.iter().rev().take_while(|item| item.new.as_ref() == Some(row));
+        let sent = BTreeSet::from_iter(copies.map(|item| &asked[item.group as usize]));
+        for group in router.plan.movable_groups(row) {
+            if !sent.contains(&group) && asked.binary_search(&group).is_ok() {
+                budget.charge(4);
+                self.consider(router, &group, row, None);
+            }
         }
     }
 

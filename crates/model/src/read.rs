@@ -16,8 +16,8 @@ pub enum Want {
     /// The first rows at a position of all the groups together, which must be of one table. They come in the range's
     /// order and not in that of their cursors, so the reader goes on by asking for the range after the last row. A row
     /// that is in several of the groups is an item of each, and a page has all of those items or none. Only if
-    /// they are very large may a page end among them, after at least the one of the first group. It then has a cursor,
-    /// and the others are never sent.
+    /// they are very large and the reader allows it may a page end among them, after at least the one of the first group.
+    /// It then has a cursor, and the others are never sent.
     Ordered { at: Position, range: Arc<OrderedRange> },
 }
 

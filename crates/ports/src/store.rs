@@ -26,6 +26,9 @@ pub struct Read {
     /// The page ends once its rows pass this size.
     pub limit_bytes: usize,
     pub priority: Priority,
+    /// Whether an ordered page may end among the copies of a row. An earlier build's reader needs all of them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_cut_copies: bool,
 }
 
 impl Read {
@@ -181,8 +184,16 @@ mod tests {
         for limit_bytes in [500, 682, 5000, 1 << 20] {
             let (history, want, groups) =
                 (SourceHistory::default(), Want::Rows { at: AT }, (0..GROUPS).map(group).collect());
-            let mut read =
-                Read { history, groups, want, heard: AT, after: None, limit_bytes, priority: Priority::Move };
+            let mut read = Read {
+                history,
+                groups,
+                want,
+                heard: AT,
+                after: None,
+                limit_bytes,
+                priority: Priority::Move,
+                may_cut_copies: true,
+            };
             let (sent, mut found) = (Cell::new(0), Vec::new());
             let read_page = |window: Read| {
                 sent.set(sent.get() + window.groups.len());

@@ -78,6 +78,7 @@ impl Reads {
                 after,
                 limit_bytes,
                 priority,
+                may_cut_copies: true,
             };
             let outcome = match gateway.read(read).await {
                 Ok(page) => Ok(page),

@@ -95,7 +95,15 @@ async fn are_resident(client: &Client, mut groups: Vec<Group>, order: Order) -> 
     let ([start, _], at) = (Edge::outermost(), client.head());
     let range = Arc::new(OrderedRange { order, from: start.clone(), to: start, rows: 1 });
     let (history, want) = (client.history(), Want::Ordered { at, range });
-    let read =
-        Read { history, groups, want, heard: at, after: None, limit_bytes: 0, priority: Priority::FirstSync };
+    let read = Read {
+        history,
+        groups,
+        want,
+        heard: at,
+        after: None,
+        limit_bytes: 0,
+        priority: Priority::FirstSync,
+        may_cut_copies: true,
+    };
     timeout(RESIDENCY_PATIENCE, client.node.store.read_resident(read)).await.is_ok_and(|page| page.is_ok())
 }

@@ -233,6 +233,7 @@ async fn read(node: &StoreNode, groups: Vec<Group>, want: Want) -> usize {
         after: None,
         limit_bytes: 1 << 20,
         priority: Priority::Move,
+        may_cut_copies: true,
     };
     let mut items = 0;
     loop {

@@ -54,6 +54,7 @@ impl Bench {
             after: None,
             limit_bytes: 1 << 20,
             priority: Priority::Move,
+            may_cut_copies: true,
         };
         let mut items = 0;
         loop {

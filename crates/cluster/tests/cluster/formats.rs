@@ -31,6 +31,7 @@ fn other_builds_can_read_and_extend_every_request() {
         after: Some(cursor()),
         limit_bytes: 1 << 20,
         priority,
+        may_cut_copies: false,
     };
     let (keys, priority) = (vec![cursor().primary_key], Priority::FirstSync);
     let requests = vec![
@@ -53,6 +54,8 @@ fn other_builds_can_read_and_extend_every_request() {
         NodeRequest::Silence,
     ];
     golden::check("peer-requests", &requests);
+    let cutting = Read { may_cut_copies: true, ..read(Want::Rows { at: Position(8) }, Priority::Move) };
+    golden::check("peer-read-that-may-cut-copies", &NodeRequest::Read(cutting));
     golden::check("peer-confirmed-head", &NodeRequest::ConfirmedHead);
     golden::check("peer-snapshot-request", &NodeRequest::Snapshot);
     let snapshot = sv_ports::SourceSnapshot { next: 9, running: vec![7], position: Position(100) };

@@ -40,6 +40,7 @@ pub fn read_of(groups: Vec<Group>, want: Want) -> Read {
         after: None,
         limit_bytes: 1 << 20,
         priority: Priority::Move,
+        may_cut_copies: true,
     }
 }
 

@@ -20,6 +20,8 @@ pub struct Database {
     pub rows: BTreeMap<(TableId, i64), Row>,
     /// Leaves changes out of the store, so that a benchmark sees only the serve role's memory.
     pub forgetful: bool,
+    /// Ends an ordered page after the first copy of a row that is in several groups, as the store does if they are large.
+    pub cuts_copies: bool,
     log: Vec<Logged>,
     groups: HashMap<Group, Vec<Logged>>,
 }
@@ -179,7 +181,12 @@ impl Database {
             }
         }
         if let Want::Ordered { range, .. } = &want {
-            return sv_fixtures::ordered::page(all.into_values().collect(), groups, range, limit_bytes);
+            let mut page =
+                sv_fixtures::ordered::page(all.into_values().collect(), groups, range, limit_bytes);
+            if self.cuts_copies {
+                sv_fixtures::ordered::cut_copies(&mut page, groups);
+            }
+            return page;
         }
         let (mut page, mut bytes) = (Page::default(), 0);
         for (cursor, item) in all.into_iter().filter(|(cursor, _)| Some(cursor) > after) {

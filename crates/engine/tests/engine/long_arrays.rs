@@ -50,8 +50,12 @@ fn change(
     new: Option<&Team>,
 ) -> BTreeMap<SubscriptionId, Vec<Operation>> {
     let change = Change { table: TEAMS, old: old.map(Team::row), new: new.map(Team::row) };
-    node.effects.clear();
     node.log.extend(node.database.publish(vec![change], None, usize::MAX));
+    follow_log(node)
+}
+
+fn follow_log(node: &mut Node) -> BTreeMap<SubscriptionId, Vec<Operation>> {
+    node.effects.clear();
     node.follow_all();
     node.step(Input::Tick);
     node.settle();
@@ -137,6 +141,21 @@ fn a_member_s_view_keeps_no_copy_of_the_array_by_which_it_found_the_row() {
     (0..200).for_each(|member| _ = follow(node, &filter(member)));
     let given = change(node, None, Some(&Team { owner: 0, status: 1, members: (0..5000).collect() }));
     assert_eq!(given.values().filter(|it| **it == [Operation::Insert]).count(), 200);
+}
+
+#[test]
+fn a_row_moves_into_every_member_s_window_though_the_store_sends_only_its_first_copy() {
+    let node = &mut node(LIMITS);
+    node.database.cuts_copies = true;
+    let filter = |member| {
+        format!(
+            "'{member}' = ANY (members) AND EXISTS (SELECT 1 FROM teams WHERE owner = 7) ORDER BY id LIMIT 3"
+        )
+    };
+    (0..20).for_each(|member| _ = follow(node, &filter(member)));
+    assert!(change(node, None, Some(&Team { owner: 0, status: 1, members: (0..20).collect() })).is_empty());
+    node.log.extend(node.database.commit([(0, 2, Some(vec![Some(7), None, None]))], usize::MAX));
+    assert_eq!(follow_log(node).values().filter(|it| **it == [Operation::Insert]).count(), 20);
 }
 
 #[test]

@@ -384,15 +384,24 @@ impl Run {
 
 #[test]
 fn every_state_is_the_query_at_its_position_in_any_order_of_inputs() {
-    run_seeds(false);
+    run_seeds(|seed| Run::new(seed, false));
 }
 
 #[test]
 fn every_state_of_a_window_is_the_first_rows_at_its_position() {
-    run_seeds(true);
+    run_seeds(|seed| Run::new(seed, true));
 }
 
-fn run_seeds(has_windows: bool) {
+#[test]
+fn a_window_is_right_if_pages_end_among_the_copies_of_a_row() {
+    run_seeds(|seed| {
+        let mut run = Run::new(seed, true);
+        run.node.database.cuts_copies = true;
+        run
+    });
+}
+
+fn run_seeds(begin: fn(u64) -> Run) {
     let setting = |name, default: u64| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let seeds = setting("SEED", 0)..setting("SEED", 0) + setting("SEEDS", 400);
     std::thread::scope(|scope| {
@@ -401,7 +410,7 @@ fn run_seeds(has_windows: bool) {
             scope.spawn(move || {
                 for seed in seeds {
                     assert!(
-                        std::panic::catch_unwind(|| Run::new(seed, has_windows).run()).is_ok(),
+                        std::panic::catch_unwind(|| begin(seed).run()).is_ok(),
                         "run again with SEED={seed} SEEDS=1"
                     );
                 }

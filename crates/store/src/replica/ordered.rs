@@ -132,7 +132,7 @@ impl<'a> OrderedRead<'a> {
             }
             let before = bytes;
             for copy in copies {
-                if bytes - before > MAX_COPIES_BYTES {
+                if self.read.may_cut_copies && bytes - before > MAX_COPIES_BYTES {
                     return Ok(count);
                 }
                 bytes += size(copy)?;

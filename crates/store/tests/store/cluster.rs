@@ -194,6 +194,7 @@ impl Cluster {
             after: None,
             limit_bytes,
             priority: Priority::FirstSync,
+            may_cut_copies: true,
         }
     }
 

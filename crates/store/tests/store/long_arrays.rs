@@ -127,6 +127,10 @@ async fn an_ordered_page_has_only_some_copies_of_a_large_row_and_says_that_it_is
         let expected = if is_cut { 1..=12 } else { all.len()..=all.len() };
         assert!(expected.contains(&page.items.len()), "{} copies at {at}", page.items.len());
     }
+    let read = cluster.request(&groups, Want::Ordered { at: newest, range }, 16 << 20);
+    let of_earlier_build = sv_ports::Read { may_cut_copies: false, ..read };
+    let page = cluster.call(0, async |node| node.read(of_earlier_build).await).await.unwrap().unwrap();
+    assert_eq!((page.items.len(), page.more), (groups.len(), None));
 }
 
 #[tokio::test(start_paused = true)]
