@@ -10,7 +10,7 @@ performance.now = () => now() + passed
 export const passTime = (milliseconds) => void (passed += milliseconds)
 
 export const token = (sub, claims) => `Bearer e30.${btoa(JSON.stringify({ sub, ...claims }))}.`
-const userOf = (token) => (token ? JSON.parse(atob(token.split(".")[1])).sub : "")
+const userOf = (token) => (token ? atob(token.split(".")[1]).match(/"sub":"?(\w*)/)[1] : "")
 const tableOf = (url) => new URL(url, "http://node").searchParams.get("table")
 
 /** Holds up whoever passes it, until it is opened. */
@@ -116,6 +116,7 @@ class Node {
     const [handle, position] = [`${table}${user}${query.has("expired_handle") ? "'" : ""}`, `${this.version}`]
     const headers = { "electric-handle": handle, "electric-offset": `${position}_0`, "electric-schema": "{}" }
     if (this.refusals[table]) return Response.json({}, { status: this.refusals[table] })
+    if (sent.get("authorization") === this.expiredToken) return Response.json({}, { status: 401 })
     if (query.has("subset__where")) {
       const metadata = { xmin: "0", xmax: "0", xip_list: [], database_lsn: "0", snapshot_mark: 1, position }
       Object.assign(headers, { "electric-offset": `${parseInt(query.get("offset"))}_sahead`, "electric-snapshot": "true" })
@@ -128,6 +129,8 @@ class Node {
   }
 
   post({ body, signal }) {
+    // A node answers like this when some 70 shapes in a row have an expired token.
+    if (this.expiredToken && body.includes(this.expiredToken.split(" ")[1])) return Response.json({}, { status: 429 })
     const start = (events) => {
       const write = async (text, time) => {
         for (; time > 0; time -= 100, await sleep(100)) events.enqueue(Buffer.from(":\n"))

@@ -49,6 +49,26 @@ for (const transport of ["websocket", "sse"]) {
   }, { transport })
 }
 
+story("users whose numbers are equal as doubles are not taken for one", async (page) => {
+  let [user, askedAs] = ["9007199254740992"]
+  const headers = { Authorization: () => `Bearer e30.${btoa(`{"sub":${(askedAs = user)}}`)}.` }
+  const given = []
+  page.follow("mine", { headers }).stream.subscribe((messages) => messages.forEach(({ value }) => value && given.push([askedAs, value.owner])))
+  await page.agrees()
+  user = "9007199254740993"
+  for (let commits = 0; commits < 3; commits++) await page.agrees()
+  assert.deepEqual(given.filter(([asker, owner]) => asker !== owner), [])
+})
+
+story("a POST that is refused for its many expired tokens is made again with fresh ones", async (page) => {
+  let exp = 4e9
+  const mine = page.follow("mine", { headers: { Authorization: () => token("ada", { exp }) } })
+  await page.agrees()
+  page.node.expiredToken = token("ada", { exp: exp++ })
+  page.node.links.forEach((link) => link.cut())
+  await page.agrees(() => assert.equal(mine.stream.error, null))
+}, { transport: "sse", patience: HOUR })
+
 story("a token that is only renewed costs no request, and one with other claims costs no refetch", async (page) => {
   let claims = { exp: 4e9 }
   page.follow("mine", { headers: { Authorization: () => token("ada", claims) } })
@@ -147,6 +167,37 @@ for (const status of [401, 403]) {
     await page.agrees()
   })
 }
+
+for (const time of [HOUR, 31_000]) {
+  story(`streams that all wait ${time} ms for their user to sign in are expected back together`, async (page) => {
+    const gates = [new Gate(), new Gate()]
+    ;["a", "b"].forEach((table, index) => page.follow(table, { onError: () => gates[index].pass().then(() => ({})) }))
+    await page.agrees()
+    for (const table of ["a", "b"]) page.node.refuse(table, 403)
+    await Promise.all(gates.map((gate) => gate.reached))
+    passTime(time)
+    for (const table of ["a", "b"]) page.node.refuse(table, undefined)
+    gates[0].open()
+    await page.misses("b")
+    passTime(5000)
+    await page.misses("b")
+    gates[1].open()
+    await page.agrees()
+  })
+}
+
+story("a new stream that resumes from a stored offset is not taken for one whose listener runs", async (page) => {
+  const b = page.follow("b")
+  await page.agrees()
+  const stored = { handle: b.stream.shapeHandle, offset: b.stream.lastOffset }
+  const gate = b.stall()
+  page.node.commit()
+  await gate.reached
+  page.follow("b", stored)
+  await page.misses("b")
+  gate.open()
+  await page.agrees()
+})
 
 story("a stream is absent for as long as it backs off", async (page) => {
   page.follow("a")

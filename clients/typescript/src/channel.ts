@@ -292,6 +292,8 @@ export class Channel {
 
   /** The shapes that are new may be why, so they alone are refused at first. */
   #refuse(response: Response) {
+    // A POST is refused as a whole if many of its shapes are, which is what expired tokens come to on a large channel.
+    if (response.status === 429 && this.#cures++ < MAX_CURES) return this.#all.forEach((member) => this.#renew(member))
     const joining = this.#all.filter((member) => !member.hasJoined)
     for (const member of joining.length > 0 ? joining : this.#all) this.#remove(member, response.clone())
     this.#advance()

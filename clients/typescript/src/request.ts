@@ -43,8 +43,10 @@ export class ShapeRequest {
     const [headers, claims] = [new Headers(init.headers), claimsOf(this.bearerToken)]
     headers.delete("accept")
     if (claims) headers.delete("authorization")
+    // Parsing rounds a long number, and could make two users' the same.
+    const longNumbers = claims && payloadOf(this.bearerToken!).match(/\d{16,}/g)
     // A token that has only been renewed differs only in its times.
-    this.credentials = JSON.stringify([[...headers], { ...claims, exp: 0, iat: 0, nbf: 0 }])
+    this.credentials = JSON.stringify([[...headers], { ...claims, exp: 0, iat: 0, nbf: 0 }, longNumbers])
   }
 
   /** The place to which a success or a 409 takes the stream. */
@@ -114,11 +116,15 @@ function positionOf(offset: string | undefined) {
   return offset?.match(/^(\d+)_[0s]/)?.[1]
 }
 
+function payloadOf(token: string) {
+  return atob(token.split(".")[1]!.replace(/-/g, "+").replace(/_/g, "/"))
+}
+
 /** The claims of a JSON Web Token, if it is one. */
 export function claimsOf(token: string | undefined): { exp?: number } | undefined {
   if (token === undefined) return undefined
   try {
-    return JSON.parse(atob(token.split(".")[1]!.replace(/-/g, "+").replace(/_/g, "/")))
+    return JSON.parse(payloadOf(token))
   } catch {
     return undefined
   }

@@ -17,6 +17,8 @@ const MAX_BACKOFF = 32_000
 
 export class Stream {
   place: Place
+  /** The place of its latest request, to which it goes back if it takes no notice of the response. */
+  askedFrom: Place
   member?: Member
   /** The request that it is waiting to have answered. */
   request?: ShapeRequest
@@ -41,7 +43,7 @@ export class Stream {
   isPaused = false
 
   constructor(place: Place) {
-    this.place = place
+    this.place = this.askedFrom = place
   }
 
   isAt(position: string) {
@@ -52,6 +54,12 @@ export class Stream {
   isExpectedAt(now: number) {
     if (this.request || this.member || now < this.expectedUntil) return true
     return this.signals.some((signal) => signal.deref()?.aborted === false)
+  }
+
+  /** Whether the request may be its last one again: it was paused before it read the response, or took that for stale. */
+  mayRepeat(request: ShapeRequest) {
+    const wasPaused = this.isPaused || this.signals.some((signal) => signal.deref()?.aborted)
+    return isSamePlace(this.askedFrom, request.place) && (wasPaused || request.parameter("cache-buster") !== undefined)
   }
 
   has(signal: AbortSignal) {
@@ -74,14 +82,15 @@ export class Streams {
 
   /** Finds the stream that has made the request, or takes it for a new one. */
   noteRequest(request: ShapeRequest): Stream {
-    const stream = this.#identify(request) ?? new Stream(request.place)
-    this.#all.add(stream)
-    // The page was hidden for a long time, so the others that it paused are coming back too.
-    if (stream.isPaused && stream.expectedUntil <= performance.now()) {
-      for (const other of this.#all) if (other.isPaused) this.expect(other)
+    const known = this.#identify(request)
+    // What kept it away for so long, such as a hidden page or a user who had to sign in, may have kept the others too.
+    if (known?.refusals === 0 && known.expectedUntil - this.#patience < performance.now() + MAX_BACKOFF / 2) {
+      for (const other of this.#away) if (other.refusals === 0) this.expect(other)
     }
+    const stream = known ?? new Stream(request.place)
+    this.#all.add(stream)
     Object.assign(stream, { request, place: request.place, signals: [], mayHaveMoved: false, isPaused: false })
-    stream.credentials = request.credentials
+    ;[stream.askedFrom, stream.credentials] = [request.place, request.credentials]
     stream.isLive ||= request.isLive
     const { signal } = request.init
     // Electric's client aborts an event stream by itself, once that has ended.
@@ -92,7 +101,8 @@ export class Streams {
     return stream
   }
 
-  #identify({ place, credentials, init: { signal } }: ShapeRequest) {
+  #identify(request: ShapeRequest) {
+    const [{ place, credentials }, { signal }] = [request, request.init]
     const [away, hasHandle] = [this.#away, place.handle !== undefined]
     const ofShape = away.filter((it) => it.place.shape === place.shape)
     const here = ofShape.filter((it) => isSamePlace(it.place, place))
@@ -100,7 +110,8 @@ export class Streams {
       (signal && ofShape.find((it) => it.has(signal))) ??
       here.find((it) => it.credentials === credentials) ??
       here[0] ??
-      ofShape.find((it) => hasHandle && (it.mayHaveMoved || it.place.handle === place.handle)) ??
+      ofShape.find((it) => it.mayRepeat(request)) ??
+      ofShape.find((it) => hasHandle && it.mayHaveMoved) ??
       // Its parameters have changed.
       away.find((it) => hasHandle && it.place.handle === place.handle && it.place.position === place.position)
     )
