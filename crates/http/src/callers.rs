@@ -6,10 +6,12 @@
 //! its first round trips, so it is rarely the oldest.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use futures::future::{AbortHandle, AbortRegistration};
@@ -180,7 +182,7 @@ impl Caller {
         }
     }
 
-    /// Charges an anonymous connection for bytes that it has sent. They are never refunded, since HTTP/2's
+    /// Charges an anonymous connection for bytes that it has sent. They stay charged, since HTTP/2's
     /// header table can keep any of them in memory. The decoded copy is charged too, and Huffman coding lets
     /// that be 8/5 of the size.
     pub fn charge_for_input(&self, bytes: usize) {
@@ -190,12 +192,32 @@ impl Caller {
         }
     }
 
+    /// Takes back the charge for a decoded copy of input that has turned out to be part of a body.
+    pub fn refund_decoding(self: &Arc<Self>, bytes: usize) {
+        if self.is_anonymous() {
+            drop(Charge { caller: self.clone(), bytes: bytes * 8 / 5 });
+        }
+    }
+
     /// Counts a request as being routed until the result is dropped. Only anonymous connections keep count.
     pub fn begin_routing(self: &Arc<Self>) -> Option<Routing> {
         self.is_anonymous().then(|| {
             self.routing.fetch_add(1, Relaxed);
             Routing(self.clone())
         })
+    }
+
+    /// Lets the connection be read until `input` has come, and counts a request as being routed from then on. That
+    /// begins as its task is woken, or the connection would be read on for as long as the task waited for a thread.
+    pub async fn reading_until<F: Future>(self: &Arc<Self>, input: F) -> (F::Output, Option<Routing>) {
+        let (mut input, mut arrival) = (pin!(input), None);
+        poll_fn(|context| {
+            let (routing, task) = (self.begin_routing(), context.waker().clone());
+            let waker =
+                Waker::from(Arc::new(Arrival { caller: self.clone(), task, routing: OnceLock::new() }));
+            input.as_mut().poll(&mut Context::from_waker(arrival.insert(waker))).map(|it| (it, routing))
+        })
+        .await
     }
 
     /// Ready unless the connection is anonymous and one of its requests is being routed.
@@ -226,6 +248,20 @@ impl Drop for Charge {
             entry.bytes -= self.bytes;
             anonymous.bytes -= self.bytes;
         }
+    }
+}
+
+/// Wakes a task that waits for input, and keeps its connection from being read until that task has been polled.
+struct Arrival {
+    caller: Arc<Caller>,
+    task: Waker,
+    routing: OnceLock<Option<Routing>>,
+}
+
+impl Wake for Arrival {
+    fn wake(self: Arc<Self>) {
+        self.routing.get_or_init(|| self.caller.begin_routing());
+        self.task.wake_by_ref();
     }
 }
 

@@ -102,15 +102,25 @@ fn count_stall(error: io::Error) -> io::Error {
     error
 }
 
+/// Reads no more than an anonymous connection may send at a time, and returns how much that was.
+pub fn poll_short_read(
+    from: &mut (impl AsyncRead + Unpin),
+    cx: &mut Context<'_>,
+    into: &mut ReadBuf,
+) -> Poll<io::Result<usize>> {
+    let mut part = ReadBuf::new(into.initialize_unfilled_to(into.remaining().min(ANONYMOUS_READ_BYTES)));
+    ready!(Pin::new(from).poll_read(cx, &mut part))?;
+    let length = part.filled().len();
+    into.advance(length);
+    Poll::Ready(Ok(length))
+}
+
 impl AsyncRead for ClientSocket {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         if !self.caller.is_anonymous() {
             return Pin::new(&mut self.stream).poll_read(cx, into).map_err(count_stall);
         }
-        let mut part = ReadBuf::new(into.initialize_unfilled_to(into.remaining().min(ANONYMOUS_READ_BYTES)));
-        ready!(Pin::new(&mut self.stream).poll_read(cx, &mut part)).map_err(count_stall)?;
-        let length = part.filled().len();
-        into.advance(length);
+        let length = ready!(poll_short_read(&mut self.stream, cx, into)).map_err(count_stall)?;
         self.caller.charge_for_input(length);
         Poll::Ready(Ok(()))
     }

@@ -1,12 +1,11 @@
 //! A channel as server-sent events, for a proxy that cannot upgrade. The request's body has the client's frames, one
 //! to a line. The client cannot send any later, so to change anything it makes a new request.
 
-use std::future::poll_fn;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::Abortable;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, stream};
 use http_body_util::BodyExt;
 use hyper::StatusCode;
 use hyper::header::{CONTENT_ENCODING, HeaderValue};
@@ -19,6 +18,9 @@ use crate::body::Body;
 use crate::gzip::{Gzip, WORTH_COMPRESSING_BYTES};
 use crate::problem::Problem;
 use crate::reply::{self, Response};
+
+/// A line's buffer grows by this much. If it doubled, it would hold more than its caller is charged for.
+const LINE_STEP_BYTES: usize = 2048;
 
 /// A request whose body has yet to be read. That is not done while it is routed, since HTTP/2 then reads nothing.
 pub struct Post {
@@ -55,19 +57,18 @@ async fn receive_frames(session: &mut Session, mut body: hyper::body::Incoming) 
     let (mut line, caller) = (Vec::new(), session.caller().clone());
     while !session.is_open() {
         // HTTP/2 reads from an anonymous caller only while this waits, since its credentials may take a while to check.
-        let (frame, _routing) = poll_fn(|context| {
-            let routing = caller.begin_routing();
-            body.frame().poll_unpin(context).map(|frame| (frame, routing))
-        })
-        .await;
+        let (frame, _routing) = caller.reading_until(body.frame()).await;
         let Some(frame) = frame else {
             session.receive(Incoming::Frame(line)).await?;
             return session.is_open().then_some(()).ok_or(Close::malformed("the last `open` is missing"));
         };
         let bytes =
             frame.map_err(|_| Close::malformed("the body is cut short"))?.into_data().unwrap_or_default();
-        session.stranger.iter().for_each(|stranger| stranger.charge_for_input(bytes.len()));
+        session.stranger.iter().for_each(|_| caller.refund_decoding(bytes.len()));
         for part in bytes.split_inclusive(|byte| *byte == b'\n') {
+            // What follows the first frame is not a stranger's, if that frame has a shape that is authorised.
+            session.stranger.iter().for_each(|stranger| stranger.charge_for_input(part.len()));
+            line.reserve_exact((line.len() + part.len()).next_multiple_of(LINE_STEP_BYTES) - line.len());
             line.extend_from_slice(part);
             if line.len() > MAX_FRAME_BYTES + 1 {
                 return Err(Close::TooLarge);

@@ -100,12 +100,15 @@ impl Session {
     }
 
     /// An anonymous caller has been charged for its text, with room for a decoded copy. Many short entries take more.
+    /// The connection of a POST has been charged only for the text, whose place the entries' strings now take.
     fn parse(&self, text: Vec<u8>) -> Result<ClientFrame, Close> {
         let mut frame = ClientFrame::parse(&text)?;
         if let ClientFrame::Open { shapes, .. } = &mut frame {
             shapes.shrink_to_fit();
-            let excess = size_of_val(&shapes[..]).saturating_sub(text.len() * 8 / 5);
-            self.stranger.iter().chain([&self.caller]).for_each(|caller| caller.charge(excess));
+            let entries = size_of_val(&shapes[..]);
+            let excess = entries.saturating_sub(text.len() * 8 / 5);
+            self.stranger.iter().for_each(|stranger| stranger.charge(excess));
+            self.caller.charge(if self.stranger.is_some() { entries } else { excess });
         }
         Ok(frame)
     }

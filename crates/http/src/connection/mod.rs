@@ -3,6 +3,7 @@
 mod frames;
 mod http1;
 mod http2;
+mod tls;
 
 use std::io;
 use std::sync::Arc;
@@ -11,8 +12,8 @@ use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tokio_rustls::server::TlsStream;
 
+use self::tls::TlsSocket;
 use crate::Tls;
 use crate::api::Api;
 use crate::callers::Caller;
@@ -35,12 +36,6 @@ impl Transport for ClientSocket {
     }
 }
 
-impl Transport for Box<TlsStream<ClientSocket>> {
-    fn socket(&self) -> &ClientSocket {
-        self.get_ref().0
-    }
-}
-
 pub async fn serve(
     api: &Arc<Api>,
     tls: Option<Tls>,
@@ -55,7 +50,7 @@ pub async fn serve(
         let stream = Box::pin(timeout(api.config.request_timeout, acceptor.accept(socket)));
         let stream = stream.map(|stream| stream?.map(Box::new)).await?;
         let http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
-        return serve_protocol(api, stream, http2).await;
+        return serve_protocol(api, TlsSocket(stream), http2).await;
     }
     serve_protocol(api, socket, start == *b"PRI").await
 }

@@ -4,6 +4,7 @@ mod anonymous;
 mod channels;
 mod database;
 mod hoarding;
+mod large_frames;
 mod secrets;
 mod slow_readers;
 mod smuggling;
