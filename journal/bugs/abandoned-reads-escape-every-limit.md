@@ -19,3 +19,7 @@ One task for each page. A user who hangs up waits for their own abandoned reads.
 ## Tests
 
 `attacks::hoarding::a_read_keeps_its_users_turn_after_its_client_has_hung_up`.
+
+## Second reading
+
+An abandoned catch-up holds no turn, so one user abandoned 5,000, each from another offset. They shared 151 reads, the node grew by 29 MiB, and another user's resume took 32 ms. Nothing broke.

@@ -19,3 +19,7 @@ The protocol gains an optional field, which an older node ignores. On a node tha
 ## Tests
 
 `channels::no_checkpoint_is_before_the_cursor_although_no_shape_resumes_from_it`, and "a resume names the last checkpoint…" in `tests/clients/package.mjs`.
+
+## Second reading
+
+Read it for a node that has yet to hear of a promotion, a cursor that a restore has undone, and shapes that are added before the first checkpoint. Each is judged as a request's offset is. The script passes. No restore was run. Nothing broke.

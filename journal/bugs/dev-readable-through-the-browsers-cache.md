@@ -19,3 +19,7 @@ In development, a browser downloads a first sync again on each load.
 ## Tests
 
 `dev::dev_serves_with_no_flag_but_not_to_pages_of_other_sites`.
+
+## Second reading
+
+Read where a response can be marked `public`. There is one place, and it follows the new rule. No browser was run. Nothing broke.

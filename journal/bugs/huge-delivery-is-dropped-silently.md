@@ -20,3 +20,7 @@ One refetch, for a shape that is sent more than 512 MiB between two checkpoints.
 ## Tests
 
 `tests/clients/package.mjs`: "a delivery that no string can hold…" and "a frame that cannot be read…".
+
+## Second reading
+
+Read each place where a response is built or a frame is handled. None advances a place before it can throw. Nothing broke.

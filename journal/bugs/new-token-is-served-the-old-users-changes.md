@@ -21,3 +21,8 @@ One small request for each shape when its other claims or headers change, during
 ## Tests
 
 `tests/clients/package.mjs`: "another user's token…" on both transports, and "a token that is only renewed…".
+
+## Second reading
+
+The claims were compared after parsing, so two users whose numbers differ only beyond 2^53 were taken for one. Long numbers are now compared as written ("users whose numbers are equal as doubles…").
+A cookie never reaches `fetchClient`, so a change of cookie is noticed only when the ticket is renewed.

@@ -20,3 +20,7 @@ Over a WebSocket, a row that takes over 6 s to download is begun more than once,
 ## Tests
 
 `tests/clients/package.mjs`: "a frame that takes longer than a heartbeat…", "one shape too many…" and "a shape that is too long…".
+
+## Second reading
+
+Read the doubling for a repeated first checkpoint and for a fall back to POST, and each code with which a node closes a channel. None resumes without progress. Nothing broke.

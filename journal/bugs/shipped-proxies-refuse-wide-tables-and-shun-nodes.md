@@ -19,3 +19,7 @@ Each buffer that a proxy has in use may take 256 KiB. nginx tries two nodes afte
 ## Tests
 
 `protocol::proxies`.
+
+## Second reading
+
+nginx still refused a URL of over 8 KiB, which a list of a wide table's `columns` can be. It now allows what the node does, and the test asks for 900 columns by name.

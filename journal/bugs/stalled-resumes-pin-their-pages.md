@@ -20,3 +20,8 @@ While the bound is reached, a large resume reads the store about ten times as of
 ## Tests
 
 `resumes::clients_that_keep_their_pages_of_catch_up_hold_a_bounded_sum`, in `sv-serve`.
+
+## Second reading
+
+With every page cut to two events, 100 seeds of the simulation broke no promise, and the tests of `sv-serve` passed, but for the one that counts a whole page. The simulation passes as it stands too.
+A window's events are in the order of the stream, and a page that begins inside a transaction skips those that the client has. Nothing broke.

@@ -20,3 +20,7 @@ A channel over POST on HTTP/1.1 takes a new connection each time. Most did alrea
 ## Tests
 
 `attacks::smuggling` hides a request in a counted and in a chunked body, for every kind of route and method.
+
+## Second reading
+
+Read every path on which a connection is taken from hyper: long polls, events, HTTP/1.0, an upgrade with a body, and pipelining. None gives unread bytes to another parser. The script passes. Nothing broke.

@@ -186,18 +186,21 @@ for (const time of [HOUR, 31_000]) {
   })
 }
 
-story("a new stream that resumes from a stored offset is not taken for one whose listener runs", async (page) => {
-  const b = page.follow("b")
-  await page.agrees()
-  const stored = { handle: b.stream.shapeHandle, offset: b.stream.lastOffset }
-  const gate = b.stall()
-  page.node.commit()
-  await gate.reached
-  page.follow("b", stored)
-  await page.misses("b")
-  gate.open()
-  await page.agrees()
-})
+for (const which of ["an older", "the same"]) {
+  story(`a new stream that resumes from ${which} offset is not taken for one whose listener runs`, async (page) => {
+    const b = page.follow("b")
+    await page.agrees()
+    const older = b.stream.lastOffset
+    await page.agrees()
+    const gate = b.stall()
+    page.node.commit()
+    await gate.reached
+    page.follow("b", { handle: b.stream.shapeHandle, offset: which === "the same" ? b.stream.lastOffset : older })
+    await page.misses("b")
+    gate.open()
+    await page.agrees()
+  })
+}
 
 story("a stream is absent for as long as it backs off", async (page) => {
   page.follow("a")
@@ -229,6 +232,23 @@ story("a stream whose parameters change is still one stream", async (page) => {
   page.follow("a")
   page.follow("b", { params: { key: () => `${key}` } })
   for (; key < 3; key++) await page.agrees()
+})
+
+story("two streams of one URL come back from a hidden page as two", async (page) => {
+  const listeners = new Set()
+  const runtimeVisibility = { subscribe: (listener) => (listeners.add(listener), () => {}) }
+  const [, b] = [0, 1].map(() => page.follow("b", { runtimeVisibility }))
+  await page.agrees()
+  listeners.forEach((listener) => listener("hidden"))
+  passTime(HOUR)
+  await until("the channel sleeps", () => (page.node.commit(), page.node.links.size === 0))
+  const [first, second] = listeners
+  first("visible")
+  await page.misses("b")
+  second("visible")
+  await page.agrees()
+  b.abort()
+  await page.agrees()
 })
 
 story("a subset that was read ahead keeps its stream absent until a checkpoint has come that far", async (page) => {

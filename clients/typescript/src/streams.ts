@@ -26,6 +26,8 @@ export class Stream {
   credentials?: string
   /** Whether it has made a live request. One that has not may be made to stop at its first `up-to-date`. */
   isLive = false
+  /** Whether its next request will have a `cursor`, as all do once it has been up to date. A new stream's has none. */
+  hasCursor = false
   /** Whether it has asked for a subset since its last request, whose reply can give it any other place. */
   mayHaveMoved = false
   /** The latest position at which one of its subsets was read. It is at no checkpoint before that. */
@@ -52,7 +54,11 @@ export class Stream {
   }
 
   isExpectedAt(now: number) {
-    if (this.request || this.member || now < this.expectedUntil) return true
+    return this.request !== undefined || this.member !== undefined || now < this.expectedUntil || this.isWatched
+  }
+
+  /** Whether it would give a sign if it ended. */
+  get isWatched() {
     return this.signals.some((signal) => signal.deref()?.aborted === false)
   }
 
@@ -84,7 +90,8 @@ export class Streams {
   noteRequest(request: ShapeRequest): Stream {
     const known = this.#identify(request)
     // What kept it away for so long, such as a hidden page or a user who had to sign in, may have kept the others too.
-    if (known?.refusals === 0 && known.expectedUntil - this.#patience < performance.now() + MAX_BACKOFF / 2) {
+    const isLate = known && known.expectedUntil - this.#patience - performance.now() < MAX_BACKOFF / 2
+    if (isLate && known.refusals === 0 && !known.isWatched) {
       for (const other of this.#away) if (other.refusals === 0) this.expect(other)
     }
     const stream = known ?? new Stream(request.place)
@@ -92,6 +99,7 @@ export class Streams {
     Object.assign(stream, { request, place: request.place, signals: [], mayHaveMoved: false, isPaused: false })
     ;[stream.askedFrom, stream.credentials] = [request.place, request.credentials]
     stream.isLive ||= request.isLive
+    stream.hasCursor = request.parameter("cursor") !== undefined
     const { signal } = request.init
     // Electric's client aborts an event stream by itself, once that has ended.
     if (!signal || request.wantsEvents) return stream
@@ -105,15 +113,15 @@ export class Streams {
     const [{ place, credentials }, { signal }] = [request, request.init]
     const [away, hasHandle] = [this.#away, place.handle !== undefined]
     const ofShape = away.filter((it) => it.place.shape === place.shape)
-    const here = ofShape.filter((it) => isSamePlace(it.place, place))
+    const fits = (it: Stream) => !it.hasCursor || request.isLive || request.parameter("cursor") !== undefined
+    const here = ofShape.filter((it) => fits(it) && isSamePlace(it.place, place))
     return (
       (signal && ofShape.find((it) => it.has(signal))) ??
       here.find((it) => it.credentials === credentials) ??
       here[0] ??
-      ofShape.find((it) => it.mayRepeat(request)) ??
-      ofShape.find((it) => hasHandle && it.mayHaveMoved) ??
+      ofShape.find((it) => hasHandle && (it.mayHaveMoved || it.mayRepeat(request))) ??
       // Its parameters have changed.
-      away.find((it) => hasHandle && it.place.handle === place.handle && it.place.position === place.position)
+      away.find((it) => hasHandle && fits(it) && it.place.handle === place.handle && it.place.position === place.position)
     )
   }
 
@@ -124,7 +132,8 @@ export class Streams {
     const isRefused = status >= 400 && status < 500 && status !== 409 && status !== 429
     stream.request = undefined
     if (response && (response.ok || status === 409)) stream.place = request.placeAfter(response)
-    if (status === 409) stream.readThrough = 0n
+    if (status === 409) [stream.readThrough, stream.hasCursor] = [0n, false]
+    else if (response?.ok && stream.member) stream.hasCursor = true
     // A shape that the user may not have is soon forgotten, unless `onError` goes on asking for it.
     stream.refusals = isRefused && status !== 401 && !request.place.handle ? stream.refusals + 1 : 0
     this.expect(stream, stream.refusals > 0 ? FIRST_BACKOFF * 2 ** (stream.refusals - 1) : MAX_BACKOFF)

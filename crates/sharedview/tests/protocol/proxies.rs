@@ -30,6 +30,13 @@ async fn the_schema_of_the_widest_table_passes_both_proxies() {
         let (head, body) = response.split_once("\r\n\r\n").unwrap();
         assert!(head.starts_with("HTTP/1.1 200") && head.contains("01598\""), "{head:.200}");
         assert!(body.contains("up-to-date") && !body.contains("pk_index"), "{body:.200}");
+
+        let listed: String = (1..900).map(|number| format!(",c{number:062}")).collect();
+        let mut socket = TcpStream::connect(("127.0.0.1", port)).await.unwrap();
+        socket.write_all(request.replace("-1", &format!("-1&columns=id{listed}")).as_bytes()).await.unwrap();
+        let mut status = [0; 12];
+        timeout(PATIENCE, socket.read_exact(&mut status)).await.unwrap().unwrap();
+        assert_eq!(str::from_utf8(&status), Ok("HTTP/1.1 200"));
     }
 }
 
