@@ -4,13 +4,20 @@
 //! rows with that value it gives the first value of the second, and so on. That finds the edge of `(a, b) < (x, y)`
 //! however it is spelled. An edge may be wider than the filter, which is tested on each row anyway.
 
+use std::cell::Cell;
 use std::cmp::Ordering;
 
 use sv_model::{Edge, Order, Row, Slot, SortColumn, SortKey, SortType};
 
 use crate::expr::{Comparison, Expr, Op};
 use crate::function::Function;
+use crate::value::{Allowance, Value};
 use crate::{Params, Select};
+
+/// Comparing constants to find one edge, or to put a list in order, may take about this many steps.
+const STEPS: usize = 16 << 20;
+/// The store compares an edge with rows of every group, so a constant that takes more steps than this is never one.
+const STEPS_PER_CONSTANT: usize = 1 << 18;
 
 impl Select {
     /// Two edges that have all the matching rows between them.
@@ -20,9 +27,38 @@ impl Select {
             nulls_first: !it.nulls_first,
             ..it.clone()
         };
-        let [start, end] = [order.columns.clone(), order.columns.iter().map(reversed).collect()]
-            .map(|columns| Search { columns: &columns, params, prefix: Vec::new() }.start(self));
+        let [start, end] =
+            [order.columns.clone(), order.columns.iter().map(reversed).collect()].map(|columns| {
+                Search { columns: &columns, params, prefix: Vec::new(), meter: Meter::default() }.start(self)
+            });
         [start, Edge { is_after: !end.is_after, ..end }]
+    }
+}
+
+/// Decides which constants are cheap enough to seek by. Doing without one only makes a read longer.
+pub struct Meter {
+    allowance: Allowance,
+    /// Each later constant may be compared with the costliest so far.
+    costliest: Cell<usize>,
+}
+
+impl Default for Meter {
+    fn default() -> Meter {
+        Meter { allowance: Allowance::new(STEPS), costliest: Cell::new(0) }
+    }
+}
+
+impl Meter {
+    /// Pays for sorting one value of the column, or returns `None` if it costs too much.
+    pub fn pay(&self, column: &SortColumn, text: Option<&[u8]>) -> Option<()> {
+        let text = str::from_utf8(text.unwrap_or_default()).ok()?;
+        self.allowance.spend(4 * Allowance::ITEM + text.len()).ok()?;
+        let steps = column.ty.text_order().steps(&Value::Text(text.into()));
+        if steps > STEPS_PER_CONSTANT {
+            return None;
+        }
+        self.costliest.update(|costliest| costliest.max(steps));
+        self.allowance.spend(self.costliest.get()).ok()
     }
 }
 
@@ -50,6 +86,7 @@ struct Search<'a> {
     params: &'a Params,
     /// The values of the first columns. Only the rows that have them are still being considered.
     prefix: Vec<Point>,
+    meter: Meter,
 }
 
 impl Search<'_> {
@@ -130,7 +167,7 @@ impl Search<'_> {
             (Op::Member(_, constant), [operand]) => {
                 let place = self.column(operand)?;
                 let points = self.params.keys(*constant).iter();
-                let points = points.map(|key| point(&self.columns[place], key.cells().next()?));
+                let points = points.map(|key| self.constant(place, key.cells().next()?));
                 Some((place, Test::OneOf(points.collect::<Option<_>>()?)))
             }
             (Op::IsNull, [operand]) => {
@@ -161,7 +198,12 @@ impl Search<'_> {
             }
             _ => return None,
         };
-        Some((place, Test::Compare(comparison, point(&self.columns[place], Some(text))?)))
+        Some((place, Test::Compare(comparison, self.constant(place, Some(text))?)))
+    }
+
+    fn constant(&self, place: usize, text: Option<&[u8]>) -> Option<Point> {
+        self.meter.pay(&self.columns[place], text)?;
+        point(&self.columns[place], text)
     }
 
     /// If a column is in the order only by the bytes of its text, equal values can be far apart, and a filter on it

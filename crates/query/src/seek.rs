@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use sv_model::{Column, Edge, Key, Order, Row, Slot, SortColumn, SortType, Table};
 
+use crate::bounds::Meter;
 use crate::expr::Op;
 use crate::value::Ty;
 use crate::{Params, Plan, Select};
@@ -38,8 +39,9 @@ impl<'a> SeekPlanner<'a> {
 
     /// Reads in exactly this order. Each value that the filter lists for its first column is a stretch of its own.
     pub fn along(&self, order: Order) -> Seek {
-        let slot = order.columns[0].slot;
+        let (slot, meter) = (order.columns[0].slot, Meter::default());
         let stretch = |key: &Key| {
+            meter.pay(&order.columns[0], key.cells().next()?)?;
             let row = Row::new((0..slot).map(|_| None).chain(key.cells()));
             let edges = [false, true].map(|is_after| Edge { row: row.clone(), columns: 1, is_after });
             Some((edges[0].key(&order).ok()?, edges))

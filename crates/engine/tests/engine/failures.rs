@@ -9,7 +9,7 @@ use sv_model::{Position, Row, TableId};
 
 use crate::database::{Database, Write, values};
 use crate::node::{LIMITS, Node};
-use crate::stories::TABLES;
+use crate::stories::{TABLES, VISIBLE};
 
 /// The ids that a client has, or `None` if it has been refused or let go.
 type Ids = Option<BTreeSet<i64>>;
@@ -165,5 +165,70 @@ fn two_live_pages_have_every_row_exactly_if_their_queries_do() {
         commit(&mut node, [write(0, 5, [1, 1])]);
         page.listen(&mut node);
         assert_eq!(Vec::from_iter(page.ids.unwrap()), expected, "{filter}");
+    }
+}
+
+#[test]
+fn a_failing_row_that_a_subquery_moves_ends_a_window_exactly_if_it_comes_before_the_window_is_full() {
+    let visible = VISIBLE.replace('?', "7");
+    let hidden = "project NOT IN (SELECT project FROM team_projects WHERE team = 1)";
+    for seed in 0..200 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let is_hidden = seed / 2 % 2 == 1;
+        let descending = seed / 4 % 2 == 1;
+        let limit = 1 + seed as usize / 8 % 4;
+        let window = format!(
+            "10 / assignee > 1 AND {} ORDER BY id {} LIMIT {limit}",
+            if is_hidden { hidden } else { &visible },
+            if descending { "DESC" } else { "" }
+        );
+        let expected = |node: &Node| -> Ids {
+            let rows = |table| {
+                Vec::from_iter(
+                    node.database.rows.iter().filter(|it| it.0.0 == TableId(table)).map(|it| values(it.1)),
+                )
+            };
+            let (mut tasks, grants, members) = (rows(0), rows(1), rows(2));
+            if descending {
+                tasks.reverse()
+            }
+            let is_member = |team| members.iter().any(|it| it[1..] == [team, Some(7)]);
+            let is_admitted = |project| match is_hidden {
+                true => !grants.iter().any(|it| it[1..] == [Some(1), project]),
+                false => grants.iter().any(|it| it[2] == project && is_member(it[1])),
+            };
+            let matching = tasks.iter().filter(|row| row[2] != Some(9) && is_admitted(row[1]));
+            matching.take(limit).map(|row| row[0].filter(|_| row[2] != Some(0))).collect()
+        };
+        let limits = Limits { window_bytes: [0, 1 << 20][seed as usize % 2], ..LIMITS };
+        let mut node = Node::new(Database::new(&TABLES), limits);
+        let any_write = |random: &mut StdRng| {
+            let (table, ids, cells) = match random.random_range(0..6) {
+                0..3 => {
+                    (0, 40, [random.random_range(0..5), *[0, 1, 1, 1, 2, 2, 2, 9].choose(random).unwrap()])
+                }
+                3..5 => (1, 6, [random.random_range(1..3), random.random_range(0..5)]),
+                _ => (2, 3, [random.random_range(1..3), 7]),
+            };
+            let id = random.random_range(0..ids);
+            if random.random_bool(0.2) { (table, id, None) } else { write(table, id, cells) }
+        };
+        commit(&mut node, Vec::from_iter((0..80).map(|_| any_write(&mut random))));
+        let mut live = Client::sync(&mut node, &window);
+        let (began, first) = (node.engine.mark().frontier(), live.ids.clone());
+        assert_eq!(first, expected(&node), "first, with the seed {seed}");
+        for _ in 0..20 {
+            if live.ids.is_none() {
+                break;
+            }
+            let writes = Vec::from_iter((0..random.random_range(1..8)).map(|_| any_write(&mut random)));
+            commit(&mut node, writes);
+            live.listen(&mut node);
+            assert_eq!(live.ids, expected(&node), "live, with the seed {seed}");
+            let mut resumed = Client { subscription: live.subscription, ids: first.clone() };
+            resumed.catch_up(&mut node, began);
+            assert_eq!(resumed.ids, live.ids, "resumed, with the seed {seed}");
+        }
+        assert_eq!(Client::sync(&mut node, &window).ids, live.ids, "new, with the seed {seed}");
     }
 }

@@ -12,7 +12,7 @@ use crate::EvalError;
 
 /// A text is refused if a whole block of this many bytes has only characters that are slow.
 const BLOCK_BYTES: usize = 2048;
-/// It is not worth looking for slow characters in a text that has no more bytes than this.
+/// It is not worth looking for slow characters in an ASCII text that has no more bytes than this.
 const SHORT_TEXT_BYTES: usize = 64;
 pub(crate) const TOO_COSTLY: EvalError = EvalError(
     "a text has over 2 KiB of symbols or marks in a row, which is too costly to order in its collation",
@@ -35,6 +35,11 @@ pub trait Collator: Send + Sync + 'static {
 
     /// Whether a comparison can take time in proportion to the square of the length of a run of such characters.
     fn is_slow(&self, character: char) -> bool;
+
+    /// The steps that it may take to find a character's weights once.
+    fn lookup_steps(&self, _: char) -> usize {
+        2
+    }
 }
 
 /// An order of strings, in which only equal bytes are equal. The default is the order of the bytes.
@@ -100,12 +105,16 @@ impl TextOrder {
     /// The steps that one comparison with the value may take, beyond those of reading it once.
     pub fn steps(&self, value: &Value<'_>) -> usize {
         match (value, self.0.as_ref().and_then(|library| library.collator.as_ref())) {
-            (Value::Text(text), Some(collator)) => {
-                let runs =
-                    text.split(|character| !collator.is_slow(character)).map(|run| run.chars().count());
-                let is_long = text.len() > SHORT_TEXT_BYTES;
+            (Value::Text(text), Some(_)) if text.len() <= SHORT_TEXT_BYTES && text.is_ascii() => {
                 16 * text.len()
-                    + if is_long { runs.map(|run| 2 * run.min(2 * BLOCK_BYTES) * run).sum() } else { 0 }
+            }
+            (Value::Text(text), Some(collator)) => {
+                let mut run = 0;
+                let lookups = text.chars().map(|character| {
+                    run = if collator.is_slow(character) { (run + 1).min(2 * BLOCK_BYTES) } else { 0 };
+                    collator.lookup_steps(character) * (1 + 2 * run)
+                });
+                16 * text.len() + lookups.sum::<usize>()
             }
             (Value::Array(array), Some(_)) => array.items.iter().map(|item| self.steps(item)).sum(),
             (Value::Numeric(text), _) => text.len(),

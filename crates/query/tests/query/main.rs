@@ -2,6 +2,7 @@ mod allowances;
 mod casing;
 #[cfg(target_os = "linux")]
 mod collations;
+mod costly_orders;
 mod differential;
 mod fuzz;
 mod generate;

@@ -1,0 +1,106 @@
+//! A client's constants must not make a node compare for long, whether in a filter or to find where a seek begins.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use sv_collation::reproduce;
+use sv_model::collation::CollationId;
+use sv_model::value::{Collator, TextOrder};
+use sv_model::{Catalog, Row};
+use sv_postgres::{Config, Describer};
+use sv_query::{Collations, KeyChoice, Subset, SubsetPlan};
+use sv_testbed::libraries::{self, rerun_with_libraries};
+
+use crate::differential::Oracle;
+use crate::schema::{self, shape};
+
+/// Sorts by bytes, and counts those that it is given. A run of digits is slow, as in glibc.
+struct Counting(Arc<AtomicUsize>);
+
+impl Collator for Counting {
+    fn compare(&self, a: &str, b: &str) -> Ordering {
+        self.0.fetch_add(a.len() + b.len(), Relaxed);
+        a.cmp(b)
+    }
+
+    fn is_slow(&self, character: char) -> bool {
+        character.is_ascii_digit()
+    }
+}
+
+fn people() -> Catalog {
+    schema::catalog([schema::table(1, "people", &["id int4", "name text"])])
+}
+
+/// Plans a subset that is ordered by name.
+fn subset(order: &TextOrder, filter: &str, params: &[String]) -> SubsetPlan {
+    let (catalog, mut known) = (people(), schema::collations(&people()));
+    Arc::make_mut(&mut known).values_mut().for_each(|it| it.order = Ok(order.clone()));
+    let (all, _) = schema::plan(&catalog, &shape("people", "true", &[])).unwrap();
+    let subset = Subset {
+        filter: Some(filter.into()),
+        params: (1..).zip(params.iter().cloned()).collect(),
+        order_by: Some("name".into()),
+        ..Subset::default()
+    };
+    subset.plan(&all, KeyChoice::Any, &catalog, &Collations::new(known)).unwrap()
+}
+
+fn array(items: impl Iterator<Item = String>) -> String {
+    format!("{{{}}}", Vec::from_iter(items).join(","))
+}
+
+fn person(name: &str) -> Row {
+    Row::new(["1", name].map(|cell| Some(cell.as_bytes())))
+}
+
+#[test]
+fn a_seek_does_without_constants_that_are_costly_to_compare_and_still_has_their_rows() {
+    let compared = Arc::new(AtomicUsize::new(0));
+    let order = TextOrder::new("counting", Counting(compared.clone()));
+    let (run, long) = ("1".repeat(2000), "a".repeat(8000));
+    let shorter = |number: usize| format!("{}{number}", &run[..300]);
+    for (filter, params, name) in [
+        ("name > $1 AND name > $2", vec![format!("{run}a"), format!("{run}b")], "z"),
+        ("name = ANY ($1)", vec![array((0..100).map(|number| format!("{run}{number}")))], &format!("{run}7")),
+        // Each of these is cheap enough by itself.
+        ("name = ANY ($1)", vec![array((100..800).map(shorter))], &shorter(777)),
+    ] {
+        compared.store(0, Relaxed);
+        let plan = subset(&order, filter, &params);
+        assert!(compared.load(Relaxed) < 1 << 20, "{compared:?} bytes for {filter}");
+        let seek = plan.seek().unwrap();
+        assert!(!seek.is_bounded(), "the store would compare rows with the edges of {filter}");
+        assert_eq!(plan.matches(&person(name), &|_| {}), Ok(true), "{filter}");
+    }
+
+    let names = array((0..5000).map(|number| format!("somebody.{number}@example.com")));
+    assert_eq!(subset(&order, "name = ANY ($1)", &[names]).seek().unwrap().stretches.len(), 5000);
+    assert!(subset(&order, "name > $1", &[long]).seek().unwrap().is_bounded());
+}
+
+/// One such comparison takes over a second, and a filter can ask for dozens on each row.
+#[tokio::test]
+async fn a_filter_pays_for_the_characters_that_glibc_is_slow_to_find() {
+    if rerun_with_libraries().unwrap() {
+        return;
+    }
+    let oracle = Oracle::with_locale(18, &["--locale=en_US.UTF-8"], libraries::environment().unwrap()).await;
+    oracle.ask("CREATE COLLATION pg_catalog.english (locale = 'en_US.UTF-8')").await.unwrap();
+    let mut describer = Describer::open(&Config::new(oracle.url())).await.unwrap();
+    let report = describer.collation(&CollationId::Predefined("english".into())).await.unwrap();
+    let order = reproduce(&report).unwrap();
+    let test = |text: String| {
+        let plan = subset(&order, "name > $1", &[format!("a{text}b")]);
+        plan.matches(&person(&format!("A{text}B")), &|_| {}).map(drop)
+    };
+    for text in ["\u{20000}".repeat(400), "\u{fff}".repeat(600), "a\u{20000}".repeat(40_000)] {
+        assert!(test(text).is_err_and(|error| error.0.contains("too much work")));
+    }
+    for unit in
+        ["Some words, 123. ", "漢字、ひらがな", "ภาษาไทย ", "हिन्दी ", "한국어 문장입니다. ", "😀", "a🥺🫠"]
+    {
+        assert_eq!(test(unit.repeat(1500 / unit.len())), Ok(()), "{unit}");
+    }
+}
