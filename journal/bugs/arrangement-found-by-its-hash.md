@@ -29,3 +29,7 @@ None.
 ## Tests
 
 `an_arrangement_is_not_taken_for_another_that_has_its_id` in `sv-query`.
+
+## Second reading
+
+I read the change in the catalog, the ingester and the fills, and found no way to reach an arrangement by its id alone. I did not make a real collision. Nothing was changed.

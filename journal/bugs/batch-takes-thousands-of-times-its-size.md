@@ -20,3 +20,8 @@ A message's named fields are parsed twice. The packed lists, which have nearly a
 ## Tests
 
 `repetitions` in the fuzz test of `sv-log`, and that test with the 2,000,000 inputs of `make fuzz`.
+
+## Second reading
+
+I looked for a real batch that the new bounds would refuse. Only the ingester's batcher makes one with changes, its size is not a setting, and it lists unchanged values in order.
+The fuzz tests of the log, the store, the cluster and filters pass at the size of `make fuzz INPUTS=200000`.

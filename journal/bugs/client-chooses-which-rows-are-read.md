@@ -19,3 +19,8 @@ The first subset by primary key of a large shape with claims loads that whole sh
 ## Tests
 
 `a_derived_key_from_a_claim_is_taken_before_one_that_the_client_chose` in `sv-query`, and `a_subset_cannot_make_the_source_read_another_users_row_by_its_primary_key` among the attacks.
+
+## Second reading
+
+I asked for single rows of two shapes with claims that have 500,000 rows each, one of them in 40,000 groups, under a budget of 100 KB. None was refused. The first took 2 s and 3 s, and later ones under 0.2 s.
+Both scripts pass. A shape that scans its table still lets a subset choose its rows, as `SECURITY.md` says.

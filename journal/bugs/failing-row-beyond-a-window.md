@@ -19,3 +19,8 @@ A window caches nothing beyond a failing row, so it may read the store more ofte
 ## Tests
 
 `a_row_that_fails_the_filter_ends_a_window_exactly_if_it_comes_before_the_window_is_full` in `sv-engine` compares a live client, one that resumes and a new one with that rule, over random transactions and with or without a cache.
+
+## Second reading
+
+I added moves by `IN` and `NOT IN`, both directions and limits from 1 to 4, over 4,000 random histories. The rule held for live, resumed and new clients.
+200 of them are kept as `a_failing_row_that_a_subquery_moves_ends_a_window_exactly_if_it_comes_before_the_window_is_full`.

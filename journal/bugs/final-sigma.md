@@ -27,3 +27,7 @@ A few more rare texts give a 400.
 ## Tests
 
 `casing.rs` in `sv-query` puts each of the first 131,071 characters around a sigma, and compares with Postgres.
+
+## Second reading
+
+I checked by reading that a row which fails `lower` cannot have a constant that is used as a key for its result. The script passes. Nothing was changed.

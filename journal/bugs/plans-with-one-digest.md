@@ -22,3 +22,8 @@ Clients whose filter has an `OR` refetch when they move between an earlier build
 ## Tests
 
 `sharing.rs` in the tests of `sv-query` and of `sv-engine`.
+
+## Second reading
+
+I looked for two plans without an `OR` that have one digest and differ in `keyed` or in their paths, and found none by reading. A cursor's paths are hashed together with their keys, so another choice of keys gives another handle.
+Both scripts pass. Nothing was changed.

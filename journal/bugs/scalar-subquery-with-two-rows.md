@@ -22,3 +22,8 @@ Such a plan has one more view and tests each row. If the subquery is correlated 
 ## Tests
 
 `a_subquery_that_is_one_value_fails_once_it_has_a_second_row` in `sv-engine`.
+
+## Second reading
+
+I ran fifteen filters over 400 random histories each, with negations, nested subqueries and windows, and compared a live client, one that resumes and a new one. Their rows never differed, and no new client was refused without a duplicate.
+While a duplicate exists, a scalar subquery inside another subquery can fail for one of them and not for another, if no row of the result depends on it. Nothing was changed.

@@ -20,3 +20,7 @@ Such a read is longer. The clients of a window that filters on such a key refetc
 ## Tests
 
 `seeks.rs` in `sv-query`, which also tries jsonb, intervals, numerics, floats and arrays of numerics.
+
+## Second reading
+
+I read the other ways into a seek: a list's stretches, a constant that is put in front of an order, and the groups that a subset skips. None lost a row, and the script passes. Nothing was changed.

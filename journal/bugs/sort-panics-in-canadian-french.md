@@ -21,3 +21,8 @@ Sorting in those collations makes two sort keys for each comparison, and a furth
 ## Tests
 
 `rows_are_in_a_total_order_even_if_they_differ_in_marks_and_ignorable_characters` in `sv-query`.
+
+## Second reading
+
+I looked for a cycle in 29 ICU collations and three of glibc, with hundreds to thousands of random sets of texts in each. They had contractions, marks, kana, jamo, Thai, Tibetan, digits and ignorable characters.
+There was none, and the script passes.

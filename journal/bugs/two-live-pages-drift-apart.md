@@ -22,3 +22,7 @@ None.
 ## Tests
 
 `two_live_pages_have_every_row_exactly_if_their_queries_do` in `sv-engine` plays the example, with and without an end.
+
+## Second reading
+
+The proof holds. Row 3 is in neither query's result, so sending it would break the promise that a state is its query's result. The two requests can each be made alone, so neither can be refused.

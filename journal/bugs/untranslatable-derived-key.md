@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `reads_and_the_stream_print_alike` in `sv-postgres` now reads such a key of each form beside a good one.
+
+## Second reading
+
+I read the check for each form of key, and found none that it leaves out. Both scripts pass. Nothing was changed.
