@@ -46,6 +46,7 @@ A stream whose own code takes longer in one of those states is in neither `shape
 
 ## Second reading
 
-Two more ways to tear one, both mended, each with stories. A new stream that resumed from a stored offset was taken for a stream of that URL whose listener was running. It is now told apart by its place, and by having no `cursor`.
+Three more ways to tear one, all mended, each with stories. A new stream that resumed from a stored offset was taken for a stream of that URL whose listener was running. It is now told apart by its place, and by having no `cursor`.
+A stream that is paused and resumed asks at once, while its listener still runs, so only a live request now counts. (Electric's client then runs two loops, and when one ends it is absent for 34 s. That is left.)
 And streams that all waited over 34 s in `onError`, as for one sign-in, were forgotten once the first came back. A stream that comes back late now has the others expected afresh, which can silence the listener for 34 s more.
 The argument above holds for what is left, a stream that waits that long while others go on. In Electric's client 1.5.28 nothing that the package can see follows the end of `onError`, and the stream keeps its error either way, so garbage collection tells nothing.

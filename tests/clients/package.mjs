@@ -251,6 +251,26 @@ story("two streams of one URL come back from a hidden page as two", async (page)
   await page.agrees()
 })
 
+story("a stream that is paused and resumed while its listener runs is absent until that has finished", async (page) => {
+  let setVisibility
+  const runtimeVisibility = { subscribe: (listener) => ((setVisibility = listener), () => {}) }
+  page.follow("a")
+  const b = page.follow("b", { runtimeVisibility })
+  await page.agrees()
+  const gate = b.stall()
+  page.node.commit()
+  await gate.reached
+  const announced = []
+  page.channel.onCheckpoint(({ position }) => announced.push(position))
+  page.node.commit()
+  await page.settle()
+  setVisibility("hidden")
+  setVisibility("visible")
+  await page.settle()
+  assert.deepEqual(announced, [])
+  gate.open()
+}, { patience: HOUR })
+
 story("a subset that was read ahead keeps its stream absent until a checkpoint has come that far", async (page) => {
   page.follow("a")
   const b = page.follow("b", { log: "changes_only" })

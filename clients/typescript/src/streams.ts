@@ -50,7 +50,8 @@ export class Stream {
 
   isAt(position: string) {
     const isAsking = this.request?.place.position === position && this.member?.isWaiting && this.member.isShown
-    return isAsking === true && this.readThrough <= BigInt(position)
+    // After a pause it asks at once, even if its listeners are still running, but that request is not live.
+    return isAsking === true && this.request!.isLive && this.readThrough <= BigInt(position)
   }
 
   isExpectedAt(now: number) {
