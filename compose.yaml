@@ -6,7 +6,6 @@ x-engine: &engine
   environment:
     SHAREDVIEW_DATABASE_URL: postgres://sync:${SYNC_PASSWORD:-password}@postgres/app
     SHAREDVIEW_SECRET: ${SHAREDVIEW_SECRET:?choose a secret of 16 bytes or more}
-  volumes: ["sharedview:/var/lib/sharedview"]
 
 services:
   postgres:
@@ -29,6 +28,8 @@ services:
   doctor:
     <<: *engine
     entrypoint: ["sh", "-c", "sharedview doctor > /var/lib/sharedview/fixes.sql || true"]
+    # The image's user may write here. The engine takes only an empty directory, so this is another volume than its own.
+    volumes: ["fixes:/var/lib/sharedview"]
     depends_on:
       postgres:
         condition: service_healthy
@@ -39,7 +40,7 @@ services:
     command: ["psql", "--host=postgres", "--username=postgres", "--set=ON_ERROR_STOP=1", "--file=/engine/fixes.sql", "app"]
     environment:
       PGPASSWORD: ${POSTGRES_PASSWORD:-password}
-    volumes: ["sharedview:/engine:ro"]
+    volumes: ["fixes:/engine:ro"]
     depends_on:
       doctor:
         condition: service_completed_successfully
@@ -47,6 +48,7 @@ services:
   sharedview:
     <<: *engine
     ports: ["127.0.0.1:3000:3000"]
+    volumes: ["sharedview:/var/lib/sharedview"]
     ulimits:
       nofile: 65536
     # It drains for up to 11 s, and then saves.
@@ -61,5 +63,6 @@ configs:
     content: CREATE ROLE sync LOGIN PASSWORD '${SYNC_PASSWORD:-password}';
 
 volumes:
+  fixes:
   postgres:
   sharedview:

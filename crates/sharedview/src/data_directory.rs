@@ -41,7 +41,11 @@ fn first_stranger(directory: &Path) -> io::Result<Option<String>> {
         let is_harmless = match &*name {
             "lock" => has_size(&entry.path(), 0),
             "spill" => fs::read_dir(entry.path()).is_ok_and(|mut files| files.next().is_none()),
-            "offset-ages.json" => true,
+            "offset-ages.json" | "offset-ages.new" => true,
+            "addresses" => has_only_lines(&entry.path(), |line| line.parse::<u64>().is_ok()),
+            "rival" => has_only_lines(&entry.path(), |line| {
+                line.starts_with("server ") || line.starts_with("database ")
+            }),
             name => BYSTANDERS.contains(&name),
         };
         if !is_harmless {
@@ -65,6 +69,10 @@ fn has_log_segment(log: &Path) -> bool {
     };
     let mut files = fs::read_dir(log).into_iter().flatten().flatten();
     files.any(|file| file.file_name().to_str().is_some_and(is_segment))
+}
+
+fn has_only_lines(file: &Path, is_ours: impl Fn(&str) -> bool) -> bool {
+    fs::read_to_string(file).is_ok_and(|text| text.lines().all(is_ours))
 }
 
 fn has_size(file: &Path, bytes: u64) -> bool {

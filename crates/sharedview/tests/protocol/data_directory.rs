@@ -10,7 +10,8 @@ use crate::options;
 
 #[tokio::test]
 async fn a_directory_that_holds_other_files_is_refused_and_left_as_it_is() -> Result<()> {
-    for file in ["lock", "log/20261231.log", "store/rows/orders.csv", "store/format", "node-id", "README"] {
+    let files = "lock log/20261231.log store/rows/orders.csv store/format node-id addresses rival README";
+    for file in files.split(' ') {
         let scratch = Scratch::new("project")?;
         let path = scratch.join("project").join(file);
         fs::create_dir_all(path.parent().unwrap())?;
@@ -41,4 +42,26 @@ async fn a_fresh_mount_is_taken_and_so_is_a_directory_of_an_earlier_build() -> R
     fs::remove_file(mount.join("sharedview-data-dir"))?;
     fs::write(mount.join("shapes.toml"), "")?;
     engine.restart().await
+}
+
+/// An ingester of a cluster writes these again if its directory is emptied while it runs.
+#[tokio::test]
+async fn a_directory_that_was_emptied_under_a_running_node_is_taken() -> Result<()> {
+    let (postgres, scratch) = (Postgres::start().await?, Scratch::new("emptied")?);
+    let directory = scratch.join("data");
+    fs::create_dir(&directory)?;
+    fs::write(directory.join("addresses"), "14695981039346656037\n1099511628211\n")?;
+    fs::write(directory.join("rival"), "server 1798849298143937")?;
+    let flags = options(&["--database-url", &postgres.url()]);
+    Engine::start_with(EngineOptions { data_dir: Some(directory), ..flags }).await.map(drop)
+}
+
+/// The doctor runs first there, and the engine would refuse a volume that held its output.
+#[test]
+fn the_compose_file_gives_the_engine_a_volume_of_its_own() {
+    let (_, services) = include_str!("../../../../compose.yaml").split_once("\nservices:").unwrap();
+    for service in services.split("\n\n") {
+        let is_engine = service.starts_with("  sharedview:");
+        assert_eq!(service.contains(r#""sharedview:/"#), is_engine, "{service}");
+    }
 }
