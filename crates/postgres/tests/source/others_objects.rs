@@ -4,13 +4,14 @@ use anyhow::Result;
 use sv_model::Catalog;
 use sv_ports::Source;
 use sv_postgres::{Config, PostgresSource, doctor, install_sql, uninstall};
-use sv_testbed::{Postgres, PostgresOptions};
+use sv_testbed::{Postgres, PostgresOptions, Scratch};
 
 use crate::follower::{Follower, refusal, start, until, url_as};
 
 on_each_version!(
     a_schema_of_the_engines_name_is_left_alone,
     what_the_application_puts_in_the_schema_or_builds_on_it_is_never_dropped,
+    a_refused_script_changes_nothing_even_if_psql_goes_on,
     a_schema_that_would_take_in_the_applications_tables_is_not_made,
     uninstall_takes_nothing_from_a_role_that_is_named_like_a_reader,
 );
@@ -102,6 +103,19 @@ async fn what_the_application_puts_in_the_schema_or_builds_on_it_is_never_droppe
         postgres.execute(unmake).await?;
     }
     Follower::open(&postgres.url(), Catalog::default()).await?.join("t").await
+}
+
+/// With `ON_ERROR_ROLLBACK`, which many have in their `.psqlrc`, an error undoes only its own statement.
+async fn a_refused_script_changes_nothing_even_if_psql_goes_on(options: PostgresOptions) -> Result<()> {
+    let (postgres, scratch) = (Postgres::start_with(options).await?, Scratch::new("script")?);
+    postgres
+        .execute("CREATE SCHEMA sharedview; CREATE FUNCTION sharedview.tax() RETURNS int RETURN 1")
+        .await?;
+    let script = scratch.join("install.sql");
+    std::fs::write(&script, install_sql(&Config::new(postgres.url())).await?)?;
+    let errors = postgres.shell(&format!("psql -v ON_ERROR_ROLLBACK=on -f {}", script.display())).await?;
+    assert!(errors[0].contains("did not make"), "{errors:?}");
+    postgres.execute("DROP FUNCTION sharedview.tax; DROP SCHEMA sharedview").await
 }
 
 /// The default `search_path` begins with the schema that has the role's name.
