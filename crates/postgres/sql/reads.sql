@@ -38,6 +38,14 @@ BEGIN
   RETURN ARRAY(SELECT relowner FROM pg_class WHERE oid = ANY (members) UNION SELECT typowner FROM pg_type WHERE oid = ANY (types));
 END $$;
 
+-- Whether every role may see every row of a table with row-level security.
+CREATE OR REPLACE FUNCTION @name@.hides_no_rows(relation oid) RETURNS bool LANGUAGE sql STABLE AS $$
+  SELECT (bool_and(polpermissive) AND bool_or(CASE WHEN polroles = '{0}' AND starts_with(polqual::text, '{CONST ')
+      THEN pg_get_expr(polqual, 0) = 'true' END)
+    AND has_schema_privilege('public', (SELECT relnamespace FROM pg_class WHERE oid = relation), 'USAGE')) IS TRUE
+  FROM pg_policy WHERE polrelid = relation AND polcmd IN ('r', '*')
+$$;
+
 -- BYPASSRLS applies to every table, and a reader has the rights of PUBLIC. This returns another table whose policies
 -- one of the `authors` could get past by running code as a reader with BYPASSRLS, or NULL if there is none.
 -- A schema that PUBLIC may not use is no defence, since views and pg_stats reach into it.
@@ -50,7 +58,8 @@ BEGIN
   RETURN (SELECT min(c.oid) FROM pg_class c WHERE CASE WHEN relrowsecurity AND relpersistence <> 't' AND c.oid <> root THEN
     has_any_column_privilege('public', c.oid, 'SELECT') AND pg_partition_root(c.oid) IS DISTINCT FROM root
     -- An owner can switch the policies off anyway.
-    AND EXISTS (SELECT FROM unnest(authors) author WHERE NOT pg_has_role(author, relowner, 'USAGE')) END);
+    AND EXISTS (SELECT FROM unnest(authors) author WHERE NOT pg_has_role(author, relowner, 'USAGE'))
+    AND NOT @name@.hides_no_rows(c.oid) END);
 END $$;
 
 -- Whether the table's `authors` gain nothing if its reads run as this role, which is its reader or its owner.
@@ -187,11 +196,13 @@ BEGIN
         AND pg_has_role(caller_name, relowner, 'USAGE') AND @name@.is_harmless_reader(root, relowner);
       IF NOT FOUND THEN RAISE insufficient_privilege; END IF;
     END IF;
-    -- REASSIGN OWNED can give the copy to any role, so it checks whom it runs as.
+    -- REASSIGN OWNED can give the copy to any role, and a table's owner can give its copy SECURITY INVOKER, a role or a
+    -- search path. So it checks whom it runs as, and that only SECURITY DEFINER has made it so.
     PERFORM @name@.run_without_triggers(ARRAY[
       format('CREATE OR REPLACE FUNCTION %s(query text, settings json) RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER AS %L',
-        copy, format('BEGIN IF current_user <> %L THEN RAISE insufficient_privilege; END IF; %s; END',
-          reader, (SELECT prosrc FROM pg_proc WHERE oid = '@name@.read_part'::regproc))),
+        copy, format($s$BEGIN IF pg_catalog.format('%%I %%I %%I', current_user, session_user, pg_catalog.current_setting('role'))
+            OPERATOR(pg_catalog.<>) %L THEN RAISE insufficient_privilege; END IF; %s; END$s$,
+          format('%I %I %I', reader, session_user, current_setting('role')), (SELECT prosrc FROM pg_proc WHERE oid = '@name@.read_part'::regproc))),
       format('ALTER FUNCTION %s OWNER TO %I', copy, reader),
       format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', copy),
       format('GRANT EXECUTE ON FUNCTION %s TO %I', copy, caller_name)]);
