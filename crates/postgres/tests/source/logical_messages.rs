@@ -14,6 +14,11 @@ on_each_version!(
 );
 
 const TABLE: &str = "CREATE TABLE t (id serial PRIMARY KEY)";
+/// An upgrade would begin a new history if the catalog had never been checked.
+const AS_OF_AN_EARLIER_BUILD: &str = "BEGIN; UPDATE sharedview.judged
+        SET snapshot = pg_current_snapshot(), written_by = pg_current_xact_id()::xid WHERE snapshot IS NULL; COMMIT;
+    ALTER TABLE sharedview.settings DROP ignores_messages;
+    COMMENT ON SCHEMA sharedview IS 'version 26, checksum 0'";
 
 async fn a_message_that_has_no_utf8_form_does_not_end_the_stream(options: PostgresOptions) -> Result<()> {
     let postgres = Postgres::start_with(options).await?;
@@ -62,11 +67,22 @@ async fn a_transaction_of_messages_is_streamed_only_in_a_history_that_an_earlier
     }
     follower.stop(&postgres).await?;
 
-    let earlier = "ALTER TABLE sharedview.settings DROP ignores_messages;
-        COMMENT ON SCHEMA sharedview IS 'version 26, checksum 0'";
-    postgres.execute(earlier).await?;
+    postgres.execute(AS_OF_AN_EARLIER_BUILD).await?;
     let mut follower = Follower::open(&postgres.url(), Catalog::default()).await?;
     follower.join("t").await?;
     assert!(is_streamed(&postgres, &mut follower, small).await?);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a message ended the stream")]
+async fn known_issue_a_message_can_end_the_stream_of_a_history_that_an_earlier_build_began() {
+    let postgres = Postgres::start().await.unwrap();
+    postgres.execute("CREATE DATABASE old ENCODING 'WIN1252' LOCALE 'C' TEMPLATE template0").await.unwrap();
+    let (url, client) = (postgres.url_of("old"), connect(&postgres.url_of("old")).await.unwrap());
+    Follower::open(&url, Catalog::default()).await.unwrap().stop(&postgres).await.unwrap();
+    client.batch_execute(AS_OF_AN_EARLIER_BUILD).await.unwrap();
+    let mut follower = Follower::open(&url, Catalog::default()).await.unwrap();
+    client.batch_execute("SELECT pg_logical_emit_message(true, chr(129), '')").await.unwrap();
+    follower.news().await.expect("a message ended the stream");
 }
