@@ -205,6 +205,10 @@ BEGIN
   RETURN inferred;
 END $$;
 
+CREATE OR REPLACE FUNCTION @name@.current_timeline() RETURNS text LANGUAGE sql AS $$
+  SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)
+$$;
+
 -- Returns `catalog_check::Outcome`. The stream has come to the position `after`, and has stopped at a transaction that
 -- wrote to a catalog. `writer` is its id and then its subtransactions'. A session that polls knows neither.
 --
@@ -218,7 +222,7 @@ DECLARE
   checked pg_snapshot := (SELECT snapshot FROM @name@.judged);
   checking pg_snapshot := pg_current_snapshot();
   writer_id xid8 := @name@.full_xid(writer[1], pg_snapshot_xmax(checking));
-  this_timeline text := left(pg_walfile_name(pg_current_wal_lsn()), 8);
+  this_timeline text := @name@.current_timeline();
   is_harmless bool := EXISTS (SELECT FROM @name@.harmless_writers WHERE id = writer_id);
   has_position bool := writer <> '{}' AND (skips_harmless OR NOT is_harmless)
     AND EXISTS (SELECT FROM @name@.judged WHERE timeline = this_timeline);
@@ -307,12 +311,15 @@ BEGIN
   IF (@name@.use_of_notices() ->> 0)::bool THEN PERFORM lo_unlink(lo_create(0)); END IF;
 END $$;
 
--- Returns `catalog_check::Beginning`. A leader calls it before it decodes anything.
+-- Returns `catalog_check::Beginning`. A leader calls it before it decodes anything. Whether dead links still count as
+-- accounted for depends on the transaction at which the stream first stops, so with any of those no check is due sooner.
 CREATE OR REPLACE FUNCTION @name@.begin_checks() RETURNS json LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM FROM @name@.judged FOR SHARE;
   PERFORM set_config('@name@.probe', pg_current_xact_id()::text, false);
   PERFORM @name@.request_check(), @name@.write_watermark();
   RETURN json_build_object('probe', pg_current_xact_id()::xid::text::int8,
-    'inferred', ARRAY(SELECT migration FROM @name@.inferred ORDER BY noted));
+    'inferred', ARRAY(SELECT migration FROM @name@.inferred ORDER BY noted),
+    'is_check_due', EXISTS (SELECT FROM @name@.judged WHERE timeline <> @name@.current_timeline())
+      AND NOT EXISTS (SELECT FROM @name@.followed WHERE row_versions IS NOT NULL AND dead_links > 0));
 END $$;

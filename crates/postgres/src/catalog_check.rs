@@ -87,6 +87,9 @@ pub struct Beginning {
     pub probe: Xid,
     /// What earlier leaders found, and the slot has yet to pass.
     pub inferred: Vec<InferredMigration>,
+    /// Whether the last check was on another timeline. Whatever the next one finds ends the history, so it should not
+    /// wait until the stream comes to the probe.
+    pub is_check_due: bool,
 }
 
 pub async fn begin(session: &SessionState) -> Result<Beginning> {

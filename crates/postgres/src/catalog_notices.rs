@@ -80,6 +80,12 @@ impl<'a> CatalogNotices<'a> {
         Ok(())
     }
 
+    /// Checks the catalog before the stream, which is at `position`, has come to any writer.
+    pub async fn check_first(&mut self, position: Position) -> Result<Vec<InferredMigration>> {
+        let Some(probe) = self.probe else { return Ok(Vec::new()) };
+        self.check(&CatalogWriter(vec![probe]), position).await
+    }
+
     fn has_checked(&self, writer: &CatalogWriter) -> bool {
         let recent = self.checked.as_ref().filter(|(_, at)| at.elapsed() < SNAPSHOT_LIFETIME);
         recent.is_some_and(|(snapshot, _)| snapshot.sees(writer.0[0]))

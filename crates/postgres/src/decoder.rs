@@ -5,6 +5,7 @@
 //! catalog, which may be far ahead.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -32,6 +33,7 @@ pub struct Decoder {
     last_commit: Position,
     /// The migrations without an event trigger that may yet take effect, in the order in which they were found.
     inferred: Vec<InferredMigration>,
+    carried: Vec<Range<Position>>,
     /// The columns that this transaction has altered without an event trigger, in tables that it has not written to.
     /// It is not known which of its rows came before the change.
     touched: BTreeMap<TableId, Vec<Slot>>,
@@ -134,6 +136,7 @@ impl Decoder {
             catalog_at,
             last_commit: start,
             inferred: Vec::new(),
+            carried: Vec::new(),
             touched: BTreeMap::new(),
             rewriting: BTreeMap::new(),
             transaction_bytes: 0,
@@ -162,6 +165,9 @@ impl Decoder {
     pub fn begin(&mut self, anchor: Anchor, events: &mut Vec<SourceEvent>) {
         self.transaction = Some(anchor);
         events.push(SourceEvent::Begin(anchor));
+        let places = self.inferred.iter().map(|migration| migration.after);
+        let first_due = places.filter(|after| (self.last_commit..anchor.position).contains(after)).min();
+        self.carried.extend(first_due.map(|after| after..anchor.position));
         if !self.is_repeating() {
             self.apply_inferred(anchor, events);
         }
@@ -177,6 +183,12 @@ impl Decoder {
     pub fn limit_progress(&self, complete: Position) -> Position {
         let waiting = self.inferred.iter().map(|migration| migration.after);
         waiting.filter(|after| *after >= self.last_commit).fold(complete, Position::min)
+    }
+
+    /// The spans from a migration to the transaction that carries it, since the last call. The slot must not rest inside
+    /// one, or the next leader would decode that transaction without the migration.
+    pub fn take_carried(&mut self) -> Vec<Range<Position>> {
+        std::mem::take(&mut self.carried)
     }
 
     fn apply_inferred(&mut self, anchor: Anchor, events: &mut Vec<SourceEvent>) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
@@ -66,6 +67,7 @@ pub fn spawn(
             announced: HashMap::default(),
             decoded: Decoded::default(),
             commits: Vec::new(),
+            carried: Vec::new(),
         };
         let error = tokio::select! {
             Err(error) = shared.during(stream.run()) => error,
@@ -96,6 +98,8 @@ struct Stream<'a> {
     /// What has been decoded and not yet handed on, and the commits in it.
     decoded: Decoded,
     commits: Vec<(Position, Xid)>,
+    /// What [`Decoder::take_carried`] has returned, until the slot has passed it.
+    carried: Vec<Range<Position>>,
 }
 
 /// Why decoding has stopped before the end of what has arrived.
@@ -116,9 +120,13 @@ impl Stream<'_> {
             EventTable { table: installation.catalog_events, history: installation.secret.clone() };
         let (catalog, catalog_at) = session.first_catalog.get().expect("it has been followed");
         let mut decoder = Decoder::new(event_table, catalog, *catalog_at, self.position);
-        let Beginning { probe, inferred } = self.checking(catalog_check::begin(session)).await?;
+        let Beginning { probe, inferred, is_check_due } =
+            self.checking(catalog_check::begin(session)).await?;
         let mut notices = CatalogNotices::new(session, probe);
         decoder.expect(inferred);
+        if is_check_due {
+            decoder.expect(self.checking(notices.check_first(self.position)).await?);
+        }
         let mut last_read = 0;
         loop {
             let stop = self.decode(&mut decoder, &mut notices)?;
@@ -171,6 +179,7 @@ impl Stream<'_> {
         if !partition_writes.is_empty() {
             self.checking(catalog_check::check_partitions(session, &partition_writes)).await?;
         }
+        self.carried.extend(decoder.take_carried());
         session.pending_commits.lock().advance(self.position, self.commits.drain(..));
         session.decoded.send_replace(self.position);
         if !self.decoded.events.is_empty() {
@@ -335,6 +344,8 @@ impl Stream<'_> {
     async fn send_status(&mut self) -> Result<()> {
         let acknowledged = Position(self.session.acknowledged.load(Ordering::Relaxed));
         let forgettable = acknowledged.min(self.session.pending_commits.lock().visible_through());
+        self.carried.retain(|span| forgettable < span.end);
+        let forgettable = self.carried.iter().map(|span| span.start).fold(forgettable, Position::min);
         // Postgres expects the position of the first byte that is still wanted.
         let [written, flushed] = [self.position, forgettable].map(|position| (position.0 + 1).to_be_bytes());
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;

@@ -23,6 +23,7 @@ mod connections;
 mod covered_up;
 mod deadlocks;
 mod follower;
+mod handovers;
 mod identities;
 mod impostors;
 mod inferred;

@@ -1,0 +1,66 @@
+//! What a leader without event triggers must leave to the next, and what the next must do first.
+
+use anyhow::Result;
+use sv_testbed::PostgresOptions;
+
+use crate::follower::until;
+use crate::inferred::{Owner, REWRITE, WITNESS};
+
+on_each_version!(
+    a_migration_has_a_position_as_soon_as_a_promoted_standby_has_streamed_anything,
+    an_invisible_commit_that_carries_a_migration_keeps_the_slot_before_that_migration,
+);
+
+async fn a_migration_has_a_position_as_soon_as_a_promoted_standby_has_streamed_anything(
+    options: PostgresOptions,
+) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    let mut follower = owner.follow().await?;
+    owner.run("ALTER TABLE witness ADD filler text").await?;
+    follower.news().await?;
+    follower.acknowledge(&owner.postgres, follower.position).await?;
+    let promote =
+        "UPDATE sharedview.judged SET timeline = '00000000', written_by = pg_current_xact_id()::xid";
+    // This is more than is read ahead, so the stream cannot reach the new leader's own commits until the test reads on.
+    let backlog = "DO $$ BEGIN FOR id IN 1..200 LOOP INSERT INTO s.witness VALUES (id, repeat('x', 200000)); COMMIT; END LOOP; END $$";
+    let catalog = follower.catalog.clone();
+    follower.stop(&owner.postgres).await?;
+    for sql in [promote, backlog] {
+        owner.postgres.execute(sql).await?;
+    }
+
+    let mut follower = owner.resume(catalog).await?;
+    while follower.changes.is_empty() {
+        follower.step().await?;
+    }
+    owner.run(REWRITE).await?;
+    assert_eq!(follower.news().await?[200..], ["Columns([5])"]);
+    Ok(())
+}
+
+/// The saved log may yet lose the end of that commit, and the next leader must then decode it as this one did.
+async fn an_invisible_commit_that_carries_a_migration_keeps_the_slot_before_that_migration(
+    options: PostgresOptions,
+) -> Result<()> {
+    let options = options.set("synchronous_standby_names", "absent").set("synchronous_commit", "local");
+    let owner = Owner::start(options).await?;
+    let (postgres, mut follower) = (&owner.postgres, owner.follow().await?);
+    follower.news().await?;
+    let (catalog, before) = (follower.catalog.clone(), follower.position);
+
+    // This lock keeps the check waiting, so that the next commit is not the check's own.
+    let (holder, writer) = (postgres.connect().await?, postgres.connect().await?);
+    holder.batch_execute("BEGIN; SELECT FROM sharedview.judged FOR UPDATE").await?;
+    owner.run(REWRITE).await?;
+    let insert = format!("SET search_path = s; SET synchronous_commit = on; {WITNESS}");
+    tokio::spawn(async move { writer.batch_execute(&insert).await });
+    until(postgres, "SELECT bool_or(wait_event = 'SyncRep') FROM pg_stat_activity").await?;
+    holder.batch_execute("COMMIT").await?;
+    assert_eq!(follower.news().await?, ["Columns([5])", "> 7"]);
+
+    follower.opened.session.acknowledge(follower.position);
+    follower.acknowledge(postgres, before).await?;
+    follower.stop(postgres).await?;
+    assert_eq!(owner.resume(catalog).await?.news().await?, ["Columns([5])", "> 7"]);
+    Ok(())
+}
