@@ -21,6 +21,9 @@ const MAX_RECORD_BYTES: usize = 4 << 20;
 const PREFIX_BYTES: u64 = 4;
 /// Old records are dropped a file at a time. This many files make up the bound on the log's size.
 const SEGMENTS: u64 = 32;
+/// The newest two files are never dropped, and a disk may be full long before the bound. So while the log is small, a
+/// file is also full once it has this many bytes and an eighth of the log.
+const SMALL_SEGMENT_BYTES: u64 = 2 << 20;
 
 struct RecordFile {
     first: u64,
@@ -123,7 +126,7 @@ impl RecordDirectory {
         if self.last_sequence() != after {
             return Ok(None);
         }
-        if self.segments.lock().back().is_none_or(|last| last.bytes() > self.max_bytes / SEGMENTS) {
+        if self.needs_new_segment() {
             let segment = RecordFile::open(self.path.join(format!("{:020}.log", after + 1)), after + 1)?;
             self.handle.sync_all()?;
             self.segments.lock().push_back(segment);
@@ -141,6 +144,13 @@ impl RecordDirectory {
             last.offsets.push(offset + framed.len() as u64);
             last.next_sequence() - 1
         })))
+    }
+
+    fn needs_new_segment(&self) -> bool {
+        let segments = self.segments.lock();
+        let share = segments.iter().map(RecordFile::bytes).sum::<u64>() / 8;
+        let limit = share.max(SMALL_SEGMENT_BYTES).min(self.max_bytes / SEGMENTS);
+        segments.back().is_none_or(|last| last.bytes() > limit)
     }
 
     fn with_last<T>(&self, action: impl FnOnce(&mut RecordFile) -> T) -> T {

@@ -138,3 +138,17 @@ async fn the_directory_stays_within_its_bound() {
     assert!((900_000..1_150_000).contains(&bytes), "{bytes}");
     assert_eq!(Reader::new(&*open(directory.path()).await, place).start().await.position, Position(101));
 }
+
+/// A disk may be full long before the log has reached its bound.
+#[tokio::test]
+async fn old_records_are_dropped_from_a_log_that_is_far_below_its_bound() {
+    let directory = tempfile::tempdir().unwrap();
+    let log =
+        BatchLog::on_disk(directory.path(), Config { max_age: Duration::ZERO, ..Config::default() }).unwrap();
+    let mut writer = Writer::take_over(&*log).await.unwrap();
+    writer.row_bytes = 500_000;
+    writer.save(40).await;
+    let sizes = segments(directory.path()).into_iter().filter_map(|path| Some(path.metadata().ok()?.len()));
+    let bytes: u64 = sizes.sum();
+    assert!(bytes < 10_000_000, "{bytes}");
+}

@@ -1,6 +1,7 @@
 //! The engine from outside: a real Postgres on one side, HTTP on the other, and the checker as judge.
 
 mod bad_input;
+mod catching_up;
 mod cluster;
 #[cfg(target_os = "linux")]
 mod collations;
