@@ -31,3 +31,7 @@ Format: an envelope has the optional field `server`, and there is a new call, `C
 - `ingest`: `a_leader_that_cannot_confirm_its_place_falls_silent_until_it_can` and `a_leader_that_has_been_replaced_does_not_confirm_its_head`.
 - `log`: `a_process_that_follows_a_replaced_leader_cannot_confirm_its_epoch`.
 - `serve`: `a_node_that_cannot_confirm_its_history_does_not_say_that_a_clients_was_undone`.
+
+## Second reading
+
+It survived a reading of the lease under an idle log, a paused leader and a full JetStream, each of which renews it. Within the lease a client with no handle can still be given the old primary's rows, as is said above. Nothing was changed.

@@ -19,3 +19,8 @@ None.
 ## Tests
 
 `log`: `a_full_disk_is_trimmed_by_age_even_by_a_leader_that_has_saved_nothing`.
+
+## Second reading
+
+It broke with the default `--replay-bytes`: the script stalled again, since the newest two files are never dropped, and each could take 64 MiB. While the log is small, a file now ends at 2 MiB or an eighth of the log
+(`old_records_are_dropped_from_a_log_that_is_far_below_its_bound` in `log`), and the script passes either way. By reading, a disk can still stay full if it fills before the catalog is next saved, which takes a sixteenth of `--replay-age` or of `--replay-bytes`.

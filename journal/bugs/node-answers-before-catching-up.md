@@ -26,3 +26,8 @@ A node needs the leading ingester and JetStream to answer once before it is read
 
 - `serve`: `a_node_that_starts_answers_nobody_until_it_has_what_was_committed_before` and `nor_does_one_that_comes_out_of_a_silence_a_pause_or_an_epoch`.
 - `ingest`: `a_new_leader_says_that_it_is_catching_up_until_it_has_broadcast_its_backlog`.
+
+## Second reading
+
+It survived. Every node was restarted behind a large open transaction, with and without other commits, and all became ready. The target is fixed when the log returns, so load cannot move it, but another silence of 6 s begins the catch-up again.
+By reading: a client that stayed connected gets `up-to-date` at exact but old positions while a backlog drains, as it does whenever the stream is late. The 503 of a store node had no test. That and the restarts are now in `end_to_end/catching_up.rs`.

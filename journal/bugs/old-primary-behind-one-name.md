@@ -23,3 +23,7 @@ One short connection to Postgres every 5 s.
 ## Tests
 
 `end_to_end`: `an_old_primary_that_goes_on_streaming_is_left_when_its_address_has_moved` and `of_two_primaries_on_one_timeline_the_first_in_the_url_is_followed`.
+
+## Second reading
+
+It survived a reading. A failed connection does not end the session, and two addresses of one server are not taken for two primaries. The argument that no fix exists holds: nothing but a message can change a client's rows.

@@ -30,3 +30,7 @@ None.
 ## Tests
 
 `ingest`: `known_issue_a_restore_with_memory_is_missed_if_only_a_client_remembers_what_it_undid`, which is expected to fail.
+
+## Second reading
+
+The proof holds for what it claims, since the two requests and the servers' states are equal. It does not cover an offset that says more than a position, so the bug has a fix left to try.

@@ -22,3 +22,8 @@ The slot is one transaction further behind.
 ## Tests
 
 `ingest`: `the_slot_stays_where_the_source_left_off_while_a_transaction_is_partly_saved`.
+
+## Second reading
+
+It broke. The source holds the slot back to the byte before a commit that is not known to be visible, whatever ingest has acknowledged. If that commit carried a migration, a leader that decoded it again left the migration out.
+The stream now keeps the slot out of the span from a migration to the commit that carries it. The test is `an_invisible_commit_that_carries_a_migration_keeps_the_slot_before_that_migration` in `postgres`. The script still passes.

@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `end_to_end`: `a_process_that_could_not_lead_does_not_say_that_it_stands_by`.
+
+## Second reading
+
+It survived a reading. The examination is not repeated while the connection lasts, so a right that is revoked later shows only when the standby tries to lead.

@@ -19,3 +19,7 @@ If a leader is paused after it has taken the slot of a new database and before i
 ## Tests
 
 `end_to_end`: `a_node_of_another_cluster_evicts_nobody_and_takes_over_only_a_free_slot`.
+
+## Second reading
+
+It survived a reading. A node of another database evicts nobody. One whose log is of the same database cannot be told from a standby, unless that log is private.

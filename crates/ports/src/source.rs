@@ -106,7 +106,7 @@ pub struct SourceServer {
 pub enum Kinship {
     /// The address that led to the other server now leads to this one, as after a restart or a change of DNS.
     SameAddress,
-    /// The source's addresses include both, or this one was a standby that copied the slot.
+    /// The source's addresses include both, or this one was a standby that copied the slot, which is still unused.
     Replica,
     Unknown,
 }

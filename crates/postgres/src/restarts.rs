@@ -40,7 +40,7 @@ pub async fn first(primary: &Primary, after: Position) -> Result<Option<Position
 }
 
 /// The ancestors of a timeline, oldest first, each with the position at which the next one branched off.
-async fn ended_timelines(connection: &mut Connection, timeline: u32) -> Result<Vec<(u32, u64)>> {
+pub async fn ended_timelines(connection: &mut Connection, timeline: u32) -> Result<Vec<(u32, u64)>> {
     if timeline == 1 {
         return Ok(Vec::new());
     }

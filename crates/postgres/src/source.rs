@@ -22,7 +22,7 @@ use crate::session::{AcquiredSlot, Session, SessionState};
 use crate::setup::{self, Server, Slot};
 use crate::spool::Spools;
 use crate::stuck::Stuck;
-use crate::{monitor, promotion, stream};
+use crate::{monitor, promotion, restarts, stream};
 
 /// The walsender sends a block when it holds this much, and no commit passes while it does. The default of 64 MB takes
 /// about a second. A smaller setting is left as it is.
@@ -41,7 +41,7 @@ pub struct PostgresSource {
     waiting: Mutex<Option<(Arc<Address>, Connection)>>,
     held_slot_start: Mutex<Option<Position>>,
     held_slot_database: Mutex<Option<String>>,
-    /// The address of the last server that was asked for the slot, and whether its slot was copied from a primary.
+    /// The address of the last server that was asked for the slot, and whether that was an unused copy.
     reached: Mutex<Option<(Arc<Address>, bool)>>,
     stuck: Stuck,
     /// Whether the last session ended because it could not keep the transactions in progress. The next one has
@@ -99,7 +99,7 @@ impl PostgresSource {
         };
         let server = answered(Server::inspect(&mut control, &self.target)).await?;
         self.target.hosts.note_server(server.started_at, address);
-        *self.reached.lock() = Some((address.clone(), server.slot.as_ref().is_some_and(|slot| slot.is_copy)));
+        *self.reached.lock() = Some((address.clone(), false));
         // On a standby, the holder is the worker that copies the slot.
         if let Some(slot) = server.slot.as_ref().filter(|slot| slot.is_ours && !server.is_standby)
             && let Some(holder) = slot.holder
@@ -185,6 +185,8 @@ impl PostgresSource {
         let [system, timeline] = first_row(&mut replication, "IDENTIFY_SYSTEM").await?;
         let [started_at] = first_row(&mut replication, START_TIME).await?;
         let server = SourceServer { timeline: number(&timeline)?, started_at: number(&started_at)? };
+        let is_unused = is_unused_copy(&mut replication, inspected.slot.as_ref(), server.timeline).await?;
+        *self.reached.lock() = Some((address.clone(), is_unused));
         // With another secret the catalog events in the log do not count, so that is another history too.
         let about = "SELECT pg_backend_pid(), (SELECT oid FROM pg_database WHERE datname = current_database()), \
             left(md5(secret), 16), (ignores_messages IS NOT TRUE)::text FROM @name@.settings";
@@ -277,6 +279,16 @@ impl Source for PostgresSource {
             _ => "connecting to Postgres",
         };
         SourceHealth { delay: Some(Outage::Source(delay.into())), ..SourceHealth::default() }
+    }
+}
+
+/// Whether the server copied the slot as a standby, and no leader has moved it since the promotion. Postgres marks a copy
+/// for ever, so the mark alone is also on every later snapshot of the server's disk.
+async fn is_unused_copy(replication: &mut Connection, slot: Option<&Slot>, timeline: u32) -> Result<bool> {
+    let Some(slot) = slot.filter(|slot| slot.is_copy) else { return Ok(false) };
+    match restarts::ended_timelines(replication, timeline).await {
+        Err(Error::Server { .. }) => Ok(true),
+        ended => Ok(ended?.last().is_some_and(|(_, fork)| slot.start().0 <= *fork)),
     }
 }
 

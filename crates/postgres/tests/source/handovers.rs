@@ -1,9 +1,12 @@
-//! What a leader without event triggers must leave to the next, and what the next must do first.
+//! What a leader must leave to the next, and what the next must do first.
 
 use anyhow::Result;
-use sv_testbed::PostgresOptions;
+use sv_model::Catalog;
+use sv_ports::{Kinship, Source};
+use sv_postgres::{Config, PostgresSource};
+use sv_testbed::{PostgresOptions, free_port};
 
-use crate::follower::until;
+use crate::follower::{Follower, start, until};
 use crate::inferred::{Owner, REWRITE, WITNESS};
 
 on_each_version!(
@@ -62,5 +65,32 @@ async fn an_invisible_commit_that_carries_a_migration_keeps_the_slot_before_that
     follower.acknowledge(postgres, before).await?;
     follower.stop(postgres).await?;
     assert_eq!(owner.resume(catalog).await?.news().await?, ["Columns([5])", "> 7"]);
+    Ok(())
+}
+
+/// A snapshot of that server's disk has the slot too, and is not its successor.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copied_slot_shows_a_promotion_only_until_a_leader_has_used_it() -> Result<()> {
+    let (primary, mut follower) = start(PostgresOptions { version: 18, ..Default::default() }, "").await?;
+    let (standby, old) = (primary.standby(free_port()?, &[]).await?, follower.opened.server);
+    let keep_up = async {
+        loop {
+            follower.step().await?;
+            follower.opened.session.acknowledge(follower.position);
+        }
+    };
+    tokio::select! {
+        copied = primary.wait_for_slot_copy(&standby) => copied?,
+        failure = keep_up => return failure,
+    }
+    standby.promote().await?;
+    for expected in [Kinship::Replica, Kinship::Unknown] {
+        let source = PostgresSource::new(Config::new(standby.url()))?;
+        let mut follower = Follower::take(&source, Catalog::default()).await?;
+        assert_eq!(source.kinship(old), expected);
+        follower.news().await?;
+        follower.acknowledge(&standby, follower.position).await?;
+        follower.stop(&standby).await?;
+    }
     Ok(())
 }
