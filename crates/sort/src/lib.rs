@@ -31,6 +31,11 @@ impl Entry<'_> {
         lengths(bytes).map(|(key, value)| HEADER_BYTES + key + value)
     }
 
+    /// The same without its value.
+    fn length_through_key(bytes: &[u8]) -> Option<usize> {
+        lengths(bytes).map(|(key, _)| HEADER_BYTES + key)
+    }
+
     fn at_front(bytes: &[u8]) -> Entry<'_> {
         let (key, value) = lengths(bytes).expect("the entry is whole");
         Entry { key: &bytes[HEADER_BYTES..][..key], value: &bytes[HEADER_BYTES + key..][..value] }
@@ -127,7 +132,7 @@ impl Sorted {
         let mut runs = BinaryHeap::new();
         for (number, (medium, unread)) in on_disk.chain([in_memory]).enumerate() {
             let mut run = Box::new(Run { number, medium, unread, read_bytes, buffer: Vec::new(), start: 0 });
-            if run.load_entry()? {
+            if run.load(Entry::length_through_key)? {
                 runs.push(run);
             }
         }
@@ -147,13 +152,21 @@ impl Merge {
             && let Some(mut run) = self.runs.peek_mut()
         {
             run.start += Entry::length(&run.buffer[run.start..]).expect("the entry is whole");
-            match run.load_entry() {
+            run.release_wide_entry();
+            match run.load(Entry::length_through_key) {
                 Ok(true) => {}
                 ended => {
                     PeekMut::pop(run);
                     ended?;
                 }
             }
+        }
+        // Only this run holds a whole entry, since every run may begin with a wide one.
+        if self.runs.peek().is_some_and(|run| !run.has(Entry::length))
+            && let Some(mut run) = self.runs.peek_mut()
+            && !run.load(Entry::length)?
+        {
+            return Err(io::ErrorKind::UnexpectedEof.into());
         }
         Ok(self.runs.peek().map(|run| run.entry()))
     }
@@ -164,7 +177,7 @@ enum Medium {
     Memory(Arc<Vec<u8>>),
 }
 
-/// A run that is being merged. Its current entry is at `start` in the buffer.
+/// A run that is being merged. Its current entry is at `start` in the buffer, at least as far as the end of its key.
 struct Run {
     number: usize,
     medium: Medium,
@@ -179,11 +192,28 @@ impl Run {
         Entry::at_front(&self.buffer[self.start..])
     }
 
-    /// Reads until all of the current entry is in the buffer. It returns false at the end of the run.
-    fn load_entry(&mut self) -> io::Result<bool> {
+    fn key(&self) -> &[u8] {
+        let entry = &self.buffer[self.start..];
+        &entry[HEADER_BYTES..Entry::length_through_key(entry).expect("the key is whole")]
+    }
+
+    fn has(&self, wanted: fn(&[u8]) -> Option<usize>) -> bool {
+        let entry = &self.buffer[self.start..];
+        wanted(entry).is_some_and(|length| length <= entry.len())
+    }
+
+    /// Gives back the memory that an entry took which was wider than a read.
+    fn release_wide_entry(&mut self) {
+        if self.buffer.capacity() > 4 * self.read_bytes {
+            self.buffer = self.buffer[std::mem::take(&mut self.start)..].to_vec();
+        }
+    }
+
+    /// Reads until the wanted part of the current entry is in the buffer. It returns false at the end of the run.
+    fn load(&mut self, wanted: fn(&[u8]) -> Option<usize>) -> io::Result<bool> {
         loop {
             let loaded = self.buffer.len() - self.start;
-            let length = Entry::length(&self.buffer[self.start..]).unwrap_or(HEADER_BYTES);
+            let length = wanted(&self.buffer[self.start..]).unwrap_or(HEADER_BYTES);
             if loaded >= length || self.unread.is_empty() {
                 return Ok(loaded >= length);
             }
@@ -204,7 +234,7 @@ impl Run {
 /// The run with the least key is the greatest, and so is at the top of the heap. Of equal keys, the earlier run's is.
 impl Ord for Run {
     fn cmp(&self, other: &Run) -> Ordering {
-        (other.entry().key, other.number).cmp(&(self.entry().key, self.number))
+        (other.key(), other.number).cmp(&(self.key(), self.number))
     }
 }
 
@@ -225,6 +255,23 @@ impl Eq for Run {}
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_merge_holds_one_wide_entry_at_a_time() -> io::Result<()> {
+        let (mut sorter, wide) = (Sorter::default(), vec![7; 4 << 20]);
+        for _ in 0..12 {
+            sorter.push(&[b"a"], &[&wide]);
+            sorter.push(&[b"b"], &[b"narrow"]);
+            sorter.spill(&std::env::temp_dir())?;
+        }
+        let mut merge = sorter.finish().merge()?;
+        for value in [&wide[..], b"narrow"].into_iter().flat_map(|value| [value; 12]) {
+            assert!(merge.next_entry()?.is_some_and(|entry| entry.value == value));
+            let held: usize = merge.runs.iter().map(|run| run.buffer.capacity()).sum();
+            assert!(held <= MERGE_BYTES + wide.len(), "it holds {held} bytes");
+        }
+        Ok(())
+    }
 
     #[test]
     fn the_order_is_that_of_a_stable_sort_wherever_the_runs_end() -> io::Result<()> {
