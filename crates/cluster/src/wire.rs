@@ -7,7 +7,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sv_model::collation::{CollationId, CollationReport};
 use sv_model::{
-    Arrangement, ColumnId, DecodeError, Position, SourceHistory, TableId, TableName, UnknownFields, format,
+    Arrangement, ColumnId, DecodeError, Position, SourceHistory, TableId, TableName, UnknownFields, Want,
+    format,
 };
 use sv_ports::{
     FillPart, FillRequest, Health, IngestError, NodeId, Page, Priority, Read, ShardSet, SourceSnapshot,
@@ -54,6 +55,14 @@ impl NodeRequest {
     pub fn fallback(&self) -> Option<NodeRequest> {
         // Such a leader omits no column, so any position will do. Nor can it confirm its head.
         matches!(self, NodeRequest::UseColumns(_) | NodeRequest::ConfirmedHead).then_some(NodeRequest::Head)
+    }
+
+    /// What to answer if the reply is too large for a frame. A client that refetches no longer needs that part of the
+    /// history. A first sync's rows have no such answer, since it would only be told to start again for ever.
+    pub fn reply_if_too_large(&self) -> Option<NodeReply> {
+        let (NodeRequest::Read(read) | NodeRequest::ReadResident(read)) = self else { return None };
+        let is_history = matches!(read.want, Want::Changes { .. }) || read.priority <= Priority::Resume;
+        is_history.then_some(NodeReply::StoreFailed(StoreError::TooOld))
     }
 
     /// Each priority has a connection of its own.

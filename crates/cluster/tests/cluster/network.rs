@@ -7,9 +7,9 @@ use anyhow::{Result, ensure};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use sv_cluster::net::{Credentials, Dialer, PeerTls, listen};
-use sv_cluster::wire::{Announcement, NodeReply, NodeRequest, Secret};
+use sv_cluster::wire::{Announcement, MAX_FRAME_BYTES, NodeReply, NodeRequest, Secret};
 use sv_cluster::{ClusterNode, PeerTransport, Roster};
-use sv_model::SourceHistory;
+use sv_model::{Change, Position, Row, SourceHistory, Transaction, Want};
 use sv_ports::*;
 use sv_testbed::{Link, Proxy, eventually};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -176,4 +176,28 @@ async fn what_a_call_costs() {
     let began = std::time::Instant::now();
     futures::stream::iter(0..200_000).map(|_| head(&dialer, &to)).buffer_unordered(64).count().await;
     println!("{:.0} calls/s, 64 at a time", 200_000.0 / began.elapsed().as_secs_f64());
+}
+
+#[tokio::test]
+async fn a_change_that_is_too_large_for_a_frame_makes_its_readers_refetch() {
+    let wide = vec![0; MAX_FRAME_BYTES];
+    let new = Some(Row::new([&b"1"[..], b"0", &wide].map(Some)));
+    let (position, changes) = (Position(10), [Change { table: TABLE, old: None, new }].into_iter().collect());
+    let history = History(vec![Transaction { position, xid: 1, committed_at: 0, catalog: None, changes }]);
+    let copy = ModelCopy::new(&Arc::new(Mutex::new(history)));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, roster) = (listener.local_addr().unwrap().to_string(), Arc::new(Roster::new(LONG)));
+    let node = Arc::new(ClusterNode::new(NodeId(7), address, None, Some(copy.clone()), roster));
+    let to = node.announcement();
+    copy.state.lock().complete = groups([0]).iter().map(Shard::of).collect();
+    tokio::spawn(listen(listener, credentials("right", None), node));
+
+    let dialer = Dialer::new(credentials("right", None));
+    let read = read_of(groups([0]), Want::Changes { after: Position(0), through: position });
+    let is_told_to_refetch = || async {
+        let reply = dialer.call(&to, NodeRequest::Read(read.clone())).next().await;
+        ensure!(matches!(reply, Some(Ok(NodeReply::StoreFailed(StoreError::TooOld)))), "{reply:?}");
+        Ok(())
+    };
+    eventually("a refetch", LONG, is_told_to_refetch).await.unwrap();
 }
