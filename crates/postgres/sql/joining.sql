@@ -84,6 +84,15 @@ EXCEPTION WHEN insufficient_privilege THEN
       || @name@.publication_preparations(root), '; ')));
 END $$;
 
+-- Whether Postgres can convert the table's definition to UTF-8. If it cannot, the event of the join would end the stream.
+CREATE OR REPLACE FUNCTION @name@.is_describable(root oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF getdatabaseencoding() <> 'UTF8' THEN PERFORM convert_to(@name@.describe(root)::text, 'UTF8'); END IF;
+  RETURN true;
+EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character THEN
+  RETURN false;
+END $$;
+
 -- The first step of a join. Returns the table's oid, and what to `prepare` before calling it again. Once nothing is
 -- left, the table's writers must end before the last step, because what they wrote until now is never streamed.
 CREATE OR REPLACE FUNCTION @name@.publish(schema_name text, table_name text) RETURNS json
@@ -106,6 +115,9 @@ BEGIN
       RAISE USING ERRCODE = 'SV002', MESSAGE = @name@.why_unreadable(joining);
     END IF;
     PERFORM @name@.refuse(format('the engine may not read %s. `sharedview doctor` prints the SQL that allows it', joining::regclass));
+  END IF;
+  IF NOT @name@.is_describable(joining) THEN
+    PERFORM @name@.refuse(format('%s has a column, a type or an enum label whose name cannot be converted to UTF-8', joining::regclass));
   END IF;
   IF @name@.is_detaching(joining) THEN
     RAISE object_in_use USING MESSAGE = format('%s cannot join until DETACH PARTITION ends, or is finalized', joining::regclass);

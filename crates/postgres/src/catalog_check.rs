@@ -157,7 +157,7 @@ pub async fn call<T: DeserializeOwned>(session: &SessionState, sql: &str, parame
             Err(error) if error.is_contention() => {
                 session.symptoms.lock().catalog_check = Some(CATALOG_LOCKED)
             }
-            Err(error) if error.is(code::OBJECT_IN_USE) => return Err(Error::StreamEnded),
+            Err(error) if error.is(code::OBJECT_IN_USE) => return Err(session.lost_slot(Error::StreamEnded)),
             outcome => {
                 let is_over = |symptom: &mut &str| [CATALOG_LOCKED, CHECK_IS_LONG].contains(symptom);
                 session.symptoms.lock().catalog_check.take_if(is_over);

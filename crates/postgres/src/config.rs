@@ -6,6 +6,7 @@ use sv_ports::IngestError;
 use crate::client::{Address, Connection};
 use crate::error::{Error, Result};
 use crate::hosts::Hosts;
+use crate::restarts::Searched;
 
 /// How to reach the source. It does not implement `Debug`, since the URL holds a password.
 #[derive(Clone)]
@@ -67,7 +68,7 @@ impl Config {
             ));
         }
         let hosts = Hosts::new(Address::parse(&self.url)?, &name);
-        Ok(Target { hosts, name, batch_interval: self.batch_interval })
+        Ok(Target { hosts, name, batch_interval: self.batch_interval, searched: Searched::default() })
     }
 }
 
@@ -76,6 +77,7 @@ pub struct Target {
     pub hosts: Hosts,
     pub name: String,
     pub batch_interval: Duration,
+    pub searched: Searched,
 }
 
 impl Target {

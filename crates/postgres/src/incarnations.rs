@@ -30,7 +30,11 @@ pub async fn restart_record(session: &SessionState, saved: &SavedLog) -> Result<
     if broadcast_limit.is_none() {
         // Providers refuse physical replication in many ways, so any failure counts as a refusal. If the server has
         // gone, the whole session ends anyway.
-        let walk = restarts::first(&session.acquired.primary, noted.max(saved.proven_through()));
+        let walk = restarts::first(
+            &session.acquired.primary,
+            noted.max(saved.proven_through()),
+            &session.target.searched,
+        );
         broadcast_limit = session.during(walk).await.unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot see where Postgres crashed: clients ahead of the log will refetch");
             None
@@ -43,7 +47,10 @@ pub async fn begin(session: &SessionState, epoch: Epoch, after: Position) -> Res
     let AcquiredSlot { slot, walsender, .. } = &session.acquired;
     let parameters = [slot, walsender, &*epoch.to_string(), &*after.to_string()];
     let sql = "SELECT @name@.begin_incarnation($1, $2, $3, $4)";
-    session.call::<Option<_>>(Priority::Move, sql, &parameters).await?.ok_or(Error::SlotTaken)
+    let begun: Option<Incarnation> = session.call(Priority::Move, sql, &parameters).await?;
+    let begun = begun.ok_or_else(|| session.lost_slot(Error::SlotTaken))?;
+    session.target.searched.forget();
+    Ok(begun)
 }
 
 /// Raises the broadcast limit to cover what the gate has passed. The gate keeps it up to date from now on.
@@ -51,7 +58,7 @@ pub async fn record_broadcast_limit(session: &SessionState) -> Result<()> {
     let AcquiredSlot { slot, walsender, .. } = &session.acquired;
     session.records_limit.store(true, Ordering::SeqCst);
     let set: Option<[u64; 2]> = session.call(Priority::Move, RECORD_LIMIT, &[slot, walsender]).await?;
-    let [limit, _] = set.ok_or(Error::SlotTaken)?;
+    let [limit, _] = set.ok_or_else(|| session.lost_slot(Error::SlotTaken))?;
     // The new incarnation's row may come later in the WAL than its first transaction. A standby that was promoted
     // with only the transaction would not know the incarnation, and its clients would refetch.
     promotion::wait_for_standbys(session, Position(limit)).await

@@ -5,7 +5,9 @@
 use std::num::NonZeroU64;
 use std::ops::Range;
 
+use parking_lot::Mutex;
 use sv_model::Position;
+use sv_ports::SourceServer;
 
 use crate::client::{Connection, Reader, answered};
 use crate::error::{Error, Result};
@@ -24,8 +26,27 @@ const TORN: u16 = 8;
 /// checkpoint, which also ends crash recovery; a change of `full_page_writes`; and the end of archive recovery.
 const RESTART_KINDS: [u8; 3] = [0x00, 0x80, 0x90];
 
+/// The part of a server's WAL in which the last search found no restart. Nobody reads the stream during a search, so a
+/// long one outlasts its session, and the next session goes on from here.
+#[derive(Default)]
+pub struct Searched(Mutex<Option<(SourceServer, Range<u64>)>>);
+
+impl Searched {
+    /// Where a search from `first` has to go on.
+    fn resume(&self, server: SourceServer, first: u64) -> u64 {
+        match &*self.0.lock() {
+            Some((searched, range)) if (*searched, range.start) == (server, first) => range.end.max(first),
+            _ => first,
+        }
+    }
+
+    pub fn forget(&self) {
+        *self.0.lock() = None;
+    }
+}
+
 /// The last position before the first restart or promotion that follows `after`.
-pub async fn first(primary: &Primary, after: Position) -> Result<Option<Position>> {
+pub async fn first(primary: &Primary, after: Position, searched: &Searched) -> Result<Option<Position>> {
     let mut connection = Connection::open_for_wal(&primary.address).await?;
     primary.verify(&mut connection).await?;
     let about = "SELECT current_setting('wal_block_size'), pg_current_wal_flush_lsn() - '0/0'";
@@ -35,7 +56,10 @@ pub async fn first(primary: &Primary, after: Position) -> Result<Option<Position
     let ended = ended_timelines(&mut connection, primary.server.timeline).await?;
     let fork = ended.into_iter().find(|(_, end)| *end >= first);
     let (timeline, end) = fork.unwrap_or((primary.server.timeline, number(&flushed)?));
-    let found = if first < end { walk(connection, timeline, first..end, page_bytes).await? } else { None };
+    let rest = searched.resume(primary.server, first)..end;
+    let note = |record: u64| *searched.0.lock() = Some((primary.server, first..record));
+    let found =
+        if rest.is_empty() { None } else { walk(connection, timeline, rest, page_bytes, note).await? };
     Ok(found.or(fork.map(|(_, end)| end)).map(|record| Position(record).before()))
 }
 
@@ -54,12 +78,14 @@ pub async fn ended_timelines(connection: &mut Connection, timeline: u32) -> Resu
     lines.map(entry).collect::<Option<_>>().ok_or_else(|| Error::Protocol("a timeline's history".into()))
 }
 
-/// The first record in the range that may be the first after a restart.
+/// The first record in the range that may be the first after a restart. `note_progress` is given records before which
+/// there is none.
 async fn walk(
     mut connection: Connection,
     timeline: u32,
     range: Range<u64>,
     page_bytes: u64,
+    note_progress: impl Fn(u64),
 ) -> Result<Option<u64>> {
     let Range { start: first, end } = range;
     let mut walk = Walk { at: first - first % page_bytes, ..Walk::default() };
@@ -69,6 +95,7 @@ async fn walk(
     answered(connection.finish()).await?;
     let mut unread = Vec::new();
     while walk.at < end && walk.first_from(first).is_none() {
+        note_progress(walk.record.max(first));
         answered(receive(&mut connection, &mut unread)).await?;
         let mut rest = &unread[..];
         while walk.at < end

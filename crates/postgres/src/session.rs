@@ -77,6 +77,8 @@ pub struct SessionState {
     pub records_limit: AtomicBool,
     /// Set by each check of the catalog, and cleared by the monitor.
     pub has_catalog_changed: AtomicBool,
+    /// Set when another connection finds that the walsender no longer has the slot.
+    pub has_lost_slot: AtomicBool,
     pub locked: Mutex<LockedTables>,
     pub symptoms: Mutex<Symptoms>,
     patient_joins: Semaphore,
@@ -99,6 +101,7 @@ impl SessionState {
             unanswered: AtomicU32::new(0),
             records_limit: AtomicBool::new(false),
             has_catalog_changed: AtomicBool::new(false),
+            has_lost_slot: AtomicBool::new(false),
             locked: Mutex::default(),
             symptoms: Mutex::default(),
             patient_joins: Semaphore::new(PATIENT_JOINS),
@@ -112,6 +115,12 @@ impl SessionState {
     pub fn end(&self, reason: Error) {
         self.reason.get_or_init(|| reason.into());
         self.ended.cancel();
+    }
+
+    /// Notes that the walsender no longer has the slot, so that the stream looks for the reason before it closes.
+    pub fn lost_slot(&self, error: Error) -> Error {
+        self.has_lost_slot.store(true, Ordering::SeqCst);
+        error
     }
 
     pub fn reason_ended(&self) -> IngestError {

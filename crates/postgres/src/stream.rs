@@ -18,7 +18,7 @@ use tokio::time::{Interval, MissedTickBehavior, interval};
 
 use crate::catalog_check::{self, Beginning};
 use crate::catalog_notices::{CatalogNotices, CatalogWriter};
-use crate::client::{Connection, Reader};
+use crate::client::{Connection, Reader, answered};
 use crate::decoder::Decoder;
 use crate::error::{Error, Result};
 use crate::gate::{self, Decoded};
@@ -75,7 +75,13 @@ pub fn spawn(
         };
         stuck.note(&error, stream.position);
         has_spool_failed.store(matches!(error, Error::Spool(_)), Ordering::Relaxed);
+        let is_explained = matches!(error, Error::Server { .. });
         shared.end(error);
+        // The session may have failed only because the walsender had, with an error that it will meet again.
+        if !is_explained && let Ok(Some(error)) = answered(stream.unread_error()).await {
+            tracing::warn!(%error, "the walsender had failed");
+            stuck.note(&error, stream.position);
+        }
     });
     let mut receiver = gate::spawn(decoded, session.clone());
     let events = futures::stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok);
@@ -158,6 +164,22 @@ impl Stream<'_> {
             session.end(error);
             Error::SessionEnded(session.reason_ended())
         })
+    }
+
+    /// Skips to the error that ended the walsender, if there is one. It reads on only if the slot is known to be lost,
+    /// since a walsender that still has it must be closed at once.
+    async fn unread_error(&mut self) -> Result<Option<Error>> {
+        loop {
+            while let Some((tag, body)) = self.connection.buffered() {
+                if tag == b'E' {
+                    return Ok(Some(body.into_error()));
+                }
+            }
+            if !self.session.has_lost_slot.load(Ordering::SeqCst) {
+                return Ok(None);
+            }
+            self.connection.read_more().await?;
+        }
     }
 
     /// Reads without decoding, so that a connection that has gone silent is noticed meanwhile.

@@ -10,6 +10,7 @@ use crate::follower::{Follower, start, until};
 on_each_version!(
     only_a_verified_leader_raises_the_broadcast_limit_which_outlives_a_clean_stop,
     the_first_crash_is_found_and_nothing_else,
+    a_search_for_a_crash_goes_on_where_the_last_one_stopped,
     a_record_that_a_crash_tore_was_not_inherited,
     a_promotion_counts_as_a_crash_at_the_fork_unless_one_came_before_it,
     without_the_wal_a_crash_is_still_noticed,
@@ -104,6 +105,28 @@ async fn the_first_crash_is_found_and_nothing_else(options: PostgresOptions) -> 
 }
 
 /// Where the disk was not put back, such a record may be a commit that clients have seen.
+async fn a_search_for_a_crash_goes_on_where_the_last_one_stopped(options: PostgresOptions) -> Result<()> {
+    let (mut postgres, follower) = start(options, "").await?;
+    let saved = saved(&follower).await?;
+    let file =
+        postgres.connect().await?.query_one("SELECT pg_walfile_name(pg_current_wal_lsn())", &[]).await?;
+    follower.stop(&postgres).await?;
+    for _ in 0..2 {
+        postgres.execute(NOISE).await?;
+    }
+    postgres.crash();
+    postgres.restart().await?;
+    let mut follower = Follower::open(&postgres.url(), Catalog::default()).await?;
+    follower.news().await?;
+    let found = follower.opened.session.restart_record(&saved).await?.broadcast_limit;
+    assert!(found.is_some());
+
+    // A search that began again would need this file.
+    std::fs::remove_file(postgres.data_dir().join("pg_wal").join(file.get::<_, &str>(0)))?;
+    assert_eq!(follower.opened.session.restart_record(&saved).await?.broadcast_limit, found);
+    Ok(())
+}
+
 async fn a_record_that_a_crash_tore_was_not_inherited(options: PostgresOptions) -> Result<()> {
     let (mut postgres, follower) = start(options, "").await?;
     let saved = saved(&follower).await?;

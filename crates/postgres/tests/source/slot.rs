@@ -1,12 +1,14 @@
 //! The slot: who holds it, where it starts, and what happens when it or the server is lost.
 
-use anyhow::Result;
+use std::cell::Cell;
+
+use anyhow::{Result, ensure};
 use sv_model::Catalog;
 use sv_ports::{IngestError, Source};
 use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Link, Postgres, PostgresOptions, Proxy};
 
-use crate::follower::{Follower, LIMIT, start, until};
+use crate::follower::{Follower, LIMIT, name, refusal, start, until};
 
 on_each_version!(
     the_slot_is_a_lock_that_can_be_broken,
@@ -14,6 +16,8 @@ on_each_version!(
     the_stream_resumes_exactly_after_what_was_acknowledged,
     a_slot_that_cannot_go_on_is_replaced,
     a_slot_is_replaced_once_however_many_have_failed_on_it,
+    a_slot_is_replaced_though_each_session_fails_before_it_reads_why,
+    a_table_whose_definition_cannot_be_streamed_is_refused,
     a_slot_that_keeps_failing_at_one_place_is_replaced,
     a_restart_keeps_the_history_and_a_failover_without_the_slot_does_not,
     a_silent_connection_is_noticed,
@@ -137,6 +141,46 @@ async fn a_slot_is_replaced_once_however_many_have_failed_on_it(options: Postgre
     let mut follower = Follower::take(&second, Catalog::default()).await?;
     assert_eq!(follower.opened.start, replaced);
     follower.news().await.map(drop)
+}
+
+async fn a_slot_is_replaced_though_each_session_fails_before_it_reads_why(
+    options: PostgresOptions,
+) -> Result<()> {
+    let initdb_arguments = vec!["--encoding=SQL_ASCII".into(), "--locale=C".into()];
+    let (postgres, mut follower) = start(PostgresOptions { initdb_arguments, ..options }, SCHEMA).await?;
+    follower.join("t").await?;
+    follower.stop(&postgres).await?;
+    let source = PostgresSource::new(Config::new(postgres.url()))?;
+    let start = Follower::take(&source, Catalog::default()).await?.opened.start;
+    // The other rows keep each walsender alive until its session has opened.
+    postgres
+        .execute(r"INSERT INTO other SELECT generate_series(1, 300000); INSERT INTO t VALUES (1, E'\x81')")
+        .await?;
+    let sessions = Cell::new(0);
+    let attempt = async || {
+        let opened = source.open(false).await?;
+        if opened.start > start {
+            return Ok(());
+        }
+        until(&postgres, "SELECT NOT active FROM pg_replication_slots").await?;
+        sessions.set(sessions.get() + 1);
+        let begun = opened.session.begin_incarnation(Default::default(), start).await;
+        ensure!(sessions.get() > 10, "the slot is the old one, and beginning an incarnation gave {begun:?}");
+        Ok(())
+    };
+    sv_testbed::eventually("a new slot", LIMIT, attempt).await?;
+    assert!(sessions.get() <= 10, "the slot was not replaced");
+    Ok(())
+}
+
+async fn a_table_whose_definition_cannot_be_streamed_is_refused(options: PostgresOptions) -> Result<()> {
+    let initdb_arguments = vec!["--encoding=SQL_ASCII".into(), "--locale=C".into()];
+    let schema =
+        r"CREATE TYPE drink AS ENUM ('tea', E'caf\351'); CREATE TABLE t (id int PRIMARY KEY, d drink)";
+    let (postgres, mut follower) = start(PostgresOptions { initdb_arguments, ..options }, schema).await?;
+    assert!(refusal(follower.opened.session.join(name("t")).await).contains("UTF-8"));
+    postgres.execute(r"ALTER TYPE drink RENAME VALUE E'caf\351' TO 'café'").await?;
+    follower.join("t").await
 }
 
 async fn a_slot_that_keeps_failing_at_one_place_is_replaced(options: PostgresOptions) -> Result<()> {
