@@ -25,8 +25,14 @@ A client moves to new paths only once they have passed that same test. A plan th
 
 ## Cost
 
-A refetch, where there was a 400. A row that a query does not reach still makes that query's live clients refetch. The protocol has one more reason for a 409.
+A refetch, where there was a 400. The protocol has one more reason for a 409.
 
 ## Tests
 
 `unreadable.rs` in the serve role's tests.
+
+## Second reading
+
+By reading, `unreadable` replaces only a 400, and a client that starts again at the head meets it again only after another such change. The tests' new limit is off unless a test sets it.
+A row that a query never reaches made its clients refetch, because the search for flips tests every changed value. A failure there now counts as a possible flip, and is reported only if deciding a row meets it again.
+The new client's 400 is still open, and has a `known_issue_` test in `unreadable.rs`.

@@ -3,11 +3,12 @@
 //! This is the general way to find moved rows. It is needed where a value does not simply name a group: under
 //! negation, where a subquery only filters another, and where the left side of `IN` is an expression.
 
+use sv_model::value::TOO_MUCH_WORK;
 use sv_model::{Group, Key, Position};
 use sv_query::{EvalError, Plan, SelectId, Subqueries};
 
 use crate::plan::SharedPlan;
-use crate::probe::Probe;
+use crate::probe::{NOT_HYDRATED, Probe};
 use crate::progress::Span;
 use crate::views::Supports;
 
@@ -33,6 +34,15 @@ struct LeftSides {
     /// In order.
     values: Vec<Key>,
     null: bool,
+}
+
+/// A subquery can fail on a row that the query never asks about. So the failure counts only as a possible flip, and is
+/// reported if it comes again when the rows that may have moved are decided.
+pub fn or_perhaps<T>(outcome: Result<T, EvalError>, perhaps: T) -> Result<T, EvalError> {
+    match outcome {
+        Err(error) if error != NOT_HYDRATED && error != TOO_MUCH_WORK => Ok(perhaps),
+        outcome => outcome,
+    }
 }
 
 impl Flips<'_> {
@@ -63,7 +73,7 @@ impl Flips<'_> {
         for value in suspects {
             if flips.len() > limit {
                 return Ok(None);
-            } else if self.probe.flipped(select, &value)? {
+            } else if or_perhaps(self.probe.flipped(select, &value), true)? {
                 flips.push(value);
             }
         }

@@ -16,7 +16,7 @@ use sv_query::{EvalError, Params, Plan, SelectId};
 
 use crate::budget::{Budget, cheaper_of};
 use crate::empty_groups::EmptyGroups;
-use crate::flips::{Flips, Moved};
+use crate::flips::{Flips, Moved, or_perhaps};
 use crate::group_sizes::GroupSizes;
 use crate::ids::{Map, Set, SubscriptionId};
 use crate::probe::{Memo, Reader};
@@ -291,14 +291,14 @@ impl<'a> Locator<'a> {
                 needs.insert(Need { group, moved_by: Some((position, xid)), is_access_group, null_side });
             }
         };
-        let among_all_rows =
-            match (Flips { plan, position, probe: first.at(position, memo), deltas }).moved(limit)? {
-                Some(Moved { groups, null_sides }) if !self.in_order || groups.iter().all(is_in_order) => {
-                    groups.into_iter().for_each(|group| need(group, false, None));
-                    null_sides.into_iter().map(Some).collect()
-                }
-                _ => vec![None],
-            };
+        let flips = Flips { plan, position, probe: first.at(position, memo), deltas };
+        let among_all_rows = match or_perhaps(flips.moved(limit), None)? {
+            Some(Moved { groups, null_sides }) if !self.in_order || groups.iter().all(is_in_order) => {
+                groups.into_iter().for_each(|group| need(group, false, None));
+                null_sides.into_iter().map(Some).collect()
+            }
+            _ => vec![None],
+        };
         for null_side in among_all_rows {
             for reader in readers.clone() {
                 let probe = reader.at(position, memo);

@@ -53,6 +53,54 @@ async fn but_it_is_refused_if_starting_again_would_only_lead_to_another_refetch(
     assert!(matches!(refusal(&serve, &visible_to(7), from).await, Refusal::Invalid(_)));
 }
 
+/// Each has a subquery that fails on a project of team 0, but the query asks it only about project 6, or not at all.
+fn guarded() -> [String; 4] {
+    let projects = "SELECT project FROM team_projects WHERE 10 / team > 1";
+    let unless_assigned = |test| format!("project = 6 AND CASE WHEN assignee > 0 THEN true ELSE {test} END");
+    [
+        format!("project IN (SELECT team FROM members WHERE member = 7 AND team IN ({projects}))"),
+        format!("project = 6 AND project + 0 IN ({projects})"),
+        unless_assigned(format!("project IN ({projects})")),
+        unless_assigned(format!("project NOT IN ({projects} AND project > 6)")),
+    ]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_that_its_query_never_reaches_does_not_even_make_it_refetch() {
+    for filter in guarded() {
+        let world = kestrel();
+        let serve = world.serve(Config::default()).await;
+        let from = world.commit([put(MEMBERS, 0, 6, 7), put(TEAM_PROJECTS, 0, 1, 6)]);
+        let following = live(&serve, &filter).await;
+        world.commit([put(TEAM_PROJECTS, 1, 0, 9)]);
+        world.commit([put(TASKS, 0, 6, 1)]);
+        let end = world.commit([(TEAM_PROJECTS, 1, None), put(TASKS, 1, 6, 1)]);
+        let other = world.serve(Config::default()).await;
+        let resuming = other.subscribe(&shape("tasks", &filter)).await.unwrap().follow(from);
+        for mut feed in [following, resuming] {
+            let (mut events, mut through) = (0, None);
+            while through < Some(end) {
+                let chunk = feed.next().await.unwrap_or_else(|refusal| panic!("{filter}: {refusal:?}"));
+                (events, through) = (events + chunk.events.len(), chunk.through);
+            }
+            assert_eq!(events, 2, "{filter}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_same_row_does_if_the_query_reaches_it() {
+    for filter in &guarded()[..3] {
+        let world = kestrel();
+        let serve = world.serve(Config::default()).await;
+        world.commit([put(MEMBERS, 0, 6, 7), put(TEAM_PROJECTS, 0, 1, 6), put(TASKS, 0, 6, 0)]);
+        let mut feed = live(&serve, filter).await;
+        world.commit([put(TEAM_PROJECTS, 0, 0, 6)]);
+        world.commit([(TEAM_PROJECTS, 0, None)]);
+        assert_eq!(feed.next().await.unwrap_err(), Refusal::Refetch("unreadable"), "{filter}");
+    }
+}
+
 async fn revise(world: &World, slot: usize, change: impl FnOnce(&mut ColumnStatistics)) {
     {
         let database = &mut world.0.lock().database;
@@ -106,6 +154,18 @@ async fn it_is_not_moved_to_paths_whose_group_is_too_large() {
     let (place, _) = poll(&serve, filter, None).await;
     revise(&world, 2, |it| it.distinct = Some(100_000_000)).await;
     goes_on(&world, &serve, filter, place).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the group is too large")]
+async fn known_issue_a_new_client_is_refused_on_such_paths_though_others_would_serve_it() {
+    let (world, filter) = (kestrel(), "project = 7 AND assignee = 0 ORDER BY id LIMIT 3");
+    let serve = world.serve(Config::default()).await;
+    world.commit((0..20).map(|id| put(TASKS, id, id, 0)));
+    world.0.lock().most_group_rows = Some(10);
+    revise(&world, 1, |it| it.distinct = Some(10_000)).await;
+    revise(&world, 2, |it| it.distinct = Some(100_000_000)).await;
+    poll(&serve, filter, None).await;
 }
 
 #[tokio::test(start_paused = true)]
