@@ -16,7 +16,8 @@ four times with nothing heard in between, the read fails, and is made again on a
 
 ## Cost
 
-One more statement when a pooled connection opens, and one small query every 2 s for each silent read. A lost connection still delays its clients by 8 s. Earlier builds take an empty part as any other.
+One more statement when a pooled connection opens, and one small query every 2 s for each silent read. A lost connection still delays its clients by 8 s, or by 20 s if the idle ones were lost with it.
+A backend that hangs in the middle of a statement looks like a slow one, so its readers wait until it goes on or is terminated. They used to try again after 120 s. Earlier builds take an empty part as any other.
 
 ## Tests
 
@@ -25,3 +26,9 @@ One more statement when a pooled connection opens, and one small query every 2 s
 ## Tests that changed
 
 The `postgres` crate's tests count only the parts of a fill that have rows, since on a slow machine there may now be empty ones.
+
+## Second reading
+
+Two things broke. A read whose keys took over 8 s to reach Postgres was called lost, at every attempt. A backend that is waiting for the rest of a statement now has a second for each 4 KiB of keys.
+And when all the pool's connections had been dropped, the question was asked on each in turn, for 12 s each. A question or a read that times out now replaces the idle connections, if Postgres allows a new one.
+Both have tests in `silences.rs`. The changed count of parts is as strict, since an empty part was never sent before.

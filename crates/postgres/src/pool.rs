@@ -128,6 +128,16 @@ impl Pool {
         opened.ok()
     }
 
+    /// Closes the idle connections, but only if Postgres allows a new one in their place.
+    pub async fn replace_idle(&self) {
+        let _turn = self.connecting.lock().await;
+        let has_idle = !self.connections.state.lock().idle.is_empty();
+        if has_idle && let Some(connection) = self.connect().await {
+            self.connections.state.lock().idle = vec![connection];
+            self.connections.returned.notify_one();
+        }
+    }
+
     /// Finds out when a refusal has ended. Requests would not, since a load balancer sends none to a failing node.
     pub async fn probe(&self) -> Result<()> {
         loop {

@@ -112,13 +112,19 @@ impl Read {
         // A copy is taken now, since the shared list may later lose commits that only a newer snapshot than ours
         // sees.
         let mut pending_commits = self.session.pending_commits.lock().clone();
-        let (watch, session, parts) = (Watch::of(&connection), self.session.clone(), self.parts.clone());
+        let watch = Watch::of(&connection, self.keys.iter().map(|key| key.encoded().len()).sum());
+        let (session, parts) = (self.session.clone(), self.parts.clone());
         let receipt = tokio::select! {
             biased;
-            receipt = self.select_with_retries(&mut connection) => receipt?,
-            error = watch.lost(&session, &parts) => return Err(error),
+            receipt = self.select_with_retries(&mut connection) => receipt,
+            error = watch.lost(&session, &parts) => Err(error),
         };
         drop((connection, self.queueing.take()));
+        // The next attempt should not be given another connection that was lost with this one.
+        if let Err(Error::Timeout) = receipt {
+            session.pool.replace_idle().await;
+        }
+        let receipt = receipt?;
 
         if receipt.walsender.as_ref() != Some(&self.session.acquired.walsender) {
             return Err(Error::WrongServer);

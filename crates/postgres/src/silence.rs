@@ -20,17 +20,25 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const IDLE_CHECKS: usize = 4;
 /// How long a silence may last if the question cannot be asked, as when every connection is busy.
 const UNEXPLAINED_SILENCE: Duration = Duration::from_secs(300);
-const IS_WORKING: &str = "SELECT to_json(EXISTS (
-    SELECT FROM pg_stat_activity WHERE pid = $1::int AND wait_event_type IS DISTINCT FROM 'Client'))";
+/// A backend that has begun the statement and waits for the rest may be on a link as slow as this, in bytes a second.
+const SLOWEST_LINK: usize = 4 << 10;
+/// Whether the backend is working, and whether it is waiting for the rest of a statement.
+const ACTIVITY: &str = "SELECT json_build_array(
+        count(*) FILTER (WHERE wait_event_type IS DISTINCT FROM 'Client') > 0,
+        count(*) FILTER (WHERE state = 'active' AND wait_event = 'ClientRead') > 0)
+    FROM pg_stat_activity WHERE pid = $1::int";
 
 pub struct Watch {
     backend: String,
     received: Arc<AtomicU64>,
+    /// By then the read's keys should have reached Postgres.
+    sent_by: Instant,
 }
 
 impl Watch {
-    pub fn of(connection: &Connection) -> Watch {
-        Watch { backend: connection.backend.to_string(), received: connection.received.clone() }
+    pub fn of(connection: &Connection, key_bytes: usize) -> Watch {
+        let sent_by = Instant::now() + Duration::from_secs((key_bytes / SLOWEST_LINK) as u64);
+        Watch { backend: connection.backend.to_string(), received: connection.received.clone(), sent_by }
     }
 
     /// Returns once the connection is lost. Until then it sends an empty part now and then, so that the fill's readers
@@ -46,17 +54,20 @@ impl Watch {
             // The connection is not read while the readers are behind.
             let is_heard = std::mem::replace(&mut received, self.received.load(Relaxed)) != received
                 || parts.capacity() == 0;
-            let is_working = if is_heard {
-                Ok(true)
+            let activity = if is_heard {
+                Ok((true, false))
             } else {
-                session.call(Priority::Move, IS_WORKING, &[&self.backend]).await
+                session.call(Priority::Move, ACTIVITY, &[&self.backend]).await
             };
-            match is_working {
-                Ok(true) => {
+            match activity {
+                Ok((true, _)) => {
                     (alive_at, idle) = (Instant::now(), 0);
                     _ = parts.try_send(Ok(FillPart::Rows(Vec::new())));
                 }
-                Ok(false) => idle += 1,
+                Ok((false, true)) if Instant::now() < self.sent_by => {}
+                Ok((false, _)) => idle += 1,
+                // Whatever has dropped two connections has probably dropped the others too.
+                Err(Error::Timeout) => session.pool.replace_idle().await,
                 Err(_) => {}
             }
         }

@@ -277,8 +277,12 @@ impl Follower {
 
     pub async fn read_keys(&mut self, table: Arc<Table>, by: KeySpec, keys: Vec<Key>) -> Result<Filled> {
         let arrangement = Arrangement { table: table.id, by };
-        let mut fill =
+        let fill =
             self.opened.session.read(table, arrangement, Box::new(|| Ok(keys)), Priority::Move).await?;
+        self.read_to_end(fill).await
+    }
+
+    pub async fn read_to_end(&mut self, mut fill: sv_ports::Fill) -> Result<Filled> {
         let (mut rows, mut parts) = (Vec::new(), 0);
         loop {
             tokio::select! {
