@@ -28,3 +28,8 @@ With the triggers off, a new default, `SET NOT NULL` or a `GRANT` on a column no
 
 In `crates/postgres/tests/source/covered_up.rs`: `a_harmless_change_or_a_privilege_does_not_hide_an_undoing` and `a_command_that_it_overlaps_does_not_hide_a_removal`.
 `known_issue_a_command_that_writes_the_same_rows_hides_it` and `known_issue_a_schema_that_is_renamed_and_renamed_back_is_missed` are expected to fail.
+
+## Second reading
+
+The stricter rule for a column's row took four ordinary commands for migrations, which [are mended](ordinary-commands-begin-an-epoch.md). A `REASSIGN OWNED` that is undone at once still ends the history, as documented.
+The two open cases were read and not attempted. Neither idea is small, and a mistake in either costs every client a refetch.

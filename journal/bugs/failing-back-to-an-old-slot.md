@@ -19,3 +19,7 @@ None.
 ## Tests
 
 In `crates/postgres/tests/source/other_histories.rs`: `a_slot_that_is_far_behind_does_not_bring_back_an_old_definition`.
+
+## Second reading
+
+The decoder's handling of repeated transactions, with their announced partitions and inferred migrations, was only read. Nothing was found.

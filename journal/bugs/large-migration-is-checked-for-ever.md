@@ -19,3 +19,7 @@ Every client still waits for the whole check.
 ## Tests
 
 In `crates/postgres/tests/source/long_checks.rs`: `a_check_may_take_as_long_as_postgres_works_on_it` and `a_check_is_kept_although_its_leader_has_gone`.
+
+## Second reading
+
+It was read for a wait that never ends. A backend that is idle, gone or unreachable gives no sign of work, so the engine still gives up. Nothing was found.

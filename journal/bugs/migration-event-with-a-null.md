@@ -19,3 +19,7 @@ None.
 ## Tests
 
 In `crates/postgres/tests/source/passing.rs`: `a_table_that_is_unfit_for_a_moment_during_a_command_leaves`.
+
+## Second reading
+
+It was only read. Nothing was found.

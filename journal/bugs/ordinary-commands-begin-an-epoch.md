@@ -21,4 +21,10 @@ That table's clients refetch, even if the open change is to another type. A chan
 
 ## Tests
 
-All of `crates/postgres/tests/source/ordinary_commands.rs`.
+All of `crates/postgres/tests/source/ordinary_commands.rs`. `known_issue_a_column_that_goes_with_a_temporary_type_ends_the_history` is expected to fail.
+
+## Second reading
+
+Four more commands ended the history, since any unannounced write to a column's row now counts: the engine's own `REVOKE` when a new table takes the name of one with column privileges, `DROP COLUMN … CASCADE` of another
+table's sequence, a `GRANT` inside `CREATE SCHEMA`, and the end of a session whose temporary sequence was a default. All four are mended. Still open: a column whose type is temporary is dropped with no trigger when its
+session ends, so a table's owner can make every client refetch. Refusing such a table would cure it.

@@ -21,3 +21,7 @@ A reconnect, and no streaming of open transactions until the next one, if a larg
 ## Tests
 
 In `crates/postgres/tests/source/passing.rs`: `a_partition_that_is_announced_in_a_rolled_back_savepoint_is_still_checked`.
+
+## Second reading
+
+It was only read. Nothing was found, and the test accepts both orders in which Postgres may spill.

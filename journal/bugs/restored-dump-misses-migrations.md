@@ -20,3 +20,7 @@ None. The clients of a copy refetched already.
 ## Tests
 
 In `crates/postgres/tests/source/other_histories.rs`: `migrations_are_noticed_in_a_copy_on_a_younger_server`.
+
+## Second reading
+
+It was read for a false alarm: freezing and `VACUUM FULL` keep a row's `xmin`, and the check writes the row outside any subtransaction. Nothing was found.

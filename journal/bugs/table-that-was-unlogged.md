@@ -21,3 +21,7 @@ Without event triggers and in those two set-ups, all of a table's shapes refetch
 ## Tests
 
 In `crates/postgres/tests/source/passing.rs`: `a_table_that_was_unlogged_for_a_while_leaves`. `known_issue_a_narrow_table_that_was_unlogged_is_missed` in `covered_up.rs` is expected to fail.
+
+## Second reading
+
+It was only read, and nothing new was found. The second publication was not attempted: it would make the application's `SET UNLOGGED` fail, and needs a change to joins, the doctor and uninstalling.

@@ -19,3 +19,7 @@ None.
 ## Tests
 
 In `crates/postgres/tests/source/other_histories.rs`: `a_truncation_counts_although_its_snapshot_is_of_an_earlier_history`. The script now ends no history in its first step, so this test ends one itself.
+
+## Second reading
+
+It was only read, along with the other events that carry a secret. Nothing was found.

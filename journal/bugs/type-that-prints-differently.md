@@ -23,3 +23,7 @@ Without event triggers, a `GRANT` on the output function also makes those shapes
 ## Tests
 
 In `crates/postgres/tests/source/printing.rs`: `a_new_output_function_or_version_rewrites_the_column` and `a_new_output_function_is_noticed_with_the_triggers_off`. `known_issue_an_output_function_can_change_its_mind` is expected to fail.
+
+## Second reading
+
+It was only read, and nothing new was found. The argument holds for a replaced library. It is no proof for a setting, so the two ideas above remain to be tried.

@@ -19,3 +19,7 @@ None.
 ## Tests
 
 In `crates/postgres/tests/source/long_checks.rs`: `a_check_does_not_wait_for_a_vacuum`.
+
+## Second reading
+
+It was only read. Nothing was found.

@@ -22,3 +22,8 @@ Every client refetches after such a write. With event triggers, the stream now m
 
 In `crates/postgres/tests/source/passing.rs`: `rows_that_were_truncated_with_their_new_partition_are_not_passed_on`, `nothing_is_passed_on_of_a_partition_that_the_triggers_did_not_see` and, against needless refetches,
 `a_partition_that_the_triggers_saw_come_and_go_costs_only_its_table`.
+
+## Second reading
+
+`is_known_write` was read against a lagging stream, rejoins, a partition that moves to another table, and an upgrade. Three sessions ran random attaches, detaches, drops, rollbacks and writes beside rejoins, on Postgres 15 and 18.
+No write was taken for an unknown one.

@@ -198,6 +198,9 @@ BEGIN
     EXECUTE 'DEALLOCATE ' || stale;
   END LOOP;
   inferred := @name@.infer_migrations(roots, writer, checked, after, slot);
+  -- A schema may have got its name back between the count of its dead rows and the comparison.
+  inferred := inferred || @name@.infer_migrations(ARRAY(SELECT member FROM @name@.followed WHERE member = ANY (roots)
+    AND CASE WHEN row_versions IS NOT NULL THEN schema_versions <> @name@.current_schema_versions(member) END), writer, checked, after, slot);
   IF cardinality(inferred) > 0 AND NOT has_position OR @name@.has_unannounced_migration(roots) THEN
     PERFORM @name@.begin_new_history();
     RETURN '{}';
@@ -249,9 +252,10 @@ BEGIN
     DELETE FROM @name@.harmless_writers WHERE pg_visible_in_snapshot(id, checking);
     PERFORM @name@.await_invalidations(checking);
     PERFORM @name@.forget_departed();
-    PERFORM @name@.find_passing_children(writer_id < nullif(current_setting('@name@.probe', true), '')::xid8);
     changed := @name@.changed_tables(@name@.changed_buckets());
     inferred := @name@.examine_tables(changed, writer, checked, after, slot, has_position);
+    inferred := inferred || @name@.infer_passing_children(
+      writer_id < nullif(current_setting('@name@.probe', true), '')::xid8, writer, after, has_position);
     checked := checking;
   END IF;
   RETURN json_build_object('secret', (SELECT secret FROM @name@.settings), 'snapshot', checked::text, 'inferred', inferred,

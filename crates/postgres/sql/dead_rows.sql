@@ -10,7 +10,8 @@ CREATE OR REPLACE FUNCTION @name@.count_unseen_rows(catalog regclass, key name, 
 SET enable_seqscan = off SET enable_bitmapscan = off SET enable_indexscan = on SET max_parallel_workers_per_gather = 0 SET jit = off AS $$
 DECLARE
   query text := format('SELECT ctid FROM %s WHERE %I %s', catalog, key,
-    CASE WHEN objects IS NULL THEN '>= ' || quote_literal('') ELSE format('= ANY (%L)', objects) END);
+    CASE WHEN objects IS NOT NULL THEN format('= ANY (%L)', objects)
+      ELSE format('>= %L', CASE WHEN pg_typeof(objects) = 'oid[]'::regtype THEN '0' ELSE '' END) END);
   plan json;
 BEGIN
   -- A plain index scan removes the entries of the rows that were rolled back, or that the slot no longer keeps.
@@ -32,24 +33,43 @@ BEGIN
   RETURN @name@.count_unseen_rows('pg_inherits', 'inhparent', @name@.possible_parents(roots));
 END $$;
 
--- How many children open transactions are giving the table, going by their locks. The kind of a relation that they have
--- made cannot be seen, and each of its indexes has a link too.
-CREATE OR REPLACE FUNCTION @name@.count_open_links(root oid) RETURNS int LANGUAGE plpgsql AS $$
+-- How many children open transactions are giving the table, going by their locks. Those may be another table's children,
+-- unless `is_cautious`. Then every unseen link of the other tables that they have locked is taken off.
+CREATE OR REPLACE FUNCTION @name@.count_open_links(root oid, is_cautious bool) RETURNS int LANGUAGE plpgsql AS $$
 DECLARE
   parents oid[] := @name@.possible_parents(ARRAY[root]);
   attached oid[];
   made oid[];
+  others oid[];
 BEGIN
-  WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted AND locktype = 'relation' AND pid IS DISTINCT FROM pg_backend_pid()
-    AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
-  SELECT array_agg(relation) FILTER (WHERE relkind IN ('r', 'p', 'f')), array_agg(relation) FILTER (WHERE relkind IS NULL)
-    INTO attached, made FROM locks LEFT JOIN pg_class c ON c.oid = relation
-    WHERE mode = 'AccessExclusiveLock' AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relation)
-      AND virtualtransaction IN (SELECT virtualtransaction FROM locks
-        WHERE relation = ANY (parents) AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock'));
-  RETURN greatest(0, (SELECT count(*) FROM unnest(attached) child WHERE @name@.count_unseen_rows('pg_inherits', 'inhrelid', ARRAY[child]) > 0),
-    CASE WHEN made IS NOT NULL THEN ceil(@name@.count_unseen_rows('pg_inherits', 'inhrelid', made) / (
-      SELECT 1.0 + count(*) FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = root AND relkind = 'I')) END);
+  WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted AND pid IS DISTINCT FROM pg_backend_pid()
+      AND (database IS NULL OR database = (SELECT oid FROM pg_database WHERE datname = current_database()))
+    ), makers AS MATERIALIZED (SELECT virtualtransaction FROM locks GROUP BY 1 HAVING CASE
+      WHEN bool_or(relation = ANY (parents) AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock'))
+      THEN @name@.transaction_status((array_agg(transactionid ORDER BY age(transactionid) DESC)
+        FILTER (WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock'))[1]) = 'in progress' END
+    ), held AS MATERIALIZED (SELECT relation, relkind, array_agg(mode) AS modes,
+        relation = max(relation) OVER (PARTITION BY virtualtransaction) AS is_newest
+      FROM locks JOIN makers USING (virtualtransaction) LEFT JOIN pg_class c ON c.oid = relation
+      WHERE locktype = 'relation' AND relation <> ALL (parents) GROUP BY virtualtransaction, relation, relkind)
+  SELECT array_agg(relation) FILTER (WHERE relkind IS NOT NULL AND 'AccessExclusiveLock' = ANY (modes)),
+      array_agg(relation) FILTER (WHERE relkind IS NULL), array_agg(relation)
+    INTO attached, made, others FROM held WHERE modes && '{ShareUpdateExclusiveLock,AccessExclusiveLock}' AND CASE
+      WHEN relkind IS NOT NULL THEN relkind IN ('r', 'p', 'f')
+      -- The kind of a new relation cannot be seen, and an index has a link too. Building one takes this lock on its table.
+      WHEN 'ShareLock' = ANY (modes) THEN true
+      WHEN is_newest THEN @name@.count_unseen_rows('pg_index', 'indexrelid', ARRAY[relation]) = 0 END;
+  -- A table that is merely locked may have a dead link. Attaching one writes all its columns, and dropping it the system's too.
+  RETURN greatest(0, (SELECT count(*) FROM unnest(attached) child WHERE CASE
+      WHEN EXISTS (SELECT FROM pg_inherits WHERE inhrelid = child) THEN false
+      WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = child AND NOT attisdropped
+        AND (attnum > 0) <> (xmax <> '0' AND @name@.transaction_status(xmax) = 'in progress')) THEN false
+      ELSE @name@.count_unseen_rows('pg_inherits', 'inhrelid', ARRAY[child]) > 0 END)
+    + CASE WHEN made IS NULL THEN 0 ELSE @name@.count_unseen_rows('pg_inherits', 'inhrelid', made) END
+    -- DETACH PARTITION CONCURRENTLY begins by updating a link.
+    + (SELECT count(*) FROM pg_inherits WHERE NOT is_cautious AND inhparent = ANY (parents)
+      AND CASE WHEN xmax <> '0' THEN @name@.transaction_status(xmax) = 'in progress' END)
+    - CASE WHEN others IS NULL OR NOT is_cautious THEN 0 ELSE @name@.count_unseen_rows('pg_inherits', 'inhparent', others) END);
 END $$;
 
 -- Those of the tables, by default all, whose `count_dead_links` is not zero. There are few, so they are found by halving.
@@ -87,32 +107,67 @@ BEGIN
     WHERE member = parent AND premises IS NOT NULL AND NOT @name@.has_departed(parent);
 END $$;
 
--- Records each table that has more dead links than are accounted for. `was_unattended` says that the check covers a time
--- with no leader, in which nothing lowered the counts. Without event triggers no link is then taken to be accounted for.
-CREATE OR REPLACE FUNCTION @name@.find_passing_children(was_unattended bool) RETURNS void LANGUAGE plpgsql AS $$
+-- Each table that has more dead links than were accounted for. `was_unattended` says that the check covers a time with no
+-- leader, in which nothing lowered the counts. Without event triggers no link is then taken to be accounted for.
+DROP FUNCTION IF EXISTS @name@.find_passing_children;
+CREATE FUNCTION @name@.find_passing_children(was_unattended bool) RETURNS SETOF oid LANGUAGE plpgsql AS $$
 DECLARE
   suspect oid;
   links int;
+  open_links int;
   is_inferred bool;
   known int;
+  are_remnants bool;
 BEGIN
   <<suspects>> FOR suspect, links IN SELECT * FROM @name@.tables_with_dead_links() LOOP
-    -- A transaction that commits between two of these readings makes them disagree, but not every time.
-    FOR attempt IN 1..4 LOOP
+    -- A transaction that begins or commits between two of these readings makes them disagree, but not every time.
+    FOR attempt IN 1..6 LOOP
       SELECT row_versions IS NOT NULL, dead_links INTO is_inferred, known FROM @name@.followed WHERE member = suspect;
       IF is_inferred AND was_unattended THEN known := 0; END IF;
       CONTINUE suspects WHEN (links > known) IS NOT TRUE;
-      links := @name@.count_dead_links(ARRAY[suspect]) - @name@.count_open_links(suspect);
+      links := @name@.count_dead_links(ARRAY[suspect]);
+      open_links := @name@.count_open_links(suspect, is_inferred);
+      IF is_inferred THEN links := greatest(links, @name@.count_dead_links(ARRAY[suspect])); END IF;
+      links := links - open_links;
     END LOOP;
+    -- A full index page merges the entries of one parent, and only a vacuum then removes those that the slot does not keep.
+    -- The index of children is not affected.
+    are_remnants := @name@.count_unseen_rows('pg_inherits', 'inhrelid', NULL::oid[]) = 0;
+    IF are_remnants THEN links := least(links, @name@.count_dead_links(ARRAY[suspect])); END IF;
     -- A trigger that has locked the row is about to account for its own links.
     UPDATE @name@.followed SET dead_links = links WHERE links > known AND CASE WHEN is_inferred THEN member = suspect
       ELSE member = (SELECT member FROM @name@.followed WHERE member = suspect AND dead_links = known FOR UPDATE SKIP LOCKED) END;
-    IF FOUND THEN PERFORM @name@.record_passing_migration(suspect); END IF;
+    IF FOUND AND NOT are_remnants AND EXISTS (SELECT FROM @name@.followed
+        WHERE member = suspect AND (is_inferred OR premises IS NOT NULL AND NOT @name@.has_departed(suspect))) THEN
+      RETURN NEXT suspect;
+    END IF;
   END LOOP;
 END $$;
 
+-- Makes the tables that may have had a passing child leave where the stream has stopped, and returns the records of that
+-- as `infer_migrations` does. It must come after the tables have been compared, since a child can go at any moment.
+CREATE OR REPLACE FUNCTION @name@.infer_passing_children(was_unattended bool, writer xid[], after int8, has_position bool)
+RETURNS json[] LANGUAGE plpgsql AS $$
+DECLARE
+  parents oid[] := ARRAY(SELECT @name@.find_passing_children(was_unattended));
+  noted int8 := @name@.wal_end();
+  migrations json[] := ARRAY(SELECT json_build_object('id', parent::int8, 'after', after, 'noted', noted,
+      'writer', writer[1]::text::int8, 'definition', NULL, 'defaulted', '[]'::json,
+      'differences', '[{"kind": "Structure", "slot": null, "change": "Removed", "is_by_others": true}]'::json) FROM unnest(parents) parent);
+BEGIN
+  IF parents = '{}' THEN RETURN '{}'; END IF;
+  IF NOT has_position THEN
+    PERFORM @name@.begin_new_history();
+    RETURN '{}';
+  END IF;
+  INSERT INTO @name@.inferred SELECT noted, unnest(migrations);
+  PERFORM @name@.write_watermark();
+  RETURN migrations;
+END $$;
+
 -- Accounts for the links of an announced command, which has given the table these members and removed those. Any more
--- than it explains are of a migration that the triggers did not see. The caller has locked the table's row.
+-- than it explains are left for the next check, unless the triggers have been off, since the table then leaves and takes its
+-- count with it. The caller has locked the table's row.
 CREATE OR REPLACE FUNCTION @name@.account_for_links(parent oid, added oid[], removed oid[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   explained int := (SELECT dead_links + cardinality(removed) FROM @name@.followed WHERE member = parent);
@@ -122,7 +177,8 @@ BEGIN
   IF links > explained AND added <> '{}' THEN
     explained := explained + @name@.count_unseen_rows('pg_inherits', 'inhparent', added);
   END IF;
-  IF links > explained AND @name@.count_open_links(parent) = 0 AND @name@.count_dead_links(ARRAY[parent]) > explained THEN
+  IF links > explained AND EXISTS (SELECT FROM @name@.followed WHERE member = parent AND stamp <> @name@.continuity_stamp(parent))
+      AND @name@.count_open_links(parent, false) = 0 AND @name@.count_dead_links(ARRAY[parent]) > explained THEN
     PERFORM @name@.record_passing_migration(parent);
   END IF;
   UPDATE @name@.followed SET dead_links = least(links, explained) WHERE member = parent;
@@ -167,7 +223,7 @@ DECLARE
   links int := @name@.count_dead_links(ARRAY[parent]);
 BEGIN
   UPDATE @name@.followed SET since = @name@.wal_end(), schema_versions = @name@.current_schema_versions(parent),
-      dead_links = CASE WHEN links = 0 THEN 0 ELSE greatest(links - @name@.count_open_links(parent), 0) END
+      dead_links = CASE WHEN links = 0 THEN 0 ELSE greatest(links - @name@.count_open_links(parent, false), 0) END
     WHERE member = parent AND dead_links IS NULL;
 END $$;
 

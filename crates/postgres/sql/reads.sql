@@ -152,6 +152,7 @@ CREATE OR REPLACE FUNCTION @name@.prepare_reader(root oid) RETURNS name LANGUAGE
 DECLARE
   reader name := (SELECT concat_ws('_', 'sharedview_reader', left(md5(concat_ws(' ', current_user, root::regclass)), 16), relname)
     FROM pg_class WHERE oid = root);
+  statement text;
 BEGIN
   IF EXISTS (SELECT FROM pg_roles r WHERE rolname = reader
       AND (rolcanlogin OR rolsuper OR rolcreaterole OR rolcreatedb OR rolreplication OR EXISTS (
@@ -163,7 +164,10 @@ BEGIN
     -- Of two commands that write one catalog row at once, one fails. So wait for migrations, and for our other sessions.
     EXECUTE format('LOCK ONLY %s IN ACCESS SHARE MODE', root::regclass);
     LOCK @name@.withdrawn IN SHARE UPDATE EXCLUSIVE MODE;
-    PERFORM @name@.run_without_triggers(@name@.reader_preparations(root, reader));
+    FOREACH statement IN ARRAY @name@.reader_preparations(root, reader) LOOP
+      -- The triggers must see a REVOKE, which writes the other table's columns if they have privileges.
+      IF starts_with(statement, 'REVOKE') THEN EXECUTE statement; ELSE PERFORM @name@.run_without_triggers(ARRAY[statement]); END IF;
+    END LOOP;
     -- A role that may not grant a right gets only a warning.
     IF @name@.reader_preparations(root, reader) <> '{}' THEN RAISE insufficient_privilege; END IF;
   END IF;

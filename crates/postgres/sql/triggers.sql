@@ -248,7 +248,7 @@ BEGIN
       SELECT array_agg(CASE WHEN object_type IN ('trigger', 'table constraint', 'default value')
             THEN to_regclass(format('%I.%I', address_names[1], address_names[2]))::oid ELSE objid END)
           FILTER (WHERE object_type IN ('table', 'table column', 'composite type column', 'trigger', 'table constraint')
-            OR object_type = 'default value' AND TG_TAG LIKE 'DROP%'),
+            OR object_type = 'default value' AND (normal OR TG_TAG LIKE 'DROP%')),
           bool_or(object_type LIKE 'publication%')
         INTO relations, publication FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary;
     ELSE
@@ -266,8 +266,8 @@ BEGIN
       IF TG_TAG ~ 'FUNCTION|ROUTINE|EXTENSION' THEN types := nullif(types || @name@.reprinted_types(), '{}'); END IF;
       -- These commands report no table, yet can write a column's catalog row. That would look like an unannounced
       -- migration that was undone, so announce the tables in which they have.
-      IF TG_TAG IN ('GRANT', 'REVOKE', 'DROP OWNED') THEN
-        relations := ARRAY(SELECT root FROM @name@.followed WHERE member = root AND CASE WHEN EXISTS (SELECT FROM pg_attribute a
+      IF TG_TAG IN ('GRANT', 'REVOKE', 'DROP OWNED', 'CREATE SCHEMA') THEN
+        relations := relations || ARRAY(SELECT root FROM @name@.followed WHERE member = root AND CASE WHEN EXISTS (SELECT FROM pg_attribute a
             WHERE attrelid = root AND attnum > 0 AND CASE WHEN age(a.xmin) <= 0 THEN @name@.transaction_status(a.xmin) = 'in progress' END)
           THEN premises IS NULL OR EXISTS (SELECT FROM @name@.deviations(root, premises)) END);
       END IF;

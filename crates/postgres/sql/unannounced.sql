@@ -90,13 +90,17 @@ BEGIN
       ((typname, typnamespace, typowner)::text, CASE WHEN typacl IS NULL THEN t.xmin::text END, t.xmin)) trace
     WHERE t.oid = ANY (types) AND typtype = 'e'
   UNION ALL SELECT trace.*, a.xmin FROM pg_attribute a,
+    LATERAL (SELECT CASE WHEN atthasdef THEN (SELECT min(relpersistence::text) FROM pg_attrdef d, pg_depend, pg_class used
+      WHERE adrelid = root AND adnum = attnum AND classid = 'pg_attrdef'::regclass AND objid = d.oid
+        AND refclassid = 'pg_class'::regclass AND used.oid = refobjid AND relpersistence = 't') END OFFSET 0) brief(sequence),
     LATERAL (VALUES ('column ' || attnum, (attname, atttypid, attcollation)::text),
       ('column ' || attnum, CASE WHEN NOT attnotnull THEN 'nullable' END),
       -- Every new column is a deviation, since a partition or a vacuum can hide that it had a default.
       ('column', attnum::text),
-      -- Only a vacuum writes a column's row and fires no trigger, and REASSIGN OWNED if the column has privileges.
-      (('version', attnum, atthasmissing)::text, CASE WHEN attacl IS NULL THEN a.xmin::text END),
-      (('version', attnum, atthasmissing, (SELECT relowner FROM pg_class WHERE oid = root))::text, a.xmin::text)) trace
+      -- Only a vacuum writes a column's row and fires no trigger, REASSIGN OWNED if the column has privileges, and the end of a
+      -- session if its default uses a temporary sequence.
+      (('version', attnum, atthasmissing, sequence)::text, CASE WHEN attacl IS NULL THEN a.xmin::text END),
+      (('version', attnum, atthasmissing, sequence, (SELECT relowner FROM pg_class WHERE oid = root))::text, a.xmin::text)) trace
     WHERE attrelid = root AND attnum > 0;
 END $$;
 

@@ -18,10 +18,18 @@ on_each_version!(
     a_partition_that_the_triggers_saw_come_and_go_costs_only_its_table,
     a_partition_that_is_announced_in_a_rolled_back_savepoint_is_still_checked,
     a_table_that_is_unfit_for_a_moment_during_a_command_leaves,
+    an_open_transaction_does_not_hide_what_came_and_went,
+    a_partition_that_goes_during_the_check_is_noticed,
+    a_name_that_comes_back_during_the_check_is_noticed,
 );
 
 const ATTACH: &str = "ALTER TABLE parted ATTACH PARTITION loose DEFAULT";
 const DETACH: &str = "ALTER TABLE parted DETACH PARTITION loose";
+const NESTED: &str = "CREATE TABLE middle PARTITION OF parted DEFAULT PARTITION BY RANGE (id);
+    CREATE TABLE inside PARTITION OF middle DEFAULT";
+const SIBLING: &str = "CREATE TABLE sibling (id int PRIMARY KEY) PARTITION BY RANGE (id)";
+const SEVERAL_TABLES: &str =
+    "CREATE TABLE high PARTITION OF parted DEFAULT; CREATE TABLE rest PARTITION OF sibling DEFAULT";
 
 async fn what_came_and_went_costs_its_table(options: PostgresOptions) -> Result<()> {
     let owner = Owner::start(options).await?;
@@ -107,6 +115,12 @@ async fn what_has_not_committed_or_was_seen_to_go_costs_nothing(options: Postgre
     for sql in [
         &*format!("BEGIN; {ATTACH}"),
         "ROLLBACK",
+        &format!("BEGIN; {NESTED}"),
+        "ROLLBACK",
+        &format!("BEGIN; {SIBLING}; {SEVERAL_TABLES}"),
+        "ROLLBACK",
+        &format!("BEGIN; {ATTACH}; CREATE TABLE low PARTITION OF parted FOR VALUES FROM (-9) TO (0)"),
+        "ROLLBACK",
         "BEGIN; CREATE TABLE high PARTITION OF parted DEFAULT",
         "COMMIT",
     ] {
@@ -168,8 +182,6 @@ async fn a_partition_that_the_triggers_saw_come_and_go_costs_only_its_table(
 ) -> Result<()> {
     let world = World::start(options).await?;
     let write = "INSERT INTO parted VALUES (11)";
-    let middle = "CREATE TABLE middle PARTITION OF parted DEFAULT PARTITION BY RANGE (id);
-        CREATE TABLE inside PARTITION OF middle DEFAULT";
     let again = "ALTER TABLE parted ATTACH PARTITION middle DEFAULT";
     for steps in [
         &[ATTACH, write, DETACH][..],
@@ -177,9 +189,9 @@ async fn a_partition_that_the_triggers_saw_come_and_go_costs_only_its_table(
         &[&format!("{ATTACH}; {write}; {DETACH}")],
         &[ATTACH, write, DETACH, ATTACH, "UPDATE parted SET a = 1", DETACH, ATTACH],
         &[ATTACH, write, "DROP TABLE parted"],
-        &[middle, write, "ALTER TABLE parted DETACH PARTITION middle"],
-        &[middle, write, "DROP TABLE middle"],
-        &[middle, write, "DROP TABLE inside", "ALTER TABLE parted DETACH PARTITION middle", again],
+        &[NESTED, write, "ALTER TABLE parted DETACH PARTITION middle"],
+        &[NESTED, write, "DROP TABLE middle"],
+        &[NESTED, write, "DROP TABLE inside", "ALTER TABLE parted DETACH PARTITION middle", again],
     ] {
         let catalog = world.follow_and_stop().await?;
         for step in steps {
@@ -245,23 +257,85 @@ async fn a_table_that_is_unfit_for_a_moment_during_a_command_leaves(options: Pos
     Ok(())
 }
 
-/// The links of the open transaction's other partitions are taken to be the table's, and so explain its dead one.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the partition came and went unnoticed")]
-async fn known_issue_an_open_transaction_with_several_new_partitions_hides_one_that_came_and_went() {
-    let news = async {
-        let owner = Owner::start(PostgresOptions::default()).await?;
-        let mut follower = owner.follow().await?;
-        let (holder, maker) = (owner.postgres.connect().await?, owner.postgres.connect().await?);
+async fn an_open_transaction_does_not_hide_what_came_and_went(options: PostgresOptions) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    let mut follower = owner.follow().await?;
+    let (holder, other) = (owner.postgres.connect().await?, owner.postgres.connect().await?);
+    other.batch_execute("SET ROLE app; SET search_path = s").await?;
+    for sql in [
+        NESTED,
+        SEVERAL_TABLES,
+        // The dead link is this table's own.
+        "ALTER TABLE parted ADD b int; ALTER TABLE loose ADD b int",
+        "ANALYZE parted; DROP TABLE loose",
+    ] {
+        owner.renew(&mut follower).await?;
+        owner.run(SIBLING).await?;
+        follower.news().await?;
+        // This lock keeps the check waiting until the other transaction is open.
         holder.batch_execute("BEGIN; SELECT FROM sharedview.judged FOR UPDATE").await?;
         for step in [ATTACH, WITNESS, DETACH] {
             owner.run(step).await?;
         }
-        let make = "BEGIN; CREATE TABLE s.middle PARTITION OF s.parted DEFAULT PARTITION BY RANGE (id);
-            CREATE TABLE s.inside PARTITION OF s.middle DEFAULT";
-        maker.batch_execute(make).await?;
+        other.batch_execute(&format!("BEGIN; {sql}")).await?;
+        holder.batch_execute("COMMIT").await?;
+        assert_eq!(follower.news().await?, ["left", "> 7"], "{sql}");
+        other.batch_execute("ROLLBACK").await?;
+    }
+    Ok(())
+}
+
+/// The monitor would have lowered the count, had a second passed between the vacuum and the detach.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the partition came and went unnoticed")]
+async fn known_issue_a_dead_row_that_is_removed_in_the_same_second_hides_a_partition() {
+    let news = async {
+        let owner = Owner::start(PostgresOptions::default()).await?;
+        let mut follower = owner.follow().await?;
+        let holder = owner.postgres.connect().await?;
+        holder.batch_execute("BEGIN; SELECT FROM sharedview.judged FOR UPDATE").await?;
+        // This is as if one dead row had been accounted for, and has just been removed.
+        let removed = "UPDATE sharedview.followed SET dead_links = 1 WHERE member = 'parted'::regclass";
+        for step in [ATTACH, WITNESS, &format!("{DETACH}; {removed}")] {
+            owner.run(step).await?;
+        }
         holder.batch_execute("COMMIT").await?;
         follower.news().await
     };
     assert_eq!(news.await.unwrap(), ["left", "> 7"], "the partition came and went unnoticed");
+}
+
+async fn a_partition_that_goes_during_the_check_is_noticed(options: PostgresOptions) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    let mut follower = owner.follow().await?;
+    let holder = owner.postgres.connect().await?;
+    holder.batch_execute("SELECT pg_advisory_lock(1)").await?;
+    // This holds the check just before it compares the table.
+    let held = "CREATE OR REPLACE FUNCTION sharedview.adopt_partitions(parent oid) RETURNS void
+        LANGUAGE sql SET lock_timeout = 0 AS 'SELECT pg_advisory_xact_lock(1)'";
+    owner.run(&format!("{held}; {ATTACH}")).await?;
+    until(&owner.postgres, "SELECT bool_or(wait_event = 'advisory') IS TRUE FROM pg_stat_activity").await?;
+    for step in [WITNESS, DETACH] {
+        owner.run(step).await?;
+    }
+    holder.batch_execute("SELECT pg_advisory_unlock(1)").await?;
+    assert_eq!(follower.news().await?, ["left", "> 7"]);
+    Ok(())
+}
+
+async fn a_name_that_comes_back_during_the_check_is_noticed(options: PostgresOptions) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    let mut follower = owner.follow().await?;
+    let holder = owner.postgres.connect().await?;
+    holder.batch_execute("SELECT pg_advisory_lock(1)").await?;
+    // This holds the check between counting the schema's dead rows and comparing its name.
+    let held = "ALTER FUNCTION sharedview.find_passing_schema_names RENAME TO find;
+        CREATE FUNCTION sharedview.find_passing_schema_names(oid, xid[]) RETURNS void
+        LANGUAGE sql SET lock_timeout = 0 AS 'SELECT sharedview.find($1, $2); SELECT pg_advisory_xact_lock(1)'";
+    owner.run(&format!("{held}; ALTER SCHEMA s RENAME TO old")).await?;
+    until(&owner.postgres, "SELECT bool_or(wait_event = 'advisory') IS TRUE FROM pg_stat_activity").await?;
+    owner.run("ALTER SCHEMA old RENAME TO s").await?;
+    holder.batch_execute("SELECT pg_advisory_unlock(1)").await?;
+    assert_eq!(follower.news().await?, ["left"; 3]);
+    Ok(())
 }
