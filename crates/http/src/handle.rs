@@ -8,7 +8,11 @@ use bytes::{Buf, BufMut};
 use sv_model::{Epoch, Incarnation, Position, TableId};
 use sv_serve::{Handle, Identity};
 
+use crate::lift::Lift;
+
 const FORMAT: u8 = 3;
+/// It has the same fields. A node that would take a [lifted](crate::lift) offset for a true one does not know it.
+const LIFTED_FORMAT: u8 = 4;
 const BYTES: usize = 61;
 
 /// A handle can be followed by this character and a note, such as a [`Start`](crate::start::Start).
@@ -18,7 +22,11 @@ const NOTE_SEPARATOR: char = '.';
 const UPSERTS: &str = "upserts";
 
 pub fn text_with_note(handle: Handle, note: impl Display) -> String {
-    format!("{}{NOTE_SEPARATOR}{note}", encode(handle))
+    format!("{}{NOTE_SEPARATOR}{note}", encode(FORMAT, handle))
+}
+
+pub fn lifted_text(handle: Handle, lift: Lift) -> String {
+    format!("{}{NOTE_SEPARATOR}{lift}", encode(LIFTED_FORMAT, handle))
 }
 
 /// What [`text_with_note`] added.
@@ -28,11 +36,12 @@ pub fn note(text: &str) -> Option<&str> {
 
 pub fn parse(text: &str) -> Option<Handle> {
     let takes_upserts = note(text) == Some(UPSERTS);
+    let format = if Lift::in_handle(text).is_none() { FORMAT } else { LIFTED_FORMAT };
     let text = text.split_once(NOTE_SEPARATOR).map_or(text, |(handle, _)| handle);
     let mut bytes = [0; BYTES];
     let length = BASE64_URL_SAFE_NO_PAD.decode_slice(text, &mut bytes).ok()?;
     let mut bytes = &bytes[..];
-    if length != BYTES || bytes.get_u8() != FORMAT {
+    if length != BYTES || bytes.get_u8() != format {
         return None;
     }
     let identity = Identity {
@@ -47,13 +56,13 @@ pub fn parse(text: &str) -> Option<Handle> {
 }
 
 pub fn text(handle: Handle) -> String {
-    if handle.takes_upserts { text_with_note(handle, UPSERTS) } else { encode(handle) }
+    if handle.takes_upserts { text_with_note(handle, UPSERTS) } else { encode(FORMAT, handle) }
 }
 
-fn encode(handle: Handle) -> String {
+fn encode(format: u8, handle: Handle) -> String {
     let Identity { epoch, query, version, since } = handle.identity;
     let mut bytes = Vec::with_capacity(BYTES);
-    bytes.put_u8(FORMAT);
+    bytes.put_u8(format);
     bytes.put_u32(epoch.number);
     for number in [epoch.nonce, query, version, since.0, handle.incarnation.0] {
         bytes.put_u64(number);

@@ -31,6 +31,11 @@ impl Lift {
         Lift((seen.0 - head.0 / ALIGNMENT).checked_next_multiple_of(step).unwrap_or(u64::MAX))
     }
 
+    /// Keeps this lift if it is enough, since the client's other shapes have it too.
+    pub fn or_over(self, seen: Position, head: Position) -> Lift {
+        if self.shown(head) >= seen { self } else { Lift::over(seen, head) }
+    }
+
     pub fn in_handle(text: &str) -> Lift {
         Lift(handle::note(text).and_then(|note| note.strip_prefix(NOTE)?.parse().ok()).unwrap_or(0))
     }
@@ -40,7 +45,7 @@ impl Lift {
     }
 
     pub fn handle_text(self, handle: Handle) -> String {
-        if self.is_none() { handle::text(handle) } else { handle::text_with_note(handle, self) }
+        if self.is_none() { handle::text(handle) } else { handle::lifted_text(handle, self) }
     }
 
     pub fn shown(self, position: Position) -> Position {
@@ -65,6 +70,15 @@ impl fmt::Display for Lift {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A node that knows no lifts ignores the note, and would skip the changes before a lifted offset.
+    #[test]
+    fn a_lifted_handle_does_not_begin_as_a_plain_one() {
+        let plain = handle::parse(&format!("Aw{}", "A".repeat(80))).unwrap();
+        let lifted = Lift(1000).handle_text(plain);
+        assert!(!lifted.starts_with(&handle::text(plain)));
+        assert_eq!((handle::parse(&lifted), Lift::in_handle(&lifted)), (Some(plain), Lift(1000)));
+    }
 
     #[test]
     fn shown_positions_begin_after_what_was_seen_keep_commits_apart_and_become_true() {

@@ -89,15 +89,17 @@ impl Shapes {
                 let is_first = continuation.has_no_start;
                 Err(Box::pin(self.with_start(shape, rejection, is_first)).await)
             }
-            answer => answer.map_err(|rejection| self.with_lift(rejection, continuation.seen)),
+            answer => {
+                answer.map_err(|rejection| self.with_lift(rejection, continuation.seen, continuation.lift))
+            }
         }
     }
 
     /// Offers a [`Lift`] with a refetch, if the client has seen a later position than it will now be sent.
-    fn with_lift(&self, rejection: Rejection, seen: Option<Position>) -> Problem {
+    fn with_lift(&self, rejection: Rejection, seen: Option<Position>, former: Lift) -> Problem {
         match (Problem::from(rejection), seen) {
             (Problem::Refetch(reason, Some(handle)), Some(seen)) => {
-                Problem::Lifted(reason, handle, Lift::over(seen, self.serve.status().frontier))
+                Problem::Lifted(reason, handle, former.or_over(seen, self.serve.status().frontier))
             }
             (problem, _) => problem,
         }
@@ -122,29 +124,42 @@ impl Shapes {
     }
 
     /// The checks of an offset that admission leaves out: its age, and the rows that a client has read ahead of it.
-    /// Returns the earliest position at which the client's rows can be exact, and so at which a response may end.
     pub async fn check_offset(
         &self,
         subscription: &Subscription,
         offset: Position,
         ahead: Option<&ReadAhead>,
         grant: Option<&Grant>,
-    ) -> Result<Position, Refusal> {
+    ) -> Result<(), Refusal> {
         if let (Some(ages), Some(_)) = (&self.offset_ages, grant)
             && offset < ages.earliest(subscription.identity().epoch, subscription.head())
         {
             return Err(Refusal::Refetch("offset_age"));
         }
-        let Some(&ReadAhead { history, position }) = ahead else { return Ok(offset) };
+        let Some(&ReadAhead { history, position }) = ahead else { return Ok(()) };
         // A node that is behind those rows must not say that the client is up to date.
         Box::pin(self.serve.retrace(history.epoch, history.incarnation, position)).await?;
         if history != subscription.history() {
             return Err(Refusal::Refetch("restored"));
         }
-        // The client keeps the offset of only one reply, and another may have been read later.
-        Ok(if position > offset { subscription.head() } else { subscription.newest_subset_start() }
-            .max(position)
-            .max(offset))
+        Ok(())
+    }
+
+    /// [`Shapes::check_offset`] for a stream. Returns the earliest position at which the client's rows can be exact, and
+    /// so at which a response may end. A client keeps the offset of only one subset, and any node may have read another
+    /// as far as it had come.
+    async fn exact_from(
+        &self,
+        subscription: &Subscription,
+        offset: Position,
+        ahead: Option<&ReadAhead>,
+        grant: Option<&Grant>,
+    ) -> Result<Position, Refusal> {
+        if ahead.is_some() {
+            Box::pin(self.serve.pass_source(subscription.identity().epoch)).await?;
+        }
+        self.check_offset(subscription, offset, ahead, grant).await?;
+        Ok(ahead.map_or(offset, |ahead| subscription.head().max(ahead.position).max(offset)))
     }
 
     pub fn page_reader(
@@ -171,13 +186,15 @@ impl Shapes {
             self.meter(shape, Offset::Through(offset), grant).await?;
         }
         let respond = |subscription, handle| async move {
-            let exact_from = self.check_offset(&subscription, offset, ahead.as_ref(), grant).await?;
+            let exact_from = self.exact_from(&subscription, offset, ahead.as_ref(), grant).await?;
             let admitted = Admitted::new(subscription, shape, handle, offset).await?;
             Ok(admitted.joining_from(exact_from))
         };
         match admit(&self.serve, shape, &client, respond).await {
             Err(rejection) if wants_only_changes => Err(self.with_start(shape, rejection, false).await),
-            admitted => admitted.map_err(|rejection| self.with_lift(rejection, Some(offset))),
+            admitted => {
+                admitted.map_err(|rejection| self.with_lift(rejection, Some(offset), Lift::default()))
+            }
         }
     }
 
@@ -221,7 +238,7 @@ impl Shapes {
         let subscription = &subscription;
         let exact_from = match continuation.offset {
             Offset::Through(at) | Offset::Within(at, _) => {
-                self.check_offset(subscription, at, continuation.ahead.as_deref(), grant).await?
+                self.exact_from(subscription, at, continuation.ahead.as_deref(), grant).await?
             }
             _ => Position::default(),
         };

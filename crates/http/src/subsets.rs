@@ -89,7 +89,8 @@ impl SubsetAnswer<'_> {
             // sync it refuses two subsets that disagree about a row, so they are read where that sync is.
             let at = match received {
                 Received::Pages { at, .. } | Received::Through(at) => {
-                    self.shapes.check_offset(&subscription, at, None, self.grant).await?
+                    self.shapes.check_offset(&subscription, at, None, self.grant).await?;
+                    at
                 }
                 _ => subscription.head(),
             };

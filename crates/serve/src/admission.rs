@@ -61,6 +61,8 @@ impl Handle {
     /// This handle, salted to follow any of the same identity that the client has given up. Salts count
     /// up, so that clients with the same past share a cache and none goes round in a circle.
     pub fn after<const N: usize>(self, spent: [Option<Handle>; N]) -> Handle {
+        // A subset may turn the next handle into one that takes upserts.
+        let spent = spent.map(|it| it.map(|spent| Handle { takes_upserts: self.takes_upserts, ..spent }));
         let same = spent.iter().flatten().filter(|spent| spent.identity == self.identity);
         let mut next = Handle { salt: same.map(|spent| spent.salt).max().unwrap_or(self.salt), ..self };
         while spent.contains(&Some(next)) {

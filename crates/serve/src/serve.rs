@@ -143,12 +143,19 @@ impl Serve {
         self.node.pass_head(epoch).await
     }
 
+    /// [`Serve::overtake_all_nodes`] for a client whose history is checked separately. It does not read the saved log,
+    /// so it needs only what new commits need.
+    pub async fn pass_source(&self, epoch: Epoch) -> Result<(), Refusal> {
+        let pass = async { self.node.pass(epoch, self.node.ingest.head().await?).await };
+        self.node.hearing.unless_let_go(pass).await
+    }
+
     /// Call it before choosing the position of a client's first rows, so that their snapshot can include the writes from
     /// before the node started or the tables joined. It seldom waits, and gives up after a few seconds.
     pub async fn await_snapshot(&self, subscription: &Subscription) {
         let joined = subscription.plan().tables.iter().map(|table| table.schema_version).max();
         self.snapshots
-            .await_one_since(&self.node, subscription.identity().epoch, joined.unwrap_or_default())
+            .await_needed(&self.node, subscription.identity().epoch, joined.unwrap_or_default())
             .await;
     }
 

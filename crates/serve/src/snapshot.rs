@@ -36,6 +36,8 @@ pub(crate) struct Committed {
     known: Option<Snapshot>,
     /// No transaction that it claims committed after this.
     pub newest: Position,
+    /// The last commit that was not claimed, because it would have skipped too many ids.
+    pub unclaimed: Option<Position>,
     skipped_since_snapshot: usize,
 }
 
@@ -50,6 +52,8 @@ impl Committed {
         if gap == 0 || running.len() + gap <= MAX_SKIPPED {
             running.extend((0..gap as Xid).map(|step| next.wrapping_add(step)));
             *next = xid.wrapping_add(1);
+        } else {
+            self.unclaimed = Some(position);
         }
     }
 
@@ -59,8 +63,7 @@ impl Committed {
         let old = self.known.take().unwrap_or_else(|| new.clone());
         let (mut later, earlier) = if distance(old.next, new.next) > 0 { (new, old) } else { (old, new) };
         later.running.retain(|xid| !earlier.includes(*xid));
-        *self =
-            Committed { known: Some(later), newest: self.newest.max(position), skipped_since_snapshot: 0 };
+        *self = Committed { known: Some(later), newest: self.newest.max(position), ..Committed::default() };
     }
 
     pub fn wants_snapshot(&self) -> bool {

@@ -2,7 +2,8 @@
 //!
 //! A node asks when a first sync needs it, and from then on whenever the log has skipped many ids, but at most twice a
 //! second. A first sync waits only for the first attempt since the node started, or since its table joined or was
-//! migrated. A write from before then is in no batch that the node has seen.
+//! migrated. A write from before then is in no batch that the node has seen. It also waits briefly for a new snapshot if
+//! a commit has had to be left unclaimed.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -18,6 +19,8 @@ use crate::node::Node;
 const INTERVAL: Duration = Duration::from_millis(500);
 /// An attempt takes no longer than this, and nobody waits longer for one.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A node that is far behind the source is always some commits short, and must not hold up its first syncs for that.
+const BRIEFLY: Duration = Duration::from_secs(1);
 
 /// Stands beside the node, and knows when it last asked.
 #[derive(Default)]
@@ -28,8 +31,17 @@ pub(crate) struct SourceSnapshots {
 }
 
 impl SourceSnapshots {
+    /// Waits for what a first sync needs, whose tables joined at the position.
+    pub async fn await_needed(&self, node: &Node, epoch: Epoch, joined: Position) {
+        self.await_one_since(node, epoch, joined).await;
+        let unclaimed = node.state.read().committed.unclaimed;
+        if let Some(position) = unclaimed {
+            _ = timeout(BRIEFLY, self.await_one_since(node, epoch, position)).await;
+        }
+    }
+
     /// Returns once an attempt has ended that began at the position or later.
-    pub async fn await_one_since(&self, node: &Node, epoch: Epoch, position: Position) {
+    async fn await_one_since(&self, node: &Node, epoch: Epoch, position: Position) {
         let is_tried = |at: &Option<(Epoch, Position)>| at.filter(|at| at.0 == epoch && at.1 >= position);
         if is_tried(&self.tried_at.borrow()).is_some() {
             return;
@@ -73,8 +85,16 @@ impl SourceSnapshots {
     }
 }
 
+/// A crash of the source can lose WAL that a snapshot shows, and its positions and ids are then used again. So the node
+/// must pass the snapshot's position within the incarnation that it was in when it asked.
 async fn passed_snapshot(node: &Node, epoch: Epoch) -> Option<SourceSnapshot> {
-    let snapshot = node.ingest.snapshot().await.ok()?;
-    node.pass(epoch, snapshot.position).await.ok()?;
-    Some(snapshot)
+    let incarnation = || node.state.read().engine.catalog().lineage.current();
+    loop {
+        let asked_in = incarnation();
+        let snapshot = node.ingest.snapshot().await.ok()?;
+        node.pass(epoch, snapshot.position).await.ok()?;
+        if incarnation() == asked_in {
+            return Some(snapshot);
+        }
+    }
 }

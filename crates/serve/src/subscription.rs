@@ -67,16 +67,6 @@ impl Subscription {
         }
     }
 
-    /// The position from which every subset that has been planned so far can be read. It is where the table's newest
-    /// arrangement or column begins.
-    pub fn newest_subset_start(&self) -> Position {
-        let (catalog, table) = (self.0.node.state.read().engine.catalog().clone(), self.plan().table.id);
-        let arranged =
-            catalog.arrangements.values().filter(|(it, _)| it.table == table).map(|(_, start)| *start);
-        let columns = catalog.tables.get(&table).into_iter().flat_map(|table| &table.columns);
-        arranged.chain(columns.map(|column| column.schema_version)).max().unwrap_or_default().min(self.head())
-    }
-
     /// The position of the revision of statistics that chose its access paths.
     pub(crate) fn chosen_at(&self) -> Position {
         Position(self.0.shared.chosen_at.load(Ordering::Relaxed))

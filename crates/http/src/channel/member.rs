@@ -115,7 +115,7 @@ impl ChannelShape for Member {
 
     fn admit(&self, client: Resumption) -> BoxFuture<'static, Result<Admitted, Problem>> {
         let (api, shape, grant) = (self.api.clone(), self.shape.clone(), self.grant.clone());
-        let subsets = (self.ahead.as_deref().copied(), self.wants_only_changes);
+        let subsets = (self.ahead.as_deref().copied().filter(|_| !self.has_joined), self.wants_only_changes);
         let not_before = self.not_before.clone().filter(|_| !self.has_joined);
         Box::pin(async move {
             let shapes = api.shapes()?;

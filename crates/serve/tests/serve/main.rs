@@ -9,6 +9,7 @@ mod predicate;
 mod random;
 mod readiness;
 mod resumes;
+mod snapshots;
 mod stories;
 mod unreadable;
 mod world;

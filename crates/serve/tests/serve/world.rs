@@ -42,6 +42,8 @@ pub struct Inner {
     pub saved_log_is_away: bool,
     /// The batches that have yet to reach the nodes, while they lag.
     pub held_back: Option<Vec<Batch>>,
+    /// What the source answers when it is next asked. Otherwise it shows every commit so far.
+    pub snapshot: Option<SourceSnapshot>,
     followers: Vec<mpsc::UnboundedSender<LogEvent>>,
 }
 
@@ -85,6 +87,25 @@ impl Inner {
                 column.schema_version = Position(database.position.0 + 1);
             }
             database.publish(Vec::new(), Some(database.catalog.clone()), 1)
+        })
+    }
+
+    pub fn begin_incarnation(&mut self, next: Incarnation) {
+        self.publish(|database| {
+            let lineage = database.catalog.lineage.followed_by(database.position, next);
+            Arc::make_mut(&mut database.catalog).lineage = lineage.into();
+            database.publish(Vec::new(), Some(database.catalog.clone()), 1)
+        });
+    }
+
+    /// Commits after so many transactions that the log does not name. A transaction's id is its position.
+    pub fn commit_after(&mut self, unnamed: u64) -> Position {
+        self.publish(|database| {
+            let from = Mark::whole(database.position);
+            database.position.0 += unnamed;
+            let mut batches = database.publish(Vec::new(), None, 1);
+            batches[0].from = from;
+            batches
         })
     }
 
@@ -212,6 +233,13 @@ impl Ingest for World {
 
     async fn head(&self) -> Result<Position, IngestError> {
         Ok(self.0.lock().database.position)
+    }
+
+    async fn snapshot(&self) -> Result<SourceSnapshot, IngestError> {
+        let mut inner = self.0.lock();
+        let position = inner.database.position;
+        let current = SourceSnapshot { next: position.0 as Xid + 1, running: Vec::new(), position };
+        Ok(inner.snapshot.take().unwrap_or(current))
     }
 
     async fn fill(&self, _: FillRequest) -> Result<Fill, IngestError> {

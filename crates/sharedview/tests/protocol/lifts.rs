@@ -2,6 +2,7 @@
 
 use serde_json::Value;
 
+use crate::client::Page;
 use crate::{TASKS, World, ids, many_tasks, up_to_date};
 
 const SHAPE: &str = "table=tasks&log=full";
@@ -46,4 +47,21 @@ async fn its_positions_do_not_go_back_and_become_the_true_ones_again() {
     assert!(lsn(change) <= world.postgres.end_of_log().await.unwrap());
     let last = world.shape(&format!("{SHAPE}&{}", later.place())).await;
     assert_eq!(last.header("electric-handle"), newer.header("electric-handle"));
+}
+
+/// `syncShapesToTables` commits only as far as its lowest shape, so one that refetches alone must keep the others' lift.
+#[tokio::test]
+async fn a_later_refetch_keeps_the_lift() {
+    let world = World::new(TASKS, &[]).await;
+    let lift = |page: &Page| page.header("electric-handle").split_once(".lift").unwrap().1.to_owned();
+    let head = up_to_date(&world.shape("table=tasks&offset=-1").await.messages()).unwrap();
+    // Whether rounding hides a new lift depends on the distance.
+    for distance in (20..30).map(|bits| (1 << bits) - 1) {
+        let refetch = world.shape(&format!("{SHAPE}&handle=old&offset={}_0", head + distance)).await;
+        let handle = refetch.header("electric-handle");
+        let first = world.shape(&format!("{SHAPE}&offset=-1&expired_handle=old&handle={handle}")).await;
+        world.sql("TRUNCATE tasks").await;
+        let again = world.poll(SHAPE, &first).await;
+        assert_eq!((again.status, lift(&again)), (409, lift(&first)));
+    }
 }

@@ -15,6 +15,7 @@ mod messages;
 mod mistakes;
 mod operations;
 mod program;
+mod provisional;
 mod proxies;
 mod scans;
 mod snapshots;

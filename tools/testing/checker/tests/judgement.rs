@@ -418,6 +418,17 @@ async fn a_new_incarnation_excuses_a_refetch_only_from_a_provisional_offset() ->
         };
         assert_eq!(kinds(&postgres, &record).await?, expected, "{read_at} {reason}");
         // Once the stream has answered, the offset is no longer provisional.
+        let mut answered = record.clients["one"].clone();
+        answered.swap(2, 3);
+        let unanswered = record.clients.insert("one".to_owned(), answered).unwrap();
+        assert!(kinds(&postgres, &record).await?.contains(&Kind::NeedlessRefetch), "{reason}");
+        // Nor does a restart excuse it if the stream has given a handle since.
+        record
+            .clients
+            .insert("one".to_owned(), unanswered.into_iter().map(|(_, it)| (until + 1, it)).collect());
+        assert_eq!(kinds(&postgres, &record).await?, needless, "{reason}");
+        record.clients.get_mut("one").unwrap().iter_mut().for_each(|(at, _)| *at = from);
+        // Nor without a subset.
         record.clients.get_mut("one").unwrap().remove(3);
         assert_eq!(kinds(&postgres, &record).await?, needless, "{reason}");
     }
