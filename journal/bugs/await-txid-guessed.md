@@ -27,3 +27,9 @@ There is a new call between nodes. An older leader refuses it, and first syncs t
 ### Tests that changed
 
 `a_skipped_id_runs_until_it_commits_or_many_more_are_skipped` asserted the guess. `a_skipped_id_runs_until_it_commits_or_the_source_says_that_it_has_ended` replaces it.
+
+## Second reading
+
+A snapshot from just before a crash was believed once the new WAL had passed its position, so it claimed ids that Postgres then used again. It must now be passed within one incarnation.
+A write after over 512 unsynced transactions was not claimed for half a second. A first sync now waits up to a second for a new snapshot in that case. Both have tests in `serve/snapshots.rs`.
+A timeout is still possible for such a write that commits during that wait. The replaced unit test is stricter than the old one, which asserted the guess.

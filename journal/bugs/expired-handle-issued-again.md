@@ -19,3 +19,8 @@ A handle's size in memory for each event stream and each shape of a channel.
 ## Tests
 
 `a_stream_that_moves_is_not_given_the_handle_that_it_named_as_expired`, in `serve/path_changes.rs`.
+
+## Second reading
+
+After a refetch that left the shape as it was, a subset's `.upserts` made the new handle equal to the expired one. The next handle now gets a new salt whatever that ending was
+(`after_a_refetch_a_subset_does_not_give_back_the_expired_handle`).

@@ -36,3 +36,9 @@ In `protocol/subsets.rs`: `without_one_it_is_read_at_the_head_and_the_stream_sta
 - `without_one_it_is_read_at_the_head_and_the_stream_starts_earlier` followed the single 409. The first test above replaces it, and its restart moved to `its_offset_does_not_outlast_the_incarnation_until_the_stream_has_answered`.
 - In `subset-rules.mjs`, the race "2, the 409" waited for the rewind. It still runs against the engine as `overtaken`, with no wait, and the old design is now a stand-in that must lose. Race 4 also runs on a live client, with a stand-in that reads ahead.
 - The checker's client sends `expired_handle` after a first subset's 409, as Electric's does.
+
+## Second reading
+
+`Step::of` was read against the client's source, with a late 409 after an adopted offset, a `TRUNCATE` or a restore in between, and a proxy that drops `expired_handle`. Nothing broke.
+By reading, another stream can also *clear* the shared `expired_handle`, when it suspects a broken cache. That is the case that is left, but without the ten seconds, and it needs a first reply that is still in flight.
+The replaced tests are as strict: every old race still runs against the engine, and the old design is now a stand-in that must lose.

@@ -25,3 +25,8 @@ Such a client is sent whole rows, and no longer sees the operation `update`. Its
 
 - The checker requires an insert in place of each update for such a client, and still compares the whole row. `a_subset_must_be_the_answer_at_the_position_that_it_names` sends one.
 - Two tests in `protocol/subsets.rs` expect the handle that a subset gives back to have the new ending.
+
+## Second reading
+
+Upserts on a channel work, and now have a test. By reading, TanStack DB turns an insert of a key that it has synced into an update, and so does its persistence for rows that it has loaded from disk.
+A client of your own that loads subsets must accept an insert of a key that it holds. It had to before, after a subset that was read ahead. The checker still compares each whole row, and refuses an insert that no commit caused.

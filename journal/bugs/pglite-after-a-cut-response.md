@@ -1,6 +1,6 @@
 # PGlite loses changes if it is told to retry a response that was cut short
 
-This is open. No fix exists on the server that does not harm every other client, and the package already prevents it.
+This is open. No answer to the retry alone can fix it without harming every other client. The package already prevents it.
 
 ## How it showed
 
@@ -28,3 +28,9 @@ None.
 ## Tests
 
 `ecosystem.mjs` cuts a response of PGlite with that `fetchClient`.
+
+## Second reading
+
+Steps 2 to 4 hold, but step 1 has a hole: the retry keeps an *earlier* `expired_handle`, so a client that had been given one 409 beforehand could be recognised. And the old client can be told from the new one without a 409:
+after an empty `electric-cursor` it repeats its last cursor, where the new one sends the empty one. That was confirmed with both libraries and a scripted server.
+A fix on those lines was not built. It would cost every client an extra poll and a change of handle, make each PGlite sync twice and empty its table in between, and miss a cut during the first sync.

@@ -20,8 +20,14 @@ Only a client that starts again as `pglite-sync` 0.6 does is lifted, since the o
 
 ## Cost
 
-Such a client's `lsn` is not Postgres's for a while, its changes are copied once more, and the package keeps its shape off the channel. An older node reads a lifted offset as beyond the end of the log, and orders a refetch or refuses it.
+Such a client's `lsn` is not Postgres's for a while, its changes are copied once more, and the package keeps its shape off the channel. An older node does not know a lifted handle, and orders a refetch.
 
 ## Tests
 
 `protocol/lifts.rs`, and `lift::tests`.
+
+## Second reading
+
+A later refetch of one shape rounded its lift up again, so `syncShapesToTables` would have held back that shape's changes. It now keeps the lift (`a_later_refetch_keeps_the_lift`).
+By reading, an older node ignored the note, and would skip changes once its log had passed a lifted offset. A lifted handle now has another format byte, so such a node orders a refetch.
+A newer client that is paused just after its 409 is lifted too. Its offsets are read back in the same way, so only its `lsn` differs from Postgres's.

@@ -22,3 +22,8 @@ A subset is read at the client's offset, which during a first sync is one positi
 ## Tests
 
 `during_a_first_sync_it_is_read_where_that_is`, in `protocol/subsets.rs`.
+
+## Second reading
+
+Both cases that are left were reproduced on the wire, and are still open. They are `known_issue_subsets_before_the_first_page_disagree` and
+`known_issue_a_subset_that_needs_a_new_arrangement_disagrees_with_the_first_sync`, in `protocol/provisional.rs`.
