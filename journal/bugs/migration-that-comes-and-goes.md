@@ -42,7 +42,7 @@ then refetch, or every client in a session that polls. A table's owner can bring
 
 In `crates/postgres/tests/source/passing.rs`: `what_came_and_went_costs_its_table`, `a_partition_that_went_earlier_does_not_hide_one_that_comes_and_goes`, `nothing_is_passed_on_of_a_partition_that_the_triggers_did_not_see` and, against needless
 refetches, `what_has_not_committed_or_was_seen_to_go_costs_nothing`.
-Also `an_open_transaction_does_not_hide_what_came_and_went`, `a_partition_that_goes_during_the_check_is_noticed` and `a_name_that_comes_back_during_the_check_is_noticed`. The tests of rolled-back partitions are in
+Also `an_open_transaction_does_not_hide_what_came_and_went`, `a_poll_tells_a_dead_link_from_the_open_one_that_it_was`, `a_partition_that_goes_during_the_check_is_noticed` and `a_name_that_comes_back_during_the_check_is_noticed`. The tests of rolled-back partitions are in
 `ordinary_commands.rs`, where `known_issue_a_partition_that_a_long_transaction_rolled_back_ends_a_history_that_is_polled` is expected to fail. So is
 `known_issue_a_dead_row_that_is_removed_in_the_same_second_hides_a_partition` in `passing.rs`.
 
@@ -55,6 +55,6 @@ Also `an_open_transaction_does_not_hide_what_came_and_went`, `a_partition_that_g
 
 ## Second reading
 
-Three wrong answers were reproduced and mended: an open transaction's other partitions, and a partition or a schema's name that went back while the check was running. With the triggers on, a rolled-back migration of 220 partitions
+Four misses were reproduced and mended: an open transaction's other partitions, a link that was open at one poll and dead at the next, and a partition or a schema's name that went back while the check was running. With the triggers on, a rolled-back migration of 220 partitions
 and an open concurrent detach each ended the history, and no longer do. Three sessions of random partition commands still end a polled history once an index page fills, and never did with deduplication off.
 The same second stays open, and no code was tried for it. Trusting a count only while the slot's `catalog_xmin` stands still would make a table refetch after most dropped partitions. The three changed tests are as strict: none lets a change through.

@@ -291,7 +291,9 @@ BEGIN
       'digest', md5(concat((SELECT secret FROM @name@.settings), array_agg(made), ARRAY(SELECT xmin FROM @name@.lapses),
         -- A table that has just joined is not among the objects yet.
         ARRAY(SELECT xmin FROM @name@.followed WHERE member = root),
-        ARRAY(SELECT counted FROM @name@.tables_with_dead_links(ARRAY(SELECT oid FROM pg_class
+        -- A link that was open at one poll may be dead at the next.
+        ARRAY(SELECT (counted, CASE WHEN links > (SELECT dead_links FROM @name@.followed WHERE member = parent)
+          THEN @name@.count_open_links(parent, false) ELSE 0 END) FROM @name@.tables_with_dead_links(ARRAY(SELECT oid FROM pg_class
           WHERE oid = ANY (objects) AND (relhassubclass OR relkind = 'p') AND NOT relispartition ORDER BY 1)) counted))),
       'changing', coalesce(array_agg(ended) FILTER (WHERE ended <> '0'::xid), '{}')::text[]::int8[],
       'has_parents', EXISTS (SELECT FROM pg_class WHERE oid = ANY (objects) AND (relhassubclass OR relkind = 'p')),

@@ -20,6 +20,7 @@ on_each_version!(
     a_table_that_is_unfit_for_a_moment_during_a_command_leaves,
     an_open_transaction_does_not_hide_what_came_and_went,
     a_partition_that_goes_during_the_check_is_noticed,
+    a_poll_tells_a_dead_link_from_the_open_one_that_it_was,
     a_name_that_comes_back_during_the_check_is_noticed,
 );
 
@@ -337,5 +338,17 @@ async fn a_name_that_comes_back_during_the_check_is_noticed(options: PostgresOpt
     owner.run("ALTER SCHEMA old RENAME TO s").await?;
     holder.batch_execute("SELECT pg_advisory_unlock(1)").await?;
     assert_eq!(follower.news().await?, ["left"; 3]);
+    Ok(())
+}
+
+async fn a_poll_tells_a_dead_link_from_the_open_one_that_it_was(options: PostgresOptions) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    owner.follow().await?.stop(&owner.postgres).await?;
+    let (poller, other) = (owner.postgres.connect().await?, owner.postgres.connect().await?);
+    let poll = "SELECT sharedview.poll_catalog('', 0, false) ->> 'digest'";
+    other.batch_execute(&format!("SET search_path = s; BEGIN; {ATTACH}")).await?;
+    let before: String = poller.query_one(poll, &[]).await?.get(0);
+    other.batch_execute(&format!("COMMIT; {DETACH}")).await?;
+    assert_ne!(poller.query_one(poll, &[]).await?.get::<_, String>(0), before);
     Ok(())
 }
