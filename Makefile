@@ -9,6 +9,12 @@ lint:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
+# The open bugs, each of which is expected to fail (tests/known-issues): make known-issues ONLY=late/
+.PHONY: known-issues
+known-issues: clients/typescript/dist
+	cargo build --release --locked -p sharedview -p sv-testbed --bin sharedview --bin known-issues
+	$(RELEASE)/known-issues tests/known-issues $(ONLY)
+
 # Licences, duplicates and sources of dependencies: see deny.toml. A wheel has the program ready built, which saves minutes.
 DENY_VERSION = 0.20.2
 DENY_ROOT = $(or $(CARGO_TARGET_DIR),target)/cargo-deny-$(DENY_VERSION)

@@ -55,3 +55,20 @@ fn every_metric_is_documented() {
     let missing = metrics.difference(&documented).map(|name| name.to_string());
     assert_none("add these to docs/operations.md", missing);
 }
+
+#[test]
+fn the_readme_lists_every_known_issue() {
+    let readme = fs::read_to_string(root().join("README.md")).unwrap();
+    let expected = fs::read_to_string(root().join("tests/known-issues/expected.json")).unwrap();
+    let scripts = files("tests/known-issues", ".mjs").into_iter().map(|file| file.path.display().to_string());
+    // A file whose name has no hyphen is a library.
+    let scripts = Vec::from_iter(scripts.filter(|path| path.rsplit('/').next().unwrap().contains('-')));
+    let name = |path: &str| path.trim_start_matches("tests/known-issues/").replace(".mjs", "");
+    let never_run = scripts.iter().filter(|path| !expected.contains(&format!("\"{}\"", name(path))));
+    assert_none("add these to tests/known-issues/expected.json", never_run.cloned());
+
+    let tests = files("crates", ".rs").into_iter().filter(|file| file.text.contains("fn known_issue_"));
+    let all = scripts.into_iter().chain(tests.map(|file| file.path.display().to_string()));
+    let unlisted = all.filter(|path| !readme.contains(&format!("]({path})")));
+    assert_none("describe these under \"Known issues\" in README.md", unlisted);
+}

@@ -1,0 +1,172 @@
+//! `make known-issues`: runs the scripts in `tests/known-issues`. Each shows an open bug, and is expected to fail.
+
+use std::collections::VecDeque;
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use serde_json::{Map, Value};
+use sv_testbed::{Process, Scratch, engine_binary, free_port, install};
+
+/// No script starts servers on more ports than this.
+const PORTS: usize = 40;
+const PATIENCE: Duration = Duration::from_secs(600);
+/// The cores that a script gets, and those that it gets if it measures time.
+const CORES: usize = 3;
+const CORES_IF_TIMED: usize = 8;
+
+/// Fails unless each script fails in the way that `expected.json` says.
+#[derive(Parser)]
+struct Options {
+    /// The folder of the scripts.
+    folder: PathBuf,
+    /// Run only the scripts whose names contain one of these.
+    only: Vec<String>,
+}
+
+struct Script {
+    name: String,
+    /// A part of the message with which it fails.
+    says: String,
+    /// Its verdict depends on how fast the machine is.
+    is_timed: bool,
+}
+
+#[derive(Debug, PartialEq)]
+enum Verdict {
+    FailedAsExpected,
+    /// This machine was fast enough to hide the bug, or so slow that the script's control was late too.
+    Inconclusive,
+    Passed,
+    FailedOtherwise,
+}
+
+impl Script {
+    fn judge(&self, status: Option<i32>, output: &str) -> Verdict {
+        let failure = output.lines().last().filter(|line| line.starts_with("FAIL"));
+        match status {
+            Some(1) if failure.is_some_and(|line| line.contains(&self.says)) => Verdict::FailedAsExpected,
+            Some(0) if self.is_timed => Verdict::Inconclusive,
+            Some(2) if self.is_timed && output.contains("too busy to tell") => Verdict::Inconclusive,
+            Some(0) => Verdict::Passed,
+            _ => Verdict::FailedOtherwise,
+        }
+    }
+}
+
+/// A copy of the scripts, beside the packages that they import, and the programs that they start.
+struct Bench {
+    copy: Scratch,
+    programs: [(&'static str, PathBuf); 5],
+}
+
+impl Bench {
+    fn new(folder: &Path) -> Result<Bench> {
+        let read = |name| fs::read_to_string(folder.join(name));
+        let (manifest, lock) = (read("package.json")?, read("package-lock.json")?);
+        let files = [("package.json", &manifest[..]), ("package-lock.json", &lock[..])];
+        let packages = install::built(&files, "npm ci --ignore-scripts --no-audit")?;
+        let copy = Scratch::new("known-issues")?;
+        symlink(packages.join("node_modules"), copy.join("node_modules"))?;
+        let copied = Command::new("cp").arg("-rn").arg(folder.join(".")).arg(copy.path()).status()?;
+        ensure!(copied.success(), "cannot copy {}", folder.display());
+        let programs = [
+            ("SHAREDVIEW", engine_binary()?.canonicalize()?),
+            ("PROJECT", folder.join("../..").canonicalize()?),
+            ("PG_BIN", install::postgres(18)?),
+            ("PSQL", install::postgres_clients()?.join("psql")),
+            ("NATS_SERVER", install::nats_server()?),
+        ];
+        Ok(Bench { copy, programs })
+    }
+
+    fn run(&self, script: &Script, ports: &str) -> Result<Verdict> {
+        let (scratch, began) = (Scratch::new("known-issue")?, Instant::now());
+        let mut node = Command::new("node");
+        node.arg(format!("{}.mjs", script.name)).current_dir(self.copy.path());
+        node.envs(self.programs.clone()).env("PORTS", ports).env("SCRATCH", scratch.path());
+        let mut node = Process::spawn(&mut node, &scratch.join("log"))?;
+        let status = loop {
+            match node.exit_status() {
+                Some(status) => break status,
+                // On this signal a script stops its servers.
+                None if began.elapsed() > PATIENCE => node.terminate(),
+                None => {}
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        };
+        let output = String::from_utf8_lossy(&fs::read(scratch.join("log"))?).into_owned();
+        let verdict = script.judge(status.code(), &output);
+        let evidence = match verdict {
+            Verdict::FailedOtherwise => output.trim_end(),
+            _ => output.lines().last().unwrap_or_default(),
+        };
+        println!("{}: {verdict:?} in {} s\n    {evidence}", script.name, began.elapsed().as_secs());
+        Ok(verdict)
+    }
+
+    fn run_all(&self, scripts: VecDeque<Script>, cores_each: usize) -> Result<Vec<Verdict>> {
+        let at_once = (std::thread::available_parallelism()?.get() / cores_each).clamp(1, 12);
+        let (queue, verdicts) = (Mutex::new(scripts), Mutex::new(Vec::new()));
+        let next = || queue.lock().unwrap().pop_front();
+        let work = || {
+            let ports = (0..PORTS).map(|_| Ok(free_port()?.to_string())).collect::<Result<Vec<_>>>()?;
+            while let Some(script) = next() {
+                let verdict = self.run(&script, &ports.join(","))?;
+                verdicts.lock().unwrap().push(verdict);
+            }
+            anyhow::Ok(())
+        };
+        std::thread::scope(|scope| {
+            let workers = Vec::from_iter((0..at_once).map(|_| scope.spawn(work)));
+            workers.into_iter().try_for_each(|worker| worker.join().unwrap())
+        })?;
+        Ok(verdicts.into_inner()?)
+    }
+}
+
+fn main() -> Result<()> {
+    let Options { folder, only } = Options::parse();
+    let expected: Map<String, Value> = serde_json::from_slice(&fs::read(folder.join("expected.json"))?)?;
+    let (mut timed, mut untimed) = (VecDeque::new(), VecDeque::new());
+    for (name, entry) in expected {
+        let says = entry["says"].as_str().with_context(|| format!("{name} has no `says`"))?.to_owned();
+        let is_timed = entry["timed"] == true;
+        if only.is_empty() || only.iter().any(|part| name.contains(part)) {
+            (if is_timed { &mut timed } else { &mut untimed }).push_back(Script { name, says, is_timed });
+        }
+    }
+    let bench = Bench::new(&folder)?;
+    let mut verdicts = bench.run_all(untimed, CORES)?;
+    verdicts.extend(bench.run_all(timed, CORES_IF_TIMED)?);
+
+    let count = |wanted| verdicts.iter().filter(|verdict| **verdict == wanted).count();
+    let (as_expected, inconclusive) = (count(Verdict::FailedAsExpected), count(Verdict::Inconclusive));
+    let unexpected = verdicts.len() - as_expected - inconclusive;
+    println!("{as_expected} failed as expected, {inconclusive} were inconclusive, {unexpected} were neither");
+    ensure!(
+        count(Verdict::Passed) == 0,
+        "a script passes. If its bug is fixed, it is no longer a known issue"
+    );
+    ensure!(unexpected == 0, "a script failed, but not in the way that expected.json says");
+    Ok(())
+}
+
+#[test]
+fn a_script_must_fail_for_its_own_reason() {
+    let script = |is_timed| Script { name: "a".into(), says: "got a 400".into(), is_timed };
+    for script in [script(false), script(true)] {
+        assert_eq!(script.judge(Some(1), "FAIL a: it got a 400\n"), Verdict::FailedAsExpected);
+        assert_eq!(script.judge(Some(1), "FAIL a: it got a wrong row\n"), Verdict::FailedOtherwise);
+        assert_eq!(script.judge(Some(1), "Error: it got a 400\n"), Verdict::FailedOtherwise);
+        assert_eq!(script.judge(Some(2), "set-up failed: it got a 400\n"), Verdict::FailedOtherwise);
+        assert_eq!(script.judge(None, ""), Verdict::FailedOtherwise);
+    }
+    assert_eq!(script(false).judge(Some(0), "ok a\n"), Verdict::Passed);
+    assert_eq!(script(true).judge(Some(0), "ok a\n"), Verdict::Inconclusive);
+}
