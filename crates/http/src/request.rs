@@ -295,25 +295,31 @@ impl<'a> Parameters<'a> {
                 .and_then(handle::parse),
             mode,
             lift,
-            seen: seen.filter(|_| self.log.as_deref() == Some("full")),
+            seen: seen.filter(|_| self.names_full_log()),
             wants_only_changes: self.wants_only_changes(),
             cursor: self.cursor.as_deref().and_then(|cursor| cursor.parse().ok()).unwrap_or(0),
         })
     }
 
     /// Only the old client inside `pglite-sync` needs the lift that a 409 offers, and others are better off with
-    /// Postgres's own positions. It starts again with an `expired_handle`, and without the newer clients' `cache-buster`.
+    /// Postgres's own positions. It starts again with `log=full` and an `expired_handle`, and without the newer
+    /// clients' `cache-buster`.
     fn lifted(&self, offset: Offset) -> (Offset, Lift) {
         let lift = self.handle.as_deref().map(Lift::in_handle).unwrap_or_default();
+        let is_pglite = self.names_full_log() && self.expired_handle.is_some() && !self.has_cache_buster;
         match offset {
             Offset::Through(shown) => {
                 let (position, lift) = lift.read(shown);
                 (Offset::Through(position), lift)
             }
-            Offset::Start if self.expired_handle.is_some() && !self.has_cache_buster => (offset, lift),
+            Offset::Start if is_pglite => (offset, lift),
             Offset::Within(..) => (offset, lift),
             _ => (offset, Lift::default()),
         }
+    }
+
+    fn names_full_log(&self) -> bool {
+        self.log.as_deref() == Some("full")
     }
 
     pub fn wants_only_changes(&self) -> bool {

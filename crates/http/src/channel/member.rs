@@ -82,9 +82,14 @@ impl Member {
         })
     }
 
-    pub fn going_on_from(mut self, continuation: Continuation) -> (Member, Continuation) {
+    pub fn going_on_from(mut self, continuation: Continuation) -> Result<(Member, Continuation), Problem> {
+        // A channel's positions are the true ones, so those of a lifted shape would go back.
+        if !continuation.lift.is_none() {
+            let next = continuation.handle.map(|handle| handle.after([Some(handle)]));
+            return Err(Problem::Refetch("restored", next));
+        }
         self.takes_upserts = continuation.dialect().takes_upserts;
-        (self, continuation)
+        Ok((self, continuation))
     }
 
     pub fn expiry(&self) -> Option<Instant> {

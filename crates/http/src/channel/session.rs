@@ -160,7 +160,7 @@ impl Session {
             let needs_token = url.is_none_or(|url| url.starts_with(NAMED_SHAPES));
             let member = Member::authorize(&self.api, &self.caller, url, token);
             let member = tokens.unless_refused(token.filter(|_| needs_token), member).await;
-            match member.and_then(|member| Ok(member.going_on_from(continuation(entry, cursor)?))) {
+            match member.and_then(|member| member.going_on_from(continuation(entry, cursor)?)) {
                 Ok((member, continuation)) if entry.offset.is_none() => {
                     self.channel.resume(entry.id, member, continuation.resumption());
                 }

@@ -1,7 +1,8 @@
 //! `pglite-sync` applies nothing below the last `lsn` that it saved, even after a refetch.
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
+use crate::channel::{Channel, Transport, entry};
 use crate::client::Page;
 use crate::{TASKS, World, ids, many_tasks, up_to_date};
 
@@ -64,4 +65,49 @@ async fn a_later_refetch_keeps_the_lift() {
         let again = world.poll(SHAPE, &first).await;
         assert_eq!((again.status, lift(&again)), (409, lift(&first)));
     }
+}
+
+/// Adds the shape to a new channel, and returns the handle of the 409 that ends it.
+async fn refetch_on_a_channel(world: &World, entry: Value) -> String {
+    let open = json!({ "type": "open", "shapes": [entry] });
+    let mut channel = Channel::open(&world.client, Transport::WebSocket, &[open]).await;
+    while channel.ended.is_empty() {
+        channel.step().await;
+        assert!(channel.members.is_empty(), "the shape has joined");
+    }
+    let ended = channel.end_of(0).await;
+    assert_eq!(ended["status"], 409);
+    ended["headers"]["electric-handle"].as_str().unwrap().to_owned()
+}
+
+#[tokio::test]
+async fn a_channels_own_client_is_not_taken_for_pglite() {
+    let world = World::new(TASKS, &["--insecure"]).await;
+    let seen = up_to_date(&world.shape("table=tasks&offset=-1").await.messages()).unwrap() + (1 << 30);
+    let old =
+        json!({ "id": 0, "url": "/v1/shape?table=tasks", "handle": "old", "offset": format!("{seen}_0") });
+    let handle = refetch_on_a_channel(&world, old).await;
+    let again = world.shape(&format!("table=tasks&offset=-1&expired_handle=old&handle={handle}")).await;
+    assert!(up_to_date(&again.messages()).unwrap() <= world.postgres.end_of_log().await.unwrap());
+}
+
+/// A checkpoint is at a true position, which is before what the shape has been shown.
+#[tokio::test]
+async fn a_lifted_shape_refetches_before_it_joins_a_channel() {
+    let world = World::new(TASKS, &["--insecure"]).await;
+    let seen = up_to_date(&world.shape("table=tasks&offset=-1").await.messages()).unwrap() + (1 << 30);
+    let refetch = world.shape(&format!("{SHAPE}&handle=old&offset={seen}_0")).await;
+    let start = async |handle: &str, expired: &str| {
+        world.shape(&format!("{SHAPE}&offset=-1&expired_handle={expired}&handle={handle}")).await
+    };
+    let (lifted, url) = (start(refetch.header("electric-handle"), "old").await, format!("/v1/shape?{SHAPE}"));
+    let handle = refetch_on_a_channel(&world, entry(0, &url, &lifted)).await;
+
+    let plain = start(&handle, lifted.header("electric-handle")).await;
+    let open = json!({ "type": "open", "shapes": [entry(0, &url, &plain)] });
+    let mut channel = Channel::open(&world.client, Transport::WebSocket, &[open]).await;
+    world.sql(&many_tasks(3..=3)).await;
+    let joined =
+        channel.until(|channel, checkpoint| checkpoint.filter(|_| channel.members.contains(&0))).await;
+    assert!(joined.position >= up_to_date(&plain.messages()).unwrap());
 }
