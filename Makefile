@@ -11,7 +11,7 @@ lint:
 
 # The open bugs, each of which is expected to fail (tests/known-issues): make known-issues ONLY=late/
 .PHONY: known-issues
-known-issues: clients/typescript/dist
+known-issues:
 	cargo build --release --locked -p sharedview -p sv-testbed --bin sharedview --bin known-issues
 	$(RELEASE)/known-issues tests/known-issues $(ONLY)
 

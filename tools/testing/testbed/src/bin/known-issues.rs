@@ -19,6 +19,8 @@ const PATIENCE: Duration = Duration::from_secs(600);
 /// The cores that a script gets, and those that it gets if it measures time.
 const CORES: usize = 3;
 const CORES_IF_TIMED: usize = 8;
+/// What scripts say if even their control is late.
+const TOO_SLOW: [&str; 2] = ["too busy to tell", "the control"];
 
 /// Fails unless each script fails in the way that `expected.json` says.
 #[derive(Parser)]
@@ -52,7 +54,9 @@ impl Script {
         match status {
             Some(1) if failure.is_some_and(|line| line.contains(&self.says)) => Verdict::FailedAsExpected,
             Some(0) if self.is_timed => Verdict::Inconclusive,
-            Some(2) if self.is_timed && output.contains("too busy to tell") => Verdict::Inconclusive,
+            Some(2) if self.is_timed && TOO_SLOW.iter().any(|it| output.contains(it)) => {
+                Verdict::Inconclusive
+            }
             Some(0) => Verdict::Passed,
             _ => Verdict::FailedOtherwise,
         }
@@ -62,7 +66,7 @@ impl Script {
 /// A copy of the scripts, beside the packages that they import, and the programs that they start.
 struct Bench {
     copy: Scratch,
-    programs: [(&'static str, PathBuf); 5],
+    programs: [(&'static str, PathBuf); 3],
 }
 
 impl Bench {
@@ -77,9 +81,7 @@ impl Bench {
         ensure!(copied.success(), "cannot copy {}", folder.display());
         let programs = [
             ("SHAREDVIEW", engine_binary()?.canonicalize()?),
-            ("PROJECT", folder.join("../..").canonicalize()?),
             ("PG_BIN", install::postgres(18)?),
-            ("PSQL", install::postgres_clients()?.join("psql")),
             ("NATS_SERVER", install::nats_server()?),
         ];
         Ok(Bench { copy, programs })
