@@ -135,7 +135,13 @@ BEGIN
   novelties := @name@.update_baseline(root, true);
   -- If a partition's TRUNCATE trigger has changed, it may have been disabled, and so have missed a truncation.
   IF repartitioned IS NULL OR NOT @name@.is_intact(root) OR EXISTS (SELECT FROM unnest(novelties) subject WHERE subject LIKE 'trigger %') THEN
-    PERFORM @name@.stop_following(root);
+    -- Changing the publication keeps a lock on the whole table, so one that is harmless there stays.
+    IF repartitioned IS NULL OR @name@.lacks_identity(root) OR @name@.partial_publications(root) <> '{}'
+        OR @name@.publication_preparations(root) <> '{}' THEN
+      PERFORM @name@.stop_following(root);
+    ELSE
+      PERFORM @name@.make_leave(root);
+    END IF;
     RETURN;
   END IF;
   -- A command on a type holds no lock on the table, which may have been dropped by now.

@@ -5,7 +5,10 @@ use sv_testbed::PostgresOptions;
 
 use crate::follower::start;
 
-on_each_version!(a_trigger_that_waits_for_another_migration_causes_no_deadlock);
+on_each_version!(
+    a_trigger_that_waits_for_another_migration_causes_no_deadlock,
+    a_command_on_one_partition_keeps_no_lock_on_its_table,
+);
 
 async fn a_trigger_that_waits_for_another_migration_causes_no_deadlock(
     options: PostgresOptions,
@@ -26,4 +29,40 @@ async fn a_trigger_that_waits_for_another_migration_causes_no_deadlock(
     postgres.execute("INSERT INTO t VALUES (1, 'done', 1)").await?;
     assert_eq!(follower.news().await?, ["> 1|done|1"]);
     Ok(())
+}
+
+/// Whether the command, whose transaction is still open, has a lock that another partition's migration would wait for.
+async fn locks_the_table(options: PostgresOptions, command: &str) -> Result<bool> {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY LIST (id);
+        CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1)";
+    let (postgres, mut follower) = start(options, schema).await?;
+    follower.join("t").await?;
+    let client = postgres.connect().await?;
+    client.batch_execute(&format!("BEGIN; {command}")).await?;
+    let locks = "SELECT FROM pg_locks
+        WHERE pid = pg_backend_pid() AND relation = 't'::regclass AND mode <> 'AccessShareLock'";
+    if !client.query(locks, &[]).await?.is_empty() {
+        return Ok(true);
+    }
+    client.batch_execute("INSERT INTO t VALUES (1, 0); UPDATE t SET n = 1; COMMIT").await?;
+    assert_eq!(follower.news().await?, ["left"]);
+    follower.join("t").await?;
+    postgres.execute("UPDATE t SET n = 2").await?;
+    assert_eq!(follower.news().await?, ["1|1 > 1|2"]);
+    Ok(false)
+}
+
+async fn a_command_on_one_partition_keeps_no_lock_on_its_table(options: PostgresOptions) -> Result<()> {
+    for command in ["ALTER TABLE t1 DISABLE TRIGGER ALL", "ALTER TABLE t1 REPLICA IDENTITY DEFAULT"] {
+        assert!(!locks_the_table(options.clone(), command).await?, "{command}");
+    }
+    Ok(())
+}
+
+/// The trigger must change the table, or its updates would fail. Its locks can then close a cycle.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the trigger kept a lock")]
+async fn known_issue_a_column_list_for_one_partition_locks_its_table() {
+    let command = "CREATE PUBLICATION other FOR TABLE t1 (id)";
+    assert!(!locks_the_table(PostgresOptions::default(), command).await.unwrap(), "the trigger kept a lock");
 }
