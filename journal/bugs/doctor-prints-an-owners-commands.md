@@ -20,3 +20,7 @@ A message of several lines takes one line in the text log.
 ## Tests
 
 `crates/postgres/tests/source/advice.rs`, and the test in `crates/model/src/printing.rs`.
+
+## Second reading
+
+The findings of `doctor.rs`, `neighbours.rs`, `wal_cost.rs` and their SQL were read for a name that reaches a fix without `one_line`, or after an odd quote. None was found.

@@ -28,3 +28,8 @@ The engine refuses to install, upgrade or repair by reinstalling until the opera
 ## Tests
 
 `crates/postgres/tests/source/others_objects.rs`.
+
+## Second reading
+
+An installation of `6a90f99` was upgraded, taken back and upgraded again, for a superuser, an owner and a role that owns nothing. Every handle stayed the same.
+With psql's `ON_ERROR_ROLLBACK`, the administrator's script went on after its refusal, and dropped the application's functions in the schema. A refusal now also fails the `COMMIT`, and `others_objects.rs` tests that.

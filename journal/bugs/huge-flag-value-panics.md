@@ -19,3 +19,7 @@ None.
 ## Tests
 
 `crates/sharedview/tests/protocol/flag_values.rs`, which takes the flags from `--help`.
+
+## Second reading
+
+The greatest values of the four other flags that take a count, a microsecond for three periods and one byte for four sizes were tried on a running node. None made it panic.

@@ -17,8 +17,13 @@ bugs, until the history ends or `sharedview uninstall` is run.
 
 ## Cost
 
-Each fill inserts and deletes a small row, which autovacuum removes, where it used to write a message. That has not been measured. If an earlier build leads a history that this one began, a change of leader between the two can make every client refetch.
+Each fill inserts and deletes a small row, which autovacuum removes, where it used to write a message. That has not been measured. Another publication `FOR ALL TABLES` carries those rows too. If an earlier build leads a history that this one began, a change of leader between the two can make every client refetch.
 
 ## Tests
 
 `crates/postgres/tests/source/logical_messages.rs`.
+
+## Second reading
+
+`6a90f99` reads the new watermarks, so going back to it after an upgrade cost no refetch. By reading, a watermark's position still lies between the commits that its fill saw and its own, and its commit waits for no standby.
+**A history that an earlier build began is still open,** as `known_issue_a_message_can_end_the_stream_of_a_history_that_an_earlier_build_began` shows. The test of such a history relied on a catalog check having ended, and no longer does.

@@ -19,3 +19,7 @@ Those names cannot be used.
 ## Tests
 
 `a_name_that_is_another_engines_publication_is_refused` in `crates/sharedview/tests/protocol/flag_values.rs`.
+
+## Second reading
+
+The names of the slot, the triggers and the temporary functions were read for another pair that collides, or that Postgres would cut at 63 bytes. None was found.

@@ -21,3 +21,8 @@ None. Without event triggers nothing of the engine's runs in the application's t
 ## Tests
 
 `crates/postgres/tests/source/identities.rs`.
+
+## Second reading
+
+**Without event triggers the new partition is still open,** for a second, or for as long as the engine is down. Only refusing every partitioned table with a deferrable key would end that, and it has not been done.
+`known_issue_without_event_triggers_a_new_partition_cannot_be_updated_at_once` shows it.

@@ -20,3 +20,7 @@ A first start beside such a publication needs one more statement.
 ## Tests
 
 `crates/postgres/tests/source/subscribers.rs`, which runs the query from the documents.
+
+## Second reading
+
+The conditions of the refusal were read, and no new case was run. Since watermarks became rows, such a subscriber is also sent an insert and a delete for each fill.

@@ -27,3 +27,9 @@ with row-level security, until that grant goes to named roles. A role that can c
 ## Tests
 
 `crates/postgres/tests/source/row_security.rs`.
+
+## Second reading
+
+The fix let an owner become a superuser. An owner that reads run as owns their temporary function, and with `pg_read_all_data` could give it `SECURITY INVOKER` and a role from another session. The function now checks the session's roles too, with no name that a search path can change.
+A table whose policies show every row to everybody no longer counts as exposed. The 503 could not be narrowed further: a table with no code of its owner's can gain some between the check and the plan, and only a lock that stops vacuum would prevent that.
+**Two things are open,** each with a `known_issue_` test in `row_security.rs`: that 503, and a grant to `PUBLIC` that is made while an owner's code keeps a read going, which that read can use.

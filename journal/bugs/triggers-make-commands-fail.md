@@ -12,7 +12,7 @@ At `SERIALIZABLE`, one trigger reads `followed` and the other writes it. With th
 
 ## Fix
 
-The deadlock is fixed. The trigger polls with `NOWAIT`, for as long as it used to wait, so it is in no lock's queue. If it gives up, the table leaves and stays in the publication, unless it has no replica identity.
+That deadlock is fixed. The trigger polls with `NOWAIT`, for as long as it used to wait, so it is in no lock's queue. If it gives up, the table leaves and stays in the publication, unless it has no replica identity.
 A trigger still queues behind the engine's own transactions, which last milliseconds, and for a table whose updates would otherwise fail.
 
 **The 40001 is open,** and so the script still fails. A `SERIALIZABLE` trigger that never wrote to `followed` could not cause it, but then every such migration, however harmless, would make its table's clients refetch. That has not been tried.
@@ -24,3 +24,9 @@ None.
 ## Tests
 
 `crates/postgres/tests/source/deadlocks.rs`.
+
+## Second reading
+
+Each ordered pair of 15 commands was overlapped, with and without the engine. Ten pairs deadlocked only with it, since a trigger that takes a table out of the publication locks the whole table until the commit.
+A table that is harmless in the publication now stays there, which ends that for `DISABLE TRIGGER` and `REPLICA IDENTITY` on a partition.
+**It is open for a command that makes the table unfit to sync,** such as `SET UNLOGGED` on a partition, or a column list in another publication. `known_issue_a_column_list_for_one_partition_locks_its_table` shows the lock.

@@ -20,3 +20,7 @@ A URL with an unknown parameter, which used to work, is refused with that parame
 ## Tests
 
 `crates/postgres/tests/source/impostors.rs`.
+
+## Second reading
+
+The parser and the exchange of passwords were read for a way round `require_auth`, `ssl` or `channel_binding`, such as a second request to authenticate. None was found, and no new case was run.

@@ -22,3 +22,7 @@ None. The table's clients refetch where the engine used to stop.
 ## Tests
 
 `crates/postgres/tests/source/one_tables_trouble.rs`.
+
+## Second reading
+
+The handling of an unreadable event in `message.rs` was read against the kinds of event that the triggers write. Nothing was found, and no new case was run.
