@@ -20,7 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(600);
 const CORES: usize = 3;
 const CORES_IF_TIMED: usize = 8;
 /// What scripts say if even their control is late.
-const TOO_SLOW: [&str; 2] = ["too busy to tell", "the control"];
+const TOO_SLOW: [&str; 2] = ["the machine is too busy", "the control"];
 
 /// Fails unless each script fails in the way that `expected.json` says.
 #[derive(Parser)]
