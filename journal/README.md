@@ -78,6 +78,7 @@ An entry describes the code when it was written. [The architecture](../docs/arch
 
 ## Checking
 
+- [The bugs](bugs/README.md): over a hundred that readers found and the tests had missed, each with its cause, its fix and its cost.
 - [The checker](checker.md): an oracle that holds every state of every client against Postgres's own answer.
 - [Everyday operations](everyday-operations.md): migrations are judged by answers that the source writes into its own log, since a replay is fooled as the engine was.
 - [The fault campaign](faults.md): its counts, and what it found.

@@ -1,1 +1,3 @@
 # Bugs
+
+## What the fixes cost
