@@ -23,3 +23,8 @@ Two tests in the engine's `backlogs.rs` have a store that takes a third of a lea
 
 The first version took a view that had been dropped to be one that nobody needed, and the simulation found a wrong answer with it before it was merged. Another reader had given the view's parent its history back.
 A third test has that case.
+
+## Second reading
+
+The renewal was read against views that are trimmed, dropped, made again and extended while a hold has expired. A view that is made again has a new id, so the reader begins again.
+A slow client cannot prolong a hold, since a task ends with its page. Nothing broke in 800 new seeds of the simulation, or in 1,500 of each `random` test. Both tests of long reads fail without the renewal.

@@ -27,3 +27,8 @@ Such a client can wait that long behind a slow cohort of its own plan. An ordere
 ## Tests
 
 `old_positions.rs` in the store's tests counts the bytes that are read and written. Two tests in the engine's `backlogs.rs` count cohorts, and the reads of windows.
+
+## Second reading
+
+The shared undo was read against retention, lost shards, migrations and shared rows, and the margins against pages that pass a request over or are tried again. Nothing broke.
+The store's model, whose smallest chunks put undos on disk, passed 250 seeds in each of its modes. Both tests in `old_positions.rs` fail if an undo serves only its own position. The forty windows were not timed again.

@@ -20,3 +20,7 @@ None beyond that fix's.
 ## Tests
 
 `old_positions.rs` in the store's tests.
+
+## Second reading
+
+Only [the shared undo](resumed-windows-lose-ground.md) was examined, and it held. The times were not measured again, and the rest of the bug is still open.

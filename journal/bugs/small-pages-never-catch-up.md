@@ -26,3 +26,8 @@ If `--page-bytes` is under its default, a page of missed changes can be larger t
 ## Tests
 
 `backlogs.rs` in the engine's tests counts the groups that are read for each event. It was 28 under 50 projects and 202 under 400. A test in `cost.rs` counts the turns for rows that eight reads find.
+
+## Second reading
+
+The larger pages and the set of decided rows were read for a row that is skipped wrongly. Rows count as the same only with the same place and both sides equal.
+Nothing broke in 800 new seeds of the simulation, or in 1,500 of each `random` test. The starved runs of `deep` were not repeated.

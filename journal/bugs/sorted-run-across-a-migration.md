@@ -22,3 +22,8 @@ None.
 ## Tests
 
 `migrated_orders.rs` in the store's tests.
+
+## Second reading
+
+It was read for a run that an older catalog makes, one that a later reader brings forwards, and a first key that is remembered from either. Nothing broke.
+Its test fails when the runs are kept, and its script passes.

@@ -73,7 +73,12 @@ impl Flips<'_> {
         for value in suspects {
             if flips.len() > limit {
                 return Ok(None);
-            } else if or_perhaps(self.probe.flipped(select, &value), true)? {
+            }
+            let flipped = self.probe.flipped(select, &value);
+            // A value that is a key must really have flipped, or its view may not be hydrated.
+            let is_key = self.plan.path_through(select).is_some();
+            let flipped = if is_key { flipped } else { or_perhaps(flipped, true) };
+            if flipped? {
                 flips.push(value);
             }
         }
