@@ -35,4 +35,5 @@ A refetch, where there was a 400. The protocol has one more reason for a 409.
 
 By reading, `unreadable` replaces only a 400, and a client that starts again at the head meets it again only after another such change. The tests' new limit is off unless a test sets it.
 A row that a query never reaches made its clients refetch, because the search for flips tests every changed value. A failure there now counts as a possible flip, and is reported only if deciding a row meets it again.
+With every value forced to count so, `random` showed that this is unsafe for the key of another view, which may not be hydrated. A failure there has all the subscription's rows decided instead, and `random` then passed.
 The new client's 400 is still open, and has a `known_issue_` test in `unreadable.rs`.
