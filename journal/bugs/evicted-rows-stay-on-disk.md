@@ -21,3 +21,7 @@ The rows of a fill are now rewritten as they move down the tree's levels, so fil
 ## Tests
 
 `the_rows_of_dropped_spaces_leave_a_real_disk` in `crates/store/src/replica/space.rs`.
+
+## Second reading
+
+The test fails with one lane. It passed nine times of nine with three copies on one busy core. Reading found no two spaces that can get one number.

@@ -20,3 +20,7 @@ A disk that is full for over 5 s causes its shards to be copied. After `--peer-p
 ## Tests
 
 `failed_disks.rs` in `crates/cluster/tests/cluster`.
+
+## Second reading
+
+Only read. A disk that opens and then fills again begins its 5 s afresh each time, so such a node keeps its shards, and the other copy answers while it is closed. No way to a wrong answer was found.

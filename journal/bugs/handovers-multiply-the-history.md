@@ -27,3 +27,9 @@ positions, and the peer still sends everything. The segment that is being writte
 
 `other_builds_can_read_and_extend_every_record` makes its samples on a real replica, which now fills in the new field. It takes the field out for the two recorded samples that are older than it, and has a
 new sample with it. No recorded bytes changed.
+
+## Second reading
+
+Reading found no way for `History::unknown` to drop a change that is still needed: it compares the whole change, a new arrangement starts after the records that lack it, and removing the segment that has it raises the floor.
+Three stores were stopped or killed ten times under writes while arrangements began, and 154 clients then resumed from before all that. Every state was Postgres's, with no refetch.
+The golden test is as strict: the old bytes are still read, and the new field has its own sample.

@@ -20,3 +20,7 @@ Fewer groups stay resident if their keys are long.
 ## Tests
 
 `the_long_keys_of_empty_groups_count_towards_both_bounds` in `crates/store/tests/store/many_groups.rs`.
+
+## Second reading
+
+Only read: every path that adds, changes or releases a group counts its key in the same way. Nothing was found.

@@ -13,7 +13,7 @@ A node shared plans by digest alone. The digest was put together by hand. It lef
 A node shares a plan only if `Plan::is_same_as` confirms it. That uses the derived equality of every `Select`, so a new field cannot be forgotten.
 
 If a filter has an `OR`, its digest now also covers every field of every `Select`, and its version has changed, so that a client which holds wrong rows refetches.
-Other filters keep their digests, which their handles carry through an upgrade. Without an `OR` a select has one access path and each route has one, so the list cannot be divided in two ways. The select is then keyed exactly if each of its conditions gave a part of the path's key, and its operator is an exact one.
+Other filters keep their digests, which their handles carry through an upgrade. Without an `OR` a select has one access path and each route has one, so the list cannot be divided in two ways. The select is then keyed exactly if each of its conditions gave a part of the path's key, and its operator is an exact one. `@>` and `?&` are exact only with one element, so there `is_same_as` alone tells the plans apart.
 
 ## Cost
 

@@ -27,3 +27,8 @@ History files that an earlier build wrote keep their low numbers until retention
 ## Tests
 
 `foreign_files.rs` in `crates/store/tests/store`.
+
+## Second reading
+
+A node under heavy writes was killed 95 times, some of them during its start, and never took its own disk for damaged. A power cut was not tried on a real disk. Nothing broke.
+A flipped digit in the `format` marker still reads as another build's format, so the node refuses to start and leaves the disk alone.

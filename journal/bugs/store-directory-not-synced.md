@@ -19,3 +19,7 @@ A few more syncs at the start.
 ## Tests
 
 `every_directory_that_gains_an_entry_is_synced` in `crates/store/src/disk/directory.rs`.
+
+## Second reading
+
+The test fails if either of the two syncs is taken out. Nothing broke.

@@ -19,3 +19,7 @@ Each start on a full disk gives up a quarter of the history that is over ten min
 ## Tests
 
 `a_node_that_starts_on_a_full_disk_gives_up_its_oldest_history_once` in `crates/store/tests/store/failing_disks.rs`.
+
+## Second reading
+
+Only read. The history that is given up raises the floor at the next opening, as after a session's end, so its clients are told to refetch. Nothing was found.

@@ -20,3 +20,7 @@ A disk whose reads fail for over 10 s but that would have recovered is rebuilt. 
 ## Tests
 
 The two tests of unreadable history in `crates/store/tests/store/failing_disks.rs`.
+
+## Second reading
+
+Only read. The cost is a little higher than is said above: two short failures between 10 s and ten minutes apart also empty the disk. That can cost a refetch, but gives no wrong answer.

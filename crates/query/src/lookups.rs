@@ -130,8 +130,13 @@ impl Recognizer<'_> {
             }
             _ => return None,
         };
-        // If a row must have all of them, any one will do as the key.
-        Some(if needs_all { (slot, form, vec![rarest(texts)?], false) } else { (slot, form, texts, true) })
+        // If a row must have all of them, any one will do as the key. That is exact if there is no other, even a NULL.
+        let is_single = matches!(&value, Value::Array(array) if array.items.len() == 1);
+        Some(if needs_all {
+            (slot, form, vec![rarest(texts)?], is_single)
+        } else {
+            (slot, form, texts, true)
+        })
     }
 
     /// An expression of one column that gives text, and that is compared with the keys.

@@ -87,7 +87,7 @@ fn a_row_counts_once_among_the_buffered_bytes_however_many_members_follow_it() {
 #[test]
 fn each_member_is_given_exactly_what_happened_to_the_row() {
     type Test = fn(&Team, u32) -> bool;
-    let filters: [(&str, Test); 9] = [
+    let filters: [(&str, Test); 12] = [
         ("'?' = ANY (members)", |team, it| team.members.contains(&it)),
         ("'?' = ANY (members) AND status = 1", |team, it| team.members.contains(&it) && team.status == 1),
         ("'?' = ANY (members) AND status < owner", |team, it| {
@@ -101,6 +101,9 @@ fn each_member_is_given_exactly_what_happened_to_the_row() {
             "status < owner AND ('?' = ANY (members) OR id IN (SELECT id FROM teams WHERE owner = ?))",
             |team, it| team.status < team.owner && (team.members.contains(&it) || team.owner == it),
         ),
+        ("members @> '{?}' AND status = 1", |team, it| team.members.contains(&it) && team.status == 1),
+        ("members @> '{?,3}'", |team, it| team.members.contains(&it) && team.members.contains(&3)),
+        ("members @> '{?,NULL}'", |_, _| false),
         ("members && '{?,3}'", |team, it| team.members.contains(&it) || team.members.contains(&3)),
         ("id IN (SELECT id FROM teams WHERE '?' = ANY (members))", |team, it| team.members.contains(&it)),
         ("id IN (SELECT id FROM teams WHERE '?' = ANY (members) AND status = 1)", |team, it| {
@@ -130,6 +133,32 @@ fn each_member_is_given_exactly_what_happened_to_the_row() {
             assert_eq!(change(node, old.as_ref(), new.as_ref()), expected.collect(), "{filter}");
             old = new;
         }
+    }
+}
+
+/// The turns of work that 100 members take for a row that lists them, and so many others.
+fn turns_for_a_team(filter: &str, others: u32) -> usize {
+    let node = &mut node(LIMITS);
+    (0..100).for_each(|member| _ = follow(node, &filter.replace('?', &member.to_string())));
+    node.turns = 0;
+    let given = change(node, None, Some(&Team { owner: 0, status: 1, members: (0..100 + others).collect() }));
+    assert_eq!(given.len(), 100);
+    node.turns
+}
+
+fn assert_the_array_is_read_once(filter: &str) {
+    let [short, long] = [0, 20_000].map(|others| turns_for_a_team(filter, others));
+    assert!(
+        long <= short + 20,
+        "the array is read for each member: {long} turns against {short} in {filter}"
+    );
+}
+
+#[test]
+fn a_long_array_is_not_searched_for_each_member_however_membership_is_spelled() {
+    for filter in ["'?' = ANY (members)", "members && '{?}'", "members @> '{?}'", "members @> ARRAY[?::int8]"]
+    {
+        assert_the_array_is_read_once(filter);
     }
 }
 

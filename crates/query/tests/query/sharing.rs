@@ -31,6 +31,14 @@ fn a_plan_that_must_test_its_rows_has_another_digest_than_one_that_need_not() {
     assert_ne!(short.digest, long.digest);
 }
 
+/// They have one digest, as in earlier builds, since handles carry it.
+#[test]
+fn a_plan_that_must_search_an_array_again_is_not_the_same_as_one_that_need_not() {
+    let [one, two] = ["{1}", "{1,2}"].map(|readers| plan("readers @> $1", &[readers]));
+    assert!(one.selects[0].keyed && !two.selects[0].keyed);
+    assert!(one.digest == two.digest && !one.is_same_as(&two));
+}
+
 #[test]
 fn a_digest_says_where_the_access_paths_end_and_the_routes_begin() {
     let filter = "(path LIKE $1 OR path LIKE $2 OR title LIKE $3) AND (path LIKE $4 OR path LIKE $5)";
