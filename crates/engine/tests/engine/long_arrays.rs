@@ -163,6 +163,12 @@ fn a_long_array_is_not_searched_for_each_member_however_membership_is_spelled() 
 }
 
 #[test]
+#[should_panic(expected = "the array is read for each member")]
+fn known_issue_a_second_condition_on_a_long_array_reads_it_for_each_member() {
+    assert_the_array_is_read_once("'?' = ANY (members) AND cardinality(members) > 1");
+}
+
+#[test]
 fn a_member_s_view_keeps_no_copy_of_the_array_by_which_it_found_the_row() {
     let node = &mut node(Limits { view_bytes: 400 << 10, ..LIMITS });
     let filter =
