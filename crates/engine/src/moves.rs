@@ -114,24 +114,16 @@ impl<'a> Locator<'a> {
 
     /// The deltas that may have flipped their values for somebody.
     fn flipped(&self, view: &'a View) -> impl Iterator<Item = &'a Delta> + use<'a> {
-        view.deltas_in(self.span)
-            .filter(|delta| view.flips(&delta.value, Span::of(delta.position)).next().is_some())
+        view.deltas_in(self.span).filter(|delta| view.is_flip(delta))
     }
 
     /// Under negation a value affects rows outside its own group if it is NULL, or if the result is otherwise
     /// empty, since `NULL NOT IN` nothing is true. The result is not empty if the view always has another row
     /// that every subscription's filter treats alike.
     fn beyond_own_group(&self, view: &'a View) -> Vec<&'a Delta> {
-        let rests = |delta: &Delta| view.flips(&delta.value, Span::of(delta.position)).map(|(_, rest)| rest);
-        let mut sometimes_absent = Set::from_iter(view.deltas_in(self.span).flat_map(rests));
-        let mut always_present = view.rests_throughout(self.span);
-        while !sometimes_absent.is_empty()
-            && always_present.next().inspect(|rest| _ = sometimes_absent.remove(rest)).is_some()
-        {}
-        let matters = |delta: &&Delta| {
-            rests(delta).any(|rest| delta.value.has_null() || sometimes_absent.contains(&rest))
-        };
-        view.deltas_in(self.span).filter(matters).collect()
+        let mut sometimes_absent = Set::from_iter(self.flipped(view).map(|delta| delta.rest.clone()));
+        view.keep_sometimes_absent(&mut sometimes_absent, self.span);
+        self.flipped(view).filter(|it| it.value.has_null() || sometimes_absent.contains(&it.rest)).collect()
     }
 
     /// The cheaper of the first two ways. All the views have the same flips as `view`.
@@ -174,6 +166,9 @@ impl<'a> Locator<'a> {
                 budget.spend(1)?;
                 values.push(&delta.value);
             }
+            // A transaction may change thousands of the rows behind one value.
+            values.sort_unstable();
+            values.dedup();
             while let Some(path) = plan.path_through(select) {
                 values.sort_unstable();
                 values.dedup();
@@ -338,5 +333,5 @@ pub fn trace(router: Router<'_>, (path, key): &ViewKey, row: &Row, span: Span) -
     let values = values(router, router.plan.select_of(*path), row);
     let flips = values.iter().flat_map(|value| view.flips(value, span));
     let transaction = |position| view.deltas_in(Span::of(position)).next().map(|delta| (position, delta.xid));
-    flips.map(|(position, _)| transaction(position).expect("every flip has a delta")).collect()
+    flips.map(|position| transaction(position).expect("every flip has a delta")).collect()
 }

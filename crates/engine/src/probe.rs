@@ -223,7 +223,7 @@ impl<'a> Probe<'a> {
 
     /// Whether one of the rows behind a value is present and passes the subscription's part of the filter.
     fn is_supported(&self, select: SelectId, supports: &Supports) -> Result<bool, EvalError> {
-        any(supports, |(rest, versions)| {
+        any(supports.iter(), |(rest, versions)| {
             self.step();
             Ok(versions.present_at(self.position)
                 && rest.as_deref().map_or(Ok(true), |row| self.matches(select, row))?)
@@ -247,7 +247,7 @@ impl<'a> Probe<'a> {
     fn has_two_rows(&self, select: SelectId, value: &Key) -> Result<bool, EvalError> {
         let mut first: Option<Row> = None;
         self.any_view(select, &mut |view| {
-            any(view.values.get(value.encoded()).into_iter().flatten(), |(rest, versions)| {
+            any(view.values.get(value.encoded()).into_iter().flat_map(Supports::iter), |(rest, versions)| {
                 self.step();
                 let row = rest.as_deref().expect("the select is not keyed");
                 Ok(versions.present_at(self.position)
@@ -280,8 +280,7 @@ impl<'a> Probe<'a> {
         // The holders are the views that have had the value at any time. Most can be ruled out without recursion.
         let may_have = |view: &&View| {
             self.step();
-            let mut supports = view.values.get(value.encoded()).into_iter().flatten();
-            supports.any(|(_, versions)| versions.present_at(self.position))
+            view.values.get(value.encoded()).is_some_and(|it| it.total().present_at(self.position))
                 || !view.is_hydrated_at(self.position)
         };
         any(holders.filter_map(|id| views.get(id)).filter(may_have), |view| {

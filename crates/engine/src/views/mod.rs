@@ -11,6 +11,7 @@
 //! history can be extended backwards from the store too. History is trimmed once it is a lease old.
 
 mod family;
+mod supports;
 mod versions;
 mod view;
 
@@ -22,8 +23,9 @@ use sv_model::{Batch, Group, Key, Position, Row, TableId, Xid};
 use sv_query::Plan;
 
 use self::family::{Family, FamilyName};
+pub use self::supports::Supports;
 use self::view::DELTA_BYTES;
-pub use self::view::{Delta, Hold, Support, Supports, View};
+pub use self::view::{Delta, Hold, Support, View};
 use crate::budget::Budget;
 use crate::ids::{FamilyId, Map, ViewId};
 use crate::index::Index;
@@ -158,10 +160,11 @@ impl Views {
                             keys.binary_search(&key).is_ok().then(|| support.clone())
                         });
                         for (support, difference) in family::differences(supports) {
-                            view.update(id, &mut family.holders, &support, |it| {
+                            let rest = view.rest_of(&support);
+                            view.update(id, &mut family.holders, (&support.value, &rest), |it| {
                                 it.append(position, difference)
                             });
-                            view.deltas.push_back(Delta { position, xid, value: support.value });
+                            view.deltas.push_back(Delta { position, xid, value: support.value, rest });
                             self.deltas += 1;
                             changed.push(id);
                         }
@@ -205,7 +208,8 @@ impl Views {
         let family = &mut self.families[view.family];
         if let Some(support) = family.support(&view.key, Some(row)) {
             self.value_bytes -= view.bytes;
-            view.update(id, &mut family.holders, &support, |versions| versions.load());
+            let rest = support.rest.map(Arc::new);
+            view.update(id, &mut family.holders, (&support.value, &rest), |versions| versions.load());
             self.value_bytes += view.bytes;
         }
     }
@@ -239,8 +243,11 @@ impl Views {
         self.value_bytes -= view.bytes;
         for change in changes.into_iter().rev().filter(|change| change.position <= since) {
             let EarlierChange { position, xid, support, difference } = change;
-            view.update(id, holders, &support, |versions| versions.prepend(position, difference));
-            view.deltas.push_front(Delta { position, xid, value: support.value });
+            let rest = view.rest_of(&support);
+            view.update(id, holders, (&support.value, &rest), |versions| {
+                versions.prepend(position, difference)
+            });
+            view.deltas.push_front(Delta { position, xid, value: support.value, rest });
             self.deltas += 1;
         }
         view.since = span.after;

@@ -9,7 +9,7 @@ use sv_model::Position;
 
 use crate::progress::Span;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Versions {
     /// It can be negative while the view is loading.
     now: i32,
@@ -38,7 +38,8 @@ impl Versions {
         self.changes_in(span).filter(flipped).map(|(position, _)| position)
     }
 
-    fn changes_in(&self, span: Span) -> impl Iterator<Item = (Position, i32)> {
+    /// The positions at which it changed, each with the count before.
+    pub fn changes_in(&self, span: Span) -> impl Iterator<Item = (Position, i32)> {
         self.changes.iter().flat_map(move |changes| {
             let first = changes.partition_point(|(at, _)| *at <= span.after);
             changes.range(first..).copied().take_while(move |(at, _)| *at <= span.through)

@@ -1,12 +1,13 @@
 //! One key's values, with their history: the projects of team 7.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use smallvec::SmallVec;
 use sv_model::{Key, Position, Row, Xid};
 
+use super::supports::{Rest, Supports};
 use super::versions::Versions;
-use crate::ids::{FamilyId, ViewId};
+use crate::ids::{FamilyId, Set, ViewId};
 use crate::index::Index;
 use crate::key_map::KeyMap;
 use crate::progress::Span;
@@ -33,15 +34,13 @@ impl Support {
     }
 }
 
-/// The rows behind one value. Rows with the same `rest` are counted together.
-pub type Supports = SmallVec<[(Option<Box<Row>>, Versions); 1]>;
-
 /// A transaction added or removed a row behind a value. The value itself may not have flipped.
 #[derive(Clone)]
 pub struct Delta {
     pub position: Position,
     pub xid: Xid,
     pub value: Key,
+    pub rest: Rest,
 }
 
 /// A reader's claim on the versions after a position. It is never released: it expires a lease after the
@@ -80,7 +79,7 @@ impl View {
 
     /// The values that are present at some position from `span.after` to `span.through`, and perhaps more.
     pub fn values_during(&self, span: Span) -> impl Iterator<Item = &Key> {
-        let is_present = move |supports: &Supports| supports.iter().any(|(_, it)| it.present_during(span));
+        let is_present = move |supports: &Supports| supports.total().present_during(span);
         self.values.iter().filter(move |(_, supports)| is_present(supports)).map(|(value, _)| value)
     }
 
@@ -98,19 +97,34 @@ impl View {
         self.deltas_in(span).next().is_some()
     }
 
-    /// The positions at which the value gained its first row of some kind, or lost its last, each with the
-    /// `rest` of those rows. No subscription can see the value enter or leave this view at any other.
-    pub fn flips(&self, value: &Key, span: Span) -> impl Iterator<Item = (Position, Option<&Row>)> + use<'_> {
-        let supports = self.values.get(value.encoded()).into_iter().flatten();
-        supports.flat_map(move |(rest, versions)| versions.flips(span).map(|at| (at, rest.as_deref())))
+    /// Whether the delta's transaction gave the value its first row of that kind, or took its last. No subscription
+    /// can see the value enter or leave this view without such a delta.
+    pub fn is_flip(&self, Delta { position, value, rest, .. }: &Delta) -> bool {
+        let kind = self.values.get(value.encoded()).and_then(|supports| supports.get(rest));
+        kind.is_some_and(|(_, versions)| versions.flips(Span::of(*position)).next().is_some())
     }
 
-    /// The `rest` of each kind of row that is in the view for the whole span.
-    pub fn rests_throughout(&self, span: Span) -> impl Iterator<Item = Option<&Row>> {
-        let supports = self.values.iter().flat_map(|(_, supports)| supports);
-        supports
-            .filter(move |(_, versions)| versions.present_throughout(span))
-            .map(|(rest, _)| rest.as_deref())
+    /// The positions at which the value has a delta that [is a flip](View::is_flip), and perhaps others of its deltas'.
+    pub fn flips(&self, value: &Key, span: Span) -> Vec<Position> {
+        match self.values.get(value.encoded()) {
+            None => Vec::new(),
+            Some(Supports::One(_, versions)) => versions.flips(span).collect(),
+            Some(many) => many.total().changes_in(span).map(|(position, _)| position).collect(),
+        }
+    }
+
+    /// Leaves only those kinds of row that no value has for the whole span.
+    pub fn keep_sometimes_absent(&self, rests: &mut Set<Rest>, span: Span) {
+        let stays = |(_, versions): &(&Rest, &Versions)| versions.present_throughout(span);
+        for (_, supports) in self.values.iter() {
+            if rests.is_empty() {
+                break;
+            } else if supports.count() <= rests.capacity() {
+                supports.iter().filter(stays).for_each(|(rest, _)| _ = rests.remove(rest));
+            } else {
+                rests.retain(|rest| supports.get(rest).filter(stays).is_none());
+            }
+        }
     }
 
     pub fn hold(&mut self, hold: Hold) {
@@ -130,57 +144,47 @@ impl View {
         self.holds.first().map(|hold| hold.position)
     }
 
-    /// Changes one support's versions, and keeps the family's reverse index in step.
+    /// The form in which the view keeps a support's kind.
+    pub fn rest_of(&self, Support { value, rest }: &Support) -> Rest {
+        let rest = Some(Arc::new(rest.clone()?));
+        let known = self.values.get(value.encoded()).and_then(|supports| supports.get(&rest));
+        known.map_or(rest, |(own, _)| own.clone())
+    }
+
+    /// Changes the versions of one kind of row behind a value, and keeps the family's reverse index in step.
     pub fn update(
         &mut self,
         id: ViewId,
         holders: &mut Index<ViewId>,
-        support: &Support,
-        change: impl FnOnce(&mut Versions),
+        (value, rest): (&Key, &Rest),
+        change: impl Fn(&mut Versions),
     ) {
-        let supports = self.values.entry(support.value.clone()).or_insert_with(|| {
-            holders.insert(&support.value, id);
-            Supports::new()
+        let supports = self.values.entry(value.clone()).or_insert_with(|| {
+            holders.insert(value, id);
+            Supports::One(rest.clone(), Versions::default())
         });
-        let found = supports.iter().position(|(rest, _)| rest.as_deref() == support.rest.as_ref());
-        let at = found.unwrap_or_else(|| {
-            self.bytes += value_bytes(&support.value, support.rest.as_ref());
-            supports.push((support.rest.clone().map(Box::new), Versions::default()));
-            supports.len() - 1
-        });
-        change(&mut supports[at].1);
-        if supports[at].1.is_empty() {
-            self.trim_value(id, holders, &support.value, Position::default());
+        let (before, bytes) = (supports.count(), value_bytes(value, rest.as_deref()));
+        supports.update(rest, change);
+        self.bytes = self.bytes + supports.count() * bytes - before * bytes;
+        if supports.count() == 0 {
+            self.values.remove(value.encoded());
+            holders.remove(value, id);
         }
     }
 
     /// Forgets the oldest delta if it is at or before `through`, and says whether it was.
     pub fn trim_one(&mut self, id: ViewId, holders: &mut Index<ViewId>, through: Position) -> bool {
-        let Some(Delta { position, value, .. }) = self.deltas.pop_front_if(|delta| delta.position <= through)
+        let Some(Delta { position, value, rest, .. }) =
+            self.deltas.pop_front_if(|delta| delta.position <= through)
         else {
             return false;
         };
         self.since = self.since.max(position);
-        self.trim_value(id, holders, &value, position);
+        self.update(id, holders, (&value, &rest), |versions| versions.trim(position));
         if self.deltas.is_empty() {
             self.deltas = VecDeque::new();
         }
         true
-    }
-
-    fn trim_value(&mut self, id: ViewId, holders: &mut Index<ViewId>, value: &Key, position: Position) {
-        let Some(supports) = self.values.get_mut(value) else { return };
-        supports.retain(|(rest, versions)| {
-            versions.trim(position);
-            if versions.is_empty() {
-                self.bytes -= value_bytes(value, rest.as_deref());
-            }
-            !versions.is_empty()
-        });
-        if supports.is_empty() {
-            self.values.remove(value.encoded());
-            holders.remove(value, id);
-        }
     }
 }
 
