@@ -82,7 +82,7 @@ impl Flips<'_> {
                 flips.push(value);
             }
         }
-        if self.plan.term(select).positive || flips.is_empty() {
+        if self.plan.term(select).ignores_nulls() || flips.is_empty() {
             flips.retain(|value| !value.has_null());
             return Ok(Some(LeftSides { values: flips, null: false }));
         }

@@ -82,7 +82,7 @@ impl<'a> Locator<'a> {
             let select = plan.select_of(path);
             let (names_rows, others) = match plan.outer_term(select) {
                 Some((_, index)) if self.in_order && plan.only_index() != Some(index) => (false, None),
-                Some((term, _)) if plan.term(term).positive => (true, Some(Vec::new())),
+                Some((term, _)) if plan.term(term).ignores_nulls() => (true, Some(Vec::new())),
                 Some((term, index)) if term == select && index.by.0.len() == 1 => {
                     (true, Some(self.beyond_own_group(view)))
                 }

@@ -268,6 +268,16 @@ pub struct Term {
     pub index: Option<Index>,
     /// Whether only `AND` and `OR` enclose the condition. SQL's unknown then has the same effect as false.
     pub positive: bool,
+    /// Whether it was an `EXISTS`, which is never unknown. The filter says so too, so a digest need not.
+    #[serde(skip)]
+    pub is_two_valued: bool,
+}
+
+impl Term {
+    /// Whether a value of the subquery matters only to the rows whose left side equals it.
+    pub fn ignores_nulls(&self) -> bool {
+        self.positive || self.is_two_valued
+    }
 }
 
 /// The results of a plan's subqueries, for one subscription at one position.

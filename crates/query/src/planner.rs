@@ -272,7 +272,7 @@ impl Planner<'_> {
             }
             Op::Subquery(subquery) => {
                 let index = subquery.left.map(|by| Index::new(self.selects[select].table, by));
-                let term = Term { parent: select, index, positive };
+                let term = Term { parent: select, index, positive, is_two_valued: subquery.listed == 0 };
                 let select = self.select(
                     &subquery.table,
                     subquery.filter,

@@ -3,6 +3,7 @@ mod cost;
 mod database;
 mod failures;
 mod long_arrays;
+mod moves;
 mod node;
 #[expect(dead_code, reason = "the simulation uses the rest")]
 #[path = "../../../../tools/testing/simulation/src/predicate.rs"]
