@@ -255,6 +255,8 @@ pub struct Counters {
     pub holds_expired: u64,
     /// Live moves for which the store had to be read.
     pub moves_read: u64,
+    /// The work of finding the groups of live moves, which cannot be interrupted.
+    pub locating_work: u64,
     /// Pages of first rows that were read for windows.
     pub window_reads: u64,
     /// Transactions for which a window's margin was not enough, and those that cut one short.

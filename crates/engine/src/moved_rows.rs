@@ -5,6 +5,7 @@
 //! then, and the transaction did not write the row: a row that it wrote is already a candidate as a change.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -44,23 +45,26 @@ impl Writes {
 
 /// The number of one of the [`Located`] moves that share the read.
 type Cause = usize;
+/// The number of one of their lists of changed views.
+type Readers = usize;
 
 pub struct MovedRows {
     start: Progress,
     /// It moves earlier if the rows do not fit in `limit_bytes`. Everything up to it is complete all the same.
     end: Progress,
-    /// The changed views of each [`Located`].
     views: Vec<Vec<ViewKey>>,
+    /// Which of those lists each [`Located`] has.
+    readers: Vec<Range<Readers>>,
     /// In the order of their groups.
     needs: Vec<(Need, Cause)>,
     scan: Scan,
     writes: Arc<Writes>,
-    found: Vec<(Arc<Candidate>, Cause)>,
+    found: Vec<(Arc<Candidate>, Readers)>,
     bytes: usize,
     limit_bytes: usize,
     /// Only the moves of windows have quotas, and are cut short.
     quotas: Option<MoveQuotas>,
-    cuts: Vec<(Vec<Cut>, Cause)>,
+    cuts: Vec<(Vec<Cut>, Readers)>,
 }
 
 impl MovedRows {
@@ -74,12 +78,14 @@ impl MovedRows {
     ) -> MovedRows {
         let span = Span { after: start.complete(), through: end.begun() };
         let quotas = router.plan.plan.window.as_ref().map(|_| {
-            let counts = located.iter().map(|it| transactions(router, &it.views[0], &it.needs, span).len());
+            let counts =
+                located.iter().map(|it| transactions(router, &it.views[0][0], &it.needs, span).len());
             MoveQuotas::new(router.plan.greatest_limit, counts)
         });
-        let (mut views, mut needs) = (Vec::new(), Vec::new());
+        let (mut views, mut readers, mut needs) = (Vec::new(), Vec::new(), Vec::new());
         for (cause, Located { views: changed, needs: own }) in located.into_iter().enumerate() {
-            views.push(changed);
+            readers.push(views.len()..views.len() + changed.len());
+            views.extend(changed);
             needs.extend(own.into_iter().map(|need| (need, cause)));
         }
         needs.sort_by(|(a, _), (b, _)| a.group.cmp(&b.group));
@@ -89,8 +95,20 @@ impl MovedRows {
             None => Scan::new(groups.collect(), end.begun(), start.cursor().cloned(), usize::MAX),
         };
         let (found, cuts) = Default::default();
-        let mut moved =
-            MovedRows { start, end, views, needs, scan, writes, found, bytes: 0, limit_bytes, quotas, cuts };
+        let mut moved = MovedRows {
+            start,
+            end,
+            views,
+            readers,
+            needs,
+            scan,
+            writes,
+            found,
+            bytes: 0,
+            limit_bytes,
+            quotas,
+            cuts,
+        };
         let first_move = moved.needs.iter().map(|(need, _)| moved.earliest(need)).min();
         for change in changes.iter().filter(|change| first_move.is_some_and(|first| first < change.position))
         {
@@ -105,6 +123,11 @@ impl MovedRows {
 
     pub fn views(&self) -> Vec<ViewKey> {
         self.views.concat()
+    }
+
+    /// How many groups it has listed and may yet read, counting each once for each move.
+    pub fn groups(&self) -> usize {
+        self.needs.len()
     }
 
     pub fn end(&self) -> &Progress {
@@ -174,12 +197,13 @@ impl MovedRows {
         let mut met = Vec::from_iter(self.needs.extract_if(.., |(_, cause)| quotas.is_met(*cause)));
         met.sort_by_key(|(_, cause)| *cause);
         for same in met.chunk_by(|a, b| a.1 == b.1) {
-            let (cause, needs) = (same[0].1, same.iter().map(|(need, _)| need));
-            let transactions = transactions(router, &self.views[cause][0], needs, span).into_iter();
-            self.cuts.push((
-                transactions.map(|(position, xid)| Cut { position, xid, key: key.clone() }).collect(),
-                cause,
-            ));
+            // Only the needs' transactions matter here, and one need stands for all that have the same.
+            let distinct = Map::from_iter(same.iter().map(|(need, _)| (need.moved_by, need)));
+            for readers in self.readers[same[0].1].clone() {
+                let all = transactions(router, &self.views[readers][0], distinct.values().copied(), span);
+                let cuts = all.into_iter().map(|(position, xid)| Cut { position, xid, key: key.clone() });
+                self.cuts.push((cuts.collect(), readers));
+            }
         }
         self.scan.retain(|group| !Self::needs_of(&self.needs, group).is_empty());
     }
@@ -189,7 +213,7 @@ impl MovedRows {
         let mut distinct = Vec::from_iter(self.found.iter().map(|(candidate, _)| candidate.clone()));
         distinct.dedup_by(|a, b| Arc::ptr_eq(a, b));
         self.found.sort_by_key(|(_, cause)| *cause);
-        let route = |found: &[(Arc<Candidate>, Cause)]| {
+        let route = |found: &[(Arc<Candidate>, Readers)]| {
             let candidates = Vec::from_iter(found.iter().map(|(candidate, _)| candidate.clone()));
             router.route(&candidates, Some(&self.views[found[0].1]), meter)
         };
@@ -208,7 +232,7 @@ impl MovedRows {
         posts
     }
 
-    fn needs_of(needs: &[(Need, Cause)], group: &Group) -> std::ops::Range<usize> {
+    fn needs_of(needs: &[(Need, Cause)], group: &Group) -> Range<usize> {
         let first = needs.partition_point(|(need, _)| need.group < *group);
         first..first + needs[first..].iter().take_while(|(need, _)| need.group == *group).count()
     }
@@ -225,17 +249,18 @@ impl MovedRows {
         if needs.is_empty() || !plan.outer().admits(row) || !router.sifts_in(row) {
             return;
         }
-        let mut moves = SmallVec::<[(Position, Xid, bool, Cause); 2]>::new();
+        let mut moves = SmallVec::<[(Position, Xid, bool, Readers); 2]>::new();
         let is_null = |term| plan.term(term).index.as_ref().is_none_or(|index| index.by.key(row).has_null());
         let needs = needs.iter().filter(|(need, _)| need.null_side.is_none_or(is_null));
         for (Need { moved_by, is_access_group, .. }, cause) in needs {
-            let traced = if moved_by.is_none() {
-                trace(router, &self.views[*cause][0], row, span)
-            } else {
-                Vec::new()
-            };
-            moves
-                .extend(moved_by.iter().chain(&traced).map(|&(at, xid)| (at, xid, *is_access_group, *cause)));
+            for readers in self.readers[*cause].clone() {
+                let traced = match moved_by {
+                    None => trace(router, &self.views[readers][0], row, span),
+                    Some(_) => Vec::new(),
+                };
+                let all = moved_by.iter().chain(&traced);
+                moves.extend(all.map(|&(at, xid)| (at, xid, *is_access_group, readers)));
+            }
         }
         let primary_key = plan.plan.table.primary_key_of(row);
         moves.retain(|(at, ..)| self.writes.next(&primary_key, *at) == replaced && replaced != Some(*at));
@@ -271,7 +296,7 @@ impl MovedRows {
     }
 
     fn bytes_of(candidate: &Candidate, causes: usize) -> usize {
-        candidate.bytes() + causes * size_of::<(Arc<Candidate>, Cause)>()
+        candidate.bytes() + causes * size_of::<(Arc<Candidate>, Readers)>()
     }
 
     /// Stops reading groups whose remaining rows would all come after the end.

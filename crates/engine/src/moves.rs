@@ -9,7 +9,7 @@
 //! - **By subquery.** Sometimes a value does not name the rows that it affects: under `NOT IN` a NULL affects them
 //!   all. The [exact flips](crate::flips) are then worked out once for each distinct set of the subqueries' constants.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sv_model::{Group, Key, Position, Row, Xid};
 use sv_query::{EvalError, Params, Plan, SelectId};
@@ -18,8 +18,8 @@ use crate::budget::{Budget, cheaper_of};
 use crate::empty_groups::EmptyGroups;
 use crate::flips::{Flips, Moved, or_perhaps};
 use crate::group_sizes::GroupSizes;
-use crate::ids::{Map, Set, SubscriptionId};
-use crate::probe::{Memo, Reader};
+use crate::ids::{Map, PathId, Set, SubscriptionId};
+use crate::probe::{Listed, Memo, Reader};
 use crate::progress::Span;
 use crate::reach::{ViewKey, constants};
 use crate::routing::Router;
@@ -46,8 +46,18 @@ pub struct Need {
 
 /// Groups whose rows may have moved for the readers of some views. There is at least one of each.
 pub struct Located {
-    pub views: Vec<ViewKey>,
+    /// The views in each list have the same flips. If there are several lists, they flipped the same values in
+    /// different transactions, and the needs leave it to [`trace`] to say in which.
+    pub views: Vec<Vec<ViewKey>>,
     pub needs: Vec<Need>,
+}
+
+/// What the readers of some changed views need.
+#[derive(Default)]
+struct Needs {
+    all: Set<Need>,
+    /// The views whose groups are all among them, for each transaction and [`Need::null_side`].
+    listed: Map<(Position, Option<SelectId>), Listed>,
 }
 
 pub struct Locator<'a> {
@@ -99,17 +109,49 @@ impl<'a> Locator<'a> {
             }
         }
         let (mut memos, mut failures) = (Map::default(), Failures::new());
-        let by_name = |(view, views): (&'a View, Vec<ViewKey>)| Located {
-            needs: self.by_name(view, &views, &mut memos),
-            views,
-        };
-        let mut located = Vec::from_iter(by_flips.into_values().map(by_name));
+        // Users who join a team one commit at a time flip the same value, each at a position of their own.
+        let (mut by_values, mut located) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for ((path, flips, own), same) in by_flips {
+            let values = BTreeSet::from_iter(flips.into_iter().flatten().map(|(_, value)| value));
+            by_values.entry((path, values, own)).or_default().push(same);
+        }
+        for ((path, values, _), alike) in by_values {
+            match (alike.len() > 1).then(|| self.for_all_windows(path, values)).flatten() {
+                Some(needs) => located
+                    .push(Located { views: alike.into_iter().map(|(_, views)| views).collect(), needs }),
+                None => located.extend(alike.into_iter().map(|(view, views)| Located {
+                    needs: self.by_name(view, &views, &mut memos),
+                    views: vec![views],
+                })),
+            }
+        }
         located.extend(self.by_subquery(&unnamed, &mut memos, &mut failures));
         located.retain(|it| !it.needs.is_empty());
         budget.charge(
             memos.values_mut().map(Memo::take_steps).chain(located.iter().map(|it| 4 * it.needs.len())).sum(),
         );
         (located, failures)
+    }
+
+    /// The groups that some values lead to at any time in the span, if they are more than a window has rows. Listing
+    /// them for each transaction would then cost more than all that the windows are given.
+    fn for_all_windows(&self, path: PathId, mut values: BTreeSet<&'a Key>) -> Option<Vec<Need>> {
+        let Router { views, plan, .. } = self.router;
+        if plan.plan.window.is_none() || plan.has_own_groups() || self.in_order {
+            return None;
+        }
+        let mut select = plan.select_of(path);
+        let arrangement = plan.outer_term(select).expect("the values name rows").1.arrangement;
+        while let Some(path) = plan.path_through(select) {
+            let next = values.iter().filter_map(|value| views.find(plan.family(path), value));
+            (select, values) =
+                (plan.select_of(path), next.flat_map(|it| it.keys_during(self.span)).collect());
+        }
+        let is_large = values.len() > plan.greatest_limit;
+        let groups = values.into_iter().map(|key| Group { arrangement, key: key.clone() });
+        let groups = groups.filter(|group| !self.empty.is_empty_from(group, self.span.after));
+        let need = |group| Need { group, moved_by: None, is_access_group: false, null_side: None };
+        is_large.then(|| groups.map(need).collect())
     }
 
     /// The deltas that may have flipped their values for somebody.
@@ -236,7 +278,7 @@ impl<'a> Locator<'a> {
         }
         // A class waits behind all its views. One would not do, since the walk may have found it by a value that
         // is about to be forgotten.
-        let mut needs = BTreeMap::<&[usize], Set<Need>>::new();
+        let mut needs = BTreeMap::<&[usize], Needs>::new();
         for class in classes.into_values() {
             let (views, mut transactions) = (&views_of[&class[0]], BTreeMap::<_, Vec<_>>::new());
             for ((path, _), deltas) in views.iter().map(|number| &unnamed[*number]) {
@@ -258,8 +300,8 @@ impl<'a> Locator<'a> {
         needs
             .into_iter()
             .map(|(views, needs)| Located {
-                views: views.iter().map(|number| unnamed[*number].0.clone()).collect(),
-                needs: needs.into_iter().collect(),
+                views: vec![views.iter().map(|number| unnamed[*number].0.clone()).collect()],
+                needs: needs.all.into_iter().collect(),
             })
             .collect()
     }
@@ -270,7 +312,7 @@ impl<'a> Locator<'a> {
         (position, xid): (Position, Xid),
         deltas: &[(SelectId, &Key)],
         memo: &mut Memo,
-        needs: &mut Set<Need>,
+        Needs { all: needs, listed }: &mut Needs,
     ) -> Result<(), EvalError> {
         let (plan, mut readers) =
             (self.router.plan, class.iter().filter_map(|id| self.reader(*id, position)).peekable());
@@ -296,10 +338,11 @@ impl<'a> Locator<'a> {
         };
         for null_side in among_all_rows {
             for reader in readers.clone() {
-                let probe = reader.at(position, memo);
-                [probe.before(), probe]
-                    .iter()
-                    .try_for_each(|probe| probe.each_group(|group| need(group, true, null_side)))?;
+                let (probe, listed) =
+                    (reader.at(position, memo), listed.entry((position, null_side)).or_default());
+                [probe.before(), probe].iter().try_for_each(|probe| {
+                    probe.each_new_group(listed, |group| need(group, true, null_side))
+                })?;
             }
         }
         Ok(())

@@ -10,7 +10,7 @@ use sv_model::{Group, Key, Position, Row};
 use sv_query::{EvalError, Keys, Params, SelectId, Subqueries};
 
 use crate::budget::filter_units;
-use crate::ids::{Map, PathId, Set};
+use crate::ids::{FamilyId, Map, PathId, Set};
 use crate::plan::{SharedPlan, groups_in};
 use crate::views::{Supports, View, Views};
 
@@ -28,6 +28,9 @@ const MOST_FILTER_WORK: usize = 1 << 25;
 
 /// Whether a value is in a subquery's result at a position.
 type Answers = Map<(SelectId, Position, Key), Result<bool, EvalError>>;
+
+/// Views whose values have been listed as groups, each with the place of the outer access path and the position.
+pub type Listed = Set<(usize, Position, FamilyId, Key)>;
 
 /// One subscription's answers that took long to find. In nested subqueries many ways lead to the same question,
 /// and without this the work would be the product of the levels' sizes instead of their sum.
@@ -149,6 +152,32 @@ impl<'a> Probe<'a> {
             self.each_key(path.keys, |key| {
                 visit(Group { arrangement: path.index.arrangement, key: key.clone() })
             })?;
+        }
+        Ok(())
+    }
+
+    /// The same, but for the groups of the views that are listed already. A view is added to those if it has the same
+    /// values for every subscription, so a team's projects are visited once for all its members.
+    pub fn each_new_group(&self, listed: &mut Listed, mut visit: impl FnMut(Group)) -> Result<(), EvalError> {
+        let plan = self.reader.plan;
+        for (place, path) in plan.outer().paths.iter().enumerate() {
+            let mut visit =
+                |key: &Key| visit(Group { arrangement: path.index.arrangement, key: key.clone() });
+            match path.keys {
+                Keys::Values(child) if plan.plan.selects[child].keyed => {
+                    self.any_view(child, &mut |view| {
+                        if listed.insert((place, self.position, view.family, view.key.clone())) {
+                            let present = view.values.iter().filter(|(value, supports)| {
+                                self.step();
+                                !value.has_null() && supports.total().present_at(self.position)
+                            });
+                            present.for_each(|(value, _)| visit(value));
+                        }
+                        Ok(false)
+                    })?;
+                }
+                keys => self.each_key(keys, visit)?,
+            }
         }
         Ok(())
     }

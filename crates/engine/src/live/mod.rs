@@ -40,6 +40,9 @@ use crate::scheduler::{Job, Task};
 const READS_PER_SPAN: usize = 8;
 /// With this many reads under way, later spans wait and are merged. A slow store is thus asked less often.
 const CONCURRENT_MOVES: usize = 128;
+/// So does a span that leads to over a tenth of this many groups, while the reads under way have this many. Those who
+/// join a large team meanwhile then share one list of its groups.
+const CONCURRENT_GROUPS: usize = 32_000;
 
 /// Transactions whose changed rows have been routed, but whose moved rows have not been located.
 struct Unlocated {
@@ -91,14 +94,25 @@ pub struct Pipeline {
     /// The batches of the unlocated spans. Their rows are sifted again once the views are hydrated.
     batches: VecDeque<(Arc<Batch>, usize)>,
     moves: SlotMap<MoveId, (Span, MovedRows)>,
+    /// Whether the first unlocated span waits for one of the moves to end.
+    awaits_move: bool,
     meter: Meter,
     pub deliveries: Deliveries,
 }
 
 impl Pipeline {
     pub fn new(plan: PlanId) -> Pipeline {
-        let (uncommitted, unlocated, batches, moves, meter) = Default::default();
-        Pipeline { plan, uncommitted, unlocated, batches, moves, meter, deliveries: Deliveries::new(plan) }
+        let (uncommitted, unlocated, batches, moves, awaits_move, meter) = Default::default();
+        Pipeline {
+            plan,
+            uncommitted,
+            unlocated,
+            batches,
+            moves,
+            awaits_move,
+            meter,
+            deliveries: Deliveries::new(plan),
+        }
     }
 
     /// Whether it must be shown every batch, even one that does not concern it.
@@ -243,7 +257,14 @@ impl Pipeline {
         }
         budget.charge(first.views.len() + 2 * roots.len());
         let reach = Reach::walk(&context.views, plan, roots, first.span);
-        if reach.missing.is_empty() && self.moves.len() < CONCURRENT_MOVES {
+        let values =
+            || reach.views().filter_map(|(_, id)| context.views.get(id)).map(|view| view.values.len());
+        self.awaits_move = self.moves.len() >= CONCURRENT_MOVES
+            || plan.plan.window.is_some()
+                && reach.missing.is_empty()
+                && values().sum::<usize>() > CONCURRENT_GROUPS / 10
+                && self.moves.values().map(|(_, rows)| rows.groups()).sum::<usize>() >= CONCURRENT_GROUPS;
+        if reach.missing.is_empty() && !self.awaits_move {
             return Some(reach);
         }
         first.has_waited = true;
@@ -298,7 +319,9 @@ impl Pipeline {
             params: &params,
             in_order: false,
         };
-        let (mut located, failed) = locator.locate(views.iter().cloned(), budget);
+        let mut spent = Budget::new(0);
+        let (mut located, failed) = locator.locate(views.iter().cloned(), &mut spent);
+        budget.charge(spent.used_of(0));
         // Moves of a like size share a read, and so do those that want the same groups.
         located.sort_by_cached_key(|it| {
             (it.needs.len(), it.needs.iter().map(|need| &need.group).min().cloned())
@@ -313,6 +336,7 @@ impl Pipeline {
             rows.views().iter().for_each(|view| self.deliveries.raise(view, span.after));
             started.push(self.moves.insert((span, rows)));
         }
+        context.counters.locating_work += spent.used_of(0) as u64;
         context.counters.moves_read += started.len() as u64;
         failed.into_iter().for_each(|(id, _)| self.deliveries.fall_behind(context, id, "filter_failed"));
         started.into_iter().for_each(|id| self.run_move(context, id, budget));
@@ -340,7 +364,7 @@ impl Pipeline {
     }
 
     fn end_move(&mut self, context: &mut Context, id: MoveId) -> (Span, MovedRows) {
-        if self.moves.len() >= CONCURRENT_MOVES {
+        if std::mem::take(&mut self.awaits_move) || self.moves.len() >= CONCURRENT_MOVES {
             context.scheduler.wake(self.asker(Job::Locate).task);
         }
         context.cancel_read(self.asker(Job::Move(id)).task);

@@ -4,7 +4,7 @@ use sv_engine::{Effect, Input};
 
 use crate::database::{Database, Write};
 use crate::node::{LIMITS, Node};
-use crate::stories::TABLES;
+use crate::stories::{TABLES, VISIBLE};
 
 fn row(table: u32, id: i64, cells: [i64; 2]) -> Write {
     (table, id, Some(cells.map(Some).into()))
@@ -47,4 +47,46 @@ fn not_exists_on_two_columns_reads_only_the_rows_that_it_hides() {
         _ => 0,
     };
     assert_eq!((delivered(node), node.effects.iter().map(rows).sum()), (3, 3));
+}
+
+const PROJECTS: i64 = 8000;
+const USERS: i64 = 40;
+
+/// Team 1 has many projects, with a task each, and user 0 is its member.
+fn large_team() -> impl Iterator<Item = Write> {
+    (0..PROJECTS).flat_map(|id| [row(0, id, [id, 0]), row(1, id, [1, id])]).chain([row(2, 0, [1, 0])])
+}
+
+#[test]
+fn users_who_join_a_large_team_one_commit_at_a_time_share_its_list_of_groups() {
+    let node = &mut node_with(large_team());
+    for user in 0..=USERS {
+        follow(node, &format!("{} ORDER BY id LIMIT 5", VISIBLE.replace('?', &user.to_string())));
+    }
+    for user in 1..=USERS {
+        node.log.extend(node.database.commit([row(2, user, [1, user])], usize::MAX));
+        node.follow_all();
+    }
+    node.settle();
+    let groups = |it: &Effect| if let Effect::Read { request, .. } = it { request.groups.len() } else { 0 };
+    let lists = node.effects.iter().map(groups).sum::<usize>() as i64 / PROJECTS;
+    assert_eq!(delivered(node) as i64, 5 * USERS);
+    assert!(lists <= 8, "the team's groups were listed {lists} times");
+}
+
+#[test]
+fn a_guard_that_flips_lists_a_team_s_groups_once_for_all_its_members() {
+    let members = (1..=USERS).map(|user| row(2, user, [1, user]));
+    let node = &mut node_with(large_team().chain(members).chain([row(2, 1000, [2, 1000])]));
+    for user in 1..=USERS {
+        let (visible, guard) =
+            (VISIBLE.replace('?', &user.to_string()), "SELECT 1 FROM members WHERE id = 1000");
+        follow(node, &format!("{visible} AND EXISTS ({guard}) ORDER BY id LIMIT 5"));
+    }
+    node.log.extend(node.database.commit([(2, 1000, None)], usize::MAX));
+    node.follow_all();
+    node.settle();
+    let work = node.engine.statistics().counters.locating_work as i64;
+    assert_eq!(delivered(node) as i64, 5 * USERS);
+    assert!(work < 10 * PROJECTS, "it took {work} units of work");
 }
