@@ -13,6 +13,7 @@ The team's groups were listed once for each join, and once for each subscription
 - Views that flip the same values in different transactions of a span share one list of groups and one quota, if the plan is a window's and the groups outnumber its greatest limit. Each row is traced back to each view's transactions.
 - While a plan's reads have 32,000 groups in hand, a span that leads to over 3,200 more waits, and later spans are merged behind it. So joins that come faster than they can be read share a list too.
 - When all of the subscriptions' groups are needed, a view that is the same for everybody is listed once.
+- A window whose guard is false is known to be empty. Before, each one tested all of its team's rows.
 
 One list is still made in one step. Users who each join a different large team, or who each have a guard row of their own, still have a list each.
 

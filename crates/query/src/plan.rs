@@ -11,7 +11,7 @@ use sv_model::{
 
 use crate::dependencies::Dependencies;
 use crate::eval::{Evaluator, passes};
-use crate::expr::Expr;
+use crate::expr::{Expr, Op};
 use crate::value::Allowance;
 use crate::{Digest, EvalError, Params, ReplicaMode};
 
@@ -196,6 +196,16 @@ impl Select {
             1 + expr.arguments.iter().map(size).sum::<usize>()
         }
         size(&self.fixed) + size(&self.varying)
+    }
+
+    /// Whether a guard, which is a conjunct that reads no column, keeps every row from the subscription. One that fails
+    /// does not count, since only a row can report its error.
+    pub fn is_shut(&self, params: &Params, views: &dyn Subqueries) -> bool {
+        let varying = &self.varying;
+        let conjuncts =
+            if varying.op == Op::And { &varying.arguments } else { std::slice::from_ref(varying) };
+        let mut guards = conjuncts.iter().filter(|it| !it.has(&|op| matches!(op, Op::Column { .. })));
+        guards.any(|guard| passes(&[guard], (&Row::default(), &[]), params, views) == Ok(false))
     }
 
     /// Whether the whole filter is true of the row, for one subscription. It fails if that takes too much work.

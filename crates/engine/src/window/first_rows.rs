@@ -103,6 +103,11 @@ impl FirstRows {
         let (reader, router) =
             (context.reader(self.subscription).expect("it exists"), context.router(self.asker.task.plan));
         let (plan, probe) = (reader.plan, reader.at(self.at, &mut self.memo));
+        // Otherwise each window behind the guard would test all its team's rows, only to find none.
+        if plan.outer().is_shut(reader.params, &probe) {
+            budget.charge(self.memo.take_steps());
+            return Ok(Vec::new());
+        }
         let (mut views, mut others) = (Vec::new(), Vec::new());
         for path in &plan.outer().paths {
             let arrangement = path.index.arrangement;

@@ -89,4 +89,5 @@ fn a_guard_that_flips_lists_a_team_s_groups_once_for_all_its_members() {
     let work = node.engine.statistics().counters.locating_work as i64;
     assert_eq!(delivered(node) as i64, 5 * USERS);
     assert!(work < 10 * PROJECTS, "it took {work} units of work");
+    assert!(node.turns < USERS as usize, "the windows took {} turns to find that they are empty", node.turns);
 }
