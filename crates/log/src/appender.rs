@@ -10,7 +10,7 @@ use std::time::Duration;
 use metrics::{counter, gauge, histogram};
 use parking_lot::Mutex;
 use serde::Serialize;
-use sv_model::{Catalog, Epoch, Mark, Position};
+use sv_model::{Catalog, Epoch, Mark, Position, format};
 use sv_ports::{Conflict, LogError, Outage, SavedLog, SourceServer, watch};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -29,6 +29,9 @@ const CATALOG_CHECK: Duration = Duration::from_secs(2);
 /// The appender gives up only after this many signs in a row that the log is lost, because a NATS server that has
 /// just been elected can give an old answer for a moment.
 const LOSS_SIGHTINGS: u32 = 3;
+/// Trimming stops at the saved catalog, and a full disk has no room for another. So it is saved again after this many
+/// bytes of batches, or after 32 times its own size if that is more.
+const CATALOG_SPACING_BYTES: u64 = 4 << 20;
 
 /// The last record of the saved log.
 pub struct End {
@@ -69,6 +72,8 @@ struct SavedCatalog {
     pointer: Pointer,
     at: Instant,
     bytes_since: u64,
+    /// How many bytes of batches may follow it.
+    spacing_bytes: u64,
     checked: Instant,
 }
 
@@ -241,20 +246,20 @@ impl Appender {
         if let Some(saved) = &mut self.catalog {
             saved.bytes_since += coming_bytes;
             let current = Arc::ptr_eq(&saved.catalog, &catalog) && end.summary.catalog == Some(saved.pointer);
-            if current
-                && saved.at.elapsed() < config.max_age / 16
-                && saved.bytes_since < config.max_bytes / 16
+            if current && saved.at.elapsed() < config.max_age / 16 && saved.bytes_since < saved.spacing_bytes
             {
                 return Ok(saved.pointer);
             }
         }
         let unchanged = end.summary.clone();
         let pointer = end.append(&*self.shared.records, Payload::Catalog, &catalog, unchanged).await?;
+        let spacing_bytes = CATALOG_SPACING_BYTES.max(32 * format::encode(&catalog).len() as u64);
         self.catalog = Some(SavedCatalog {
             catalog,
             pointer,
             at: Instant::now(),
             bytes_since: coming_bytes,
+            spacing_bytes: spacing_bytes.min(config.max_bytes / 16),
             checked: Instant::now(),
         });
         if self.milestones.back().is_none_or(|(at, _)| at.elapsed() >= config.max_age / 16) {

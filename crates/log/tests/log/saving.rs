@@ -167,3 +167,18 @@ async fn a_full_disk_is_trimmed_by_age_even_by_a_leader_that_has_saved_nothing()
         assert_eq!(Writer::take_over(&*process(&memory, 3)).await.unwrap().epoch, epoch);
     }
 }
+
+/// Trimming stops at the catalog, and a disk that is full has no room for another copy of that.
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_one_burst_has_filled_is_trimmed() {
+    let memory = MemoryLog::new(0);
+    let config = Config { max_age: Duration::from_secs(32), ..Config::default() };
+    let mut writer = Writer::take_over(&*memory.connect(config)).await.unwrap();
+    // The burst ends before the catalog next changes.
+    writer.row_bytes = 900_000;
+    writer.save(8).await;
+    writer.row_bytes = 100;
+    let held = memory.medium().records.len();
+    memory.medium().max_records = held;
+    tokio::time::timeout(Duration::from_secs(80), writer.save(3)).await.expect("it is still full");
+}
