@@ -12,7 +12,7 @@ A join writes the table's definition to the log. Postgres could not convert it t
 ## Fix
 
 The first step of a join converts the whole definition, and refuses the table with a 400 if that fails. A migration that gives such a name to
-a table that has already joined is still a change that Postgres cannot stream. It costs one epoch, after which the table is refused.
+a table that has already joined makes that table leave, and it is then refused too.
 
 ## Cost
 
@@ -21,3 +21,9 @@ A join describes its table once or twice more, in a database that is not UTF8.
 ## Tests
 
 `a_table_whose_definition_cannot_be_streamed_is_refused` in `crates/postgres/tests/source/slot.rs`.
+
+## Second reading
+
+It broke for a table that had already joined. With event triggers a new label ended the stream. Without them it failed the check of the catalog, which is not held against the slot, so by reading every session would have failed in the same way.
+`describe` itself now fails on such a definition, and each of its callers makes the table leave. The tests are `a_migration_to_such_a_definition_costs_only_its_table` and `even_without_event_triggers`.
+By reading, a column's name still ends the stream if the table is written to while it is published, since Postgres sends that name itself.

@@ -84,10 +84,10 @@ EXCEPTION WHEN insufficient_privilege THEN
       || @name@.publication_preparations(root), '; ')));
 END $$;
 
--- Whether Postgres can convert the table's definition to UTF-8. If it cannot, the event of the join would end the stream.
+-- Whether Postgres can convert the table's definition to UTF-8.
 CREATE OR REPLACE FUNCTION @name@.is_describable(root oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF getdatabaseencoding() <> 'UTF8' THEN PERFORM convert_to(@name@.describe(root)::text, 'UTF8'); END IF;
+  IF getdatabaseencoding() <> 'UTF8' THEN PERFORM @name@.describe(root); END IF;
   RETURN true;
 EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character THEN
   RETURN false;
@@ -225,7 +225,7 @@ BEGIN
   -- A harmless change can give the table subjects that its baseline lacks, so bring the baseline up to date.
   UPDATE @name@.followed SET stamp = stamp WHERE member = recheck.root AND premises <> @name@.current_baseline(member);
   IF FOUND THEN PERFORM @name@.update_baseline(recheck.root, false); END IF;
-  IF @name@.is_intact(root) AND @name@.why_unreadable(root) IS NULL THEN
+  IF @name@.is_intact(root) AND @name@.why_unreadable(root) IS NULL AND @name@.is_describable(root) THEN
     PERFORM @name@.remember_storage(root);
     PERFORM @name@.emit(json_build_object('Checked', @name@.describe(root)));
   ELSIF @name@.event_trigger_versions() IS NULL THEN

@@ -242,13 +242,14 @@ BEGIN
     FROM pg_database d, LATERAL (SELECT c.collprovider = 'd') it(is_default) WHERE datname = current_database());
 END $$;
 
--- A table as `sv_model::Table`.
+-- A table as `sv_model::Table`. It fails if that cannot be converted to UTF-8, since the stream would otherwise.
 CREATE OR REPLACE FUNCTION @name@.describe(root oid) RETURNS json LANGUAGE plpgsql STABLE AS $$
 DECLARE
   collations jsonb := (SELECT jsonb_object_agg(attcollation, @name@.describe_collation(attcollation))
     FROM (SELECT DISTINCT attcollation FROM pg_attribute WHERE attrelid = root) used);
+  definition json;
 BEGIN
-  RETURN (SELECT json_build_object(
+  definition := (SELECT json_build_object(
     'id', root::int8, 'name', json_build_object('schema', nspname, 'name', relname),
     'schema_version', 0, 'deleted_shapes', '{}'::json,
     'primary_key', ARRAY(SELECT attnum - 1 FROM pg_constraint, unnest(conkey) WITH ORDINALITY k(attnum, place)
@@ -287,6 +288,8 @@ BEGIN
           FROM pg_stats s WHERE schemaname = nspname AND tablename = relname AND s.attname = a.attname))
       FROM pg_attribute a WHERE attrelid = root AND attnum > 0 AND NOT attisdropped ORDER BY attnum))
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root);
+  IF getdatabaseencoding() <> 'UTF8' THEN PERFORM convert_to(definition::text, 'UTF8'); END IF;
+  RETURN definition;
 END $$;
 
 -- The publications that would make the table's writes fail under REPLICA IDENTITY FULL: by a column list, or

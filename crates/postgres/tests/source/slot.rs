@@ -9,6 +9,7 @@ use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Link, Postgres, PostgresOptions, Proxy};
 
 use crate::follower::{Follower, LIMIT, name, refusal, start, until};
+use crate::inferred::{Owner, WITNESS};
 
 on_each_version!(
     the_slot_is_a_lock_that_can_be_broken,
@@ -18,6 +19,8 @@ on_each_version!(
     a_slot_is_replaced_once_however_many_have_failed_on_it,
     a_slot_is_replaced_though_each_session_fails_before_it_reads_why,
     a_table_whose_definition_cannot_be_streamed_is_refused,
+    a_migration_to_such_a_definition_costs_only_its_table,
+    even_without_event_triggers,
     a_slot_that_keeps_failing_at_one_place_is_replaced,
     a_restart_keeps_the_history_and_a_failover_without_the_slot_does_not,
     a_silent_connection_is_noticed,
@@ -181,6 +184,28 @@ async fn a_table_whose_definition_cannot_be_streamed_is_refused(options: Postgre
     assert!(refusal(follower.opened.session.join(name("t")).await).contains("UTF-8"));
     postgres.execute(r"ALTER TYPE drink RENAME VALUE E'caf\351' TO 'café'").await?;
     follower.join("t").await
+}
+
+async fn a_migration_to_such_a_definition_costs_only_its_table(options: PostgresOptions) -> Result<()> {
+    add_an_unprintable_label(options, true).await
+}
+
+async fn even_without_event_triggers(options: PostgresOptions) -> Result<()> {
+    add_an_unprintable_label(options, false).await
+}
+
+async fn add_an_unprintable_label(options: PostgresOptions, is_superuser: bool) -> Result<()> {
+    let initdb_arguments = vec!["--encoding=SQL_ASCII".into(), "--locale=C".into()];
+    let mut owner = Owner::start(PostgresOptions { initdb_arguments, ..options }).await?;
+    if is_superuser {
+        owner.url = owner.postgres.url();
+    }
+    let mut follower = owner.follow().await?;
+    owner.run(r"ALTER TYPE mood ADD VALUE E'caf\351'").await?;
+    owner.run(WITNESS).await?;
+    assert_eq!(follower.news().await?, ["left", "> 7"]);
+    assert!(refusal(follower.opened.session.join(name("s.t")).await).contains("UTF-8"));
+    Ok(())
 }
 
 async fn a_slot_that_keeps_failing_at_one_place_is_replaced(options: PostgresOptions) -> Result<()> {
