@@ -31,3 +31,4 @@ A client whose first 70 or so shapes are all refused gets a 429 or a close, and 
 Honest POSTs were still cut off: over TLS with frames of 32 KB, and over HTTP/2 with 72 KiB. And the fix gave a 503 to a large one on a connection that had authenticated, as a proxy's has. Now TLS too is read 4 KiB at a time, a body is charged once and a frame at a time, and HTTP/2 stops reading as soon as some has come (`attacks::large_frames`).
 A POST with 150 expired tokens got the new 429, after which a stream of our package failed with a 401. The package now renews its tokens and resumes.
 One good shape before 2,900 refused ones, on 2,540 streams, took 128 MiB: the good shape counts towards `requests_per_user`, and no refusal that was tried quotes its request.
+A third reader read these mends and found no fault. The refund for a body is never more than its reads were charged, with or without TLS.

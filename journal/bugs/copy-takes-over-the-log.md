@@ -52,3 +52,4 @@ Format: a record's summary has the optional field `addresses`. A log without it 
 It broke after a failover. Postgres marks a copied slot for ever, so a snapshot of a promoted server's disk passed for a replica, and could take the log whenever nobody led. The mark now counts only until the slot has moved past the promotion
 (`a_copied_slot_shows_a_promotion_only_until_a_leader_has_used_it` in `postgres`). A snapshot of such a server that is then itself promoted has all that a promoted standby has, and is still taken for one.
 Reading found no false refusal for proxies, new disks or promotions before Postgres 17, beyond the cost above.
+A third reader reproduced the promoted snapshot, and found nothing on its disk that a true standby lacks: `known_issue_a_promoted_snapshot_of_a_promoted_standby_passes_for_its_successor` in `postgres`.

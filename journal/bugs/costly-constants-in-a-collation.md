@@ -24,3 +24,7 @@ A page that starts after a text of over 14 KB, or after one with hundreds of sym
 ## Tests
 
 `costly_orders.rs` in `sv-query`.
+
+## Second reading
+
+It survived a reading. A constant that is passed over only widens an edge, under `AND` and `OR` alike, and a list with one such value falls back to its two edges.

@@ -20,3 +20,7 @@ The first changes after a promotion wait for one check.
 ## Tests
 
 `postgres`: `a_migration_has_a_position_as_soon_as_a_promoted_standby_has_streamed_anything`.
+
+## Second reading
+
+It survived a reading, and its test passed. The first check runs before anything is decoded, and one that fails is not held against the slot.

@@ -22,3 +22,8 @@ None.
 ## Tests
 
 `a_slot_is_replaced_though_each_session_fails_before_it_reads_why` in `crates/postgres/tests/source/slot.rs`.
+
+## Second reading
+
+It survived a reading. An error that is read late passes the same test of its class as any other, so a signal or a lack of memory does not count against the slot. What is left to read fits in the sockets' buffers, since the walsender has finished writing.
+The one other call that needs the slot, which omits columns, ends no session when it fails.

@@ -20,3 +20,8 @@ A long search reconnects once a minute. Another ingester, or one that has restar
 ## Tests
 
 `a_search_for_a_crash_goes_on_where_the_last_one_stopped` in `crates/postgres/tests/source/restarts.rs`.
+
+## Second reading
+
+It survived. Every test in `restarts.rs` that finds a crash now searches twice, and the search that resumes finds the same place at a torn record, after a switch of file and at a fork.
+By reading, what was searched is out of date if the machine is [restored with its memory](restore-with-memory.md) during a search and then crashes at an earlier place, before any incarnation has begun. That was not tried.

@@ -26,3 +26,4 @@ One small request for each shape when its other claims or headers change, during
 
 The claims were compared after parsing, so two users whose numbers differ only beyond 2^53 were taken for one. Long numbers are now compared as written ("users whose numbers are equal as doubles…").
 A cookie never reaches `fetchClient`, so a change of cookie is noticed only when the ticket is renewed.
+A third reader read that mend and found no fault.

@@ -21,3 +21,8 @@ Those clients refetch. The protocol is unchanged.
 ## Tests
 
 `a_change_that_is_too_large_for_a_frame_makes_its_readers_refetch` in `crates/cluster/tests/cluster/network.rs`.
+
+## Second reading
+
+It survived a reading for a loop of 409s: the rows of a subquery give a 503 and not a refetch. The documents have no new exception, since a first sync already got a 503.
+That stays a 503, because a 400 would end Electric's client for good over a row that may be deleted a moment later. `known_issue_a_first_sync_cannot_read_a_row_that_is_too_large_for_a_frame` shows it.

@@ -19,3 +19,7 @@ One more read and one more allocation for each entry that is wider than a read.
 ## Tests
 
 `a_merge_holds_one_wide_entry_at_a_time` in `crates/sort/src/lib.rs`.
+
+## Second reading
+
+It survived a reading. Every run still holds its current key, so only wide keys could add up. A value that is cut short is an error, and not the end of its run.

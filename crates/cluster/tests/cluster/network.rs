@@ -178,8 +178,8 @@ async fn what_a_call_costs() {
     println!("{:.0} calls/s, 64 at a time", 200_000.0 / began.elapsed().as_secs_f64());
 }
 
-#[tokio::test]
-async fn a_change_that_is_too_large_for_a_frame_makes_its_readers_refetch() {
+/// A store node whose only change, at position 10, inserts a row that is too large for a frame.
+async fn holder_of_a_huge_row() -> Announcement {
     let wide = vec![0; MAX_FRAME_BYTES];
     let new = Some(Row::new([&b"1"[..], b"0", &wide].map(Some)));
     let (position, changes) = (Position(10), [Change { table: TABLE, old: None, new }].into_iter().collect());
@@ -191,13 +191,27 @@ async fn a_change_that_is_too_large_for_a_frame_makes_its_readers_refetch() {
     let to = node.announcement();
     copy.state.lock().complete = groups([0]).iter().map(Shard::of).collect();
     tokio::spawn(listen(listener, credentials("right", None), node));
+    to
+}
 
-    let dialer = Dialer::new(credentials("right", None));
-    let read = read_of(groups([0]), Want::Changes { after: Position(0), through: position });
+#[tokio::test]
+async fn a_change_that_is_too_large_for_a_frame_makes_its_readers_refetch() {
+    let (to, dialer) = (holder_of_a_huge_row().await, Dialer::new(credentials("right", None)));
+    let read = read_of(groups([0]), Want::Changes { after: Position(0), through: Position(10) });
     let is_told_to_refetch = || async {
         let reply = dialer.call(&to, NodeRequest::Read(read.clone())).next().await;
         ensure!(matches!(reply, Some(Ok(NodeReply::StoreFailed(StoreError::TooOld)))), "{reply:?}");
         Ok(())
     };
     eventually("a refetch", LONG, is_told_to_refetch).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "the row cannot be read")]
+async fn known_issue_a_first_sync_cannot_read_a_row_that_is_too_large_for_a_frame() {
+    let (to, dialer) = (holder_of_a_huge_row().await, Dialer::new(credentials("right", None)));
+    let read = read_of(groups([0]), Want::Rows { at: Position(10) });
+    let read = NodeRequest::Read(Read { priority: Priority::FirstSync, ..read });
+    let reply = dialer.call(&to, read).next().await;
+    assert!(matches!(reply, Some(Ok(NodeReply::Page(_)))), "the row cannot be read");
 }

@@ -2,9 +2,9 @@
 
 use anyhow::Result;
 use sv_model::Catalog;
-use sv_ports::{Kinship, Source};
+use sv_ports::{Kinship, Source, SourceServer};
 use sv_postgres::{Config, PostgresSource};
-use sv_testbed::{PostgresOptions, free_port};
+use sv_testbed::{Postgres, PostgresOptions, free_port};
 
 use crate::follower::{Follower, start, until};
 use crate::inferred::{Owner, REWRITE, WITNESS};
@@ -68,10 +68,10 @@ async fn an_invisible_commit_that_carries_a_migration_keeps_the_slot_before_that
     Ok(())
 }
 
-/// A snapshot of that server's disk has the slot too, and is not its successor.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_copied_slot_shows_a_promotion_only_until_a_leader_has_used_it() -> Result<()> {
-    let (primary, mut follower) = start(PostgresOptions { version: 18, ..Default::default() }, "").await?;
+/// A standby that copied the slot, just after its promotion, and the server that it followed, which has stopped.
+async fn promoted_standby() -> Result<(Postgres, SourceServer)> {
+    let (mut primary, mut follower) =
+        start(PostgresOptions { version: 18, ..Default::default() }, "").await?;
     let (standby, old) = (primary.standby(free_port()?, &[]).await?, follower.opened.server);
     let keep_up = async {
         loop {
@@ -84,13 +84,43 @@ async fn a_copied_slot_shows_a_promotion_only_until_a_leader_has_used_it() -> Re
         failure = keep_up => return failure,
     }
     standby.promote().await?;
+    primary.crash();
+    Ok((standby, old))
+}
+
+/// Takes the slot and moves it. Returns the server, and its kinship with the other as the new leader found it.
+async fn lead(postgres: &Postgres, other: SourceServer) -> Result<(SourceServer, Kinship)> {
+    let source = PostgresSource::new(Config::new(postgres.url()))?;
+    let mut follower = Follower::take(&source, Catalog::default()).await?;
+    let found = (follower.opened.server, source.kinship(other));
+    follower.news().await?;
+    follower.acknowledge(postgres, follower.position).await?;
+    follower.stop(postgres).await?;
+    Ok(found)
+}
+
+/// A snapshot of that server's disk has the slot too, and is not its successor.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copied_slot_shows_a_promotion_only_until_a_leader_has_used_it() -> Result<()> {
+    let (standby, old) = promoted_standby().await?;
     for expected in [Kinship::Replica, Kinship::Unknown] {
-        let source = PostgresSource::new(Config::new(standby.url()))?;
-        let mut follower = Follower::take(&source, Catalog::default()).await?;
-        assert_eq!(source.kinship(old), expected);
-        follower.news().await?;
-        follower.acknowledge(&standby, follower.position).await?;
-        follower.stop(&standby).await?;
+        assert_eq!(lead(&standby, old).await?.1, expected);
     }
     Ok(())
+}
+
+/// The server's own disk stands for a snapshot of it. As a standby it copies nothing, since it has no primary.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the snapshot passes for a failover")]
+async fn known_issue_a_promoted_snapshot_of_a_promoted_standby_passes_for_its_successor() {
+    let kinship = async {
+        let (mut postgres, old) = promoted_standby().await?;
+        let (production, _) = lead(&postgres, old).await?;
+        postgres.stop().await;
+        std::fs::write(postgres.data_dir().join("standby.signal"), "")?;
+        postgres.restart().await?;
+        postgres.promote().await?;
+        anyhow::Ok(lead(&postgres, production).await?.1)
+    };
+    assert_eq!(kinship.await.unwrap(), Kinship::Unknown, "the snapshot passes for a failover");
 }

@@ -44,13 +44,12 @@ async fn saved(follower: &Follower) -> Result<SavedLog> {
     })
 }
 
+/// It asks twice, since the second search goes on from the last record that the first one noted.
 async fn restart_record(postgres: &Postgres, saved: &SavedLog) -> Result<RestartRecord> {
-    Ok(Follower::open(&postgres.url(), Catalog::default())
-        .await?
-        .opened
-        .session
-        .restart_record(saved)
-        .await?)
+    let follower = Follower::open(&postgres.url(), Catalog::default()).await?;
+    let found = follower.opened.session.restart_record(saved).await?;
+    assert_eq!(follower.opened.session.restart_record(saved).await?.broadcast_limit, found.broadcast_limit);
+    Ok(found)
 }
 
 async fn only_a_verified_leader_raises_the_broadcast_limit_which_outlives_a_clean_stop(
@@ -104,7 +103,6 @@ async fn the_first_crash_is_found_and_nothing_else(options: PostgresOptions) -> 
     Ok(())
 }
 
-/// Where the disk was not put back, such a record may be a commit that clients have seen.
 async fn a_search_for_a_crash_goes_on_where_the_last_one_stopped(options: PostgresOptions) -> Result<()> {
     let (mut postgres, follower) = start(options, "").await?;
     let saved = saved(&follower).await?;
@@ -127,6 +125,7 @@ async fn a_search_for_a_crash_goes_on_where_the_last_one_stopped(options: Postgr
     Ok(())
 }
 
+/// Where the disk was not put back, such a record may be a commit that clients have seen.
 async fn a_record_that_a_crash_tore_was_not_inherited(options: PostgresOptions) -> Result<()> {
     let (mut postgres, follower) = start(options, "").await?;
     let saved = saved(&follower).await?;
