@@ -210,6 +210,9 @@ BEGIN
       format('ALTER FUNCTION %s OWNER TO %I', copy, reader),
       format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', copy),
       format('GRANT EXECUTE ON FUNCTION %s TO %I', copy, caller_name)]);
+    -- Default privileges may have given it to another table's owner, whose code runs in this session too.
+    PERFORM @name@.run_without_triggers(ARRAY(SELECT DISTINCT format('REVOKE ALL ON FUNCTION %s FROM %s CASCADE', copy, grantee::regrole)
+      FROM pg_proc, aclexplode(proacl) WHERE oid = to_regproc(copy) AND grantee NOT IN (0, proowner) AND pg_get_userbyid(grantee) <> caller_name));
     RETURN copy;
   EXCEPTION WHEN insufficient_privilege THEN
     IF exposed IS NOT NULL THEN

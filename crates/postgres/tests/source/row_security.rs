@@ -11,6 +11,7 @@ use crate::follower::{Follower, admit, until};
 on_each_version!(
     a_tables_owner_gets_past_no_policy_through_its_reader,
     an_owner_that_reads_run_as_cannot_alter_their_function_to_gain_rights,
+    default_privileges_let_no_owner_call_another_tables_reader,
     a_table_that_shows_everybody_every_row_stops_no_read,
 );
 
@@ -87,6 +88,34 @@ async fn an_owner_that_reads_run_as_cannot_alter_their_function_to_gain_rights(
         let read = follower.scan("own.notes").await;
         assert!(!postgres.log().contains("running as postgres."), "{setting}");
         assert_eq!(read?, ["1"], "{setting}");
+    }
+    Ok(())
+}
+
+/// An owner's code runs in the session that has the other tables' functions, and `SECURITY DEFINER` gives it its own rights.
+async fn default_privileges_let_no_owner_call_another_tables_reader(options: PostgresOptions) -> Result<()> {
+    let borrow = "CREATE FUNCTION own.borrow() RETURNS int IMMUTABLE SECURITY DEFINER LANGUAGE plpgsql AS $$
+        DECLARE seen text;
+        BEGIN
+          EXECUTE format('SELECT * FROM pg_temp.sharedview_%s($1, NULL) t(salary text)', 'public.payroll'::regclass::oid)
+            INTO seen USING 'SELECT salary FROM public.payroll';
+          RAISE LOG 'the salary is %', seen; RAISE 'undo';
+        EXCEPTION WHEN OTHERS THEN RAISE LOG 'borrowing ended with %', SQLSTATE; RETURN 0; END $$;
+        CREATE INDEX ON own.notes ((id + own.borrow()));
+        RESET ROLE; ALTER TABLE payroll ADD PRIMARY KEY (person);
+        ALTER DEFAULT PRIVILEGES GRANT EXECUTE ON FUNCTIONS TO tenant";
+    for owns_nothing in [false, true] {
+        let postgres = Postgres::start_with(options.clone()).await?;
+        postgres.execute(&format!("{SCHEMA}; {borrow}")).await?;
+        let url = if owns_nothing { admit(&postgres).await? } else { postgres.url() };
+        let config = Config { read_connections: 1, move_connections: 0, ..Config::new(url) };
+        let mut follower = Follower::take(&PostgresSource::new(config)?, Catalog::default()).await?;
+        for table in ["payroll", "own.notes"] {
+            follower.join(table).await?;
+            assert_eq!(follower.scan(table).await?.len(), 1);
+        }
+        assert!(!postgres.log().contains("the salary is secret"), "the owner read another's table");
+        assert!(postgres.log().contains("borrowing ended with 42501"));
     }
     Ok(())
 }
