@@ -34,11 +34,15 @@ const OTHERS_OBJECTS: &str = include_str!("../sql/others_objects.sql");
 const LEAVE_OTHERS_ALONE: &str = include_str!("../sql/leave_others_alone.sql");
 const DROP_SCHEMA: &str = include_str!("../sql/drop_schema.sql");
 /// An upgrade runs what it finds in the schema, such as a table's triggers, so its owner must not gain rights by that.
-const REQUIRE_OWN_SCHEMA: &str = "DO $$ BEGIN
+/// The cursor fails the `COMMIT` if psql goes on after the error.
+const REQUIRE_OWN_SCHEMA: &str = "\
+DECLARE other_owner CURSOR WITH HOLD FOR SELECT current_setting('the script was refused, and has changed nothing');
+DO $$ BEGIN
   IF NOT (SELECT rolsuper OR rolname = current_user FROM pg_catalog.pg_roles
       WHERE oid = (SELECT nspowner FROM pg_catalog.pg_namespace WHERE nspname = '@name@')) THEN
     RAISE 'run this as the owner of the schema @name@';
   END IF;
+  EXECUTE 'CLOSE other_owner';
 END $$;\n";
 
 pub const INSTALLATION: &str = "SELECT json_build_object('secret', secret, \

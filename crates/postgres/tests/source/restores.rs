@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use sv_model::Catalog;
 use sv_postgres::{Config, doctor};
-use sv_testbed::{Postgres, PostgresOptions, eventually};
+use sv_testbed::{Postgres, PostgresOptions, Scratch, eventually};
 
 use crate::follower::{Follower, LIMIT, admit, start, until, url_as};
 
@@ -148,6 +148,13 @@ async fn an_administrator_upgrades_the_schema_in_place_unless_a_lesser_role_owns
         format!("CREATE ROLE lesser; ALTER SCHEMA sharedview OWNER TO lesser; {}", findings[0].fix);
     let refusal = postgres.execute(&handed_over).await.unwrap_err();
     assert!(format!("{refusal:?}").contains("run this as the owner"), "{refusal:?}");
+    // With this setting psql goes on after the refusal.
+    let scratch = Scratch::new("upgrade")?;
+    let script = scratch.join("upgrade.sql");
+    std::fs::write(&script, handed_over + "\nALTER SCHEMA sharedview OWNER TO postgres")?;
+    let errors = postgres.shell(&format!("psql -v ON_ERROR_ROLLBACK=on -f {}", script.display())).await?;
+    assert!(errors[0].contains("run this as the owner"), "{errors:?}");
+    assert!(diagnosis(&url).await?.contains("may not upgrade"), "the refused script was committed");
 
     postgres.execute(&findings[0].fix).await?;
     assert!(follow(&postgres, &url).await?.opened.identity == identity);
