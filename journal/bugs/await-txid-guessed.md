@@ -33,3 +33,4 @@ There is a new call between nodes. An older leader refuses it, and first syncs t
 A snapshot from just before a crash was believed once the new WAL had passed its position, so it claimed ids that Postgres then used again. It must now be passed within one incarnation.
 A write after over 512 unsynced transactions was not claimed for half a second. A first sync now waits up to a second for a new snapshot in that case. Both have tests in `serve/snapshots.rs`.
 A timeout is still possible for such a write that commits during that wait. The replaced unit test is stricter than the old one, which asserted the guess.
+A third reader gave that timeout a `known_issue_` test in `serve/snapshots.rs`, and found nothing else by reading.

@@ -25,3 +25,4 @@ None. Earlier builds ignore the mark.
 
 The directories that `6a90f99` leaves for a single process and for each role of a cluster are all taken. The fix had broken two things, which are mended and tested.
 `compose.yaml` wrote the doctor's SQL into the engine's volume, which the engine would then have refused. And an ingester whose directory was emptied while it ran wrote `addresses` again, and then refused to start.
+A third reader read those two mends, and found nothing to try.

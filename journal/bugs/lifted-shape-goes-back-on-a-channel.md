@@ -21,3 +21,7 @@ A client that looks like PGlite in all three ways, and uses a channel without ou
 ## Tests
 
 `a_channels_own_client_is_not_taken_for_pglite` and `a_lifted_shape_refetches_before_it_joins_a_channel`, in `protocol/lifts.rs`.
+
+## Second reading
+
+The handle in the channel's 409 has no lift, and our package sends no lifted shape to a channel, so reading found no loop of refetches, with a ticket or without. No new case was run.

@@ -58,3 +58,4 @@ Also `an_open_transaction_does_not_hide_what_came_and_went`, `a_poll_tells_a_dea
 Four misses were reproduced and mended: an open transaction's other partitions, a link that was open at one poll and dead at the next, and a partition or a schema's name that went back while the check was running. With the triggers on, a rolled-back migration of 220 partitions
 and an open concurrent detach each ended the history, and no longer do. Three sessions of random partition commands still end a polled history once an index page fills, and never did with deduplication off.
 The same second stays open, and no code was tried for it. Trusting a count only while the slot's `catalog_xmin` stands still would make a table refetch after most dropped partitions. The three changed tests are as strict: none lets a change through.
+A third reader read the new order of the check and the count of open links, found nothing, and ran no new case.

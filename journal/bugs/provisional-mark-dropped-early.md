@@ -35,3 +35,4 @@ The checker allowed a refetch at a new incarnation only after a subset that was 
 
 The first response still ended too early if the overtaken reply came from a node that was ahead, or was a first subset that needed no new arrangement. It now passes the end of Postgres's log (`the_next_response_has_all_that_any_node_may_have_read`).
 No way was found round the wider refetch, for the reason above. The checker's excuse matches that cause. Its test now also shows that it ends when the stream answers, and that it does not cover a restart before the last answer.
+A third reader followed the wait for the source's head through the code, and ran no new case. The leader shares one query among all who ask, and commits an empty transaction if an idle stream stops short of the head.

@@ -37,3 +37,4 @@ By reading, `unreadable` replaces only a 400, and a client that starts again at 
 A row that a query never reaches made its clients refetch, because the search for flips tests every changed value. A failure there now counts as a possible flip, and is reported only if deciding a row meets it again.
 With every value forced to count so, `random` showed that this is unsafe for the key of another view, which may not be hydrated. A failure there has all the subscription's rows decided instead, and `random` then passed.
 The new client's 400 is still open, and has a `known_issue_` test in `unreadable.rs`.
+A third reader read that mend for a hidden error. A failure only adds values or groups to those whose rows are decided again, so it can lose no move. No new case was run.

@@ -32,3 +32,4 @@ The `postgres` crate's tests count only the parts of a fill that have rows, sinc
 Two things broke. A read whose keys took over 8 s to reach Postgres was called lost, at every attempt. A backend that is waiting for the rest of a statement now has a second for each 4 KiB of keys.
 And when all the pool's connections had been dropped, the question was asked on each in turn, for 12 s each. A question or a read that times out now replaces the idle connections, if Postgres allows a new one.
 Both have tests in `silences.rs`. The changed count of parts is as strict, since an empty part was never sent before.
+A third reader read both mends, and ran no new case. The longer wait is bounded by the 300 s of an unexplained silence, and replacing the idle connections touches no leased one.

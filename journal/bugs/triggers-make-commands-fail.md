@@ -30,3 +30,4 @@ None.
 Each ordered pair of 15 commands was overlapped, with and without the engine. Ten pairs deadlocked only with it, since a trigger that takes a table out of the publication locks the whole table until the commit.
 A table that is harmless in the publication now stays there, which ends that for `DISABLE TRIGGER` and `REPLICA IDENTITY` on a partition.
 **It is open for a command that makes the table unfit to sync,** such as `SET UNLOGGED` on a partition, or a column list in another publication. `known_issue_a_column_list_for_one_partition_locks_its_table` shows the lock.
+A third reader left a table in the publication in this way, and then took away its key or a partition's identity, attached a partition with none, or added a generated column. An update in the same transaction succeeded each time.

@@ -47,3 +47,22 @@ async fn a_snapshot_from_before_a_crash_claims_nothing_after_it() {
     assert!(first_sync_claims(&serve, written.0 as Xid).await);
     assert!(!first_sync_claims(&serve, reused).await);
 }
+
+/// The write is in the first sync's rows, so no change will name it, and `awaitTxId` times out.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write is in the rows, and is not claimed")]
+async fn known_issue_such_a_write_is_not_claimed_if_it_commits_while_the_first_sync_waits() {
+    let world = kestrel();
+    let serve = world.serve(Config::default()).await;
+    assert!(first_sync_claims(&serve, world.commit([]).0 as Xid).await);
+    let earlier = world.0.lock().commit_after(600);
+    let (next, position) = (earlier.0 as Xid + 1, Position(earlier.0 + 5));
+    world.0.lock().snapshot = Some(SourceSnapshot { next, running: Vec::new(), position });
+    sleep(MOMENT).await;
+    let write = async {
+        sleep(MOMENT).await;
+        assert_eq!(world.0.lock().commit_after(600).0 as Xid, next + 600);
+    };
+    let (is_claimed, ()) = tokio::join!(first_sync_claims(&serve, next + 600), write);
+    assert!(is_claimed, "the write is in the rows, and is not claimed");
+}
