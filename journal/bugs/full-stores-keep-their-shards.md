@@ -23,4 +23,4 @@ A disk that is full for over 5 s causes its shards to be copied. After `--peer-p
 
 ## Second reading
 
-Only read. A disk that opens and then fills again begins its 5 s afresh each time, so such a node keeps its shards, and the other copy answers while it is closed. No way to a wrong answer was found.
+Only read. A disk that opens and then fills again begins its 5 s afresh each time, so such a node keeps its shards, and the other copy answers while it is closed (`known_issue_…` in `failed_disks.rs`). No way to a wrong answer was found.

@@ -37,3 +37,4 @@ The test of `like` passes it an unlimited allowance.
 I timed about twenty operators on hostile values against their charges. Arrays, jsonb and long numerics took at most 3 ns for a step.
 glibc's comparisons took up to 1,400 ns, and those that find a seek's edges were not charged at all. [Both are mended](costly-constants-in-a-collation.md).
 The change to the test of `like` leaves it as strict as it was.
+Still open: the bound on a subquery's rows refuses an ordinary filter. Over 40,000 rows, `settings->>'role' = 'admin'` is answered if each `jsonb` has 5,000 bytes and refused at 5,500. With two fields it is refused at 5,000 (`known_issue_…` in `cost.rs`).

@@ -51,3 +51,4 @@ A stream that is paused and resumed asks at once, while its listener still runs,
 And streams that all waited over 34 s in `onError`, as for one sign-in, were forgotten once the first came back. A stream that comes back late now has the others expected afresh, which can silence the listener for 34 s more.
 The argument above holds for what is left, a stream that waits that long while others go on. In Electric's client 1.5.28 nothing that the package can see follows the end of `onError`, and the stream keeps its error either way, so garbage collection tells nothing.
 A third reader read these mends and found no fault. A stream that is wrongly taken for a new one leaves the old one absent, which only delays a checkpoint.
+Two silences are open, each with a `known_issue_…` in `cluster::channels`. A stream with a `.lift` handle stays off the channel, so it is absent from every checkpoint. And the two loops above do no harm until the next pause ends both: only one is begun again, and the other is absent for 34 s.

@@ -50,4 +50,4 @@ Random array and jsonb filters, for 22 members each, were compared with Postgres
 [a window that missed a large moved row](window-misses-a-large-moved-row.md), which is mended. `members @> ARRAY[$1]` took 20 s to reach 2,000 members; with one element `@>` and `?&` now count as proved by the key, and it takes 0.4 s.
 Both tests of the 256-byte rule fail without it. The change to the reference database, and the two planted bugs that moved, are as strict as before.
 Still open: a second condition on the array takes 20 s for 2,000 members (`known_issue_a_second_condition_on_a_long_array_reads_it_for_each_member`). And members who resume across the row each have it read from the store: 1,000 at once took
-17 s, in 111 MB, and while 6,000 came 1,000 at a time, one waited over 100 s.
+17 s, in 111 MB, and while 6,000 came 1,000 at a time, one waited over 100 s (`known_issue_members_who_resume_together_across_a_row_each_have_it_read`).

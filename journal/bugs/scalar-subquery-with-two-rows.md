@@ -17,7 +17,7 @@ In a plain `=`, a row that equals neither of the two values is still just reject
 
 ## Cost
 
-Such a plan has one more view and tests each row. If the subquery is correlated and its own `WHERE` has no other condition, that view is of its whole table, which counts as a scan. Its clients refetch when they move between an earlier build and this one.
+Such a plan has one more view and tests each row. If the subquery is correlated and its own `WHERE` has no other condition, that view is of its whole table, which counts as a scan (`known_issue_…` in the planner's `plans.rs`). Its clients refetch when they move between an earlier build and this one.
 
 ## Tests
 

@@ -17,7 +17,7 @@ four times with nothing heard in between, the read fails, and is made again on a
 ## Cost
 
 One more statement when a pooled connection opens, and one small query every 2 s for each silent read. A lost connection still delays its clients by 8 s, or by 20 s if the idle ones were lost with it.
-A backend that hangs in the middle of a statement looks like a slow one, so its readers wait until it goes on or is terminated. They used to try again after 120 s. Earlier builds take an empty part as any other.
+A backend that hangs in the middle of a statement looks like a slow one, so its readers wait until it goes on or is terminated. They used to try again after 120 s (`known_issue_…` in `silences.rs`). Earlier builds take an empty part as any other.
 
 ## Tests
 

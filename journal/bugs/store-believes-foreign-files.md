@@ -31,4 +31,4 @@ History files that an earlier build wrote keep their low numbers until retention
 ## Second reading
 
 A node under heavy writes was killed 95 times, some of them during its start, and never took its own disk for damaged. A power cut was not tried on a real disk. Nothing broke.
-A flipped digit in the `format` marker still reads as another build's format, so the node refuses to start and leaves the disk alone.
+A flipped digit in the `format` marker still reads as another build's format, so the node refuses to start and leaves the disk alone (`known_issue_…` in `foreign_files.rs`).

@@ -113,8 +113,12 @@ class Node {
     const [query, table, user] = [new URL(url).searchParams, tableOf(url), userOf(sent.get("authorization"))]
     this.requests.push(url)
     await (table === "hanging" ? new Promise(() => {}) : sleep(0))
+    // Only a stream that stays off the channel makes a long poll.
+    const isLive = query.has("live")
+    if (isLive) await until("a commit", () => this.version > parseInt(query.get("offset")))
     const [handle, position] = [`${table}${user}${query.has("expired_handle") ? "'" : ""}`, `${this.version}`]
     const headers = { "electric-handle": handle, "electric-offset": `${position}_0`, "electric-schema": "{}" }
+    if (isLive) headers["electric-cursor"] = position
     if (this.refusals[table]) return Response.json({}, { status: this.refusals[table] })
     if (sent.get("authorization") === this.expiredToken) return Response.json({}, { status: 401 })
     if (query.has("subset__where")) {

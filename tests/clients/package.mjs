@@ -21,7 +21,7 @@ const collectGarbage = runInNewContext("gc")
 
 /** Whatever else a test shows, the default listener must never see two streams at different versions. */
 function story(name, tell, options) {
-  if (name.startsWith("known issue") !== (setting.knownIssues === true)) return
+  if (setting.knownIssue ? !name.startsWith(`known issue: ${setting.knownIssue}`) : name.startsWith("known issue")) return
   test(name, async () => {
     const page = new Page(createChannel, options)
     try {
@@ -341,6 +341,55 @@ story("known issue: a stream is forgotten if its onError takes longer than the l
   passTime(HOUR)
   page.node.commit()
   await until("the checkpoint", () => page.last.position === BigInt(page.node.version))
+})
+
+/** Fails if the stream is absent from each of many checkpoints, although it has their rows and asks for more. */
+async function assertPresent(page, followed, message, meanwhile) {
+  for (let commits = 0; commits < 20; commits++) {
+    page.node.commit()
+    const { version } = page.node
+    await until("its rows", () => (meanwhile?.(), followed.version === `${version}` && page.last?.position >= version))
+    await page.settle()
+    if (page.agreed >= version) return
+  }
+  assert.fail(message)
+}
+
+story("known issue: a lifted stream silences the default listener", async (page) => {
+  page.follow("a")
+  await page.agrees()
+  // This node's handles are the names of its tables.
+  const b = page.follow("b.lift7", { handle: "b.lift7", offset: "1_0" })
+  await until("it is live", () => page.node.requests.some((url) => url.includes("b.lift7") && url.includes("live=true")))
+  passTime(HOUR)
+  await assertPresent(page, b, "a lifted stream is never at a checkpoint")
+})
+
+story("known issue: a pause during a listener silences the default listener", async (page) => {
+  let setVisibility
+  const runtimeVisibility = { subscribe: (listener) => ((setVisibility = listener), () => {}) }
+  // The silence ends after 34 s, so the package's clock moves only a little each time that the story looks.
+  let now = performance.now()
+  performance.now = () => now
+  page.follow("a")
+  const b = page.follow("b", { runtimeVisibility })
+  await page.agrees()
+  const gate = b.stall()
+  page.node.commit()
+  await gate.reached
+  page.node.commit()
+  await page.settle()
+  setVisibility("hidden")
+  setVisibility("visible")
+  await page.settle()
+  gate.open()
+  // Electric's client now runs two loops. The next pause ends both, and only one is begun again.
+  await until("two loops", () => (page.node.commit(), page.last.shapes.length === 3))
+  setVisibility("hidden")
+  const { version } = page.node
+  await until("both end", () => (page.node.commit(), (now += 10), page.last.position >= version + 3))
+  setVisibility("visible")
+  await assertPresent(page, b, "a stream that was paused is still absent", () => (now += 10))
 })
 
 // Electric's client leaves timers running.

@@ -25,3 +25,18 @@ async fn a_node_whose_disk_has_failed_is_replaced_and_given_up_on_like_one_that_
     sleep(3 * SECOND).await;
     assert_eq!((copies[0].status().complete, copies_of_each_shard(&copies)), (own, vec![2]));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "its shards were never copied")]
+async fn known_issue_a_disk_that_keeps_opening_and_filling_again_keeps_its_shards() {
+    let (_world, copies, _cluster) = World::with_stores(3).await;
+    let mut was_replaced = false;
+    for _ in 0..100 {
+        copies[0].state.lock().has_failed = true;
+        sleep(3 * SECOND).await;
+        was_replaced |= copies_of_each_shard(&copies[1..]) == [2];
+        copies[0].state.lock().has_failed = false;
+        sleep(SECOND).await;
+    }
+    assert!(was_replaced, "its shards were never copied");
+}

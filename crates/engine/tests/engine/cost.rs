@@ -1,7 +1,10 @@
 //! The engine counts its work, so a test can see how that grows without a clock.
 
-use sv_engine::{Effect, Input, Reason};
+use std::sync::Arc;
+
+use sv_engine::{Effect, Input, Limits, Reason};
 use sv_model::value::TOO_MUCH_WORK;
+use sv_model::{Change, Row, TableId};
 
 use crate::database::{Database, Write};
 use crate::node::{LIMITS, Node};
@@ -108,4 +111,34 @@ fn turns_to_share_projects_under_three_levels(teams: i64) -> usize {
 fn nor_once_for_each_read_that_finds_it_under_a_deep_plan() {
     let [one, many] = [1, 8].map(turns_to_share_projects_under_three_levels);
     assert!(many <= 6 * one, "{one} turns with one team, and {many} with eight");
+}
+
+#[test]
+#[should_panic(expected = "a team's settings are too much work")]
+fn known_issue_a_subquery_that_reads_a_field_of_a_large_team_s_jsonb_is_refused() {
+    let mut database = Database::new(&[TABLES[0], ("members", &["id", "team", "settings"])]);
+    let table = Arc::make_mut(Arc::make_mut(&mut database.catalog).tables.get_mut(&TableId(1)).unwrap());
+    let column = &mut table.columns[2];
+    (column.ty.name, column.ty.oid) = ("jsonb".into(), 3802);
+    (column.indexed, column.hints) = Default::default();
+    let mut node = Node::new(database, Limits { page_bytes: 64 << 20, ..LIMITS });
+    let settings = format!(r#"{{"role": "admin", "notes": "{}"}}"#, "x".repeat(5500));
+    let member = |id: i64| {
+        let new = Row::new([&*id.to_string(), "0", &settings].map(|cell| Some(cell.as_bytes())));
+        Change { table: TableId(1), old: None, new: Some(new) }
+    };
+    node.log.extend(node.database.publish((0..40_000).map(member).collect(), None, usize::MAX));
+    node.log.extend(node.database.commit(pairs(0, 1, 10), usize::MAX));
+    node.follow_all();
+    let admins = "SELECT id FROM members WHERE team = 0 AND settings->>'role' = 'admin'";
+    let subscription = node.subscribe("tasks", &format!("assignee IN ({admins})"));
+    let (request, at) = (node.new_request(), node.engine.mark().frontier());
+    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.settle();
+    match node.effects.pop() {
+        Some(Effect::Refused { reason, .. }) if reason == Reason::FilterFailed(TOO_MUCH_WORK) => {
+            panic!("a team's settings are too much work")
+        }
+        last => assert!(matches!(last, Some(Effect::Synced { rows, .. }) if rows.len() == 10)),
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::prelude::*;
-use sv_engine::{Effect, Input, Limits, Operation, SubscriptionId};
+use sv_engine::{Effect, Input, Limits, Operation, Progress, SubscriptionId};
 use sv_model::{Change, Row, TableId};
 
 use crate::database::Database;
@@ -166,6 +166,31 @@ fn a_long_array_is_not_searched_for_each_member_however_membership_is_spelled() 
 #[should_panic(expected = "the array is read for each member")]
 fn known_issue_a_second_condition_on_a_long_array_reads_it_for_each_member() {
     assert_the_array_is_read_once("'?' = ANY (members) AND cardinality(members) > 1");
+}
+
+#[test]
+#[should_panic(expected = "the row is read for each member")]
+fn known_issue_members_who_resume_together_across_a_row_each_have_it_read() {
+    let node = &mut node(LIMITS);
+    let filter = |member| format!("'{member}' = ANY (members)");
+    node.arrange("teams", &filter(0));
+    let before = node.engine.mark().frontier();
+    change(node, None, Some(&Team { owner: 0, status: 1, members: (0..5000).collect() }));
+    for member in 0..100 {
+        let (subscription, request) = (node.subscribe("teams", &filter(member)), node.new_request());
+        node.step(Input::CatchUp { request, subscription, from: Progress::Through(before) });
+    }
+    node.work_until_idle();
+    let mut copies = 0;
+    while let Some((_, read)) = node.reads.first() {
+        let page = node.database.read(&read.groups, read.want.clone(), read.after.as_ref(), read.limit_bytes);
+        copies += page.items.len();
+        node.answer(0);
+        node.work_until_idle();
+    }
+    let has_row = |it: &&Effect| matches!(it, Effect::CaughtUp { events, .. } if events.len() == 1);
+    assert_eq!(node.effects.iter().filter(has_row).count(), 100);
+    assert!(copies <= 10, "the row is read for each member: {copies} copies");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Reads from which nothing is heard.
 
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
@@ -157,4 +158,32 @@ async fn idle_connections_that_were_lost_together_are_not_tried_in_turn() -> Res
     ensure!(lost <= 1, "{lost} questions were asked on lost connections");
     assert_eq!(follower.read("t", &[0], &["1"]).await?.shown(), ["1"]);
     Ok(())
+}
+
+/// Each empty part restarts the deadlines of the fill's readers, so they never try another backend.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a frozen backend is said to be advancing")]
+async fn known_issue_a_backend_that_hangs_in_a_statement_looks_like_a_slow_one() {
+    let (postgres, mut follower) = start(PostgresOptions::default(), &schema()).await.unwrap();
+    follower.join("t").await.unwrap();
+    let client = postgres.connect().await.unwrap();
+    let sleep = format!("CREATE OR REPLACE {SLOW} 'BEGIN PERFORM pg_sleep(600); RETURN true; END'");
+    client.batch_execute(&sleep).await.unwrap();
+    let mut fill = begin_read(&mut follower).await.unwrap();
+    // It is frozen in its sleep, where it holds nothing that another backend needs.
+    let backend: i32 = loop {
+        assert!(matches!(timeout(LIMIT, fill.next()).await, Ok(Some(Ok(FillPart::Rows(_))))));
+        let sleeper = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+        if let Some(row) = client.query_opt(sleeper, &[]).await.unwrap() {
+            break row.get(0);
+        }
+    };
+    assert!(Command::new("sh").args(["-c", &format!("kill -STOP {backend}")]).status().unwrap().success());
+    // That is more than can have been on their way, and than the checks after which a lost connection is given up.
+    let mut parts = 0;
+    while parts < 5 && matches!(timeout(LIMIT, fill.next()).await, Ok(Some(Ok(FillPart::Rows(_))))) {
+        parts += 1;
+    }
+    postgres.resume();
+    assert!(parts < 5, "a frozen backend is said to be advancing");
 }

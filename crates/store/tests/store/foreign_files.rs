@@ -136,3 +136,15 @@ fn an_impossible_sequence_number_in_a_journal_is_damage() {
     fs::write(&journal, bytes).unwrap();
     assert_damaged(folder.path(), "the journal");
 }
+
+/// The marker has no checksum, so the node refuses to start where it could have rebuilt its disk.
+#[test]
+#[should_panic(expected = "the marker: Err(Unsupported(")]
+fn known_issue_a_flipped_digit_in_the_format_marker_reads_as_another_builds_format() {
+    let folder = with_table(b'a');
+    let marker = folder.path().join("format");
+    let mut bytes = fs::read(&marker).unwrap();
+    *bytes.iter_mut().find(|byte| byte.is_ascii_digit()).unwrap() ^= 1;
+    fs::write(&marker, bytes).unwrap();
+    assert_damaged(folder.path(), "the marker");
+}

@@ -70,13 +70,30 @@ async fn a_checkpoint_is_announced_only_when_every_stream_is_at_it() -> Result<(
     run_script("package.mjs", json!({ "package": package()? }), None).await
 }
 
-#[tokio::test]
-#[should_panic(expected = "a checkpoint was torn")]
-async fn known_issue_a_stream_whose_on_error_outlasts_the_longest_back_off_is_forgotten() {
-    let setting = json!({ "package": package().unwrap(), "knownIssues": true });
+/// Runs the story of the known issue whose name begins like this.
+fn tell_known_issue(name: &str) {
+    let setting = json!({ "package": package().unwrap(), "knownIssue": name });
     let output =
         Command::new("node").arg(script("package.mjs").unwrap()).arg(setting.to_string()).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+}
+
+#[test]
+#[should_panic(expected = "a checkpoint was torn")]
+fn known_issue_a_stream_whose_on_error_outlasts_the_longest_back_off_is_forgotten() {
+    tell_known_issue("a stream is forgotten");
+}
+
+#[test]
+#[should_panic(expected = "a lifted stream is never at a checkpoint")]
+fn known_issue_a_lifted_stream_silences_the_default_listener() {
+    tell_known_issue("a lifted stream");
+}
+
+#[test]
+#[should_panic(expected = "a stream that was paused is still absent")]
+fn known_issue_a_pause_during_a_listener_silences_the_default_listener() {
+    tell_known_issue("a pause during a listener");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
