@@ -16,7 +16,7 @@ use crate::bundle::{Bundle, Cut, Meter};
 use crate::event::Candidate;
 use crate::ids::Map;
 use crate::move_quotas::MoveQuotas;
-use crate::moves::{Located, Need, trace};
+use crate::moves::{Located, Need, Trail};
 use crate::progress::{Progress, Span};
 use crate::reach::ViewKey;
 use crate::routing::{Posts, Router};
@@ -53,6 +53,8 @@ pub struct MovedRows {
     /// It moves earlier if the rows do not fit in `limit_bytes`. Everything up to it is complete all the same.
     end: Progress,
     views: Vec<Vec<ViewKey>>,
+    /// One for each of those lists. It is empty if the needs name their transactions.
+    trails: Vec<Trail>,
     /// Which of those lists each [`Located`] has.
     readers: Vec<Range<Readers>>,
     /// In the order of their groups.
@@ -77,17 +79,18 @@ impl MovedRows {
         limit_bytes: usize,
     ) -> MovedRows {
         let span = Span { after: start.complete(), through: end.begun() };
-        let quotas = router.plan.plan.window.as_ref().map(|_| {
-            let counts =
-                located.iter().map(|it| transactions(router, &it.views[0][0], &it.needs, span).len());
-            MoveQuotas::new(router.plan.greatest_limit, counts)
-        });
+        let (is_window, mut trails, mut counts) = (router.plan.plan.window.is_some(), Vec::new(), Vec::new());
         let (mut views, mut readers, mut needs) = (Vec::new(), Vec::new(), Vec::new());
         for (cause, Located { views: changed, needs: own }) in located.into_iter().enumerate() {
+            let is_traced = own.iter().any(|need| need.moved_by.is_none());
+            let trail = |same: &Vec<ViewKey>| is_traced.then(|| Trail::of(router, &same[0], span));
+            trails.extend(changed.iter().map(trail).map(Option::unwrap_or_default));
+            counts.extend(is_window.then(|| transactions(&trails[views.len()], &own, span).len()));
             readers.push(views.len()..views.len() + changed.len());
             views.extend(changed);
             needs.extend(own.into_iter().map(|need| (need, cause)));
         }
+        let quotas = is_window.then(|| MoveQuotas::new(router.plan.greatest_limit, counts.into_iter()));
         needs.sort_by(|(a, _), (b, _)| a.group.cmp(&b.group));
         let groups = needs.chunk_by(|(a, _), (b, _)| a.group == b.group).map(|same| same[0].0.group.clone());
         let scan = match quotas.as_ref().zip(router.plan.plan.window.as_ref()) {
@@ -99,6 +102,7 @@ impl MovedRows {
             start,
             end,
             views,
+            trails,
             readers,
             needs,
             scan,
@@ -200,7 +204,7 @@ impl MovedRows {
             // Only the needs' transactions matter here, and one need stands for all that have the same.
             let distinct = Map::from_iter(same.iter().map(|(need, _)| (need.moved_by, need)));
             for readers in self.readers[same[0].1].clone() {
-                let all = transactions(router, &self.views[readers][0], distinct.values().copied(), span);
+                let all = transactions(&self.trails[readers], distinct.values().copied(), span);
                 let cuts = all.into_iter().map(|(position, xid)| Cut { position, xid, key: key.clone() });
                 self.cuts.push((cuts.collect(), readers));
             }
@@ -255,10 +259,10 @@ impl MovedRows {
         for (Need { moved_by, is_access_group, .. }, cause) in needs {
             for readers in self.readers[*cause].clone() {
                 let traced = match moved_by {
-                    None => trace(router, &self.views[readers][0], row, span),
+                    None => self.trails[readers].trace(router, row),
                     Some(_) => Vec::new(),
                 };
-                let all = moved_by.iter().chain(&traced);
+                let all = moved_by.iter().chain(traced.iter().filter(|(at, _)| span.contains(*at)));
                 moves.extend(all.map(|&(at, xid)| (at, xid, *is_access_group, readers)));
             }
         }
@@ -318,16 +322,13 @@ impl MovedRows {
     }
 }
 
-/// The transactions in which a change to a view may have moved the rows of some groups.
+/// The transactions of the span in which a change to some views may have moved the rows of some groups.
 fn transactions<'n>(
-    router: Router<'_>,
-    (path, key): &ViewKey,
+    trail: &Trail,
     needs: impl IntoIterator<Item = &'n Need>,
     span: Span,
 ) -> BTreeSet<(Position, Xid)> {
     let known = BTreeSet::from_iter(needs.into_iter().map(|need| need.moved_by));
-    let view = router.views.find(router.plan.family(*path), key).filter(|_| known.contains(&None));
-    let traced =
-        view.into_iter().flat_map(|view| view.deltas_in(span)).map(|delta| (delta.position, delta.xid));
-    known.into_iter().flatten().chain(traced).collect()
+    let traced = known.contains(&None).then(|| trail.transactions()).into_iter().flatten();
+    known.into_iter().flatten().chain(traced.filter(|(position, _)| span.contains(*position))).collect()
 }

@@ -11,6 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use smallvec::SmallVec;
 use sv_model::{Group, Key, Position, Row, Xid};
 use sv_query::{EvalError, Params, Plan, SelectId};
 
@@ -35,7 +36,7 @@ const READERS_ASKED: usize = 16;
 #[derive(PartialEq, Eq, Hash)]
 pub struct Need {
     pub group: Group,
-    /// The transaction that may have moved its rows. If it is `None`, [`trace`] finds them for each row.
+    /// The transaction that may have moved its rows. If it is `None`, [`Trail::trace`] finds them for each row.
     pub moved_by: Option<(Position, Xid)>,
     /// Whether all the groups of the subscriptions' access paths are being read. Each row is then wanted only
     /// under the group that it is read from.
@@ -47,7 +48,7 @@ pub struct Need {
 /// Groups whose rows may have moved for the readers of some views. There is at least one of each.
 pub struct Located {
     /// The views in each list have the same flips. If there are several lists, they flipped the same values in
-    /// different transactions, and the needs leave it to [`trace`] to say in which.
+    /// different transactions, and the needs leave it to [`Trail::trace`] to say in which.
     pub views: Vec<Vec<ViewKey>>,
     pub needs: Vec<Need>,
 }
@@ -357,24 +358,50 @@ impl<'a> Locator<'a> {
     }
 }
 
-/// The transactions in the span at which a change to the view may have moved the row.
-pub fn trace(router: Router<'_>, (path, key): &ViewKey, row: &Row, span: Span) -> Vec<(Position, Xid)> {
-    /// The values of `select` that lead to the row.
-    fn values(router: Router<'_>, select: SelectId, row: &Row) -> Vec<Key> {
-        let Some(path) = router.plan.path_through(select) else {
-            return router.plan.term(select).index.iter().map(|index| index.by.key(row)).collect();
-        };
-        let outer = values(router, router.plan.select_of(path), row);
-        let mut keys = Vec::from_iter(
-            outer.iter().flat_map(|value| router.holders(path, value)).map(|(_, view)| view.key.clone()),
-        );
-        keys.sort_unstable();
-        keys.dedup();
-        keys
+/// When each value flipped in some views that have the same flips. It is a copy, since the view that stands for them
+/// all is dropped if its readers go away while the rows are being read.
+#[derive(Default)]
+pub struct Trail {
+    select: SelectId,
+    flips: Map<Key, SmallVec<[(Position, Xid); 1]>>,
+}
+
+impl Trail {
+    /// It must be made in the step that located the move.
+    pub fn of(router: Router<'_>, (path, key): &ViewKey, span: Span) -> Trail {
+        let view = router.views.find(router.plan.family(*path), key).expect("the view was just located");
+        let mut trail = Trail { select: router.plan.select_of(*path), flips: Map::default() };
+        for Delta { position, xid, value, .. } in view.deltas_in(span).filter(|delta| view.is_flip(delta)) {
+            let flips = trail.flips.entry(value.clone()).or_default();
+            if flips.last() != Some(&(*position, *xid)) {
+                flips.push((*position, *xid));
+            }
+        }
+        trail
     }
-    let Some(view) = router.views.find(router.plan.family(*path), key) else { return Vec::new() };
-    let values = values(router, router.plan.select_of(*path), row);
-    let flips = values.iter().flat_map(|value| view.flips(value, span));
-    let transaction = |position| view.deltas_in(Span::of(position)).next().map(|delta| (position, delta.xid));
-    flips.map(|position| transaction(position).expect("every flip has a delta")).collect()
+
+    /// The transactions that flipped any value, some perhaps more than once.
+    pub fn transactions(&self) -> impl Iterator<Item = (Position, Xid)> {
+        self.flips.values().flatten().copied()
+    }
+
+    /// The transactions that may have moved the row.
+    pub fn trace(&self, router: Router<'_>, row: &Row) -> Vec<(Position, Xid)> {
+        let values = values_leading_to(router, self.select, row);
+        values.iter().filter_map(|value| self.flips.get(value)).flatten().copied().collect()
+    }
+}
+
+/// The values of `select` that lead to the row.
+fn values_leading_to(router: Router<'_>, select: SelectId, row: &Row) -> Vec<Key> {
+    let Some(path) = router.plan.path_through(select) else {
+        return router.plan.term(select).index.iter().map(|index| index.by.key(row)).collect();
+    };
+    let outer = values_leading_to(router, router.plan.select_of(path), row);
+    let mut keys = Vec::from_iter(
+        outer.iter().flat_map(|value| router.holders(path, value)).map(|(_, view)| view.key.clone()),
+    );
+    keys.sort_unstable();
+    keys.dedup();
+    keys
 }

@@ -39,7 +39,7 @@ impl Versions {
     }
 
     /// The positions at which it changed, each with the count before.
-    pub fn changes_in(&self, span: Span) -> impl Iterator<Item = (Position, i32)> {
+    fn changes_in(&self, span: Span) -> impl Iterator<Item = (Position, i32)> {
         self.changes.iter().flat_map(move |changes| {
             let first = changes.partition_point(|(at, _)| *at <= span.after);
             changes.range(first..).copied().take_while(move |(at, _)| *at <= span.through)

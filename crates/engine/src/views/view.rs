@@ -104,15 +104,6 @@ impl View {
         kind.is_some_and(|(_, versions)| versions.flips(Span::of(*position)).next().is_some())
     }
 
-    /// The positions at which the value has a delta that [is a flip](View::is_flip), and perhaps others of its deltas'.
-    pub fn flips(&self, value: &Key, span: Span) -> Vec<Position> {
-        match self.values.get(value.encoded()) {
-            None => Vec::new(),
-            Some(Supports::One(_, versions)) => versions.flips(span).collect(),
-            Some(many) => many.total().changes_in(span).map(|(position, _)| position).collect(),
-        }
-    }
-
     /// Leaves only those kinds of row that no value has for the whole span.
     pub fn keep_sometimes_absent(&self, rests: &mut Set<Rest>, span: Span) {
         let stays = |(_, versions): &(&Rest, &Versions)| versions.present_throughout(span);

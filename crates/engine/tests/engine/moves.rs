@@ -1,6 +1,6 @@
 //! How much is read and listed for a move.
 
-use sv_engine::{Effect, Input};
+use sv_engine::{Effect, Input, SubscriptionId};
 
 use crate::database::{Database, Write};
 use crate::node::{LIMITS, Node};
@@ -17,12 +17,13 @@ fn node_with(writes: impl Iterator<Item = Write>) -> Node {
     node
 }
 
-fn follow(node: &mut Node, filter: &str) {
+fn follow(node: &mut Node, filter: &str) -> SubscriptionId {
     let subscription = node.subscribe("tasks", filter);
     let (request, at) = (node.new_request(), node.engine.mark().frontier());
     node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
     node.settle();
     (node.turns, node.effects) = Default::default();
+    subscription
 }
 
 fn delivered(node: &Node) -> usize {
@@ -90,4 +91,31 @@ fn a_guard_that_flips_lists_a_team_s_groups_once_for_all_its_members() {
     assert_eq!(delivered(node) as i64, 5 * USERS);
     assert!(work < 10 * PROJECTS, "it took {work} units of work");
     assert!(node.turns < USERS as usize, "the windows took {} turns to find that they are empty", node.turns);
+}
+
+/// Users 1 and 2 join the team in one transaction, and user 3 in the next. One of the first two goes away while the
+/// rows are being read, and that user's view is dropped. Returns how many events the other two are given.
+fn joins_while_one_goes_away(filter: impl Fn(i64) -> String, gone: usize) -> usize {
+    let tasks = (0..100).flat_map(|id| [row(0, id, [id, id % 20]), row(1, id, [1, id])]);
+    let node = &mut node_with(tasks.chain([row(2, 0, [1, 0])]));
+    let subscriptions = [0, 1, 2, 3].map(|user| follow(node, &filter(user)));
+    node.log.extend(node.database.commit([1, 2].map(|user| row(2, user, [1, user])), usize::MAX));
+    node.log.extend(node.database.commit([row(2, 3, [1, 3])], usize::MAX));
+    node.follow_all();
+    node.step(Input::Unsubscribe(subscriptions[gone]));
+    (0..10).for_each(|_| node.step(Input::Tick));
+    node.settle();
+    delivered(node)
+}
+
+#[test]
+fn a_window_is_filled_though_another_that_joined_with_it_goes_away() {
+    let filter = |user: i64| format!("{} ORDER BY id LIMIT 5", VISIBLE.replace('?', &user.to_string()));
+    assert_eq!([1, 2].map(|gone| joins_while_one_goes_away(filter, gone)), [10, 10]);
+}
+
+#[test]
+fn a_user_s_own_rows_move_in_though_another_who_joined_with_them_goes_away() {
+    let filter = |user: i64| format!("assignee = {user} AND {}", VISIBLE.replace('?', &user.to_string()));
+    assert_eq!([1, 2].map(|gone| joins_while_one_goes_away(filter, gone)), [10, 10]);
 }
