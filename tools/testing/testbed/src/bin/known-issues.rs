@@ -8,7 +8,7 @@ use std::process::Command;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
 use serde_json::{Map, Value};
 use sv_testbed::{Process, Scratch, engine_binary, free_port, install};
@@ -96,6 +96,7 @@ impl Bench {
         let status = loop {
             match node.exit_status() {
                 Some(status) => break status,
+                None if began.elapsed() > 2 * PATIENCE => bail!("{} does not stop", script.name),
                 // On this signal a script stops its servers.
                 None if began.elapsed() > PATIENCE => node.terminate(),
                 None => {}
@@ -143,6 +144,7 @@ fn main() -> Result<()> {
             (if is_timed { &mut timed } else { &mut untimed }).push_back(Script { name, says, is_timed });
         }
     }
+    ensure!(only.is_empty() || timed.len() + untimed.len() > 0, "no script has such a name");
     let bench = Bench::new(&folder)?;
     let mut verdicts = bench.run_all(untimed, CORES)?;
     verdicts.extend(bench.run_all(timed, CORES_IF_TIMED)?);
