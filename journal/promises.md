@@ -7,7 +7,7 @@ or if a checker gains an excuse for it. Only the verdicts may change. An excepti
 | of 114 promises | held | BROKEN | not checked |
 |---|--:|--:|--:|
 | at `6a90f99` | 44 | 62 | 8 |
-| at `193cabf` | **69** | **39** | **6** |
+| at `193cabf` | **70** | **39** | **5** |
 
 26 promises that were broken now hold. 5 that held are now counted as broken (D2, D14, D54, D60, D62): D2 and D62 by changes to the protocol for subsets, and the others by known issues that no check had tried.
 The check of `193cabf` was made by someone who wrote none of the changes. It found [two regressions](#what-the-check-of-193cabf-found). [Its runs](#the-runs-at-193cabf) had few idle cores, so they say little about time.
@@ -48,10 +48,10 @@ The check of `193cabf` was made by someone who wrote none of the changes. It fou
 | D4 | A transaction arrives whole, in one response, and a rolled-back one or a rolled-back savepoint never arrives. | protocol; writes | `check` (streamed, prepared and aborted transactions) | held | held: `check` |
 | D5 | The same handle and offset give the same messages in the same order on every node. | architecture | campaign (`Unrepeatable`) | held | held: the campaign |
 | D6 | In a reply that is not live, `up-to-date` means that the client has all that the node has. | protocol | campaign (`Stale`) | held | held: the campaign |
-| D7 | All pages of a first sync are at one position, across writes, nodes and restarts. | guarantees | `check`, `check tight` | held | held: `check`, but not `tight` |
+| D7 | All pages of a first sync are at one position, across writes, nodes and restarts. | guarantees | `check`, `check tight` | held | held: `check`, also `tight` |
 | D8 | A client can resume on any node from any offset that it was given, and `<lsn>_0` is always valid. | guarantees; protocol | `check` | **BROKEN**: `store/resume-gets-400-for-a-group-it-left`, `engine/move-reads-an-oversized-group-and-ends-the-client` | held: `check`; its 2 scripts pass |
 | D9 | Nobody refetches while one copy of their history survives, but for the causes in X20 to X26. | guarantees | `check`, campaign (`NeedlessRefetch`) | **BROKEN**: `store/restarts-multiply-the-history`, `source/rolled-back-message-begins-an-epoch`, `source/uncommitted-value-replaces-the-slot` (held in both checkers) | **BROKEN**: `source/uncommitted-value-replaces-the-slot`; K14, K15 (2 of its 3 scripts now pass) |
-| D10 | History lasts **24 h** or **8 GiB**. `too_far_behind` needs a request that is not live, **30 s** away, and over **8 MiB + 8 times** the rows. | guarantees; limits | campaign; `check tight` | **BROKEN**: `store/restarts-multiply-the-history` (held at 30 s of retention) | held: no early refetch in `check` and the campaign; `tight` was not run; its script passes |
+| D10 | History lasts **24 h** or **8 GiB**. `too_far_behind` needs a request that is not live, **30 s** away, and over **8 MiB + 8 times** the rows. | guarantees; limits | campaign; `check tight` | **BROKEN**: `store/restarts-multiply-the-history` (held at 30 s of retention) | held: no early refetch in `check tight`, at 30 s of retention; its script passes |
 | D11 | A 409 has `must-refetch`, a documented reason and another handle, and disturbs no other client. | protocol | `documents`; `check` | held | held: `documents`; `check` |
 | D12 | A client that names a handle as expired is not given it again, and keeps its rows. | guarantees; protocol | `check` (`ExpiredHandle`) | **BROKEN**: `promises/expired-handle-is-issued-again` | held: `check`; its script passes |
 | D13 | An idle client gets `up-to-date` at least every **20 s**, and its offset and the slot advance. | protocol | `documents` | held for the client | held: `documents`, for the client |
@@ -102,16 +102,16 @@ The check of `193cabf` was made by someone who wrote none of the changes. It fou
 | D43 | With any node restarted by SIGTERM, or an ingester or a NATS server killed or wiped, a change takes at most **2 s**. | guarantees | `check nodes` (`LateInFault`); campaign | held | held: `check nodes`, in only two such faults: 0.3 and 0.5 s |
 | D44 | With one store node killed, paused, cut off, added or with a bad disk, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: `store/lagging-store-is-still-asked-first` | **BROKEN**: `store/lagging-store-is-still-asked-first` |
 | D45 | With a serve node killed, or the engine's sessions terminated, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: in Kestrel's rough mix on an idle machine, the last client of a killed node was current after 22.7 s (held in `check` and in `late/failover-of-windows`) | not checked: Kestrel's rough mix, which broke it, was not run again (held in `check network` and `late/failover-of-windows`) |
-| D46 | With an ingester paused or cut off from NATS, at most **5 s**. | guarantees | `check nodes`, `check network`; campaign | held in 6 faults aimed at the leader: 3.3 to 4.7 s | not checked: no run paused or cut off the leader alone, but for one cut of 300 ms |
+| D46 | With an ingester paused or cut off from NATS, at most **5 s**. | guarantees | `check nodes`, `check network`; campaign | held in 6 faults aimed at the leader: 3.3 to 4.7 s | held: seed 47311, at a light load, in two pauses of the leader: 3.7 and 4.0 s; no cut was timed |
 | D47 | A transaction of up to **250,000 rows or 50 MB** keeps every delivery within **2 s**. A million narrow rows delay others by at most **1 s** on a quiet engine. | limits; postgres | campaign (`backfill`), read without its allowance | **BROKEN**: 12 steady clients took up to 2.9 s behind two transactions of 100,000 rows (seed 8102); `late/large-transaction-delays-everybody` | **BROKEN**: `late/large-transaction-delays-everybody` |
-| D48 | Within **60 s** of a fault's healing every node is healthy, every shard has two copies and 97% of busy clients are current. A node or client that is behind gains on the log. | guarantees; architecture | `check` (`NoRecovery`, which requires 100%); campaign | **BROKEN**: `failover/dead-read-connection-stalls-a-move`, `failover/full-disk-is-never-trimmed`, `late/recovery-after-a-pause`, `late/resumed-windows-lose-ground`, `failover/long-search-for-a-crash-never-ends` (held in both checkers) | **BROKEN**: `late/recovery-after-a-pause`, `failover/long-search-for-a-crash-never-ends`; K22, K25; seed 47310, once, on starved cores (2 of its 5 scripts now pass; `late/resumed-windows-lose-ground` gave no verdict) |
+| D48 | Within **60 s** of a fault's healing every node is healthy, every shard has two copies and 97% of busy clients are current. A node or client that is behind gains on the log. | guarantees; architecture | `check` (`NoRecovery`, which requires 100%); campaign | **BROKEN**: `failover/dead-read-connection-stalls-a-move`, `failover/full-disk-is-never-trimmed`, `late/recovery-after-a-pause`, `late/resumed-windows-lose-ground`, `failover/long-search-for-a-crash-never-ends` (held in both checkers) | **BROKEN**: `late/recovery-after-a-pause`, `failover/long-search-for-a-crash-never-ends`; K22, K25; seed 47310 and `check nodes+tight`, on starved cores (2 of its 5 scripts now pass; `late/resumed-windows-lose-ground` gave no verdict) |
 | D49 | Only the clients that need it wait for a move, a locked table or a first sync. Clients that come back delay nobody. | guarantees; architecture; postgres | campaign | **BROKEN**: `late/locked-table-holds-up-other-users`, `late/first-syncs-take-the-moves-connections`, `store/move-waits-for-anothers-first-sync`, `engine/subquery-with-a-range-freezes-the-node`, `late/sorts-for-subsets-hold-up-windows`, `store/move-queues-behind-first-syncs-sorts`, `late/windows-over-a-large-subquery-stop-the-node` | **BROKEN**: `late/locked-table-holds-up-other-users`, `late/first-syncs-take-the-moves-connections`, `store/move-waits-for-anothers-first-sync`, `engine/subquery-with-a-range-freezes-the-node`, `late/sorts-for-subsets-hold-up-windows`, `store/move-queues-behind-first-syncs-sorts`, `late/windows-over-a-large-subquery-stop-the-node`, `late/locked-table-uses-up-the-moves` |
 
 ### Postgres
 
 | | promise | page | check | verdict at `6a90f99` | verdict at `193cabf` |
 |---|---|---|---|---|---|
-| D50 | Postgres 15 to 18 work, and releases before 15.13, 16.9 and 17.5 are refused. | postgres | `check` with each `PG_BIN` | held on 15 and 18; no old release was tried | held: on 18 in every run, and on 15 in the tests; no old release was tried |
+| D50 | Postgres 15 to 18 work, and releases before 15.13, 16.9 and 17.5 are refused. | postgres | `check` with each `PG_BIN` | held on 15 and 18; no old release was tried | held: no wrong answer on 18, or on 15 in `check nodes+tight`; no old release was tried |
 | D51 | A harmless migration (index, constraint, default, grant, `VACUUM FULL`, empty partition) causes no refetch. | postgres | `documents`; campaign | **BROKEN**: `source/ordinary-commands-begin-an-epoch` | held: `documents`; the campaign; its script passes |
 | D52 | Every other migration is noticed, and makes just the listed shapes refetch, even if it is undone or a writer is open across it. | postgres | `documents`; campaign | **BROKEN**: `source/truncation-from-an-old-snapshot-is-lost`, `source/drop-during-a-type-change-stops-the-engine`, `source/ordinary-commands-begin-an-epoch` (held in both) | **BROKEN**: K3, K4, K5, K6, K7, K15 (its 3 scripts pass) |
 | D53 | Without event triggers answers are as exact, and a migration costs only its own table. | postgres; managed-postgres | campaign (`--role owner`) | **BROKEN**: `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/undone-migration-gives-wrong-states`, `source/dropping-a-swapped-table-stops-the-engine`, `source/large-migration-is-checked-for-ever` | **BROKEN**: K6, K7, K14 (its 5 scripts pass) |
@@ -333,7 +333,7 @@ The first verdicts are kept below. The changes themselves are in [the raw summar
 
 ## The runs at `193cabf`
 
-All ran on eight cores of a machine of 32, whose load average was 40 to 130, and other work could use those cores too. Each `check` had four of them unless it says otherwise. The campaign kept its data in memory.
+All ran on eight cores of a machine of 32, whose load average was 35 to 130, and other work could use those cores too. Each `check` had four of them unless it says otherwise. The campaign kept its data in memory.
 
 | run | cores busy, median and peak | result |
 |---|---|---|
@@ -346,6 +346,8 @@ All ran on eight cores of a machine of 32, whose load average was 40 to 130, and
 | `check history 7110`, only lossy promotions | not measured; beside two others | **failed:** 45 `WrongState`, 9 `WrongTxid` and 7 `OutOfOrder`, from the lift |
 | the same on `6a90f99`, as a control | the same | ok |
 | `check mixed 7100` and `history 7103`, with a `cache-buster`, as controls | the same | ok |
+| `check nodes+tight 7120`, on Postgres 15 | 90%, 97% | **failed:** 1 `NoRecovery`. With its tiny bounds, 14 clients were still behind after 60 s. No wrong answer. |
+| the same on this build and on `6a90f99`, side by side | 93%, 99%, and 92%, 98% | **both failed** in that way |
 | `documents` | 28%, 92% | **failed:** D25, by the 409. The other 33 checks held, and so did D25 once adapted. |
 | a script for D65, D91 and D92 | beside seed 9102 | **failed:** D65, twice, and once on `6a90f99`. The others held. |
 | seed 9102, as a reader | 92%, 99% | **failed:** 2,708 `Late`, up to 6.8 s. Nothing else in 17 promotions and 5.5 million states. |
@@ -353,8 +355,9 @@ All ran on eight cores of a machine of 32, whose load average was 40 to 130, and
 | the same as far as that episode, as a control, not judged | 54%, 94% | recovered in 13.2 s |
 | the same on `6a90f99`, not judged | 89%, 98% | recovered in 13.7 s |
 | seed 8102, as a superuser, with a tenth of the subscriptions and commits | 97%, 99% | **failed:** 8 `Late`. Nothing else in 14 faults and 0.9 million states. |
+| seed 47311, six pauses of ingesters, with a twentieth of the subscriptions and commits, on four cores | 48%, 66% | ok |
 | every script but those in `late/` | not measured | 98 pass and 16 fail |
 | the scripts in `late/` | 0 to 6 of 24 other cores idle | 2 pass, 12 fail, and one had no verdict. Two of the 12 passed at `6a90f99`: `late/wide-values-delay-everybody` and `late/windows-over-a-large-subquery-stop-the-node`. |
 | the workspace's tests | not measured | all of the engine's pass |
 
-**Not run, for lack of time and cores:** seeds 9101 and 30, seed 8102 at its full load, the campaign's handovers, `check tight`, `check` on Postgres 15, Kestrel, the benchmarks and any power cut. The simulation, fuzzing and planted bugs were no part of this check.
+**Not run, for lack of time and cores:** seeds 9101 and 30, seed 8102 at its full load, the campaign's handovers, Kestrel, the benchmarks and any power cut. The simulation, fuzzing and planted bugs were no part of this check.
