@@ -24,3 +24,7 @@ A small move of the same plan that comes after a waiting span waits with it, unt
 ## Tests
 
 In the engine, `moves::users_who_join_a_large_team_one_commit_at_a_time_share_its_list_of_groups` and `moves::a_guard_that_flips_lists_a_team_s_groups_once_for_all_its_members`. The `random` tests of windows check the answers.
+
+## Second reading
+
+The shared list lost a window's rows if another user who joined in the same transaction went away during the read. That is [mended](move-traced-through-a-dropped-view.md), with an older bug of the same cause. Then the engine's `random` tests (1,500 seeds each, with unsubscribes and runs of similar rows added) and the simulation (600 seeds) were run with the thresholds lowered, so that lists are always shared and spans wait. They found no wrong answer and no lost wake-up. The test for a false guard was read, and nothing was found.

@@ -21,3 +21,7 @@ Eight bytes for each delta, and a small hash table for each value with several k
 ## Tests
 
 `views::supports::tests::loading_changing_and_trimming_one_kind_does_not_visit_the_others` counts comparisons. The engine's `random` tests check the answers.
+
+## Second reading
+
+The total was read against loading, extending, and trimming that stops halfway through a transaction, and nothing was found. The engine's `random` tests passed 1,500 seeds each, and the simulation 600.

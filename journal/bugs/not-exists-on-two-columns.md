@@ -19,3 +19,7 @@ None. Digests and handles are unchanged.
 ## Tests
 
 `moves::not_exists_on_two_columns_reads_only_the_rows_that_it_hides` in the engine counts the rows read. The `random` tests check the answers, with NULLs on both sides.
+
+## Second reading
+
+The evaluator and the binding of scalar subqueries were read: a term with no listed column is never unknown, however it is negated, and its index always has an arrangement. The engine's `random` tests, which have `NOT EXISTS` on two columns, passed 1,500 seeds each. Nothing broke.
