@@ -25,3 +25,4 @@ None.
 It broke with the default `--replay-bytes`: the script stalled again, since the newest two files are never dropped, and each could take 64 MiB. While the log is small, a file now ends at 2 MiB or an eighth of the log
 (`old_records_are_dropped_from_a_log_that_is_far_below_its_bound` in `log`), and the script passes either way. By reading, a disk can still stay full if it fills before the catalog is next saved, which takes a sixteenth of `--replay-age` or of `--replay-bytes`.
 A third reader reproduced that, and mended it. The catalog is now also saved after 4 MiB of batches, or 32 times its own size if that is more, which adds at most 3% to the log (`a_disk_that_one_burst_has_filled_is_trimmed`). A disk with less room than that, and two files, can still stay full.
+That mend was only read. Nothing was found.

@@ -51,3 +51,4 @@ Random array and jsonb filters, for 22 members each, were compared with Postgres
 Both tests of the 256-byte rule fail without it. The change to the reference database, and the two planted bugs that moved, are as strict as before.
 Still open: a second condition on the array takes 20 s for 2,000 members (`known_issue_a_second_condition_on_a_long_array_reads_it_for_each_member`). And members who resume across the row each have it read from the store: 1,000 at once took
 17 s, in 111 MB, and while 6,000 came 1,000 at a time, one waited over 100 s (`known_issue_members_who_resume_together_across_a_row_each_have_it_read`).
+A third reader compared `@>` and `?&` with Postgres on three stores: with one element, a repeated one, a NULL, none, two dimensions and numerics of several scales, and in subqueries. Nothing broke.

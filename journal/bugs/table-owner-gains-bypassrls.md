@@ -34,3 +34,5 @@ The fix let an owner become a superuser. An owner that reads run as owns their t
 A table whose policies show every row to everybody no longer counts as exposed. The 503 could not be narrowed further: a table with no code of its owner's can gain some between the check and the plan, and only a lock that stops vacuum would prevent that.
 **Two things are open,** each with a `known_issue_` test in `row_security.rs`: that 503, and a grant to `PUBLIC` that is made while an owner's code keeps a read going, which that read can use.
 A third reader found that an owner could read any synced table, if the installer's default privileges gave it `EXECUTE` on new functions. Its code runs in the engine's session, and called the other table's temporary function there. That function is now taken from every role but its owner and the engine's, and `row_security.rs` tests it.
+A fourth reader found that the function stayed open to `PUBLIC` if the installer was `NOINHERIT`, since its `REVOKE` then only warns. From Postgres 16 the installer now inherits the rights of each reader that it creates. **On Postgres 15 this is open,** since a membership
+has no such option there: give the installer `INHERIT`. `readers.rs` has a test for each. A reader that was created earlier keeps its membership as it is.

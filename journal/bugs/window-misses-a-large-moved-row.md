@@ -21,3 +21,8 @@ A read has a new optional field, `may_cut_copies`. The ordered pages of an earli
 
 `a_row_moves_into_every_member_s_window_though_the_store_sends_only_its_first_copy` and `a_window_is_right_if_pages_end_among_the_copies_of_a_row` in the engine's tests, and the end of
 `an_ordered_page_has_only_some_copies_of_a_large_row_and_says_that_it_is_cut_short` in the store's.
+
+## Second reading
+
+The merge of a sharded read ends at the earliest cut, so only a page's last row can lack copies. On three stores, 31 windows behind one guard followed rows of up to 1.1 MB, several to a page, whose arrays had NULLs,
+duplicates, two dimensions or another lower bound. Every state was Postgres's.

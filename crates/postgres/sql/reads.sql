@@ -128,8 +128,10 @@ DECLARE
 BEGIN
   RETURN ARRAY(SELECT format(template, reader, root::regclass) FROM pg_class c, pg_roles me, LATERAL (VALUES
         (1, 'CREATE ROLE %I', role.oid IS NULL),
-        -- Only a superuser can give a function to a role without being a member of it.
-        (2, 'GRANT %I TO CURRENT_USER', role.oid IS NULL AND NOT me.rolsuper),
+        -- Only a superuser can give a function to a role without being a member of it. It then takes the role's rights
+        -- to say who may call the function.
+        (2, 'GRANT %I TO CURRENT_USER' || CASE WHEN current_setting('server_version_num')::int >= 160000 THEN ' WITH INHERIT TRUE' ELSE '' END,
+          role.oid IS NULL AND NOT me.rolsuper),
         (3, 'ALTER ROLE %I BYPASSRLS', relrowsecurity AND role.rolbypassrls IS NOT TRUE),
         (3, 'ALTER ROLE %I NOBYPASSRLS', CASE WHEN role.rolbypassrls AND NOT relrowsecurity THEN @name@.exposed_table(root) IS NOT NULL END),
         (4, 'GRANT SELECT ON %2$s TO %1$I', has_table_privilege(role.oid, root, 'SELECT') IS NOT TRUE)

@@ -10,6 +10,7 @@ use crate::follower::{Follower, admit, name, refusal, start};
 on_each_version!(
     databases_with_different_engines_may_have_tables_of_one_name,
     the_engine_may_log_in_as_one_role_and_work_as_another,
+    an_installer_that_inherits_nothing_keeps_others_from_a_readers_function,
     a_read_never_runs_as_the_role_that_inherits_from_a_dropped_reader,
     a_read_that_meets_an_invalid_key_late_sends_no_row_twice,
     the_widest_table_that_can_join_can_be_read,
@@ -52,6 +53,39 @@ async fn the_engine_may_log_in_as_one_role_and_work_as_another(options: Postgres
     );
     postgres.execute(&login).await?;
     assert_reads(&url.replace(&format!("//{role}:"), "//blue:")).await.map(drop)
+}
+
+/// A `REVOKE` by a role that lacks the rights of the function's owner only warns.
+async fn read_as_an_installer_that_inherits_nothing(options: PostgresOptions) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    postgres.execute("CREATE ROLE app LOGIN REPLICATION CREATEROLE NOINHERIT PASSWORD 'password'").await?;
+    postgres.execute("CREATE DATABASE app OWNER app").await?;
+    let administrator = sv_testbed::connect(&postgres.url_of("app")).await?;
+    administrator.batch_execute("GRANT CREATE ON SCHEMA public TO app").await?;
+    let url = postgres.url_of("app").replace("//postgres:", "//app:");
+    let client = sv_testbed::connect(&url).await?;
+    client.batch_execute(TABLE).await?;
+    let _follower = assert_reads(&url).await?;
+    let is_open = "SELECT bool_or(has_function_privilege('public', oid, 'EXECUTE')) FROM pg_proc
+        WHERE starts_with(pg_get_userbyid(proowner), 'sharedview_reader')";
+    ensure!(
+        !client.query_one(is_open, &[]).await?.get::<_, bool>(0),
+        "anybody may call the reader's function"
+    );
+    Ok(())
+}
+
+async fn an_installer_that_inherits_nothing_keeps_others_from_a_readers_function(
+    options: PostgresOptions,
+) -> Result<()> {
+    if options.version < 16 { Ok(()) } else { read_as_an_installer_that_inherits_nothing(options).await }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "anybody may call the reader's function")]
+async fn known_issue_on_postgres_15_an_installer_that_inherits_nothing_leaves_the_function_to_everybody() {
+    let options = PostgresOptions { version: 15, ..Default::default() };
+    read_as_an_installer_that_inherits_nothing(options).await.unwrap();
 }
 
 /// The usual recipe for dropping a role first gives what it owns to another, which may be a superuser.
