@@ -42,7 +42,8 @@ struct Shape {
 impl Shape {
     fn edit(&self, id: ShapeId) -> Edit {
         let offset = self.client.offset.clone().expect("it has synced");
-        Edit::Add { id, shape: self.client.shape.clone(), offset, is_member: self.member.is_some() }
+        let (shape, expired_handle) = (self.client.shape.clone(), self.client.refetched.expired_handle);
+        Edit::Add { id, shape, offset, expired_handle, is_member: self.member.is_some() }
     }
 }
 

@@ -116,6 +116,7 @@ pub enum Edit {
         id: ShapeId,
         shape: Arc<Shape>,
         offset: Offset,
+        expired_handle: Option<Handle>,
         is_member: bool,
     },
     Remove(ShapeId),
@@ -154,10 +155,10 @@ pub fn channel(
                             edit = edits.next() => match edit {
                                 None => return Ok(None),
                                 Some(Edit::Remove(id)) => channel.remove(id),
-                                Some(Edit::Add { id, shape, offset, is_member }) => {
+                                Some(Edit::Add { id, shape, offset, expired_handle, is_member }) => {
                                     let (received, handle) = (Received::Through(offset.position), Some(offset.handle));
                                     let insert = if is_member { Channel::resume } else { Channel::add };
-                                    let client = Resumption { received, handle, expired_handle: None };
+                                    let client = Resumption { received, handle, expired_handle };
                                     insert(&mut channel, id, Member(serve.clone(), shape), client);
                                 }
                             },
