@@ -331,6 +331,21 @@ The first verdicts are kept below. The changes themselves are in [the raw summar
 - `check` took the cluster for recovered from "lose JetStream" before the leader had noticed the loss, and so called the refetches of X23 needless when they came 2 s later. That fault now lasts until a new epoch has begun, or for 10 s.
 - `documents` wanted a 400 at once for D25. It now also accepts one 409 with the reason `unreadable`, if the request that follows it gets the 400.
 
+## The runs at `61b2d8a`
+
+The same checks were run again after most of the later fixes. The verdicts above were not revised, although the lifted position and several scripts that they name have since been fixed.
+
+| run | cores busy, median and peak | result |
+|---|---|---|
+| `check mixed 517910` | 58%, 92% | ok |
+| `check nodes 517911`, with `CLIENT` | 61%, 94% | ok |
+| `check promotions 517912` | 74%, 91% | **failed:** 1 `Late`, of 2,038 ms. The checker itself stalled for 3.5 s in that run. It was not run again. |
+| `check history 517913` | 61%, 84% | ok |
+| `check network 517914` | 63%, 88% | ok |
+| `check single+nodes 517915` | 40%, 70% | ok |
+| `documents` | 10%, 83% | ok |
+| all 129 scripts | 6 to 21 cores idle for those in `late/` | 113 pass, and 16 fail. [The account of the bugs](bugs/README.md) names them. |
+
 ## The runs at `193cabf`
 
 All ran on eight cores of a machine of 32, whose load average was 35 to 130, and other work could use those cores too. Each `check` had four of them unless it says otherwise. The campaign kept its data in memory.

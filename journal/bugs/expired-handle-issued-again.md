@@ -24,3 +24,7 @@ A handle's size in memory for each event stream and each shape of a channel.
 
 After a refetch that left the shape as it was, a subset's `.upserts` made the new handle equal to the expired one. The next handle now gets a new salt whatever that ending was
 (`after_a_refetch_a_subset_does_not_give_back_the_expired_handle`).
+
+## Tests that changed
+
+Simulation seed 2527 then failed in the same way, on a channel. The simulation's channel client never named its expired handle, although it was judged as if it had. It now sends it with each shape, as the package does. The judge is unchanged.

@@ -20,6 +20,8 @@ Clients that are more than 16 MiB of log behind wait for up to 2 s to share a pa
 **What is left.** The forty windows have been tried only on four cores that were shared with other work, and had none idle. There 22 of them were not current after 30 s of load, and all were 13 s after it ended.
 Most of the time goes on each window's first read of 50,000 groups at an old position, which looks in the history of every group that has changed since.
 
+On 24 mostly idle cores, `61b2d8a` passes the original script: all forty are current after 13.2 s, under load. That is still late, so [our copy](../../tests/known-issues/late/resumed-windows-lose-ground.mjs) now also asks for 2 s, and is expected to fail.
+
 ## Cost
 
 Such a client can wait that long behind a slow cohort of its own plan. An ordered read behind a long history now writes an undo to disk.

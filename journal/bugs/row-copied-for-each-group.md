@@ -5,6 +5,8 @@
 One row of 320 KB that listed 40,000 members took a node past 2 GiB, and again at each start (`query/row-with-a-long-array-exhausts-memory`, `store/row-in-many-groups-exhausts-memory`). A resume or a window over
 many groups did the same with one wide row (`store/page-copies-a-row-for-each-group`). A row with a long folder and many tags had 4 GB of keys (`query/one-row-has-gigabytes-of-composite-keys`).
 
+A change to such a row also took 26 s to reach 1,000 members (`query/change-to-a-long-array-is-late`). That script now passes too.
+
 ## Cause
 
 Nothing bounded the product of a row's size and the number of its groups:

@@ -1,7 +1,6 @@
-// 40 windows over a team of 50,000 busy projects come back, within 2 s, after 20 s away. One of them alone is current
-// in about 2 s. Together they read the history more slowly than it is written, so they fall ever further behind for as
-// long as the writes go on, and long after. That breaks the promise of 2 s, and invariant 7: "a client that falls
-// behind gains on the log". The control is the client that comes back alone.
+// 40 windows over a team of 50,000 busy projects come back, within 2 s, after 20 s away. One of them alone is current in
+// under 2 s. Together they need about 13 s on idle cores, and on busy ones they lose ground for as long as the writes
+// go on. That breaks promise 4.
 import { Postgres, sleep, until } from '../lib.mjs';
 import { Engine, Follower, every, follow, load, range, run, seconds, spareCores } from './timing.mjs';
 
@@ -87,7 +86,8 @@ await run('resumed-windows-lose-ground', async () => {
     ? `the last was current after ${seconds(Math.max(...back.map((it) => it.currentAt)) - began)}`
     : `${back.filter((it) => !it.currentAt).length} were still not current 50 s after the writes stopped, the last ${await behind(back)} MB behind, with ${back.flatMap((it) => it.errors).length} refusals and ${await engine.metric(/evictions_total.*lease/)} expired reads`;
   return {
-    wrong: left > 0,
-    saw: `after ${seconds(waited)} under load, ${left} of ${USERS} were not current, and the last had gone from ${atFirst} to ${atLast} MB of log behind; ${end}; a client that stayed waited ${seconds(stayed.slowest(commits.slice(0, -5)))}; one alone took ${seconds(control.currentAt - control.began)}, and all should gain on the log (${idle})`,
+    // They take 2 s to come back, and the last then has 2 s more.
+    wrong: left > 0 || waited > 4000,
+    saw: `after ${seconds(waited)} under load, ${left} of ${USERS} were not current, and the last had gone from ${atFirst} to ${atLast} MB of log behind; ${end}; a client that stayed waited ${seconds(stayed.slowest(commits.slice(0, -5)))}; one alone took ${seconds(control.currentAt - control.began)}, and 2 s is promised (${idle})`,
   };
 });
