@@ -344,6 +344,8 @@ The same checks were run again after most of the later fixes. The verdicts above
 | `check network 517914` | 63%, 88% | ok |
 | `check single+nodes 517915` | 40%, 70% | ok |
 | `documents` | 10%, 83% | ok |
+| `check mixed 7100`, `history 7103` and `history 7110`, which had shown the lifted position | 66%, 91%; 59%, 84%; not measured | ok |
+| `make simulate` (10,000 seeds, with [one change](bugs/expired-handle-issued-again.md#tests-that-changed) to its clients) and `make fuzz`, a few commits later | | ok |
 | all 129 scripts | 6 to 21 cores idle for those in `late/` | 113 pass, and 16 fail. [The account of the bugs](bugs/README.md) names them. |
 
 ## The runs at `193cabf`
