@@ -41,7 +41,7 @@ struct Shape {
 
 impl Shape {
     fn edit(&self, id: ShapeId) -> Edit {
-        let offset = self.client.offset.clone().expect("it has synced");
+        let offset = Box::new(self.client.offset.clone().expect("it has synced"));
         let (shape, expired_handle) = (self.client.shape.clone(), self.client.refetched.expired_handle);
         Edit::Add { id, shape, offset, expired_handle, is_member: self.member.is_some() }
     }

@@ -115,7 +115,7 @@ pub enum Edit {
     Add {
         id: ShapeId,
         shape: Arc<Shape>,
-        offset: Offset,
+        offset: Box<Offset>,
         expired_handle: Option<Handle>,
         is_member: bool,
     },
