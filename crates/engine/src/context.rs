@@ -7,7 +7,7 @@ use sv_model::{Catalog, Epoch, Mark, Page, Position, Priority};
 
 use crate::empty_groups::EmptyGroups;
 use crate::group_sizes::GroupSizes;
-use crate::ids::{PlanId, RequestId, SubscriptionId};
+use crate::ids::{LoadId, PlanId, RequestId, SubscriptionId};
 use crate::interface::{Counters, Effect, Limits, ReadRequest, Reason};
 use crate::loads::{Asker, Loads};
 use crate::margins::Windows;
@@ -139,6 +139,12 @@ impl Context {
         {
             self.read(task, request);
         }
+    }
+
+    pub fn end_load(&mut self, task: Task, id: LoadId, is_complete: bool) {
+        self.cancel_read(task);
+        let Context { loads, views, scheduler, .. } = self;
+        loads.end(views, id, is_complete).into_iter().for_each(|waiter| scheduler.wake(waiter));
     }
 
     /// Asks the store for a page. The task is woken when it has come.

@@ -177,7 +177,7 @@ impl Engine {
         all.into_iter().for_each(|id| self.end(id, ending));
         for task in self.context.loads.tasks() {
             let Job::Load(id) = task.job else { unreachable!("these are the tasks of loads") };
-            self.end_load(task, id, false);
+            self.context.end_load(task, id, false);
         }
         self.context.views.restart(frontier);
     }
@@ -314,7 +314,7 @@ impl Engine {
         match load.take_page(views, answer, limits) {
             Ok(None) => {
                 counters.views_extended += if load.is_of_rows() { 0 } else { load.view_count() as u64 };
-                self.end_load(task, id, true);
+                self.context.end_load(task, id, true);
             }
             Ok(after) => {
                 let request = load.request(after);
@@ -322,12 +322,6 @@ impl Engine {
             }
             Err(reason) => self.fail(task, reason, true),
         }
-    }
-
-    fn end_load(&mut self, task: Task, id: LoadId, is_complete: bool) {
-        self.context.cancel_read(task);
-        let Context { loads, views, scheduler, .. } = &mut self.context;
-        loads.end(views, id, is_complete).into_iter().for_each(|waiter| scheduler.wake(waiter));
     }
 
     fn take_page(&mut self, id: ReadId, page: Page) {
@@ -351,6 +345,9 @@ impl Engine {
         let Some((task, began)) = self.context.reads.get(id).map(|read| (read.task, read.began)) else {
             return;
         };
+        if failure == ReadFailure::Locked && self.pipelines.meet_lock(&mut self.context, task) {
+            return;
+        }
         let Context { loads, windows, .. } = &mut self.context;
         let (asker, waiters, is_of_view_rows) = match task.job {
             Job::Load(id) if let Some(load) = loads.get_mut(id) => {
@@ -370,7 +367,7 @@ impl Engine {
             {
                 return self.fail(task, Reason::ReadFailed, true);
             }
-            ReadFailure::HistoryAway | ReadFailure::Unavailable | ReadFailure::Unreachable => {}
+            _ => {}
         }
         let waited = self.context.now - began;
         let (patient, impatient): (Vec<_>, Vec<_>) =
@@ -386,7 +383,7 @@ impl Engine {
         }
         match task.job {
             _ if !patient.is_empty() => self.context.effects.push(self.context.reads.retry(id)),
-            Job::Load(load) => self.end_load(task, load, false),
+            Job::Load(load) => self.context.end_load(task, load, false),
             Job::Page(_) => _ = self.context.end_page(task, None),
             _ => {}
         }
@@ -428,7 +425,7 @@ impl Engine {
             (Job::Load(id), _) => {
                 let load = context.loads.get_mut(id).expect("the load is under way");
                 let asker = Some(load.asker.task).filter(|asker| load.waiters.contains(asker));
-                self.end_load(task, id, false);
+                self.context.end_load(task, id, false);
                 asker.into_iter().for_each(|asker| self.fail(asker, reason, is_particular));
             }
         }

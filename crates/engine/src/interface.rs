@@ -153,6 +153,8 @@ pub enum ReadFailure {
     Unavailable,
     /// Likewise, but other nodes can probably reach the store, so clients should not be kept waiting here.
     Unreachable,
+    /// Some of the groups must be read from a table that is locked. A read of the others may succeed now.
+    Locked,
     /// The history is on a store node that is away. A read of less history may succeed now.
     HistoryAway,
     /// The history is gone for good.

@@ -42,12 +42,39 @@ pub struct Load {
     /// For each group, its views. Views of different families can be of the same group.
     views: Vec<Vec<ViewId>>,
     page_bytes: usize,
+    has_page: bool,
+    has_met_lock: bool,
     /// History is added to the views only when all of it has been read.
     history: Map<ViewId, Vec<EarlierChange>>,
     history_bytes: usize,
 }
 
 impl Load {
+    fn new(
+        asker: Asker,
+        lack: Lack,
+        (groups, views): (Arc<[Group]>, Vec<Vec<ViewId>>),
+        page_bytes: usize,
+    ) -> Load {
+        let (waiters, has_page, has_met_lock, history, history_bytes) = Default::default();
+        Load {
+            asker,
+            waiters,
+            lack,
+            groups,
+            views,
+            page_bytes,
+            has_page,
+            has_met_lock,
+            history,
+            history_bytes,
+        }
+    }
+
+    fn task(&self, id: LoadId) -> Task {
+        Task { plan: self.asker.task.plan, job: Job::Load(id) }
+    }
+
     pub fn is_of_rows(&self) -> bool {
         matches!(self.lack, Lack::Rows { .. })
     }
@@ -95,7 +122,7 @@ impl Load {
         } else if self.history_bytes > limits.view_bytes / 4 {
             return Err(Reason::TooFarBehind);
         }
-        self.page_bytes = grown(self.page_bytes, 1);
+        (self.page_bytes, self.has_page) = (grown(self.page_bytes, 1), true);
         Ok(answer.page.more)
     }
 }
@@ -119,7 +146,7 @@ impl Loads {
     }
 
     pub fn tasks(&self) -> Vec<Task> {
-        self.loads.iter().map(|(id, load)| Task { plan: load.asker.task.plan, job: Job::Load(id) }).collect()
+        self.loads.iter().map(|(id, load)| load.task(id)).collect()
     }
 
     /// Makes the asker wait until the missing views are hydrated from a position. Returns the first read of each
@@ -162,25 +189,47 @@ impl Loads {
         let begin = |(lack, groups): (Lack, BTreeMap<Group, BTreeSet<ViewId>>)| {
             let (groups, views): (Vec<_>, Vec<_>) =
                 groups.into_iter().map(|(group, ids)| (group, Vec::from_iter(ids))).unzip();
-            let (waiters, history, history_bytes) = Default::default();
-            let (groups, page_bytes) = (groups.into(), limits.page_bytes);
-            let id = self.loads.insert(Load {
-                asker,
-                waiters,
-                lack,
-                groups,
-                views,
-                page_bytes,
-                history,
-                history_bytes,
-            });
-            let load = &self.loads[id];
-            self.by_view.extend(load.views.iter().flatten().map(|view| ((*view, load.is_of_rows()), id)));
-            let request = load.request(None);
-            self.wait_for(id, asker.task);
-            (Task { plan: asker.task.plan, job: Job::Load(id) }, request)
+            self.begin(Load::new(asker, lack, (groups.into(), views), limits.page_bytes), [asker.task])
         };
         wanted.into_iter().map(begin).collect()
+    }
+
+    /// Returns the load's first read.
+    fn begin(&mut self, load: Load, waiters: impl IntoIterator<Item = Task>) -> (Task, ReadRequest) {
+        let id = self.loads.insert(load);
+        waiters.into_iter().for_each(|task| self.wait_for(id, task));
+        let load = &self.loads[id];
+        self.by_view.extend(load.views.iter().flatten().map(|view| ((*view, load.is_of_rows()), id)));
+        (load.task(id), load.request(None))
+    }
+
+    /// Halves a load of live delivery that has met a locked table, since the store may have the rows of some of its
+    /// views. Returns the reads that take the place of its own.
+    pub fn meet_lock(&mut self, id: LoadId) -> Option<[(Task, ReadRequest); 2]> {
+        let load = &mut self.loads[id];
+        load.has_met_lock = true;
+        let is_live = load.waiters.iter().any(|task| task.job == Job::Locate);
+        if !is_live || !load.is_of_rows() || load.has_page || load.groups.len() == 1 {
+            return None;
+        }
+        let half = load.groups.len() / 2;
+        let rest = (load.groups[half..].into(), load.views.split_off(half));
+        load.groups = load.groups[..half].into();
+        let (first, waiters) = ((load.task(id), load.request(None)), load.waiters.clone());
+        let second = Load::new(load.asker, load.lack, rest, load.page_bytes);
+        Some([first, self.begin(second, waiters)])
+    }
+
+    /// Makes a task wait for no load. Returns the loads that are then trying a locked table for nobody.
+    pub fn leave(&mut self, task: Task) -> Vec<(Task, LoadId)> {
+        if self.awaited.remove(&task).is_none() {
+            return Vec::new();
+        }
+        let orphan = |(id, load): (LoadId, &mut Load)| {
+            (load.waiters.remove(&task) && load.waiters.is_empty() && load.has_met_lock)
+                .then(|| (load.task(id), id))
+        };
+        self.loads.iter_mut().filter_map(orphan).collect()
     }
 
     fn wait_for(&mut self, load: LoadId, task: Task) {

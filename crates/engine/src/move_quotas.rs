@@ -25,6 +25,11 @@ impl MoveQuotas {
         OrderedRange { order: order.clone(), from, to, rows: self.0.iter().sum() }
     }
 
+    /// Keeps the first moves, and returns the quotas of the others.
+    pub fn split_off(&mut self, first_other: usize) -> MoveQuotas {
+        MoveQuotas(self.0.split_off(first_other))
+    }
+
     pub fn count_row(&mut self, cause: usize) {
         self.0[cause] = self.0[cause].saturating_sub(1);
     }

@@ -125,6 +125,36 @@ impl MovedRows {
         moved
     }
 
+    /// Gives half of the moves that share the read a read of their own, unless there is only one. No read may be under way.
+    pub fn split_off_half(&mut self) -> Option<MovedRows> {
+        let cause = Some(self.readers.len() / 2).filter(|half| *half > 0)?;
+        let list = self.readers[cause].start;
+        fn take_from<T>(all: &mut Vec<(T, usize)>, first: usize) -> Vec<(T, usize)> {
+            let taken = all.extract_if(.., |(_, number)| *number >= first);
+            taken.map(|(it, number)| (it, number - first)).collect()
+        }
+        let mut other = MovedRows {
+            start: self.start.clone(),
+            end: self.end.clone(),
+            views: self.views.split_off(list),
+            trails: self.trails.split_off(list),
+            readers: self.readers.drain(cause..).map(|it| it.start - list..it.end - list).collect(),
+            needs: take_from(&mut self.needs, cause),
+            scan: self.scan.clone(),
+            writes: self.writes.clone(),
+            found: take_from(&mut self.found, list),
+            bytes: 0,
+            limit_bytes: self.limit_bytes,
+            quotas: self.quotas.as_mut().map(|quotas| quotas.split_off(cause)),
+            cuts: take_from(&mut self.cuts, list),
+        };
+        for half in [self, &mut other] {
+            half.scan.retain(|group| !Self::needs_of(&half.needs, group).is_empty());
+            half.count_bytes();
+        }
+        Some(other)
+    }
+
     pub fn views(&self) -> Vec<ViewKey> {
         self.views.concat()
     }
@@ -295,6 +325,10 @@ impl MovedRows {
         let Some((middle, _)) = self.found.get(self.found.len().saturating_sub(1) / 2) else { return };
         self.end = self.start.cut_at(middle.cursor());
         self.found.retain(|(candidate, _)| self.end.includes(candidate.order()));
+        self.count_bytes();
+    }
+
+    fn count_bytes(&mut self) {
         let distinct = self.found.chunk_by(|(a, _), (b, _)| Arc::ptr_eq(a, b));
         self.bytes = distinct.map(|same| Self::bytes_of(&same[0].0, same.len())).sum();
     }

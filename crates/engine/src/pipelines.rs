@@ -14,6 +14,7 @@ use crate::live::Pipeline;
 use crate::loads::Asker;
 use crate::progress::Span;
 use crate::reach::{Reach, ViewKey, roots};
+use crate::scheduler::{Job, Task};
 use crate::subscriptions::Subscription;
 
 #[derive(Default)]
@@ -78,10 +79,26 @@ impl Pipelines {
     pub fn tick(&mut self, context: &mut Context) {
         self.0.retain(|_, pipeline| {
             pipeline.abandon_before(context, context.horizon.position, "too_slow");
+            pipeline.look_at_loads(context);
             pipeline.deliveries.tick(context);
             !pipeline.is_idle()
         });
         self.fit_in_memory(context);
+    }
+
+    /// Keeps a read that has met a locked table from holding up those who need nothing from it. Returns false if the
+    /// read is to be tried again as it is.
+    pub fn meet_lock(&mut self, context: &mut Context, task: Task) -> bool {
+        match (task.job, self.get_mut(task.plan)) {
+            (Job::Move(id), Some(pipeline)) => pipeline.meet_lock(context, id),
+            (Job::Load(id), _) => {
+                let Some(halves) = context.loads.meet_lock(id) else { return false };
+                context.cancel_read(task);
+                halves.into_iter().for_each(|(task, request)| context.read(task, request));
+                true
+            }
+            _ => false,
+        }
     }
 
     fn fit_in_memory(&mut self, context: &mut Context) {

@@ -17,6 +17,7 @@ pub fn grown(page_bytes: usize, pages_read: u32) -> usize {
 
 /// Each read asks for a window of the groups that are left. The window follows the number of groups that fit in
 /// a page, so that 100,000 empty groups take a few reads, and large groups are not listed again for every page.
+#[derive(Clone)]
 pub struct Scan {
     at: Position,
     groups: VecDeque<Group>,

@@ -130,6 +130,7 @@ impl Gateway {
             StoreError::TooOld => ReadFailure::TooOld,
             StoreError::Invalid(_) => ReadFailure::Invalid,
             StoreError::Awaited => ReadFailure::HistoryAway,
+            StoreError::Unavailable(Outage::TableLocked(_)) => ReadFailure::Locked,
             StoreError::Unavailable(_) if began.elapsed() > ASK_AFTER && is_out_of_reach.await => {
                 ReadFailure::Unreachable
             }

@@ -9,11 +9,12 @@
 //! Changed rows are routed at once. While the upper branch waits for the store, the readers of the changed views
 //! wait behind [barriers](barriers), and everybody else goes on. Hydration is done in log order, since a view
 //! that is being loaded may be what connects a later change to its subscriptions. Reads of moved rows are
-//! independent of one another.
+//! independent of one another. Work that [stalls] is taken out of the others' way.
 
 mod barriers;
 mod deliveries;
 mod fence_index;
+mod stalls;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -26,7 +27,7 @@ use crate::budget::Budget;
 use crate::bundle::Meter;
 use crate::context::Context;
 use crate::event::Candidate;
-use crate::ids::{MoveId, PlanId};
+use crate::ids::{MoveId, PlanId, Set};
 use crate::loads::Asker;
 use crate::moved_rows::{MovedRows, Writes};
 use crate::moves::Locator;
@@ -55,13 +56,15 @@ struct Unlocated {
     to_hydrate: Vec<ViewKey>,
     /// Whether any time has passed since it arrived. Views may then have been loaded that it did not see.
     has_waited: bool,
+    /// The tick at which it first asked for views to be loaded.
+    loading_since: Option<u64>,
     bytes: usize,
 }
 
 impl Unlocated {
     fn new(span: Span, has_waited: bool) -> Unlocated {
-        let (changes, views, to_hydrate, bytes) = Default::default();
-        Unlocated { span, changes, views, to_hydrate, has_waited, bytes }
+        let (changes, views, to_hydrate, loading_since, bytes) = Default::default();
+        Unlocated { span, changes, views, to_hydrate, has_waited, loading_since, bytes }
     }
 
     fn hold_back(&mut self, deliveries: &mut Deliveries, views: impl IntoIterator<Item = ViewKey>) {
@@ -94,6 +97,8 @@ pub struct Pipeline {
     /// The batches of the unlocated spans. Their rows are sifted again once the views are hydrated.
     batches: VecDeque<(Arc<Batch>, usize)>,
     moves: SlotMap<MoveId, (Span, MovedRows)>,
+    /// The moves that wait for a locked table. They cost the store little, so no other move waits for them to end.
+    locked: Set<MoveId>,
     /// Whether the first unlocated span waits for one of the moves to end.
     awaits_move: bool,
     meter: Meter,
@@ -102,13 +107,14 @@ pub struct Pipeline {
 
 impl Pipeline {
     pub fn new(plan: PlanId) -> Pipeline {
-        let (uncommitted, unlocated, batches, moves, awaits_move, meter) = Default::default();
+        let (uncommitted, unlocated, batches, moves, locked, awaits_move, meter) = Default::default();
         Pipeline {
             plan,
             uncommitted,
             unlocated,
             batches,
             moves,
+            locked,
             awaits_move,
             meter,
             deliveries: Deliveries::new(plan),
@@ -259,18 +265,22 @@ impl Pipeline {
         let reach = Reach::walk(&context.views, plan, roots, first.span);
         let values =
             || reach.views().filter_map(|(_, id)| context.views.get(id)).map(|view| view.values.len());
-        self.awaits_move = self.moves.len() >= CONCURRENT_MOVES
+        let reading = self.moves.iter().filter(|(id, _)| !self.locked.contains(id));
+        self.awaits_move = self.moves.len() - self.locked.len() >= CONCURRENT_MOVES
             || plan.plan.window.is_some()
                 && reach.missing.is_empty()
                 && values().sum::<usize>() > CONCURRENT_GROUPS / 10
-                && self.moves.values().map(|(_, rows)| rows.groups()).sum::<usize>() >= CONCURRENT_GROUPS;
+                && reading.map(|(_, (_, rows))| rows.groups()).sum::<usize>() >= CONCURRENT_GROUPS;
         if reach.missing.is_empty() && !self.awaits_move {
             return Some(reach);
         }
         first.has_waited = true;
-        if !reach.missing.is_empty() && !context.park_until_commit(asker.task) {
-            context.load(asker, reach);
+        if reach.missing.is_empty() || context.park_until_commit(asker.task) {
+            return None;
+        } else if self.go_on_without(context, &reach.missing) {
+            return self.hydrate_first(context, budget);
         }
+        context.load(asker, reach);
         None
     }
 
@@ -350,6 +360,7 @@ impl Pipeline {
             return;
         };
         if let Some(Answer { asked, page }) = context.reads.take(asker.task) {
+            self.locked.remove(&id);
             rows.take_page(context.router(self.plan), &asked, page, budget);
         }
         if *rows.end() != Progress::Through(span.through) {
@@ -368,6 +379,7 @@ impl Pipeline {
             context.scheduler.wake(self.asker(Job::Locate).task);
         }
         context.cancel_read(self.asker(Job::Move(id)).task);
+        self.locked.remove(&id);
         self.moves.remove(id).expect("the move is under way")
     }
 

@@ -1,4 +1,5 @@
 mod backlogs;
+mod bystanders;
 mod cost;
 mod database;
 mod failures;

@@ -6,18 +6,18 @@ use crate::database::{Database, Write};
 use crate::node::{LIMITS, Node};
 use crate::stories::{TABLES, VISIBLE};
 
-fn row(table: u32, id: i64, cells: [i64; 2]) -> Write {
+pub fn row(table: u32, id: i64, cells: [i64; 2]) -> Write {
     (table, id, Some(cells.map(Some).into()))
 }
 
-fn node_with(writes: impl Iterator<Item = Write>) -> Node {
+pub fn node_with(writes: impl Iterator<Item = Write>) -> Node {
     let mut node = Node::new(Database::new(&TABLES), LIMITS);
     node.log.extend(node.database.commit(writes, usize::MAX));
     node.follow_all();
     node
 }
 
-fn follow(node: &mut Node, filter: &str) -> SubscriptionId {
+pub fn follow(node: &mut Node, filter: &str) -> SubscriptionId {
     let subscription = node.subscribe("tasks", filter);
     let (request, at) = (node.new_request(), node.engine.mark().frontier());
     node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });

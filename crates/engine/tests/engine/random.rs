@@ -54,6 +54,8 @@ struct Run {
     /// Each with its subscription, and whether it is waiting for an answer.
     clients: Vec<(usize, Client, bool)>,
     requests: HashMap<RequestId, usize>,
+    /// Whether half of the reads meet a locked table.
+    has_locks: bool,
 }
 
 /// Subqueries inside one another that lead from key to key, so that a flip leads to views that are not loaded.
@@ -99,7 +101,18 @@ impl Run {
         let (domain, states) = (rng.random_range(2..24), [(Position(0), Default::default())].into());
         let orders =
             predicates.iter().filter(|_| has_windows).map(|_| Window::random(&mut rng, 4, domain)).collect();
-        Run { rng, node, domain, predicates, orders, states, subscriptions, clients, requests }
+        Run {
+            rng,
+            node,
+            domain,
+            predicates,
+            orders,
+            states,
+            subscriptions,
+            clients,
+            requests,
+            has_locks: false,
+        }
     }
 
     fn commit(&mut self, count: usize) {
@@ -333,6 +346,10 @@ impl Run {
                 self.commit(count);
             }
             (1, _) => self.node.follow(self.rng.random_range(1..5)),
+            (2, Some(read)) if self.has_locks && self.rng.random() => {
+                let (read, _) = self.node.reads.remove(read);
+                self.node.step(Input::ReadFailed { read, failure: ReadFailure::Locked });
+            }
             (2, Some(read)) => self.node.answer(read),
             (3, _) => self.node.step(Input::Work),
             (4, _) if !self.clients.is_empty() => {
@@ -399,6 +416,11 @@ fn a_window_is_right_if_pages_end_among_the_copies_of_a_row() {
         run.node.database.cuts_copies = true;
         run
     });
+}
+
+#[test]
+fn every_state_is_right_if_reads_meet_locked_tables() {
+    run_seeds(|seed| Run { has_locks: true, ..Run::new(seed, seed % 2 == 1) });
 }
 
 fn run_seeds(begin: fn(u64) -> Run) {

@@ -1,0 +1,89 @@
+//! Keeps those who wait for something slow, such as a locked table, from holding up the rest of their plan.
+//!
+//! A plan's subscriptions share reads, share a bound on the reads under way, and are hydrated in one order. So a read
+//! that meets a lock is halved until only those who need the table wait for it. Where they would still be in the way,
+//! they are left to catch up.
+
+use sv_model::Position;
+
+use super::{Pipeline, Unlocated};
+use crate::context::Context;
+use crate::ids::{MoveId, Set};
+use crate::reach::ViewKey;
+use crate::scheduler::Job;
+
+/// A span holds others up for this many ticks while its views load. Two spans can be ahead of a change.
+const LONGEST_LOAD: u64 = 6;
+/// This many moves may wait for a locked table. Each asks the store again several times a second.
+const LOCKED_MOVES: usize = 64;
+
+impl Unlocated {
+    /// Those who have been given everything up to this position need nothing from the span.
+    fn needed_until(&self) -> Position {
+        // A subscription that has gone live since the span ended may be waiting for `to_hydrate`.
+        if self.to_hydrate.is_empty() { self.span.through } else { Position(u64::MAX) }
+    }
+}
+
+impl Pipeline {
+    /// A span that waits for several loads is woken only by the last. At each tick it goes on from those that have ended.
+    pub fn look_at_loads(&self, context: &mut Context) {
+        let is_loading = self.unlocated.front().is_some_and(|first| first.loading_since.is_some());
+        if is_loading && context.mark.is_whole() {
+            context.scheduler.wake(self.asker(Job::Locate).task);
+        }
+    }
+
+    /// Takes out of the first span the views that lead to missing ones, if no live subscription reads those or if
+    /// their readers have held others up for too long. Returns whether it did.
+    pub(super) fn go_on_without(&mut self, context: &mut Context, missing: &[ViewKey]) -> bool {
+        let first = self.unlocated.front_mut().expect("it is being hydrated");
+        let (until, router) = (first.needed_until(), context.router(self.plan));
+        let is_overdue = context.tick >= *first.loading_since.get_or_insert(context.tick) + LONGEST_LOAD;
+        let is_read = |context: &Context, (path, key): &ViewKey| {
+            let is_awaiting = |id| context.subscriptions.awaiting(id, until).is_some();
+            context.router(self.plan).any_reader((*path, key), is_awaiting)
+        };
+        if missing.iter().any(|view| is_read(context, view)) {
+            if !is_overdue {
+                return false;
+            }
+            let mut waiting = router.all_readers(missing);
+            waiting.retain(|id| context.subscriptions.awaiting(*id, until).is_some());
+            let known = Set::from_iter(waiting.iter().copied());
+            let is_other =
+                |id| !known.contains(&id) && context.subscriptions.awaiting(id, Position(u64::MAX)).is_some();
+            let mut held_back = self.unlocated.iter().flat_map(|it| &it.views);
+            if !held_back.any(|(path, key)| router.any_reader((*path, key), is_other)) {
+                return false;
+            }
+            waiting.into_iter().for_each(|id| self.deliveries.fall_behind(context, id, "too_slow"));
+        }
+        let first = self.unlocated.front_mut().expect("it is being hydrated");
+        let unread = Vec::from_iter(first.views.extract_if(.., |view| !is_read(context, view)));
+        first.to_hydrate.retain(|view| first.views.contains(view));
+        self.deliveries.lift(context, &unread, first.span.after);
+        for (task, id) in context.loads.leave(self.asker(Job::Locate).task) {
+            context.end_load(task, id, false);
+        }
+        !unread.is_empty()
+    }
+
+    /// A move's read has failed on a locked table. Returns false if it is to be tried again as it is.
+    pub fn meet_lock(&mut self, context: &mut Context, id: MoveId) -> bool {
+        let (span, rows) = &mut self.moves[id];
+        if let Some(half) = rows.split_off_half().map(|half| (*span, half)) {
+            context.cancel_read(self.asker(Job::Move(id)).task);
+            let halves = [id, self.moves.insert(half)];
+            halves.into_iter().for_each(|id| context.scheduler.wake(self.asker(Job::Move(id)).task));
+            return true;
+        } else if self.locked.len() >= LOCKED_MOVES && !self.locked.contains(&id) {
+            self.abandon_move(context, id, "read_failed");
+            return true;
+        }
+        if self.locked.insert(id) && std::mem::take(&mut self.awaits_move) {
+            context.scheduler.wake(self.asker(Job::Locate).task);
+        }
+        false
+    }
+}

@@ -1,0 +1,113 @@
+//! Only those who need a thing wait for it.
+
+use sv_engine::{Effect, Input, ReadFailure, ReadRequest, SubscriptionId};
+use sv_model::{Group, TableId, Want};
+
+use crate::database::Write;
+use crate::moves::{follow, node_with, row};
+use crate::node::Node;
+use crate::stories::VISIBLE;
+
+/// Teams and projects from this number on are not in the store.
+const UNREAD: i64 = 1000;
+
+fn visible(user: i64) -> String {
+    VISIBLE.replace('?', &user.to_string())
+}
+
+/// Each user is in the team of their own number, which has the project of that number, which has one task.
+fn users(count: i64) -> (Node, Vec<SubscriptionId>) {
+    let own = (0..count).flat_map(|id| (0..3).map(move |table| row(table, id, [id, id])));
+    let spare = (500..550).chain(UNREAD..UNREAD + 300).flat_map(|id| [0, 1].map(|it| row(it, id, [id, id])));
+    let mut node = node_with(own.chain(spare));
+    let subscriptions = (0..count).map(|user| follow(&mut node, &visible(user))).collect();
+    (node, subscriptions)
+}
+
+fn commit(node: &mut Node, writes: impl IntoIterator<Item = Write>) {
+    node.log.extend(node.database.commit(writes, usize::MAX));
+    node.follow_all();
+}
+
+/// Plays a store that cannot fill a table's groups, for some ticks.
+fn run_under_lock(node: &mut Node, table: u32, ticks: usize) {
+    for _ in 0..ticks {
+        node.step(Input::Tick);
+        let mut failed = Vec::new();
+        loop {
+            node.work_until_idle();
+            let is_new = |(id, request): &(_, ReadRequest)| !failed.contains(&(*id, request.groups.len()));
+            let Some(index) = node.reads.iter().position(is_new) else { break };
+            let is_locked = |group: &Group| {
+                let key = str::from_utf8(group.key.cells().next().unwrap().unwrap()).unwrap();
+                node.database.catalog.arrangements[&group.arrangement].0.table == TableId(table)
+                    && key.parse::<i64>().unwrap() >= UNREAD
+            };
+            let ReadRequest { groups, want, .. } = &node.reads[index].1;
+            if !matches!(want, Want::Changes { .. }) && groups.iter().any(is_locked) {
+                let (read, request) = node.reads.remove(index);
+                failed.push((read, request.groups.len()));
+                node.step(Input::ReadFailed { read, failure: ReadFailure::Locked });
+            } else {
+                node.answer(index);
+            }
+        }
+    }
+}
+
+fn events_of(node: &Node, id: SubscriptionId) -> usize {
+    let count = |effect: &Effect| match effect {
+        Effect::Deliver { subscription, events, .. } if *subscription == id => events.len(),
+        _ => 0,
+    };
+    node.effects.iter().map(count).sum()
+}
+
+#[test]
+fn a_view_that_does_not_load_does_not_hold_up_another_user_s_revocation() {
+    let (mut node, users) = users(3);
+    commit(&mut node, [row(2, 10, [UNREAD, 0])]);
+    commit(&mut node, [row(2, 11, [UNREAD + 1, 1])]);
+    commit(&mut node, [(2, 2, None)]);
+    run_under_lock(&mut node, 1, 13);
+    assert_eq!(events_of(&node, users[2]), 1);
+    assert_eq!([0, 1].map(|user| node.engine.position_of(users[user])), [None, None]);
+}
+
+#[test]
+fn a_user_who_holds_up_nobody_waits_for_a_locked_view_and_stays_live() {
+    let (mut node, users) = users(2);
+    commit(&mut node, [row(2, 10, [UNREAD, 0])]);
+    run_under_lock(&mut node, 1, 20);
+    node.settle();
+    assert_eq!(events_of(&node, users[0]), 1);
+}
+
+#[test]
+fn moves_that_wait_for_a_lock_leave_room_for_others() {
+    let (mut node, users) = users(2);
+    for project in UNREAD..UNREAD + 200 {
+        commit(&mut node, [row(1, 2 * project, [0, project])]);
+        run_under_lock(&mut node, 0, 1);
+    }
+    commit(&mut node, [(1, 1, None)]);
+    run_under_lock(&mut node, 0, 1);
+    assert_eq!(events_of(&node, users[1]), 1);
+}
+
+#[test]
+fn rows_that_the_store_has_do_not_wait_for_locked_ones_of_the_same_transaction() {
+    for locked in [0, 1] {
+        let (mut node, users) = users(40);
+        let team = |user: i64| if user % 2 == 0 { 500 + user } else { UNREAD + user };
+        // Each user joins a team, or else their own is given a project.
+        let write = |user| match locked {
+            0 => row(1, 100 + user, [user, team(user)]),
+            _ => row(2, 100 + user, [team(user), user]),
+        };
+        commit(&mut node, (0..39).map(write));
+        run_under_lock(&mut node, locked, 7);
+        let events = Vec::from_iter(users[..39].iter().map(|id| events_of(&node, *id)));
+        assert_eq!(events, Vec::from_iter((0..39).map(|user| 1 - user % 2)), "table {locked} is locked");
+    }
+}
