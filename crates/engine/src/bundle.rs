@@ -130,6 +130,15 @@ impl Bundle {
         })
     }
 
+    /// About how many rows it makes, for all the subscriptions that have been given it or a union like it.
+    pub fn rows_for_all(self: &Arc<Bundle>) -> usize {
+        fn first_part<'b>(bundle: &&'b Arc<Bundle>) -> Option<&'b Arc<Bundle>> {
+            if let Bundle::Union { parts, .. } = &***bundle { parts.first() } else { None }
+        }
+        let holders = std::iter::successors(Some(self), first_part).map(Arc::strong_count).max();
+        self.rows().saturating_mul(holders.unwrap_or(1))
+    }
+
     pub fn rows(&self) -> usize {
         match self {
             Bundle::Rows { rows, .. } => rows.len(),

@@ -134,10 +134,14 @@ impl Context {
     pub fn load(&mut self, asker: Asker, reach: Reach) {
         assert!(self.mark.is_whole(), "views begin between transactions");
         let (plan, from) = (self.plans.get(asker.task.plan), reach.span.after);
-        for (task, request) in
-            self.loads.start(&mut self.views, plan, reach.missing, (asker, from), &self.limits)
-        {
-            self.read(task, request);
+        let (begun, hastened) =
+            self.loads.start(&mut self.views, plan, reach.missing, (asker, from), &self.limits);
+        begun.into_iter().for_each(|(task, request)| self.read(task, request));
+        for task in hastened {
+            if let Some(request) = self.reads.request_of(task).cloned() {
+                self.cancel_read(task);
+                self.read(task, ReadRequest { priority: Priority::Move, ..request });
+            }
         }
     }
 

@@ -275,8 +275,8 @@ impl Engine {
     fn run(&mut self, task: Task, budget: &mut Budget) {
         let context = &mut self.context;
         match (task.job, self.pipelines.get_mut(task.plan)) {
-            (Job::Deliver { subscription, is_bulk }, Some(it)) => {
-                it.deliveries.run(context, subscription, is_bulk, budget)
+            (Job::Deliver { subscription, scale }, Some(it)) => {
+                it.deliveries.run(context, subscription, scale, budget)
             }
             (Job::Locate, Some(pipeline)) => pipeline.locate(context, budget),
             (Job::Move(id), Some(pipeline)) => pipeline.run_move(context, id, budget),

@@ -42,6 +42,8 @@ pub struct Load {
     /// For each group, its views. Views of different families can be of the same group.
     views: Vec<Vec<ViewId>>,
     page_bytes: usize,
+    /// Whether live delivery has needed it.
+    is_for_move: bool,
     has_page: bool,
     has_met_lock: bool,
     /// History is added to the views only when all of it has been read.
@@ -59,6 +61,7 @@ impl Load {
         let (waiters, has_page, has_met_lock, history, history_bytes) = Default::default();
         Load {
             asker,
+            is_for_move: asker.task.job == Job::Locate,
             waiters,
             lack,
             groups,
@@ -85,8 +88,10 @@ impl Load {
 
     pub fn request(&self, after: Option<Cursor>) -> ReadRequest {
         let (want, priority) = match self.lack {
-            // A view holds up every subscription that reaches it, and it is small beside their rows.
-            Lack::Rows { at } => (Want::Rows { at }, Priority::Move),
+            Lack::Rows { at } if self.is_for_move => (Want::Rows { at }, Priority::Move),
+            // A view holds up every subscription that reaches it, so it goes ahead of first syncs' rows. But it can be
+            // of any size, and must not take the turns that are kept for live clients.
+            Lack::Rows { at } => (Want::Rows { at }, Priority::Resume),
             Lack::History(Span { after, through }) => (Want::Changes { after, through }, self.asker.priority),
         };
         let (groups, asker) = (self.groups.clone(), self.asker.subscription);
@@ -150,7 +155,7 @@ impl Loads {
     }
 
     /// Makes the asker wait until the missing views are hydrated from a position. Returns the first read of each
-    /// load that this starts.
+    /// load that this starts, and the loads under way that have now become as urgent as a move.
     pub fn start(
         &mut self,
         views: &mut Views,
@@ -158,7 +163,7 @@ impl Loads {
         missing: Vec<ViewKey>,
         (asker, from): (Asker, Position),
         limits: &Limits,
-    ) -> Vec<(Task, ReadRequest)> {
+    ) -> (Vec<(Task, ReadRequest)>, Vec<Task>) {
         let missing: Vec<_> =
             missing.into_iter().map(|(path, key)| views.begin(plan.family(path), key)).collect();
         let missing = missing.into_iter().map(|id| (id, views.get(id).expect("the view has begun")));
@@ -166,6 +171,7 @@ impl Loads {
         let history =
             Span { after: from, through: missing.clone().map(|(_, view)| view.since).max().unwrap_or(from) };
         let mut wanted = BTreeMap::<Lack, BTreeMap<Group, BTreeSet<ViewId>>>::new();
+        let mut hastened = Vec::new();
         for (id, view) in missing {
             let rows = (!view.is_loaded).then_some(Lack::Rows { at: view.began });
             for lack in rows.into_iter().chain((view.since > from).then_some(Lack::History(history))) {
@@ -174,7 +180,14 @@ impl Loads {
                 let is_as_urgent =
                     |load: &LoadId| is_of_rows || self.loads[*load].asker.priority <= asker.priority;
                 match self.by_view.get(&(id, is_of_rows)).copied().filter(is_as_urgent) {
-                    Some(load) => self.wait_for(load, asker.task),
+                    Some(id) => {
+                        self.wait_for(id, asker.task);
+                        let load = &mut self.loads[id];
+                        if is_of_rows && asker.task.job == Job::Locate && !load.is_for_move {
+                            load.is_for_move = true;
+                            hastened.push(load.task(id));
+                        }
+                    }
                     None => {
                         _ = wanted
                             .entry(lack)
@@ -191,7 +204,7 @@ impl Loads {
                 groups.into_iter().map(|(group, ids)| (group, Vec::from_iter(ids))).unzip();
             self.begin(Load::new(asker, lack, (groups.into(), views), limits.page_bytes), [asker.task])
         };
-        wanted.into_iter().map(begin).collect()
+        (wanted.into_iter().map(begin).collect(), hastened)
     }
 
     /// Returns the load's first read.
@@ -216,7 +229,7 @@ impl Loads {
         let rest = (load.groups[half..].into(), load.views.split_off(half));
         load.groups = load.groups[..half].into();
         let (first, waiters) = ((load.task(id), load.request(None)), load.waiters.clone());
-        let second = Load::new(load.asker, load.lack, rest, load.page_bytes);
+        let second = Load { is_for_move: true, ..Load::new(load.asker, load.lack, rest, load.page_bytes) };
         Some([first, self.begin(second, waiters)])
     }
 

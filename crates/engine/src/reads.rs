@@ -47,6 +47,12 @@ impl Reads {
         matches!(self.by_task.get(&task), Some(Outstanding::Asked(_)))
     }
 
+    /// What the task has asked for, unless that has been answered.
+    pub fn request_of(&self, task: Task) -> Option<&ReadRequest> {
+        let Outstanding::Asked(id) = self.by_task.get(&task)? else { return None };
+        Some(&self.reads[*id].request)
+    }
+
     pub fn start(&mut self, task: Task, request: ReadRequest, now: Duration) -> Effect {
         assert!(!request.groups.is_empty(), "a read names at least one group");
         let read = self.reads.insert(Read { task, request: request.clone(), began: now, pause: FIRST_PAUSE });

@@ -24,7 +24,7 @@ pub enum Job {
     /// Decide what has been routed to a live subscription.
     Deliver {
         subscription: SubscriptionId,
-        is_bulk: bool,
+        scale: Scale,
     },
     /// Find out which rows the plan's oldest waiting transactions may have moved.
     Locate,
@@ -39,10 +39,25 @@ pub enum Job {
     FirstSync(RequestId),
 }
 
+/// How much work a delivery is part of. Each scale has a queue, so a delivery waits only behind others of its size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Scale {
+    Small,
+    /// The logarithm of the rows that it and others have been given together.
+    Bulk(u8),
+    /// A window that is going live. Those arrive in waves.
+    Opening,
+}
+
+impl Scale {
+    pub fn of_rows(rows: usize) -> Scale {
+        Scale::Bulk(rows.max(1).ilog(16) as u8)
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Class {
-    SmallDeliveries,
-    BulkDeliveries,
+    Deliveries(Scale),
     Moves,
     CatchUps,
     FirstSyncs,
@@ -57,8 +72,7 @@ pub struct Lane(Class, PlanId);
 impl Task {
     fn lane(self) -> Lane {
         let class = match self.job {
-            Job::Deliver { is_bulk: false, .. } => Class::SmallDeliveries,
-            Job::Deliver { is_bulk: true, .. } => Class::BulkDeliveries,
+            Job::Deliver { scale, .. } => Class::Deliveries(scale),
             Job::Locate | Job::Move(_) | Job::Load(_) | Job::Page(_) => Class::Moves,
             Job::FormCohorts | Job::CatchUp(_) => Class::CatchUps,
             Job::FirstSync(_) => Class::FirstSyncs,
@@ -120,7 +134,7 @@ impl Scheduler {
     }
 
     pub fn end_turn(&mut self, lane: Lane, work: usize) {
-        let share = if lane.0 == Class::SmallDeliveries { SMALL_DELIVERY_SHARE } else { 1 };
+        let share = if lane.0 == Class::Deliveries(Scale::Small) { SMALL_DELIVERY_SHARE } else { 1 };
         if self.queues[&lane].is_empty() {
             self.queues.remove(&lane);
         } else {

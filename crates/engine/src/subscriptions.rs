@@ -11,7 +11,7 @@ pub struct Subscription {
     pub plan: PlanId,
     pub params: Params,
     pub identity: Identity,
-    /// The frontier when its first client came.
+    /// The frontier when its first client came, or when it was last dropped from live delivery to make room.
     pub began: Position,
     /// If it is live, a position up to which it needs nothing more. The position does not advance while nothing
     /// is routed to the subscription, so an idle subscription costs nothing.

@@ -171,7 +171,7 @@ async fn await_watermark(
 ) -> Result<FillPart, IngestError> {
     let FinishedRead { table, visible_through, watermark } = read;
     // A first sync can wait for the next batch, and there are too many to wake every node for each.
-    if priority == Priority::Move {
+    if priority <= Priority::Resume {
         leadership.request_flush(watermark);
     }
     leadership.until(|published| published.frontier >= watermark).await?;

@@ -70,7 +70,8 @@ pub struct Page {
 pub enum Priority {
     /// Live clients, which need the rows of a move.
     Move,
-    /// Clients that come from another node, or from long ago. They arrive in waves.
+    /// Clients that come from another node, or from long ago. They arrive in waves. The values of their subqueries
+    /// are read at this priority too, and so are those of first syncs.
     Resume,
     FirstSync,
     /// Anybody who needs a whole table, or a long roll-back. The store lowers a read to this by itself.

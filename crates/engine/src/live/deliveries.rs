@@ -22,7 +22,7 @@ use crate::loads::Asker;
 use crate::progress::{Progress, Span};
 use crate::reach::ViewKey;
 use crate::routing::{Posts, Routed};
-use crate::scheduler::{Job, Task};
+use crate::scheduler::{Job, Scale, Task};
 use crate::window::first_rows::Turn;
 use crate::window::stage::WindowStage;
 
@@ -119,6 +119,11 @@ impl Deliveries {
         barrier.into_iter().chain(self.pending.get(&id).and_then(Pending::decided)).min()
     }
 
+    /// The position up to which the subscription that is furthest behind has decided everything.
+    pub fn oldest(&self) -> Option<Position> {
+        self.pending.values().filter_map(Pending::decided).min()
+    }
+
     /// Holds back the view's readers at a position.
     pub fn raise(&mut self, view: &ViewKey, position: Position) {
         self.barriers.raise(view, position);
@@ -133,7 +138,7 @@ impl Deliveries {
     ) {
         views.into_iter().for_each(|view| self.barriers.lift(view, position));
         for id in self.blocked.remove(&position).into_iter().flatten() {
-            context.scheduler.wake(self.task(id, false));
+            context.scheduler.wake(self.task(id, Scale::Small));
         }
     }
 
@@ -145,7 +150,8 @@ impl Deliveries {
         }
         for (id, bundle) in posts {
             if context.subscriptions.awaiting(id, span.through).is_some() {
-                self.pending_of(context, id, is_bulk).routed.push((span.after, bundle));
+                let scale = if is_bulk { Scale::of_rows(bundle.rows_for_all()) } else { Scale::Small };
+                self.pending_of(context, id, scale).routed.push((span.after, bundle));
                 self.routed += 1;
             }
         }
@@ -217,7 +223,9 @@ impl Deliveries {
     ) {
         for (span, bundle) in bundles.iter().filter(|(span, _)| span.through > position) {
             if context.subscriptions.awaiting(id, span.through).is_some() {
-                self.pending_of(context, id, false).routed.push((span.after.max(position), bundle.clone()));
+                self.pending_of(context, id, Scale::Small)
+                    .routed
+                    .push((span.after.max(position), bundle.clone()));
                 self.routed += 1;
             }
         }
@@ -244,11 +252,13 @@ impl Deliveries {
     /// Has a window that is going live find its fence.
     pub fn open_window(&mut self, context: &mut Context, id: SubscriptionId) {
         let span = Span { after: context.frontier(), through: context.frontier() };
-        let asker = Asker { task: self.task(id, false), priority: Priority::Resume, subscription: None };
+        let asker =
+            Asker { task: self.task(id, Scale::Opening), priority: Priority::Resume, subscription: None };
         self.fences.widen(id, context.reader(id).expect("it is going live"));
         match WindowStage::new(context, (asker, id), (span, None), Vec::new()) {
             Ok(stage) => {
-                self.pending_of(context, id, false).running = Some((span, Work::Window(stage.into())).into())
+                self.pending_of(context, id, Scale::Opening).running =
+                    Some((span, Work::Window(stage.into())).into())
             }
             Err(reason) => self.fall_behind(context, id, reason.cause()),
         }
@@ -257,29 +267,30 @@ impl Deliveries {
     /// Makes the subscription report when it has reached the frontier, by giving it an empty bundle there.
     pub fn await_frontier(&mut self, context: &mut Context, id: SubscriptionId) {
         let after = context.frontier().before();
-        let pending = self.pending_of(context, id, false);
+        let pending = self.pending_of(context, id, Scale::Small);
         if !std::mem::replace(&mut pending.is_awaited, true) {
             pending.routed.push((after, Bundle::union(SmallVec::new(), 0)));
             self.routed += 1;
         }
     }
 
-    fn pending_of(&mut self, context: &mut Context, id: SubscriptionId, is_bulk: bool) -> &mut Pending {
-        let task = self.task(id, is_bulk);
+    fn pending_of(&mut self, context: &mut Context, id: SubscriptionId, scale: Scale) -> &mut Pending {
+        let task = self.task(id, scale);
         self.pending.entry(id).or_insert_with(|| {
             context.scheduler.wake(task);
             Pending::default()
         })
     }
 
-    fn task(&self, subscription: SubscriptionId, is_bulk: bool) -> Task {
-        Task { plan: self.plan, job: Job::Deliver { subscription, is_bulk } }
+    fn task(&self, subscription: SubscriptionId, scale: Scale) -> Task {
+        Task { plan: self.plan, job: Job::Deliver { subscription, scale } }
     }
 
     /// Takes a subscription as far as its first barrier, or as far as the budget goes.
-    pub fn run(&mut self, context: &mut Context, id: SubscriptionId, is_bulk: bool, budget: &mut Budget) {
+    pub fn run(&mut self, context: &mut Context, id: SubscriptionId, scale: Scale, budget: &mut Budget) {
         budget.charge(OVERHEAD);
-        let (small, bulk) = (self.task(id, false), self.task(id, true));
+        let task = |scale| Task { plan: self.plan, job: Job::Deliver { subscription: id, scale } };
+        let (small, own) = (task(Scale::Small), task(scale));
         let (Some(pending), Some(reader)) = (self.pending.get_mut(&id), context.reader(id)) else { return };
         let (span, mut work) = match pending.running.take() {
             // A window that is going live may reach views that live delivery is still hydrating.
@@ -296,9 +307,13 @@ impl Deliveries {
                 let through = self.barriers.first(reader).unwrap_or(context.frontier());
                 let after = pending.decided().expect("a pending subscription has bundles");
                 let ready = pending.routed.iter().filter(|(after, _)| *after < through);
+                let bulk = match scale {
+                    Scale::Bulk(_) => own,
+                    _ => task(Scale::of_rows(ready.clone().map(|(_, it)| it.rows_for_all()).sum())),
+                };
                 if after >= through {
                     return self.blocked.entry(through).or_default().push(id);
-                } else if !is_bulk
+                } else if own != bulk
                     && reader.plan.cost(ready.map(|(_, it)| it.rows()).sum(), 0) > SMALL_DELIVERY
                 {
                     return context.scheduler.wake(bulk);
@@ -314,7 +329,7 @@ impl Deliveries {
                 let work = match context.windows.take_margin(id) {
                     None => Work::Evaluation(Evaluation::new(Progress::Through(delivered), ready)),
                     margin => {
-                        let asker = Asker { task: small, priority: Priority::Move, subscription: None };
+                        let asker = Asker { task: bulk, priority: Priority::Move, subscription: None };
                         let start = (Span { after: delivered, ..span }, margin);
                         let stage =
                             WindowStage::new(context, (asker, id), start, ready.chain(skipped).collect());
@@ -331,7 +346,7 @@ impl Deliveries {
             Ok(turn) => {
                 pending.running = Some(Box::new((span, work)));
                 if turn == Turn::Paused {
-                    context.scheduler.resume(if is_bulk { bulk } else { small });
+                    context.scheduler.resume(own);
                 }
                 return;
             }

@@ -441,7 +441,7 @@ impl Pipeline {
         } else if let Some((_, id)) = largest.filter(|(bytes, _)| *bytes > quarter) {
             self.abandon_move(context, id, CAUSE);
         } else {
-            self.abandon_before(context, Position(u64::MAX), CAUSE);
+            self.shed_older_half(context, CAUSE);
         }
     }
 

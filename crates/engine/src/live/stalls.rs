@@ -9,6 +9,7 @@ use sv_model::Position;
 use super::{Pipeline, Unlocated};
 use crate::context::Context;
 use crate::ids::{MoveId, Set};
+use crate::interface::Effect;
 use crate::reach::ViewKey;
 use crate::scheduler::Job;
 
@@ -67,6 +68,23 @@ impl Pipeline {
             context.end_load(task, id, false);
         }
         !unread.is_empty()
+    }
+
+    /// Gives up on the older half of the log that it has in hand. That is what takes the memory, and those who are
+    /// keeping up need none of it.
+    pub(super) fn shed_older_half(&mut self, context: &mut Context, cause: &'static str) {
+        let spans = self.moves.values().map(|(span, _)| span).chain(self.unlocated.iter().map(|it| &it.span));
+        let oldest = spans.map(|span| span.after).chain(self.deliveries.oldest()).min();
+        let middle = oldest.map_or(u64::MAX, |oldest| oldest.0.midpoint(context.frontier().0) + 1);
+        let first_effect = context.effects.len();
+        self.abandon_before(context, Position(middle), cause);
+        // They may be thousands, and their reads must not take the turns of those who are still live.
+        let (frontier, Context { effects, subscriptions, .. }) = (context.frontier(), context);
+        for effect in &effects[first_effect..] {
+            if let Effect::FellBehind { subscription, .. } = effect {
+                subscriptions.get_mut(*subscription).expect("it has just fallen behind").began = frontier;
+            }
+        }
     }
 
     /// A move's read has failed on a locked table. Returns false if it is to be tried again as it is.

@@ -1,12 +1,12 @@
 //! Only those who need a thing wait for it.
 
-use sv_engine::{Effect, Input, ReadFailure, ReadRequest, SubscriptionId};
-use sv_model::{Group, TableId, Want};
+use sv_engine::{Effect, Input, Limits, Progress, ReadFailure, ReadRequest, SubscriptionId};
+use sv_model::{Group, Priority, TableId, Want};
 
-use crate::database::Write;
+use crate::database::{Database, Write};
 use crate::moves::{follow, node_with, row};
-use crate::node::Node;
-use crate::stories::VISIBLE;
+use crate::node::{LIMITS, Node};
+use crate::stories::{TABLES, VISIBLE};
 
 /// Teams and projects from this number on are not in the store.
 const UNREAD: i64 = 1000;
@@ -110,4 +110,87 @@ fn rows_that_the_store_has_do_not_wait_for_locked_ones_of_the_same_transaction()
         let events = Vec::from_iter(users[..39].iter().map(|id| events_of(&node, *id)));
         assert_eq!(events, Vec::from_iter((0..39).map(|user| 1 - user % 2)), "table {locked} is locked");
     }
+}
+
+#[test]
+fn a_view_is_read_at_a_move_s_priority_only_once_a_live_client_needs_it() {
+    let (mut node, _) = users(1);
+    commit(&mut node, [row(2, 10, [500, 7])]);
+    let priorities = |node: &Node| {
+        let of_rows = node.reads.iter().filter(|(_, it)| matches!(it.want, Want::Rows { .. }));
+        Vec::from_iter(of_rows.map(|(_, it)| it.priority))
+    };
+    let subscription = node.subscribe("tasks", &visible(7));
+    let (request, at) = (node.new_request(), node.engine.mark().frontier());
+    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.work_until_idle();
+    assert_eq!(priorities(&node), [Priority::Resume]);
+    node.answer(0);
+    node.work_until_idle();
+    assert_eq!(priorities(&node), [Priority::Resume]);
+    commit(&mut node, [row(2, 11, [500, 0])]);
+    assert_eq!(priorities(&node), [Priority::Move]);
+}
+
+/// Team 1 has 200 members with windows. Returns how many of them are served before a member of team 2, whose change
+/// comes once theirs is under way.
+fn served_before_a_neighbour(storm: Vec<Write>, change: Vec<Write>) -> usize {
+    let tasks =
+        (0..2000).map(|id| row(0, id, [id / 1000, id])).chain((0..100).map(|id| row(0, 5000 + id, [9, 0])));
+    let members = (1..=200).map(|user| row(2, user, [1, user])).chain([row(2, 0, [2, 0])]);
+    let node = &mut node_with(tasks.chain(members).chain([row(1, 0, [1, 0]), row(1, 1, [2, 9])]));
+    let window = |user| format!("{} ORDER BY assignee DESC, id LIMIT 300", visible(user));
+    let neighbour = Vec::from_iter((0..=200).map(|user| follow(node, &window(user))))[0];
+    let step = |node: &mut Node| {
+        while !node.reads.is_empty() {
+            node.answer(0);
+        }
+        assert!(node.engine.has_work());
+        node.step(Input::Work);
+    };
+    let served = |node: &Node| node.effects.iter().filter(|it| matches!(it, Effect::Deliver { .. })).count();
+    commit(node, storm);
+    while served(node) == 0 {
+        step(node);
+    }
+    commit(node, change);
+    while events_of(node, neighbour) == 0 {
+        step(node);
+    }
+    served(node)
+}
+
+#[test]
+fn a_storm_does_not_hold_up_another_team() {
+    let storms = [vec![row(1, 2, [1, 1])], (0..1000).map(|id| row(0, id, [0, -id])).collect()];
+    let changes =
+        [vec![(1, 1, None)], (0..100).map(|id| row(0, 5000 + id, [9, 1])).collect(), vec![(0, 5000, None)]];
+    for (number, storm) in storms.iter().enumerate() {
+        for change in &changes {
+            let served = served_before_a_neighbour(storm.clone(), change.clone());
+            assert!(served < 20, "{served} were served first, in storm {number}");
+        }
+    }
+}
+
+#[test]
+fn an_overflow_drops_only_those_who_are_behind_and_they_catch_up_like_resumes() {
+    let mut node = Node::new(Database::new(&TABLES), Limits { buffer_bytes: 100_000, ..LIMITS });
+    commit(&mut node, (0..2).flat_map(|id| (0..3).map(move |table| row(table, id, [id, id]))));
+    let users = [0, 1].map(|user| follow(&mut node, &visible(user)));
+    let from = node.engine.mark().frontier();
+    // User 0 waits for a move, while rows pile up behind it.
+    commit(&mut node, [row(1, 2, [0, 2])]);
+    for id in 10.. {
+        commit(&mut node, [row(0, 2 * id, [0, 0]), row(0, 2 * id + 1, [0, 0]), row(0, 1, [1, id])]);
+        if node.engine.position_of(users[0]).is_none() {
+            break;
+        }
+        node.work_until_idle();
+    }
+    assert!(node.engine.position_of(users[1]).is_some());
+    let request = node.new_request();
+    node.step(Input::CatchUp { request, subscription: users[0], from: Progress::Through(from) });
+    node.work_until_idle();
+    assert_eq!(Vec::from_iter(node.reads.iter().map(|(_, it)| it.priority)), [Priority::Resume]);
 }
