@@ -1,17 +1,32 @@
-# A locked table holds up users who need nothing from Postgres (open)
+# A locked table held up users who need nothing from Postgres
 
 ## How it showed
 
-While one user's move waits for the lock, other users of the plan get no change, not even a revocation.
+While one user's move waited for the lock, other users of the plan got no change, not even a revocation (`late/locked-table-holds-up-other-users`, `late/locked-table-uses-up-the-moves`).
 
 ## Cause
 
-A plan's moves are located in order, and only so many may be under way (`engine/src/live/mod.rs`). Since [joins share a list](joins-of-a-large-team.md), a plan of windows can reach that bound sooner. This is from reading the code.
+A plan's subscriptions share three things in live delivery (`engine/src/live/mod.rs`):
+
+- Its changed views are hydrated in log order, so every later change waited behind a view that could not load.
+- It may have 128 moves under way, and one user's could take them all.
+- The moves and the loads of one batch share reads, and a read fails as a whole.
 
 ## Fix
 
-None has been tried yet.
+The serve role tells the engine when a read has failed on a lock. `engine/src/live/stalls.rs` has the rest.
+
+- A move or a load that meets a lock is halved, until only those who need the table are in it.
+- Moves that wait for a lock do not count among the 128. A plan may have 64 of them, and the readers of any more catch up.
+- If views have been loading for six ticks, for whatever reason, and somebody who does not read them is waiting, their readers catch up and the others go on. At most two spans are ahead of a change, so a bystander waits at most 1.2 s.
+
+We did not give each span a hydration of its own. A subscription that waits for one view must have all later changes sifted and located again, and a catch-up does exactly that already.
+
+## Cost
+
+Those who need the locked table may get their rows by catching up, which takes more reads. Clients of the same plan that have to catch up on that node during the lock can share a cohort with them, and then wait too. One read in every 4 s or more queues for the lock in
+Postgres, so it fails, and is halved, only after 2 s.
 
 ## Tests
 
-Expected to fail: [`late/locked-table-holds-up-other-users`](../../tests/known-issues/late/locked-table-holds-up-other-users.mjs), [`late/locked-table-uses-up-the-moves`](../../tests/known-issues/late/locked-table-uses-up-the-moves.mjs).
+`crates/engine/tests/engine/bystanders.rs`, and `every_state_is_right_if_reads_meet_locked_tables` in `random.rs`. Both scripts pass.

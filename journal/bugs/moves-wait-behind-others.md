@@ -14,4 +14,4 @@ None has been tried yet.
 
 ## Tests
 
-Expected to fail: [`store/move-waits-for-anothers-first-sync`](../../tests/known-issues/store/move-waits-for-anothers-first-sync.mjs), [`store/move-queues-behind-first-syncs-sorts`](../../tests/known-issues/store/move-queues-behind-first-syncs-sorts.mjs), [`late/sorts-for-subsets-hold-up-windows`](../../tests/known-issues/late/sorts-for-subsets-hold-up-windows.mjs), [`late/first-syncs-take-the-moves-connections`](../../tests/known-issues/late/first-syncs-take-the-moves-connections.mjs), [`late/storm-holds-up-other-teams`](../../tests/known-issues/late/storm-holds-up-other-teams.mjs).
+Expected to fail: [`store/move-waits-for-anothers-first-sync`](../../tests/known-issues/store/move-waits-for-anothers-first-sync.mjs), [`store/move-queues-behind-first-syncs-sorts`](../../tests/known-issues/store/move-queues-behind-first-syncs-sorts.mjs), [`late/sorts-for-subsets-hold-up-windows`](../../tests/known-issues/late/sorts-for-subsets-hold-up-windows.mjs).

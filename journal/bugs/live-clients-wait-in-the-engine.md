@@ -1,0 +1,27 @@
+# Live clients waited behind first syncs' views, storms and overflows
+
+## How it showed
+
+- Three first syncs with large subqueries delayed another table's move by seconds (`late/first-syncs-take-the-moves-connections`).
+- A move of one row waited for another team's storm of 3,000 windows (`late/storm-holds-up-other-teams`).
+- From reading: at `--buffer-bytes`, every subscription of the plan with anything pending had to catch up, and did so at a move's priority.
+
+## Cause
+
+- Every view was loaded at a move's priority, whoever wanted it (`engine/src/loads.rs`).
+- All of a plan's moves and large deliveries had one queue. A window that had read the store, or was going live, ran in the queue for small deliveries.
+- The last resort for freeing memory gave up on everything in hand.
+
+## Fix
+
+- A view is loaded at a move's priority only for live delivery, and otherwise at a resume's. If live delivery comes to need a view that is loading, the read is made again at a move's priority.
+- Deliveries have a queue for each power of 16 in the rows that they and their like were given together, and windows that are going live have another (`engine/src/scheduler.rs`).
+- An overflow gives up on the older half of the log in hand, as often as it must. Those who are dropped catch up at a resume's priority.
+
+## Cost
+
+First syncs and resumes read their views on the connections for first syncs, or on those for scans if the key has no index. Storms of the same size still share a queue.
+
+## Tests
+
+`crates/engine/tests/engine/bystanders.rs`. The first script passes. In the second the other team's move takes 0.2 s, but [the storm itself is late](storm-of-large-windows.md).
