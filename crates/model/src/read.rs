@@ -74,7 +74,7 @@ pub enum Priority {
     /// are read at this priority too, and so are those of first syncs.
     Resume,
     FirstSync,
-    /// Anybody who needs a whole table, or a long roll-back. The store lowers a read to this by itself.
+    /// Anybody who needs a whole table. The store lowers a fill to this by itself.
     Scan,
     /// Nobody: one store node is copying from another.
     Background,

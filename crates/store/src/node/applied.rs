@@ -16,8 +16,8 @@ pub struct AppliedMark(Mutex<Waiters>);
 struct Waiters {
     applied: Mark,
     heard: Instant,
-    /// The waiting reads, by mark and then in the order in which they came.
-    waiting: BTreeMap<(Mark, u64), oneshot::Sender<()>>,
+    /// The waiting reads, by mark and then in the order in which they came, each with the time at which it came.
+    waiting: BTreeMap<(Mark, u64), (oneshot::Sender<()>, Instant)>,
     tickets: u64,
 }
 
@@ -44,13 +44,23 @@ impl AppliedMark {
         let state = &mut *self.0.lock();
         (state.applied, state.heard) = (applied, Instant::now());
         while let Some(first) = state.waiting.first_entry().filter(|first| first.key().0 <= applied) {
-            _ = first.remove().send(());
+            _ = first.remove().0.send(());
         }
     }
 
     /// The time since the log last delivered anything.
     pub fn silence(&self) -> Duration {
         self.0.lock().heard.elapsed()
+    }
+
+    pub fn longest_wait(&self) -> Duration {
+        self.0
+            .lock()
+            .waiting
+            .values()
+            .map(|(_, since)| *since)
+            .min()
+            .map_or(Duration::ZERO, |it| it.elapsed())
     }
 
     pub async fn wait_for(&self, mark: Mark) {
@@ -61,7 +71,7 @@ impl AppliedMark {
             }
             let (wake, reached) = oneshot::channel();
             state.tickets += 1;
-            state.waiting.insert((mark, state.tickets), wake);
+            state.waiting.insert((mark, state.tickets), (wake, Instant::now()));
             (Ticket(self, (mark, state.tickets)), reached)
         };
         reached.await.expect("only its ticket removes a reader unwoken");

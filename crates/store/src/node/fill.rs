@@ -95,7 +95,7 @@ async fn fill_from_source(
             }
         }
         if intake.is_refused() {
-            session.fills.refuse(intake.refusals());
+            session.fills.refuse(&intake);
             return Ok(());
         }
     }

@@ -1,5 +1,6 @@
 //! The groups that are waiting to be filled, or are being filled. A group is filled once however many readers ask
-//! for it, and groups that are waiting for the same turn are filled together.
+//! for it, and groups that are waiting for the same turn are filled together. Only a reader who would otherwise wait
+//! long for a less urgent fill has its groups read a second time.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
@@ -7,16 +8,21 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
-use sv_model::{ArrangementId, Group};
+use sv_model::{ArrangementId, Catalog, Group};
 use sv_ports::{Outage, Priority, StoreError, watch};
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
+
+use crate::replica::{Intake, RowsVersion};
 
 const MAX_GROUPS_PER_FILL: usize = 65_536;
 /// With more groups than this in the queue, readers are told to come back later.
 const MAX_GROUPS: usize = 1_000_000;
 /// It costs the source a long read to find that a group is too large, so that is remembered for a while.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
+/// A less urgent fill may have any number of other people's rows to read, or be queueing at the source. A reader that
+/// has waited this long for one asks for its own groups at its own priority too.
+const PATIENCE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct FillQueue {
@@ -32,7 +38,14 @@ struct QueueState {
     added: VecDeque<Arc<SharedFill>>,
     /// For each priority and arrangement, the fill that has not started and that any reader may add groups to.
     open: BTreeMap<(Priority, ArrangementId), Arc<SharedFill>>,
-    refused: BTreeMap<Group, (Instant, StoreError)>,
+    refused: BTreeMap<Group, Refusal>,
+}
+
+struct Refusal {
+    why: StoreError,
+    at: Instant,
+    /// That of the rows which were refused.
+    version: RowsVersion,
 }
 
 /// One fill of some groups of an arrangement, for any number of readers.
@@ -59,66 +72,84 @@ impl SharedFill {
         }
     }
 
-    /// A reader joins a less urgent fill only if that is already under way, and will not give up on the source.
-    fn can_serve(&self, priority: Priority) -> bool {
-        self.priority <= priority || self.priority != Priority::Background && self.state.lock().has_started
+    /// A patient reader joins a less urgent fill if that is already under way, and will not give up on the source.
+    fn can_serve(&self, priority: Priority, is_patient: bool) -> bool {
+        self.priority <= priority
+            || is_patient && self.priority != Priority::Background && self.state.lock().has_started
     }
 
     fn has_room_for(&self, group: &Group) -> bool {
         self.arrangement == group.arrangement && self.state.lock().groups.len() < MAX_GROUPS_PER_FILL
     }
 
-    /// `own` is how many of its groups the caller wants.
-    async fn wait(&self, own: usize) -> Result<(), StoreError> {
+    /// `wanted` is the caller's groups, in ascending order.
+    async fn wait(&self, wanted: &[Group]) -> Result<(), StoreError> {
+        let is_shared = || self.state.lock().groups.iter().any(|group| wanted.binary_search(group).is_err());
         match self.outcome.until(Option::clone).await {
             // The source may have objected to another reader's key, so this reader is to ask again alone.
-            Err(StoreError::Invalid(_)) if own < self.state.lock().groups.len() => Ok(()),
+            Err(StoreError::Invalid(_)) if is_shared() => Ok(()),
             outcome => outcome,
         }
     }
 }
 
+async fn wait_for_all(fills: &[Arc<SharedFill>], wanted: &[Group]) -> Result<(), StoreError> {
+    for fill in fills {
+        fill.wait(wanted).await?;
+    }
+    Ok(())
+}
+
 impl FillQueue {
-    /// Waits until the groups are worth looking for again. Their fills go on even if the caller gives up. With
-    /// `alone`, the fills that it adds take no other reader's groups.
+    /// Waits until the groups, which must be in ascending order, are worth looking for again. Their fills go on even
+    /// if the caller gives up. With `alone`, the fills that it adds take no other reader's groups.
     pub async fn fill(&self, groups: &[Group], priority: Priority, alone: bool) -> Result<(), StoreError> {
-        for (fill, own) in self.add(groups, priority, alone)? {
-            fill.wait(own).await?;
+        let joined = self.add(groups, priority, alone, true)?;
+        let is_held_up = |group: &&Group| self.state.lock().fills.contains_key(*group);
+        let overtake = async {
+            sleep(PATIENCE).await;
+            let left = Vec::from_iter(groups.iter().filter(is_held_up).cloned());
+            wait_for_all(&self.add(&left, priority, alone, false)?, groups).await
+        };
+        tokio::select! {
+            biased;
+            outcome = wait_for_all(&joined, groups) => outcome,
+            outcome = overtake, if joined.iter().any(|fill| fill.priority > priority) => outcome,
         }
-        Ok(())
     }
 
-    /// Returns each fill that has some of the groups, with their number.
+    /// Returns each fill that has some of the groups.
     fn add(
         &self,
         groups: &[Group],
         priority: Priority,
         alone: bool,
-    ) -> Result<Vec<(Arc<SharedFill>, usize)>, StoreError> {
+        is_patient: bool,
+    ) -> Result<Vec<Arc<SharedFill>>, StoreError> {
         let queue = &mut *self.state.lock();
-        queue.refused.retain(|_, (at, _)| at.elapsed() < REFUSAL_MEMORY);
-        if let Some((_, refusal)) = groups.iter().find_map(|group| queue.refused.get(group)) {
-            return Err(refusal.clone());
+        if let Some(refusal) = groups.iter().find_map(|group| queue.refused.get(group)) {
+            return Err(refusal.why.clone());
         }
         if queue.fills.len() > MAX_GROUPS {
             return Err(Outage::Overloaded.into());
         }
-        let (mut joined, mut latest) = (Vec::<(Arc<SharedFill>, usize)>::new(), None::<Arc<SharedFill>>);
+        let (mut joined, mut latest) = (Vec::new(), None::<Arc<SharedFill>>);
         for group in groups {
             let priority = priority.for_rows_of(group);
-            let fill =
-                queue.fills.get(group).filter(|fill| fill.can_serve(priority)).cloned().unwrap_or_else(
-                    || {
-                        let fill = latest.take().filter(|fill| fill.has_room_for(group));
-                        let fill = fill.unwrap_or_else(|| self.find_room(queue, group, priority, alone));
-                        fill.state.lock().groups.push(group.clone());
-                        queue.fills.insert(group.clone(), fill.clone());
-                        latest.insert(fill).clone()
-                    },
-                );
-            match joined.iter_mut().rfind(|(other, _)| Arc::ptr_eq(other, &fill)) {
-                Some((_, count)) => *count += 1,
-                None => joined.push((fill, 1)),
+            let fill = queue
+                .fills
+                .get(group)
+                .filter(|fill| fill.can_serve(priority, is_patient))
+                .cloned()
+                .unwrap_or_else(|| {
+                    let fill = latest.take().filter(|fill| fill.has_room_for(group));
+                    let fill = fill.unwrap_or_else(|| self.find_room(queue, group, priority, alone));
+                    fill.state.lock().groups.push(group.clone());
+                    queue.fills.insert(group.clone(), fill.clone());
+                    latest.insert(fill).clone()
+                });
+            if !joined.iter().rev().any(|other| Arc::ptr_eq(other, &fill)) {
+                joined.push(fill);
             }
         }
         Ok(joined)
@@ -184,8 +215,18 @@ impl FillQueue {
         fill.outcome.send_replace(Some(outcome));
     }
 
-    pub fn refuse(&self, refusals: impl Iterator<Item = (Group, StoreError)>) {
-        self.state.lock().refused.extend(refusals.map(|(group, why)| (group, (Instant::now(), why))));
+    /// Remembers the groups that the intake has refused.
+    pub fn refuse(&self, intake: &Intake) {
+        let refusal = |why| Refusal { why, at: Instant::now(), version: intake.version.clone() };
+        self.state.lock().refused.extend(intake.refusals().map(|(group, why)| (group, refusal(why))));
+    }
+
+    /// Forgets the refusals that are old, and those whose table has since been truncated or rewritten.
+    pub fn forget_refusals(&self, catalog: &Catalog) {
+        self.state.lock().refused.retain(|group, Refusal { at, version, .. }| {
+            at.elapsed() < REFUSAL_MEMORY
+                && RowsVersion::of(catalog, group.arrangement).as_ref() == Some(version)
+        });
     }
 
     pub fn is_refused(&self, group: &Group) -> bool {

@@ -45,14 +45,15 @@ pub async fn run(session: &Arc<StoreSession>) -> Infallible {
 }
 
 /// Maintains `caught_up`. A node that was down or cut off has to replay the log, and until it has, reads and shards
-/// should stay with the other nodes.
+/// should stay with the other nodes. The same goes for a node that falls behind, which shows in that its reads wait.
 pub async fn catch_up(session: &StoreSession) -> Infallible {
     let mut in_doubt_until = Instant::now();
     loop {
         if session.is_silent() {
             in_doubt_until = Instant::now() + DOUBT_AFTER_SILENCE;
         }
-        if !session.caught_up.load(Relaxed) || Instant::now() < in_doubt_until {
+        let is_in_doubt = Instant::now() < in_doubt_until || session.longest_wait() > RETRY_DELAY;
+        if !session.caught_up.load(Relaxed) || is_in_doubt {
             let caught_up = is_current(session).await;
             if session.caught_up.swap(caught_up, Relaxed) != caught_up {
                 tracing::info!(caught_up, "the store has compared its place in the log with its peers'");
@@ -62,15 +63,21 @@ pub async fn catch_up(session: &StoreSession) -> Infallible {
     }
 }
 
+/// If the node is behind, the reads that wait here are sent on to the peers that are ahead.
 async fn is_current(session: &StoreSession) -> bool {
     let holders = kept(session).iter().map(|shard| session.context.peers.holders(shard));
     let Some(holders) = holders.collect::<Option<Vec<_>>>() else { return false };
     let nodes: BTreeSet<_> = holders.into_iter().flatten().collect();
     let inquire = |node| ask::<HistoryInventory>(session, node, Priority::Move, PeerRequest::Inventory);
-    let marks =
-        join_all(nodes.into_iter().map(inquire)).await.into_iter().flatten().map(|theirs| theirs.mark);
-    let Some(newest) = marks.max() else { return true };
-    session.wait_for(newest, CLOSE_BEHIND).await.is_ok()
+    let peers = Vec::from_iter(join_all(nodes.into_iter().map(inquire)).await.into_iter().flatten());
+    let Some(newest) = peers.iter().map(|peer| peer.mark).max() else { return true };
+    let is_current = session.wait_for(newest, CLOSE_BEHIND).await.is_ok();
+    if !is_current {
+        let own = session.replica.coverage().mark;
+        let ahead = peers.iter().filter(|peer| peer.mark > own);
+        session.give_way(ahead.flat_map(|peer| peer.complete.iter()).collect());
+    }
+    is_current
 }
 
 pub async fn gain(session: &Arc<StoreSession>) {

@@ -87,6 +87,7 @@ pub async fn copy_resident(
             (cursor.next, from) = (0, 0);
             continue;
         }
+        session.fills.forget_refusals(&session.replica.coverage().catalog);
         let is_missing = |group: &_| !resident.contains(group) && !session.fills.is_refused(group);
         let mut groups: Vec<_> = list.groups.into_iter().filter(is_missing).collect();
         groups.sort();

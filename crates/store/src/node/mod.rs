@@ -12,6 +12,7 @@ mod peer_fill;
 mod salvage;
 mod session;
 mod supervise;
+mod unpaid;
 mod wide_reads;
 
 use std::sync::Arc;

@@ -7,16 +7,19 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use sv_model::{Mark, Position, Row};
-use sv_ports::{CopyStatus, Outage, Page, Priority, Read, Shard, ShardSet, StoreError, Turns, Want, watch};
+use sv_ports::{
+    CopyStatus, Outage, Page, Priority, Read, Shard, ShardSet, StoreError, Turn, Turns, Want, watch,
+};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::NodeContext;
 use super::applied::AppliedMark;
 use super::fill_queue::FillQueue;
+use super::unpaid::Unpaid;
 use super::wide_reads::WideReads;
 use crate::DiskError;
-use crate::replica::{Intake, PageBuilder, ReadOutcome, Replica, ReplicaError, ShardRange, long_key_bytes};
+use crate::replica::{Intake, PageBuilder, ReadOutcome, Replica, ReplicaError, ShardRange};
 
 /// For up to this many groups, a look in memory takes less time than handing the read to another thread.
 const INLINE_GROUPS: usize = 256;
@@ -35,6 +38,14 @@ pub fn new_turns() -> Turns {
     })
 }
 
+/// How many long reads of each priority run at once. Those are sorts, long roll-backs and the rows of whole tables.
+fn new_long_turns() -> Turns {
+    Turns::new(|priority| match priority {
+        Priority::Move | Priority::Resume | Priority::FirstSync => 4,
+        Priority::Scan | Priority::Background => 2,
+    })
+}
+
 /// Random, and only ever compared for equality. It tells a peer that this node has opened its disk again.
 pub type SessionId = u64;
 
@@ -47,10 +58,14 @@ pub struct StoreSession {
     pub shards_changed: Notify,
     /// Whether it has replayed what it missed while it was closed, or cut off from the log.
     pub caught_up: AtomicBool,
+    /// Each time that the node finds itself behind a peer: a count of those times, and the shards that such peers have.
+    overtaken: watch::Sender<(u64, ShardSet)>,
     applied: AppliedMark,
     /// It is set when the session must end.
     failure: watch::Sender<Option<DiskError>>,
+    unpaid: Unpaid,
     turns: Turns,
+    long_turns: Turns,
     /// Dropping it tells the [`Closer`] that nobody uses the replica any more, so it must be the last field.
     _in_use: oneshot::Sender<()>,
 }
@@ -87,7 +102,10 @@ impl StoreSession {
             shards_changed: Notify::new(),
             caught_up: AtomicBool::new(false),
             failure: watch::Sender::new(None),
+            unpaid: Unpaid::default(),
             turns: new_turns(),
+            long_turns: new_long_turns(),
+            overtaken: watch::Sender::default(),
             _in_use: in_use,
         };
         (Arc::new(session), Closer(unused))
@@ -117,8 +135,15 @@ impl StoreSession {
         priority: Priority,
         work: impl FnOnce(&Replica) -> Result<T, E> + Send + 'static,
     ) -> Result<T, StoreError> {
-        // The work keeps its turn even if its caller leaves, since its thread is still busy.
-        let turn = self.turns.take(priority).await;
+        self.work_in(self.turns.take(priority).await, work).await
+    }
+
+    /// The work keeps its turn even if its caller leaves, since its thread is still busy.
+    async fn work_in<T: Send + 'static, E: Into<ReplicaError>>(
+        self: &Arc<Self>,
+        turn: Turn,
+        work: impl FnOnce(&Replica) -> Result<T, E> + Send + 'static,
+    ) -> Result<T, StoreError> {
         self.work(move |replica| (work(replica), turn).0).await
     }
 
@@ -146,7 +171,7 @@ impl StoreSession {
     ) -> Result<(), StoreError> {
         let intake =
             self.work(move |replica| intake.finish(replica, visible_through).map(|()| intake)).await?;
-        self.fills.refuse(intake.refusals());
+        self.fills.refuse(&intake);
         Ok(())
     }
 
@@ -199,6 +224,35 @@ impl StoreSession {
         timeout(limit, self.applied.wait_for(mark)).await.map_err(|_| Outage::Behind.into())
     }
 
+    /// For how long the read or fill that has waited longest for the log has done so.
+    pub fn longest_wait(&self) -> Duration {
+        self.applied.longest_wait()
+    }
+
+    /// Sends away the reads that are waiting for the log or for a fill, if they are only of these shards.
+    pub fn give_way(&self, shards: ShardSet) {
+        self.overtaken.send_modify(|(count, latest)| (*count, *latest) = (*count + 1, shards));
+    }
+
+    /// Gives up a wait if this node turns out to be behind peers that can answer the read.
+    async fn unless_overtaken(
+        &self,
+        read: &Read,
+        wait: impl Future<Output = Result<(), StoreError>>,
+    ) -> Result<(), StoreError> {
+        let overtaken = async {
+            let (before, _) = self.overtaken.get();
+            let has_all =
+                |theirs: &ShardSet| read.groups.iter().all(|group| theirs.contains(Shard::of(group)));
+            self.overtaken.until(|(count, theirs)| (*count > before && has_all(theirs)).then_some(())).await
+        };
+        tokio::select! {
+            biased;
+            outcome = wait => outcome,
+            () = overtaken => Err(Outage::Behind.into()),
+        }
+    }
+
     pub async fn read(self: &Arc<Self>, read: Read, may_fill: bool) -> Result<Page, StoreError> {
         let began = Instant::now();
         let (kind, mark) = match read.want {
@@ -207,7 +261,7 @@ impl StoreSession {
             Want::Changes { through, .. } => ("changes", Mark::whole(through)),
         };
         let answer = async {
-            self.wait_for(mark, self.context.config.position_timeout).await?;
+            self.unless_overtaken(&read, self.wait_for(mark, self.context.config.position_timeout)).await?;
             if !read.is_within(&self.replica.coverage().catalog.lineage) {
                 return Err(Outage::Stale.into());
             }
@@ -226,22 +280,24 @@ impl StoreSession {
 
     async fn read_from_disk(self: &Arc<Self>, read: Arc<Read>, may_fill: bool) -> Result<Page, StoreError> {
         let deadline = Instant::now() + self.context.config.fill_timeout;
-        let (mut priority, mut fills, mut filled_bytes) = (read.turn_priority(), 0, 0);
+        let (mut is_long, mut fills, mut bill) =
+            (read.turn_priority() >= Priority::Scan, 0, self.unpaid.open_bill());
         loop {
-            let (shared, may_be_slow) = (read.clone(), priority >= Priority::Scan);
-            match self.work_at(priority, move |replica| replica.read(&shared, may_be_slow)).await? {
+            let turns = if is_long { &self.long_turns } else { &self.turns };
+            let (shared, turn) = (read.clone(), turns.take(read.priority).await);
+            match self.work_in(turn, move |replica| replica.read(&shared, is_long)).await? {
                 ReadOutcome::Page(page) => {
                     self.wide_reads.note(&read);
-                    return Ok(Page { filled_bytes, ..page });
+                    return Ok(Page { filled_bytes: bill.settle(&read, &self.replica), ..page });
                 }
-                ReadOutcome::Slow => priority = Priority::Scan,
+                ReadOutcome::Slow => is_long = true,
                 ReadOutcome::Missing(groups) if fills < MAX_FILLS && (may_fill || groups.is_empty()) => {
-                    let filled = self.fills.fill(&groups, read.priority, fills > 0);
+                    bill.groups.extend_from_slice(&groups);
+                    self.fills.forget_refusals(&self.replica.coverage().catalog);
+                    let filled =
+                        self.unless_overtaken(&read, self.fills.fill(&groups, read.priority, fills > 0));
                     let late = |_| Outage::Source("the rows are still being read from the database".into());
                     timeout_at(deadline, filled).await.map_err(late)??;
-                    let locations = groups.iter().filter_map(|group| self.replica.resident.get(group));
-                    filled_bytes += locations.map(|location| location.bytes).sum::<u64>();
-                    filled_bytes += groups.iter().map(long_key_bytes).sum::<u64>();
                     fills += 1;
                 }
                 ReadOutcome::Missing(_) => return Err(Outage::NotResident.into()),

@@ -1,13 +1,14 @@
 //! A store node's main loop: open the disk, follow the log, and start again if either fails.
 
 use std::convert::Infallible;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::BoxStream;
+use futures::stream::{BoxStream, Peekable};
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use sv_model::{Checkpoint, Mark};
+use sv_model::{Batch, Checkpoint, Mark};
 use sv_ports::{LogEvent, Priority, watch};
 use tokio::time::{Instant, sleep};
 
@@ -23,8 +24,10 @@ const UNREADABLE_PATIENCE: Duration = Duration::from_secs(10);
 const UNREADABLE_MEMORY: Duration = Duration::from_secs(600);
 /// The pause between two steps of the sweep, which keeps it to a small share of a core.
 const SWEEP_PAUSE: Duration = Duration::from_millis(10);
+/// At most this many batches are applied as one.
+const MOST_BATCHES: usize = 256;
 
-type Events = BoxStream<'static, LogEvent>;
+type Events = Peekable<BoxStream<'static, LogEvent>>;
 
 enum SessionEnd {
     Stopped,
@@ -104,11 +107,11 @@ impl Supervisor {
     async fn resume(&self, recovered: Result<Option<Replica>, DiskError>) -> SessionEnd {
         match recovered {
             Ok(Some(replica)) => {
-                let events = self.context.log.follow(Some(replica.place()));
+                let events = self.context.log.follow(Some(replica.place())).peekable();
                 self.serve(replica, events).await
             }
             Ok(None) => {
-                let mut events = self.context.log.follow(None);
+                let mut events = self.context.log.follow(None).peekable();
                 tokio::select! {
                     biased;
                     ending = self.stopped() => ending,
@@ -207,6 +210,7 @@ async fn follow(session: &Arc<StoreSession>, mut events: Events) -> SessionEnd {
             }
             Some(LogEvent::Start(start)) => return SessionEnd::Outdated(start, events),
             Some(LogEvent::Batch(batch)) => {
+                let batch = with_backlog(batch, &mut events, session.context.config.chunk_bytes);
                 session.work(move |replica| replica.apply(&batch)).await == Ok(true)
             }
             None => false,
@@ -214,9 +218,34 @@ async fn follow(session: &Arc<StoreSession>, mut events: Events) -> SessionEnd {
         session.announce_mark();
         if !continues {
             sleep(RETRY_DELAY).await;
-            events = session.context.log.follow(Some(session.replica.place()));
+            events = session.context.log.follow(Some(session.replica.place())).peekable();
         }
     }
+}
+
+/// Adds the batches that are already waiting, up to about `limit_bytes`. Each application costs a hand-over between
+/// threads and a write, so a node that applied its backlog one batch at a time might never gain on the log.
+fn with_backlog(mut batch: Arc<Batch>, events: &mut Events, limit_bytes: usize) -> Arc<Batch> {
+    let is_plain = |batch: &Batch| batch.transactions.iter().all(|it| it.catalog.is_none());
+    let (mut bytes, most) = (batch.bytes(), if is_plain(&batch) { MOST_BATCHES } else { 1 });
+    for _ in 1..most {
+        let continues = |event: &LogEvent| match event {
+            LogEvent::Batch(next) => (next.epoch, next.from) == (batch.epoch, batch.to) && is_plain(next),
+            LogEvent::Start(_) => false,
+        };
+        if !batch.to.is_whole() || bytes >= limit_bytes {
+            break;
+        }
+        let Some(Some(LogEvent::Batch(next))) = Pin::new(&mut *events).next_if(continues).now_or_never()
+        else {
+            break;
+        };
+        bytes += next.bytes();
+        let joined = Arc::make_mut(&mut batch);
+        joined.transactions.extend_from_slice(&next.transactions);
+        joined.to = next.to;
+    }
+    batch
 }
 
 async fn save(session: &Arc<StoreSession>) -> Infallible {
@@ -254,5 +283,35 @@ async fn repeat_wide_reads(session: &Arc<StoreSession>) -> Infallible {
                 session.work_at(Priority::Background, move |replica| own.wide_reads.repeat(replica)).await;
             sleep(3 * began.elapsed()).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sv_fixtures::sample;
+    use sv_model::{Position, Transaction};
+
+    use super::*;
+
+    /// The one transaction at the position.
+    fn batch(position: u64, has_catalog: bool) -> Arc<Batch> {
+        let (from, position) = (Mark::whole(Position(position - 1)), Position(position));
+        let (catalog, changes) =
+            (has_catalog.then(sample::catalog), [sample::change()].into_iter().collect());
+        let transactions = vec![Transaction { position, xid: 1, committed_at: 0, catalog, changes }];
+        Arc::new(Batch { epoch: sample::EPOCH, from, to: Mark::whole(position), transactions })
+    }
+
+    #[test]
+    fn a_backlog_is_applied_together_up_to_a_gap_a_catalog_or_the_limit() {
+        let batches = [1, 2, 3, 5, 6, 7, 8, 9, 10, 11, 12, 13].map(|position| batch(position, position == 7));
+        let limit_bytes = 4 * batches[0].bytes();
+        let mut events = futures::stream::iter(batches.map(LogEvent::Batch)).boxed().peekable();
+        let mut applied = Vec::new();
+        while let Some(Some(LogEvent::Batch(first))) = events.next().now_or_never() {
+            let joined = with_backlog(first, &mut events, limit_bytes);
+            applied.push((joined.from.position.0, joined.transactions.len(), joined.to.position.0));
+        }
+        assert_eq!(applied, [(0, 3, 3), (4, 2, 6), (6, 1, 7), (7, 4, 11), (11, 2, 13)]);
     }
 }

@@ -47,7 +47,7 @@ pub struct Intake {
     lease: SpaceLease,
     id: ArrangementId,
     table: Arc<Table>,
-    version: RowsVersion,
+    pub version: RowsVersion,
 }
 
 impl Intake {

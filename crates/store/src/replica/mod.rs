@@ -37,6 +37,7 @@ pub use read::{PageBuilder, ReadOutcome};
 pub use resident::long_key_bytes;
 use sv_model::{Batch, Checkpoint, Epoch, Group, KeySpec, Mark, Position, SourceHistory};
 use sv_ports::{Outage, Read, ResumePoint, Shard, ShardSet, StoreError, Want};
+pub use writer::RowsVersion;
 
 use crate::Config;
 use crate::disk::{DiskError, FailStop, Volume};

@@ -255,9 +255,12 @@ impl<'a> OrderedRead<'a> {
             }
             from = stretch.end;
         }
-        let growth = runs.bytes().saturating_sub(bytes);
+        let run_bytes = runs.bytes();
         drop(runs);
-        self.replica.sorted_keys.grow(growth);
+        if run_bytes > bytes {
+            self.index.lock().entry(location.space).and_modify(|keys| keys.run_bytes = run_bytes);
+            self.replica.sorted_keys.grow(run_bytes - bytes);
+        }
         Ok(visited + count)
     }
 
@@ -360,7 +363,7 @@ impl<'a> OrderedRead<'a> {
     /// It keeps the `count` that the read needs even if the cache is short of memory, or the read would scan it again.
     fn sort(&mut self, group: &Group, from: &SortKey, count: usize) -> Result<SortedRun, Stop> {
         let (replica, mut run) = (self.replica, SortedRun::new(self.at));
-        let table = self.table_of(group).clone();
+        let (table, mut sorting) = (self.table_of(group).clone(), replica.sorted_keys.begin_sort());
         let mut scan = Read {
             groups: vec![group.clone()],
             want: Want::Rows { at: self.at },
@@ -381,7 +384,7 @@ impl<'a> OrderedRead<'a> {
                     table.primary_key_of(row),
                 );
             }
-            run.shrink_to(replica.sorted_keys.run_limit(), from, (count, self.room_for_keys()));
+            run.shrink_to(sorting.limit(&run), from, (count, self.room_for_keys()));
             scan.after = page.more;
             if scan.after.is_none() {
                 return Ok(run);

@@ -104,6 +104,8 @@ impl FirstKey {
 pub struct GroupKeys {
     pub first: Option<FirstKey>,
     pub runs: Arc<Mutex<Runs>>,
+    /// The size of the runs when it was last looked at. It stands in for them while a reader has their lock.
+    pub run_bytes: usize,
 }
 
 /// The keys in one order, by their groups' spaces. A space is never used again, so the runs of a group that has been
@@ -139,12 +141,42 @@ pub struct SortedKeys {
     run_limit: AtomicUsize,
     /// The clock by which runs age. It ticks with each save.
     tick: AtomicU32,
+    /// One sweep runs at a time. Several would each tighten the limits, and together empty the cache.
+    sweeping: Mutex<()>,
+    /// How many runs are being built, and their size.
+    sorting: Mutex<(usize, usize)>,
+}
+
+/// Accounts for a run while it is being built. All of those together may take about as much as the largest run.
+pub struct Sorting<'a> {
+    keys: &'a SortedKeys,
+    bytes: usize,
+}
+
+impl Sorting<'_> {
+    /// Notes the run's size, and returns its limit. That is what the others leave, or else an equal share.
+    pub fn limit(&mut self, run: &SortedRun) -> usize {
+        let (count, total) = &mut *self.keys.sorting.lock();
+        let (room, others) = (self.keys.max_bytes / 2, *total - self.bytes);
+        let limit =
+            room.saturating_sub(others).max(room / *count).clamp(SMALLEST_RUN_LIMIT, self.keys.run_limit());
+        self.bytes = run.bytes.min(limit);
+        *total = others + self.bytes;
+        limit
+    }
+}
+
+impl Drop for Sorting<'_> {
+    fn drop(&mut self) {
+        let (count, total) = &mut *self.keys.sorting.lock();
+        (*count, *total) = (*count - 1, *total - self.bytes);
+    }
 }
 
 impl SortedKeys {
     pub fn new(max_bytes: usize) -> SortedKeys {
-        let (orders, bytes, tick) = Default::default();
-        SortedKeys { orders, bytes, max_bytes, run_limit: (max_bytes / 2).into(), tick }
+        let (orders, bytes, tick, sweeping, sorting) = Default::default();
+        SortedKeys { orders, bytes, max_bytes, run_limit: (max_bytes / 2).into(), tick, sweeping, sorting }
     }
 
     pub fn index(&self, order: &Order) -> Arc<OrderIndex> {
@@ -155,7 +187,12 @@ impl SortedKeys {
         self.bytes.load(Relaxed)
     }
 
-    pub fn run_limit(&self) -> usize {
+    pub fn begin_sort(&self) -> Sorting<'_> {
+        self.sorting.lock().0 += 1;
+        Sorting { keys: self, bytes: 0 }
+    }
+
+    fn run_limit(&self) -> usize {
         self.run_limit.load(Relaxed).max(SMALLEST_RUN_LIMIT)
     }
 
@@ -168,6 +205,7 @@ impl SortedKeys {
         if bytes == 0 || self.bytes.fetch_add(bytes, Relaxed) + bytes <= self.max_bytes {
             return;
         }
+        let Some(_sweeping) = self.sweeping.try_lock() else { return };
         let mut idle = LONGEST_IDLE;
         while self.sweep(idle) > self.max_bytes / 4 * 3 && idle > 0 {
             if idle <= SHORTEST_IDLE && self.run_limit() > SMALLEST_RUN_LIMIT {
@@ -179,7 +217,9 @@ impl SortedKeys {
     }
 
     pub fn tick(&self) {
-        if self.tick.fetch_add(1, Relaxed).is_multiple_of(LONGEST_IDLE / 60) {
+        if self.tick.fetch_add(1, Relaxed).is_multiple_of(LONGEST_IDLE / 60)
+            && let Some(_sweeping) = self.sweeping.try_lock()
+        {
             self.sweep(LONGEST_IDLE);
         }
         if self.bytes() < self.max_bytes / 2 {
@@ -187,28 +227,85 @@ impl SortedKeys {
         }
     }
 
-    /// Drops the runs that have been idle for so many ticks, and shortens the others. Returns the bytes that are left.
+    /// Drops the runs that have been idle for so many ticks, and shortens the others. Returns the bytes that are left,
+    /// apart from those of the runs that are being read.
     fn sweep(&self, idle: u32) -> usize {
         let (now, limit, mut bytes) = (self.now(), self.run_limit(), 0);
-        let mut keep = |GroupKeys { first, runs }: &mut GroupKeys| {
+        let (before, mut busy_bytes) = (self.bytes(), 0);
+        let mut keep = |GroupKeys { first, runs, run_bytes }: &mut GroupKeys| {
             first.take_if(|first| now.saturating_sub(first.read_at) >= idle);
             bytes += first.as_ref().map_or(0, FirstKey::bytes);
-            // A reader that is sorting a large group is not waited for. It accounts for the result.
-            let Some(mut runs) = runs.try_lock() else { return true };
+            // A reader that is sorting a large group is not waited for. It accounts for what it adds.
+            let Some(mut runs) = runs.try_lock() else {
+                busy_bytes += *run_bytes;
+                return true;
+            };
             // The run behind a first key that is in use will be needed when the group next changes.
             let is_first =
                 |run: &SortedRun| first.as_ref().is_some_and(|first| run.covers.contains(&first.gap.start));
             runs.0.retain(|run| now.saturating_sub(run.read_at) < idle || is_first(run));
             runs.0.iter_mut().for_each(|run| run.shrink_to(limit, &run.covers.start.clone(), (0, 0)));
-            bytes += runs.bytes();
+            *run_bytes = runs.bytes();
+            bytes += *run_bytes;
             !runs.0.is_empty()
         };
-        self.orders.lock().retain(|_, index| {
-            let mut groups = index.lock();
-            groups.retain(|_, keys| keep(keys));
-            !groups.is_empty()
-        });
-        self.bytes.store(bytes, Relaxed);
+        // Only the readers of the order that is being swept wait.
+        let indexes = Vec::from_iter(self.orders.lock().values().cloned());
+        indexes.into_iter().for_each(|index| index.lock().retain(|_, keys| keep(keys)));
+        self.orders.lock().retain(|_, index| Arc::strong_count(index) > 1 || !index.lock().is_empty());
+        // What readers have added meanwhile stays counted.
+        self.bytes.fetch_add(bytes + busy_bytes, Relaxed);
+        self.bytes.fetch_sub(before, Relaxed);
         bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAX_BYTES: usize = 1 << 20;
+
+    fn run_of(bytes: usize) -> SortedRun {
+        SortedRun { bytes, ..SortedRun::new(Position(1)) }
+    }
+
+    /// Gives a group a run, and returns its runs.
+    fn add(keys: &SortedKeys, space: Space, bytes: usize) -> Arc<Mutex<Runs>> {
+        let runs = Arc::new(Mutex::new(Runs(vec![run_of(bytes)])));
+        let group = GroupKeys { first: None, runs: runs.clone(), run_bytes: bytes };
+        keys.index(&Order { columns: Vec::new() }).lock().insert(space, group);
+        keys.grow(bytes);
+        runs
+    }
+
+    #[test]
+    fn a_reader_leaves_the_limits_alone_while_another_is_making_room() {
+        let keys = SortedKeys::new(MAX_BYTES);
+        let sweeping = keys.sweeping.lock();
+        let runs = Vec::from_iter((0..8).map(|space| add(&keys, space, MAX_BYTES / 4)));
+        assert!(keys.run_limit() == MAX_BYTES / 2 && runs.iter().all(|runs| runs.lock().bytes() > 0));
+        drop(sweeping);
+        keys.grow(1);
+        assert!(keys.bytes() <= MAX_BYTES);
+    }
+
+    #[test]
+    fn runs_that_are_being_read_stay_counted() {
+        let keys = SortedKeys::new(MAX_BYTES);
+        let runs = add(&keys, 0, MAX_BYTES / 2);
+        let _reader = runs.lock();
+        keys.tick();
+        assert_eq!(keys.bytes(), MAX_BYTES / 2);
+    }
+
+    #[test]
+    fn sorts_that_run_at_once_share_the_room_of_one() {
+        let (keys, huge) = (SortedKeys::new(MAX_BYTES), run_of(MAX_BYTES));
+        let mut sorts = Vec::from_iter((0..16).map(|_| keys.begin_sort()));
+        let mut round = || sorts.iter_mut().map(|sort| sort.limit(&huge)).sum::<usize>();
+        assert_eq!((round(), round()).1, MAX_BYTES / 2);
+        sorts.truncate(1);
+        assert_eq!(sorts[0].limit(&huge), MAX_BYTES / 2);
     }
 }

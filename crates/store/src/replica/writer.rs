@@ -38,7 +38,7 @@ impl LogProgress {
 }
 
 /// The resident rows of an arrangement stay valid for as long as this stays the same.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub struct RowsVersion {
     start: Position,
     pub rewritten_at: Position,

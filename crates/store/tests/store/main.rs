@@ -1,5 +1,6 @@
 //! The store against a plain reference: at random in `model`, and case by case elsewhere.
 
+mod bystanders;
 mod cluster;
 mod clustering;
 mod database;
@@ -9,6 +10,7 @@ mod foreign_files;
 mod fuzz;
 mod handovers;
 mod long_arrays;
+mod long_reads;
 mod many_groups;
 mod migrated_orders;
 mod model;

@@ -1,0 +1,105 @@
+//! Only those who need a thing wait for it, or are refused because of it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use sv_fixtures::MemoryDisk;
+use sv_model::Group;
+use sv_ports::{Outage, Priority, Read, ShardSet, Store, StoreError, Want};
+use sv_store::{Config, Disk};
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::Cluster;
+use crate::database::*;
+use crate::scenarios::alone;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn rows_of(cluster: &Cluster, groups: &[Group], priority: Priority) -> Read {
+    Read { priority, ..cluster.request(groups, Want::Rows { at: cluster.database.head_now() }, 1 << 20) }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_does_not_wait_long_for_a_less_urgent_fill_that_has_its_group() {
+    for priority in [Priority::Move, Priority::Resume] {
+        let (cluster, _) = alone(Config::default()).await;
+        cluster.database.put(0..10, 3);
+        cluster.database.state.lock().fill_delay = SECOND * 10;
+        let urgent = async {
+            sleep(SECOND).await;
+            cluster.database.state.lock().fill_delay = Duration::ZERO;
+            let read = || cluster.read(&[0], rows_of(&cluster, &by_a(3..4), priority));
+            timeout(SECOND, join_all((0..20).map(|_| read()))).await.expect("they waited for the first sync")
+        };
+        let groups = by_a(0..9);
+        let (first_sync, urgent) = tokio::join!(cluster.check_rows(0, &groups), urgent);
+        assert!(urgent.iter().all(|items| items.as_ref().is_ok_and(|items| items.len() == 10)));
+        assert_eq!((first_sync, cluster.source_reads()), (Ok(10), 2));
+        cluster.database.put(5..15, 3);
+        assert_eq!(cluster.check_rows(0, &groups).await, Ok(15));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_falls_behind_sends_its_readers_to_the_other_copy() {
+    let disks = [(); 2].map(|()| Arc::new(MemoryDisk::default()) as Arc<dyn Disk>);
+    let cluster = Cluster::on(&disks, Config::default()).await;
+    // The log is never silent for a second, but the node gets only one batch of every few.
+    let lag = async {
+        loop {
+            let _deaf = cluster.cut_off_from_log(0).await;
+            for _ in 0..30 {
+                cluster.database.put(0..1, 1);
+                sleep(SECOND / 50).await;
+            }
+        }
+    };
+    let read = async {
+        sleep(SECOND * 5).await;
+        let read = rows_of(&cluster, &by_a(1..2), Priority::Move);
+        let refusal = timeout(SECOND, cluster.read(&[0], read.clone())).await;
+        assert_eq!(refusal, Ok(Err(Outage::Behind.into())));
+        assert_eq!(cluster.status(0).complete, ShardSet::default());
+        assert_eq!(cluster.read(&[1], read).await.unwrap().len(), 1);
+        assert_eq!(cluster.status(1).complete, ShardSet::ALL);
+    };
+    tokio::select! { () = lag => {}, () = read => {} }
+    cluster.settle(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_does_not_outlive_a_truncation() {
+    let (cluster, _) = alone(Config { max_group_bytes: 2000, ..Config::default() }).await;
+    cluster.database.put(0..100, 0);
+    assert!(matches!(cluster.check_rows(0, &by_a(0..1)).await, Err(StoreError::Invalid(_))));
+    cluster.database.truncate(TABLES[0]);
+    assert_eq!(cluster.check_rows(0, &by_a(0..1)).await, Ok(0));
+}
+
+/// The first reader wants as many groups as are left in the fill that it shares with the second.
+#[tokio::test(start_paused = true)]
+async fn a_reader_does_not_get_anothers_refusal_when_a_move_has_taken_its_group() {
+    let (cluster, _) = alone(Config::default()).await;
+    cluster.database.state.lock().bad_key = Some(by_a(2..3)[0].key.clone());
+    let read = async |a, priority| cluster.read(&[0], rows_of(&cluster, &by_a(a..a + 1), priority)).await;
+    let reads =
+        join_all([read(1, Priority::FirstSync), read(2, Priority::FirstSync), read(1, Priority::Move)]);
+    let reads = reads.await;
+    assert!(matches!(reads[..], [Ok(_), Err(StoreError::Invalid(_)), Ok(_)]), "{reads:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fill_whose_read_was_given_up_is_charged_to_the_retry_and_only_once() {
+    let (cluster, _) = alone(Config::default()).await;
+    cluster.database.put(0..100, 1);
+    cluster.database.state.lock().fill_delay = SECOND;
+    let read = rows_of(&cluster, &by_a(1..2), Priority::FirstSync);
+    let charge = async || {
+        cluster.call(0, async |node| node.read(read.clone()).await).await.unwrap().unwrap().filled_bytes
+    };
+    assert!(timeout(SECOND / 2, charge()).await.is_err());
+    sleep(SECOND).await;
+    assert!(charge().await > 3000);
+    assert_eq!(charge().await, 0);
+}
