@@ -21,6 +21,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A node that is leaving waits this long, so that its peers learn of that and it learns whether they are leaving
 /// too.
 const NOTICE: Duration = Duration::from_millis(300);
+/// A disk that has failed this often is not relied on, however briefly it failed each time.
+const REPEATED_FAILURES: u32 = 3;
+/// A disk's failures are forgotten once it has worked for this long.
+const FAILURE_MEMORY: Duration = Duration::from_secs(30);
 
 /// The ingester in this process, and a way to ask whether it is the leader.
 pub struct LocalIngester {
@@ -37,6 +41,8 @@ pub struct ClusterNode {
     leaving: AtomicBool,
     /// Since when the store's disk has been full or broken.
     failed_at: Mutex<Option<Instant>>,
+    /// How often it has failed lately, and when it was last seen to be failing.
+    failures: Mutex<Option<(u32, Instant)>>,
 }
 
 impl ClusterNode {
@@ -55,15 +61,23 @@ impl ClusterNode {
             roster,
             leaving: AtomicBool::new(false),
             failed_at: Mutex::default(),
+            failures: Mutex::default(),
         }
     }
 
     /// A store whose disk has failed is treated like a node that is down. It soon says that it is leaving, so that its
-    /// shards are copied elsewhere, and in the end that it has none, so that nobody waits for its history.
+    /// shards are copied elsewhere, and in the end that it has none, so that nobody waits for its history. One whose disk
+    /// keeps failing says that it is leaving even while the disk works.
     pub fn announcement(&self) -> Announcement {
         let status = self.store.as_ref().map(|store| store.status());
         let mut failed_at = self.failed_at.lock();
         let has_failed = status.as_ref().is_some_and(|status| status.has_failed);
+        let mut failures = self.failures.lock();
+        failures.take_if(|(_, latest)| latest.elapsed() > FAILURE_MEMORY);
+        let count = failures.map_or(0, |(count, _)| count) + u32::from(has_failed && failed_at.is_none());
+        if has_failed {
+            *failures = Some((count, Instant::now()));
+        }
         *failed_at = has_failed.then(|| failed_at.unwrap_or_else(Instant::now));
         let has_failed_for = |time| failed_at.is_some_and(|at| at.elapsed() >= time);
         let status = status
@@ -73,7 +87,9 @@ impl ClusterNode {
             address: self.address.clone(),
             leading: self.ingester.as_ref().map(|ingester| (ingester.leads)()),
             shards: status.map(|status| ShardStatus { kept: status.kept, complete: status.complete }),
-            leaving: self.leaving.load(Ordering::Relaxed) || has_failed_for(ABSENT),
+            leaving: self.leaving.load(Ordering::Relaxed)
+                || has_failed_for(ABSENT)
+                || count >= REPEATED_FAILURES,
             unknown: Default::default(),
         }
     }

@@ -20,8 +20,10 @@ use sv_ports::{
 pub const VERSION: u8 = 3;
 pub const OLDEST_VERSION: u8 = 3;
 
-/// A message holds about a page, but always at least one change, however large its rows are.
+/// The limit on a request, and on a reply that a refetch can replace. Earlier builds read no larger message.
 pub const MAX_FRAME_BYTES: usize = 512 << 20;
+/// Any other reply holds about a page, but always at least one row, and Postgres can send a row of up to 1 GiB.
+pub const MAX_REPLY_BYTES: usize = 1536 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NodeRequest {
@@ -57,7 +59,7 @@ impl NodeRequest {
         matches!(self, NodeRequest::UseColumns(_) | NodeRequest::ConfirmedHead).then_some(NodeRequest::Head)
     }
 
-    /// What to answer if the reply is too large for a frame. A client that refetches no longer needs that part of the
+    /// What to answer if the reply is over [`MAX_FRAME_BYTES`]. A client that refetches no longer needs that part of the
     /// history. A first sync's rows have no such answer, since it would only be told to start again for ever.
     pub fn reply_if_too_large(&self) -> Option<NodeReply> {
         let (NodeRequest::Read(read) | NodeRequest::ReadResident(read)) = self else { return None };
@@ -129,7 +131,7 @@ pub const ANNOUNCE_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum WireError {
-    #[error("a message of {0} bytes is over the limit of {MAX_FRAME_BYTES}")]
+    #[error("a message of {0} bytes is over the limit")]
     TooLarge(usize),
     #[error(transparent)]
     Unreadable(#[from] DecodeError),
@@ -139,9 +141,13 @@ pub enum WireError {
 
 /// Encodes a message, with its length in four bytes in front.
 pub fn frame(message: &impl Serialize) -> Result<Bytes, WireError> {
+    frame_within(message, MAX_FRAME_BYTES)
+}
+
+pub(crate) fn frame_within(message: &impl Serialize, limit: usize) -> Result<Bytes, WireError> {
     let mut frame = format::append(vec![0; 4], message);
     let length = frame.len() - 4;
-    if length > MAX_FRAME_BYTES {
+    if length > limit {
         return Err(WireError::TooLarge(length));
     }
     frame[..4].copy_from_slice(&(length as u32).to_be_bytes());
@@ -150,27 +156,39 @@ pub fn frame(message: &impl Serialize) -> Result<Bytes, WireError> {
 
 /// Splits a stream of bytes into messages. It allocates for the bytes that have arrived, and not for what a length
 /// claims.
-#[derive(Default)]
-pub struct Frames(BytesMut);
+pub struct Frames {
+    bytes: BytesMut,
+    limit: usize,
+}
+
+impl Default for Frames {
+    fn default() -> Frames {
+        Frames::within(MAX_FRAME_BYTES)
+    }
+}
 
 impl Frames {
+    pub(crate) fn within(limit: usize) -> Frames {
+        Frames { bytes: BytesMut::new(), limit }
+    }
+
     pub fn push(&mut self, bytes: &[u8]) {
-        self.0.extend_from_slice(bytes);
+        self.bytes.extend_from_slice(bytes);
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.bytes.is_empty()
     }
 
     pub fn take<T: DeserializeOwned>(&mut self) -> Result<Option<T>, WireError> {
-        let Some((length, rest)) = self.0.split_first_chunk() else { return Ok(None) };
+        let Some((length, rest)) = self.bytes.split_first_chunk() else { return Ok(None) };
         let length = u32::from_be_bytes(*length) as usize;
-        if length > MAX_FRAME_BYTES {
+        if length > self.limit {
             return Err(WireError::TooLarge(length));
         }
         let Some(body) = rest.get(..length) else { return Ok(None) };
         let message = format::decode(body)?;
-        self.0.advance(4 + length);
+        self.bytes.advance(4 + length);
         Ok(Some(message))
     }
 }

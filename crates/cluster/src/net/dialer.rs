@@ -16,7 +16,7 @@ use sv_ports::{NodeId, Priority};
 use tokio::time::timeout;
 
 use super::{CALL_WINDOW_BYTES, CONNECTION_WINDOW_BYTES, Credentials, HTTP2_FRAME_BYTES, describe, messages};
-use crate::wire::{NodeReply, NodeRequest, frame};
+use crate::wire::{MAX_REPLY_BYTES, NodeReply, NodeRequest, frame};
 use crate::{Announcement, PeerTransport, Replies, Unreachable};
 
 /// A peer that has calls outstanding is pinged after this much silence.
@@ -90,7 +90,7 @@ impl PeerTransport for Dialer {
             let body = Full::new(frame(&request).map_err(|error| error.to_string())?);
             let request = hyper::Request::post("http://peer/").body(body).expect("the request is constant");
             let response = connection.await?.send_request(request).await.map_err(describe)?;
-            Ok(messages(response.into_body()).map(move |reply| match reply? {
+            Ok(messages(response.into_body(), MAX_REPLY_BYTES).map(move |reply| match reply? {
                 NodeReply::Unreadable(reason) if !has_fallback => {
                     Err(format!("it cannot read the call: {reason}"))
                 }

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::handshake::PeerSocket;
 use super::{CALL_WINDOW_BYTES, CONNECTION_WINDOW_BYTES, Credentials, HTTP2_FRAME_BYTES, describe, messages};
 use crate::ClusterNode;
-use crate::wire::{NodeReply, NodeRequest, frame};
+use crate::wire::{MAX_FRAME_BYTES, MAX_REPLY_BYTES, NodeReply, NodeRequest, frame, frame_within};
 
 /// A caller that is silent for twice this long has its calls cancelled, which frees any connection to the source that
 /// they hold.
@@ -116,14 +116,18 @@ async fn answer(socket: Box<dyn PeerSocket>, node: Arc<ClusterNode>) {
     let service = service_fn(move |call: hyper::Request<Incoming>| {
         let node = node.clone();
         async move {
-            let request = pin!(messages(call.into_body())).next().await.ok_or("the call is empty")?;
+            let request =
+                pin!(messages(call.into_body(), MAX_FRAME_BYTES)).next().await.ok_or("the call is empty")?;
             let substitute = request.as_ref().ok().and_then(NodeRequest::reply_if_too_large);
             let replies = match request {
                 Ok(request) => node.answer(request),
                 Err(reason) => futures::stream::iter([NodeReply::Unreadable(reason)]).boxed(),
             };
+            let limit = if substitute.is_some() { MAX_FRAME_BYTES } else { MAX_REPLY_BYTES };
             let replies = replies.map(move |reply| {
-                frame(&reply).or_else(|error| frame(substitute.as_ref().ok_or(error)?)).map(Frame::data)
+                frame_within(&reply, limit)
+                    .or_else(|error| frame(substitute.as_ref().ok_or(error)?))
+                    .map(Frame::data)
             });
             Ok::<_, String>(hyper::Response::new(StreamBody::new(replies)))
         }

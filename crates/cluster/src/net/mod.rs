@@ -26,9 +26,9 @@ const CALL_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;
 const HTTP2_FRAME_BYTES: u32 = 256 << 10;
 
-/// The messages in a body. An error is the last item.
-fn messages<T: DeserializeOwned>(body: Incoming) -> impl Stream<Item = Result<T, String>> {
-    stream::try_unfold((body, Frames::default()), |(mut body, mut frames)| async {
+/// The messages in a body, each of at most `limit` bytes. An error is the last item.
+fn messages<T: DeserializeOwned>(body: Incoming, limit: usize) -> impl Stream<Item = Result<T, String>> {
+    stream::try_unfold((body, Frames::within(limit)), |(mut body, mut frames)| async {
         loop {
             if let Some(message) = frames.take().map_err(|error| error.to_string())? {
                 return Ok(Some((message, (body, frames))));

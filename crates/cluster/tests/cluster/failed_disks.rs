@@ -27,10 +27,9 @@ async fn a_node_whose_disk_has_failed_is_replaced_and_given_up_on_like_one_that_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "its shards were never copied")]
-async fn known_issue_a_disk_that_keeps_opening_and_filling_again_keeps_its_shards() {
+async fn a_disk_that_keeps_opening_and_filling_again_gives_up_its_shards_until_it_works() {
     let (_world, copies, _cluster) = World::with_stores(3).await;
-    let mut was_replaced = false;
+    let (own, mut was_replaced) = (copies[0].status().kept, false);
     for _ in 0..100 {
         copies[0].state.lock().has_failed = true;
         sleep(3 * SECOND).await;
@@ -39,4 +38,7 @@ async fn known_issue_a_disk_that_keeps_opening_and_filling_again_keeps_its_shard
         sleep(SECOND).await;
     }
     assert!(was_replaced, "its shards were never copied");
+    assert_eq!(copies_of_each_shard(&copies[1..]), [2], "it does not get them back while its disk is open");
+    sleep(40 * SECOND).await;
+    assert_eq!((copies[0].status().complete, copies_of_each_shard(&copies)), (own, vec![2]));
 }

@@ -207,8 +207,7 @@ async fn a_change_that_is_too_large_for_a_frame_makes_its_readers_refetch() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the row cannot be read")]
-async fn known_issue_a_first_sync_cannot_read_a_row_that_is_too_large_for_a_frame() {
+async fn a_first_sync_reads_a_row_of_over_512_mib() {
     let (to, dialer) = (holder_of_a_huge_row().await, Dialer::new(credentials("right", None)));
     let read = read_of(groups([0]), Want::Rows { at: Position(10) });
     let read = NodeRequest::Read(Read { priority: Priority::FirstSync, ..read });
