@@ -1,17 +1,20 @@
 //! Decides whether `--data-dir` is the engine's to use. The roles empty and delete files there, so a directory that
 //! holds anything else is refused.
 
+use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 /// An empty file, so that no damage to its contents can matter.
 const MARK: &str = "sharedview-data-dir";
 /// What a file system or a repository leaves in a directory that is meant to be empty.
 const BYSTANDERS: &[&str] =
     &["lost+found", ".snapshot", ".zfs", ".DS_Store", ".gitignore", ".gitkeep", ".keep"];
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Makes the directory if need be, and marks it as the engine's.
 pub fn claim(directory: &Path) -> Result<()> {
@@ -30,6 +33,18 @@ pub fn claim(directory: &Path) -> Result<()> {
     );
     let mark = || File::create(directory.join(MARK))?.sync_all().and(File::open(directory)?.sync_all());
     mark().with_context(advice)
+}
+
+/// Fails once a single process's saved log has been deleted. The process could never save another batch, and its locks
+/// have gone too, so it must start again.
+pub async fn watch_log(directory: &Path) -> Result<Infallible> {
+    loop {
+        tokio::time::sleep(WATCH_INTERVAL).await;
+        let log = directory.join("log");
+        if let Ok(Ok(false)) = tokio::task::spawn_blocking(move || log.try_exists()).await {
+            bail!("--data-dir {} was emptied while in use: start the process again", directory.display());
+        }
+    }
 }
 
 fn first_stranger(directory: &Path) -> io::Result<Option<String>> {

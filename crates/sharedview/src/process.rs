@@ -8,9 +8,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tokio::signal::unix::{SignalKind, signal};
 
-/// File descriptors that authenticated clients may not use. They are for the store's files, peers, the source,
-/// and connections that have not authenticated.
+/// File descriptors that authenticated clients may not use. They are for peers, the source, the log, and connections
+/// that have not authenticated. The store has a share besides.
 const RESERVED_FILES: u64 = 1024;
+const MOST_STORE_FILES: u64 = 2048;
 
 /// The lock on the data directory. Only the end of the process releases it, however that comes. So no stale lock is
 /// left, and no thread of this process can still be writing when its successor begins.
@@ -34,9 +35,25 @@ impl DirectoryLock {
 }
 
 /// Raises the soft limit on open files to the hard one, and says how many connections that leaves.
-pub fn room_for_connections() -> Result<usize> {
-    let files = rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")?;
-    Ok((files - RESERVED_FILES.min(files / 2)).min(1 << 24) as usize)
+pub fn room_for_connections(has_store: bool) -> Result<usize> {
+    let (clients, store) = share_files(file_limit()?);
+    Ok(if has_store { clients } else { clients + store })
+}
+
+/// How many files the store may keep open.
+pub fn room_for_store_files() -> Result<usize> {
+    Ok(share_files(file_limit()?).1)
+}
+
+fn file_limit() -> Result<u64> {
+    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")
+}
+
+/// The clients' share of the descriptors, and the store's.
+fn share_files(limit: u64) -> (usize, usize) {
+    let shared = limit - RESERVED_FILES.min(limit / 2);
+    let store = MOST_STORE_FILES.min(shared / 16);
+    ((shared - store).min(1 << 24) as usize, store as usize)
 }
 
 /// Waits for SIGTERM or Ctrl-C, and resolves with how long load balancers should be warned before the drain.
@@ -58,4 +75,14 @@ pub fn resident_bytes() -> Option<u64> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
     let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
     Some(line.trim_end_matches("kB").trim().parse::<u64>().ok()? * 1024)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clients_and_the_store_together_leave_the_reserved_descriptors() {
+        assert_eq!([1024, 20_000, 1 << 20].map(share_files), [(480, 32), (17_790, 1186), (1_045_504, 2048)]);
+    }
 }

@@ -95,7 +95,9 @@ pub async fn start_store(
         sorted_key_bytes: limits.sort_bytes,
         ..sv_store::Config::default()
     };
-    let disk = Arc::new(DirectoryDisk::new(data_dir.join("store")));
+    let disk = Arc::new(
+        DirectoryDisk::new(data_dir.join("store")).with_open_files(crate::process::room_for_store_files()?),
+    );
     let store = StoreNode::start(config, disk, log, ingest, peers).await;
     Ok(Arc::new(store.context("cannot open the store in --data-dir")?))
 }

@@ -81,7 +81,10 @@ async fn serve(arguments: &ServeArguments) -> Result<()> {
         if node.running.get().is_none() {
             start.await?;
         }
-        node.running.get().expect("the roles have started").supervise().await
+        tokio::select! {
+            outcome = node.running.get().expect("the roles have started").supervise() => outcome,
+            outcome = data_directory::watch_log(&arguments.data_dir), if arguments.is_single_process() => outcome,
+        }
     };
     tokio::select! {
         () = server.run(process::stop_signal(http.drain_notice)?) => {}
@@ -97,9 +100,9 @@ async fn serve(arguments: &ServeArguments) -> Result<()> {
 }
 
 fn http_config(
-    ServeArguments { http, limits, access, data_dir, is_dev, .. }: &ServeArguments,
+    ServeArguments { http, limits, access, data_dir, is_dev, cluster, .. }: &ServeArguments,
 ) -> Result<sv_http::Config> {
-    let room = process::room_for_connections()?;
+    let room = process::room_for_connections(cluster.has(cluster::Role::Store))?;
     Ok(sv_http::Config {
         heartbeat: http.heartbeat,
         channel_heartbeat: http.channel_heartbeat,

@@ -16,8 +16,7 @@ use sv_ports::{Ingest, NodeId};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
-use arguments::Role;
-pub use arguments::{ClusterArguments, NatsArguments};
+pub use arguments::{ClusterArguments, NatsArguments, Role};
 
 use crate::arguments::{ServeArguments, check_secret_length};
 use crate::health::{ClusterView, HealthCheck};

@@ -65,3 +65,13 @@ fn the_compose_file_gives_the_engine_a_volume_of_its_own() {
         assert_eq!(service.contains(r#""sharedview:/"#), is_engine, "{service}");
     }
 }
+
+#[tokio::test]
+async fn a_process_whose_log_is_deleted_under_it_exits_and_can_start_again() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let mut engine = Engine::start_with(options(&["--database-url", &postgres.url()])).await?;
+    fs::rename(engine.data_dir().join("log"), engine.data_dir().join("gone"))?;
+    let complaint = async || engine.log().find("was emptied while in use").context("it is still running");
+    eventually("the process to give up", PATIENCE, complaint).await?;
+    engine.restart().await
+}

@@ -23,12 +23,16 @@ use super::{Disk, DiskError, Visit, Volume, WriteBatch};
 /// It changes only with the layout of the directory. The records in it grow by the rules in `docs/formats.md`.
 const FORMAT: u32 = 5;
 const FORMAT_PREFIX: &str = "sharedview store format ";
+/// A second file with the marker's text. The marker itself can have no checksum, since earlier builds must read it.
+const MARKER_COPY: &str = "format-copy";
 const DEFAULT_CACHE_BYTES: u64 = 64 << 20;
 const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
 const JOURNAL_BYTES: u64 = 128 << 20;
 /// The LSM tree's first worker never compacts. It spins while it has no idle worker to hand a compaction to.
 const WORKER_THREADS: usize = 4;
-const MAX_OPEN_FILES: usize = 1024;
+const DEFAULT_OPEN_FILES: usize = 2048;
+/// The tree takes no lower limit than this.
+const FEWEST_OPEN_FILES: usize = 10;
 /// The first byte of the keys that count writes. All the store's own keys sort after them.
 const COUNT: u8 = 0;
 const NONCE_BITS: u32 = 40;
@@ -36,6 +40,7 @@ const NONCE_BITS: u32 = 40;
 pub struct DirectoryDisk {
     path: PathBuf,
     cache_bytes: u64,
+    open_files: usize,
     /// It is set when the tree has stopped without giving a reason. If that was damage, the tree would stop again
     /// after every opening, so the next opening reads all of it to find out.
     suspect: Arc<AtomicBool>,
@@ -44,7 +49,12 @@ pub struct DirectoryDisk {
 impl DirectoryDisk {
     /// The directory is made when it is first opened. Other files in it are left alone.
     pub fn new(path: impl Into<PathBuf>) -> DirectoryDisk {
-        DirectoryDisk { path: path.into(), cache_bytes: DEFAULT_CACHE_BYTES, suspect: Arc::default() }
+        DirectoryDisk {
+            path: path.into(),
+            cache_bytes: DEFAULT_CACHE_BYTES,
+            open_files: DEFAULT_OPEN_FILES,
+            suspect: Arc::default(),
+        }
     }
 
     /// Sets the memory for recently read rows.
@@ -52,21 +62,39 @@ impl DirectoryDisk {
         DirectoryDisk { cache_bytes, ..self }
     }
 
+    /// Sets how many files the tree and the history together keep open.
+    pub fn with_open_files(self, open_files: usize) -> DirectoryDisk {
+        DirectoryDisk { open_files, ..self }
+    }
+
     fn check_format(&self) -> Result<(), DiskError> {
-        let marker = self.path.join("format");
+        let (marker, own) = (self.path.join("format"), format!("{FORMAT_PREFIX}{FORMAT}\n"));
         let text = match fs::read(&marker) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 self.wipe()?;
                 fs::create_dir_all(self.path.join("history"))?;
-                fs::write(&marker, format!("{FORMAT_PREFIX}{FORMAT}\n"))?;
+                fs::write(&marker, &own)?;
                 sync(&marker)?;
-                return sync_with_ancestors(&self.path);
+                sync_with_ancestors(&self.path)?;
+                own.clone().into_bytes()
             }
             other => other?,
         };
+        let copy = self.path.join(MARKER_COPY);
+        let is_copy_intact = fs::read(&copy).is_ok_and(|copy| copy == own.as_bytes());
         match String::from_utf8_lossy(&text).trim().strip_prefix(FORMAT_PREFIX).map(str::parse) {
-            Some(Ok(FORMAT)) => Ok(()),
-            Some(Ok(found)) => Err(DecodeError::version::<u32>(found, FORMAT).into()),
+            Some(Ok(FORMAT)) if is_copy_intact => Ok(()),
+            Some(Ok(FORMAT)) => {
+                // A disk that is full must still open, so that room can be made.
+                if let Err(error) = fs::write(&copy, own) {
+                    tracing::debug!(%error, "the format marker could not be copied");
+                }
+                Ok(())
+            }
+            // A build that changes the format changes both files. Damage changes one, and keeps its length.
+            Some(Ok(found)) if !is_copy_intact || text.len() != own.len() => {
+                Err(DecodeError::version::<u32>(found, FORMAT).into())
+            }
             _ => Err(DiskError::Corrupt("the format marker is unreadable".into())),
         }
     }
@@ -76,10 +104,11 @@ impl Disk for DirectoryDisk {
     fn open(&self) -> Result<Arc<dyn Volume>, DiskError> {
         self.check_format()?;
         verify_tree(&self.path.join("rows"))?;
+        let max_open_files = (self.open_files / 2).max(FEWEST_OPEN_FILES);
         let database = Database::builder(self.path.join("rows"))
             .cache_size(self.cache_bytes)
             .max_journaling_size(JOURNAL_BYTES)
-            .max_cached_files(Some(MAX_OPEN_FILES))
+            .max_cached_files(Some(max_open_files))
             .manual_journal_persist(true)
             .worker_threads(WORKER_THREADS)
             .open()
@@ -100,6 +129,7 @@ impl Disk for DirectoryDisk {
             nonce: RandomState::new().hash_one(()) >> (u64::BITS - NONCE_BITS),
             history: self.path.join("history"),
             open_files: RwLock::default(),
+            max_open_files,
             new_file: AtomicBool::new(false),
             suspect: self.suspect.clone(),
         };
@@ -119,6 +149,7 @@ impl Disk for DirectoryDisk {
             unless_missing(fs::remove_file(self.path.join("format")))?;
             sync(&self.path)?;
         }
+        unless_missing(fs::remove_file(self.path.join(MARKER_COPY)))?;
         unless_missing(fs::remove_dir_all(self.path.join("rows")))?;
         unless_missing(fs::remove_dir_all(self.path.join("history")))
     }
@@ -135,6 +166,7 @@ struct DirectoryVolume {
     nonce: u64,
     history: PathBuf,
     open_files: RwLock<BTreeMap<u64, Arc<File>>>,
+    max_open_files: usize,
     new_file: AtomicBool,
     suspect: Arc<AtomicBool>,
 }
@@ -174,7 +206,7 @@ impl DirectoryVolume {
         let path = self.history.join(number.to_string());
         let file = Arc::new(File::options().read(true).write(true).create(create).open(path)?);
         self.new_file.fetch_or(create, Relaxed);
-        if open_files.len() >= MAX_OPEN_FILES {
+        if open_files.len() >= self.max_open_files {
             open_files.pop_first();
         }
         open_files.insert(number, file.clone());
@@ -326,6 +358,16 @@ mod tests {
 
     thread_local! {
         pub static SYNCED: RefCell<Vec<PathBuf>> = RefCell::default();
+    }
+
+    #[test]
+    fn no_more_files_are_kept_open_than_were_allowed() {
+        let folder = tempfile::tempdir().unwrap();
+        let history = folder.path().canonicalize().unwrap().join("history");
+        let volume = DirectoryDisk::new(folder.path()).with_open_files(40).open().unwrap();
+        (0..100).for_each(|file| volume.write_file(file, 0, b"x").unwrap());
+        let open = fs::read_dir("/proc/self/fd").unwrap().flatten().flat_map(|it| fs::read_link(it.path()));
+        assert_eq!(open.filter(|path| path.starts_with(&history)).count(), 20);
     }
 
     #[test]

@@ -137,14 +137,19 @@ fn an_impossible_sequence_number_in_a_journal_is_damage() {
     assert_damaged(folder.path(), "the journal");
 }
 
-/// The marker has no checksum, so the node refuses to start where it could have rebuilt its disk.
 #[test]
-#[should_panic(expected = "the marker: Err(Unsupported(")]
-fn known_issue_a_flipped_digit_in_the_format_marker_reads_as_another_builds_format() {
+fn a_flipped_digit_in_the_format_marker_is_damage() {
     let folder = with_table(b'a');
     let marker = folder.path().join("format");
     let mut bytes = fs::read(&marker).unwrap();
     *bytes.iter_mut().find(|byte| byte.is_ascii_digit()).unwrap() ^= 1;
-    fs::write(&marker, bytes).unwrap();
+    fs::write(&marker, &bytes).unwrap();
     assert_damaged(folder.path(), "the marker");
+
+    // Another build would have written the same in the copy, or made no copy.
+    let copy = folder.path().join("format-copy");
+    fs::write(&copy, bytes).unwrap();
+    assert!(matches!(read(folder.path()), Err(DiskError::Unsupported(_))));
+    fs::remove_file(copy).unwrap();
+    assert!(matches!(read(folder.path()), Err(DiskError::Unsupported(_))));
 }
