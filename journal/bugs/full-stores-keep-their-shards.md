@@ -13,9 +13,11 @@ The node went on announcing itself and its shards, so it stayed their owner and 
 A store whose disk has failed follows the timetable of a node that is down. After 5 s it announces that it is leaving, so that its shards are copied elsewhere. After `--peer-patience` it announces that it has none, so that
 nobody waits for its history. It is told to discard nothing meanwhile, and announces what it has once its disk works.
 
+A disk that opens and then fills again would begin its 5 s afresh each time. So a node also announces that it is leaving from its third failure on, until its disk has worked for 30 s.
+
 ## Cost
 
-A disk that is full for over 5 s causes its shards to be copied. After `--peer-patience`, clients whose history only that disk has refetch. The announcement has no new field.
+A disk that is full for over 5 s, or three times in a row, causes its shards to be copied. After `--peer-patience`, clients whose history only that disk has refetch. The announcement has no new field.
 
 ## Tests
 
@@ -23,4 +25,4 @@ A disk that is full for over 5 s causes its shards to be copied. After `--peer-p
 
 ## Second reading
 
-Only read. A disk that opens and then fills again begins its 5 s afresh each time, so such a node keeps its shards, and the other copy answers while it is closed (`known_issue_…` in `failed_disks.rs`). No way to a wrong answer was found.
+Only read. It found the disk that keeps filling, which has since been fixed. No way to a wrong answer was found.

@@ -1,17 +1,26 @@
-# A store that lags is still asked first (open)
+# A store that lagged was still asked first
 
 ## How it showed
 
-With one of two store nodes slow, a move of one row took 5 s.
+With one of two store nodes slow, a move of one row took 5 s (`store/lagging-store-is-still-asked-first`).
 
 ## Cause
 
-The node still announces its shards as complete, and a hedged read may not fill. This is from reading the code.
+A node compared itself with its peers only after a start or a silence. One that fell behind gradually went on announcing its shards as complete. A read waited there for its position for 5 s, since a hedged read may not fill.
+The node also fell behind sooner than it had to: it applied one batch for each write and each hand-over between threads, however many were waiting.
 
 ## Fix
 
-None has been tried yet.
+- A node also compares itself with its peers whenever a read or a fill has waited 100 ms for the log. If it does not reach a peer's place within 500 ms, it reports no shard as complete, so it is asked last.
+- It then fails the reads that are waiting for the log or for a fill, so that they go to the other copy, which may fill. It keeps a read that has a shard for which no peer is ahead.
+- It applies the batches that are waiting as one, up to 1 MiB. A batch with a catalog is applied alone.
+
+We did not let a hedged read fill, since that would double the load of a cluster that is slow everywhere.
+
+## Cost
+
+While reads wait, a node asks each peer for its inventory up to ten times a second. The reads of a node that lags go to its peers. The protocol is unchanged.
 
 ## Tests
 
-Expected to fail: [`store/lagging-store-is-still-asked-first`](../../tests/known-issues/store/lagging-store-is-still-asked-first.mjs).
+`a_node_that_falls_behind_sends_its_readers_to_the_other_copy` in `crates/store/tests/store/bystanders.rs`, and the test in `crates/store/src/node/supervise.rs`.

@@ -1,17 +1,25 @@
-# A live move waits behind other people's work (open)
+# A live move waited in the store behind first syncs and sorts
 
 ## How it showed
 
-Moves arrived 3 to 12 s late beside first syncs, sorts and storms.
+A move of one row arrived only with the first page of another user's large first sync (`store/move-waits-for-anothers-first-sync`). A window's move waited for a wave of new windows, or for one user's subsets, to be sorted
+(`store/move-queues-behind-first-syncs-sorts`, `late/sorts-for-subsets-hold-up-windows`).
 
 ## Cause
 
-A move joins a first sync's fill, loses its priority when it needs a sort, shares its connections with first syncs' views, and queues behind its plan's other moves. This is from reading the code.
+A reader joined any fill that had started and had its group, however much else that fill had to read. And every read that scanned over 4 MB lost its priority, and queued for the same four turns.
 
 ## Fix
 
-None has been tried yet.
+- A reader waits 250 ms for a less urgent fill. It then asks for its own groups at its own priority too, and goes on when either fill ends. Readers of one priority share that second fill.
+- Long reads keep their priority. Moves, resumes and first syncs each have four turns for them.
+
+A move still waits for another *move's* fill that has its group, and four long reads of other moves can take its turns. In a cluster, it waits up to 1 s more if it is the other copy that is filling the group.
+
+## Cost
+
+A group can be read from Postgres once for each priority, if its first fill takes over 250 ms. Up to 16 long reads run at once, where it was 6.
 
 ## Tests
 
-Expected to fail: [`store/move-waits-for-anothers-first-sync`](../../tests/known-issues/store/move-waits-for-anothers-first-sync.mjs), [`store/move-queues-behind-first-syncs-sorts`](../../tests/known-issues/store/move-queues-behind-first-syncs-sorts.mjs), [`late/sorts-for-subsets-hold-up-windows`](../../tests/known-issues/late/sorts-for-subsets-hold-up-windows.mjs).
+`a_reader_does_not_wait_long_for_a_less_urgent_fill_that_has_its_group` in `bystanders.rs`, and `long_reads.rs`, both in `crates/store/tests/store`.

@@ -12,17 +12,16 @@ The store node's page did not fit in a frame. The call failed as if the node wer
 ## Fix
 
 The node answers that it lacks the history, so the client refetches. That holds for any read of changes, and for the rows of a move or a resume.
-A first sync that includes the row still gets a 503, since a refetch would not help it.
+A refetch would not help a first sync, so its reply, and that of a fill, may now have up to 1.5 GiB. That is more than Postgres can send as one row.
 
 ## Cost
 
-Those clients refetch. The protocol is unchanged.
+Those clients refetch. Nodes hold several copies of such a row while they pass it on. An earlier build refuses the larger reply, so its first syncs get a 503 as before.
 
 ## Tests
 
-`a_change_that_is_too_large_for_a_frame_makes_its_readers_refetch` in `crates/cluster/tests/cluster/network.rs`.
+`a_change_that_is_too_large_for_a_frame_makes_its_readers_refetch` and `a_first_sync_reads_a_row_of_over_512_mib` in `crates/cluster/tests/cluster/network.rs`.
 
 ## Second reading
 
-It survived a reading for a loop of 409s: the rows of a subquery give a 503 and not a refetch. The documents have no new exception, since a first sync already got a 503.
-That stays a 503, because a 400 would end Electric's client for good over a row that may be deleted a moment later. `known_issue_a_first_sync_cannot_read_a_row_that_is_too_large_for_a_frame` shows it.
+It survived a reading for a loop of 409s: the rows of a subquery give a 503 and not a refetch.

@@ -16,6 +16,7 @@ numbers of writes both began at the same value each time.
 - Before the tree is opened, `disk/verify.rs` compares each manifest with the checksum in `current`, and each table with the checksum in the manifest. It also looks for a sequence number in the journals on which the tree would panic. It holds the tree's lock meanwhile.
 - Each opening of the disk draws a random number. The numbers of new history files go on from there, so a foreign file has the wrong name, or fails its checksums if it is renamed.
 - The numbers of writes go on from there too. A journal that does not continue the tables fails to remove their last number, and that was already taken for damage.
+- The `format` marker has a copy, since earlier builds could not read it with a checksum. If the copy names this build's format and the marker differs from it but has the same length, the marker is damaged.
 
 A node that finds any of this empties its disk and rebuilds it, as for other damage.
 
@@ -31,4 +32,4 @@ History files that an earlier build wrote keep their low numbers until retention
 ## Second reading
 
 A node under heavy writes was killed 95 times, some of them during its start, and never took its own disk for damaged. A power cut was not tried on a real disk. Nothing broke.
-A flipped digit in the `format` marker still reads as another build's format, so the node refuses to start and leaves the disk alone (`known_issue_…` in `foreign_files.rs`).
+A flipped digit in the `format` marker read as another build's format, so the node refused to start. The marker's copy was added for that, and a directory gains it at its first opening.
