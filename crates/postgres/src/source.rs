@@ -34,6 +34,11 @@ const DATABASE: &str = "SELECT to_json(format('system %s database %s', \
     (system_identifier + 18446744073709551616) % 18446744073709551616, oid)) \
     FROM pg_control_system(), pg_database WHERE datname = current_database()";
 
+/// Whether the server has received WAL from a primary since it started. One that has only tried to reports the start of
+/// the segment that it would have asked for.
+const HAS_STREAMED: &str = "SELECT coalesce((pg_last_wal_receive_lsn() - '0/0') \
+    % pg_size_bytes(current_setting('wal_segment_size')) <> 0, false)::text";
+
 pub struct PostgresSource {
     config: Config,
     target: Arc<Target>,
@@ -283,9 +288,13 @@ impl Source for PostgresSource {
 }
 
 /// Whether the server copied the slot as a standby, and no leader has moved it since the promotion. Postgres marks a copy
-/// for ever, so the mark alone is also on every later snapshot of the server's disk.
+/// for ever, so the mark alone is also on every later snapshot of the server's disk, even one that is promoted in turn.
+/// What a snapshot lacks is in the server's memory: it has never streamed from a primary.
 async fn is_unused_copy(replication: &mut Connection, slot: Option<&Slot>, timeline: u32) -> Result<bool> {
     let Some(slot) = slot.filter(|slot| slot.is_copy) else { return Ok(false) };
+    if first_row(replication, HAS_STREAMED).await? != ["true"] {
+        return Ok(false);
+    }
     match restarts::ended_timelines(replication, timeline).await {
         Err(Error::Server { .. }) => Ok(true),
         ended => Ok(ended?.last().is_some_and(|(_, fork)| slot.start().0 <= *fork)),

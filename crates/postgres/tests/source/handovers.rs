@@ -109,18 +109,21 @@ async fn a_copied_slot_shows_a_promotion_only_until_a_leader_has_used_it() -> Re
     Ok(())
 }
 
-/// The server's own disk stands for a snapshot of it. As a standby it copies nothing, since it has no primary.
+/// The server's own disk stands for a snapshot of it. It recovers from its own WAL, and may also try a dead primary.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the snapshot passes for a failover")]
-async fn known_issue_a_promoted_snapshot_of_a_promoted_standby_passes_for_its_successor() {
-    let kinship = async {
-        let (mut postgres, old) = promoted_standby().await?;
-        let (production, _) = lead(&postgres, old).await?;
+async fn a_promoted_snapshot_of_a_promoted_standby_is_not_its_successor() -> Result<()> {
+    let (mut postgres, old) = promoted_standby().await?;
+    let (production, _) = lead(&postgres, old).await?;
+    for primary in ["host=127.0.0.1 port=1", ""] {
+        postgres.execute(&format!("ALTER SYSTEM SET primary_conninfo = '{primary}'")).await?;
         postgres.stop().await;
         std::fs::write(postgres.data_dir().join("standby.signal"), "")?;
         postgres.restart().await?;
+        if !primary.is_empty() {
+            until(&postgres, "SELECT pg_last_wal_receive_lsn() IS NOT NULL").await?;
+        }
         postgres.promote().await?;
-        anyhow::Ok(lead(&postgres, production).await?.1)
-    };
-    assert_eq!(kinship.await.unwrap(), Kinship::Unknown, "the snapshot passes for a failover");
+        assert_eq!(lead(&postgres, production).await?.1, Kinship::Unknown, "with {primary:?}");
+    }
+    Ok(())
 }
