@@ -168,23 +168,25 @@ impl Ingest for Ingester {
     }
 
     async fn health(&self) -> Health {
-        let SourceHealth { delay, reads, .. } = self.source.health();
-        let has_advanced = match &*self.phase.borrow() {
+        let SourceHealth { delay, held_back_for, reads, .. } = self.source.health();
+        let advanced_at = match &*self.phase.borrow() {
             Phase::Standby => return Outage::NoLeader.into(),
             Phase::Failing(outage) => return outage.clone().into(),
             Phase::Leading(leadership) if leadership.is_delivering(delay.is_none()) => return reads,
-            Phase::Leading(leadership) => leadership.has_advanced(),
-            Phase::Starting => false,
+            Phase::Leading(leadership) => leadership.advanced_at(),
+            Phase::Starting => None,
         };
         let unexplained =
             || Outage::Delayed("the leader is sorting a large transaction, or cannot save the log".into());
         let delay = delay.unwrap_or_else(unexplained);
         // An attempt that has yet to get further than the last one is likely to end as that did.
-        match &self.failures.borrow().latest {
-            Some((at, failure)) if !has_advanced && at.elapsed() < FAILURE_MEMORY => {
-                Outage::Source(format!("{delay}; the last attempt ended with: {failure}")).into()
+        let outage = match &self.failures.borrow().latest {
+            Some((at, failure)) if advanced_at.is_none() && at.elapsed() < FAILURE_MEMORY => {
+                Outage::Source(format!("{delay}; the last attempt ended with: {failure}"))
             }
-            _ => delay.into(),
-        }
+            _ => delay,
+        };
+        let lasted = advanced_at.map_or(held_back_for, |at| at.elapsed().min(held_back_for));
+        Health { lasted, ..outage.into() }
     }
 }

@@ -126,9 +126,9 @@ impl Leadership {
         published.frontier < published.took_over_at
     }
 
-    /// Whether this leader has got further than the leaders before it.
-    pub fn has_advanced(&self) -> bool {
-        self.published.borrow().advanced_at.is_some()
+    /// When this leader last got further, unless it has yet to pass the leaders before it.
+    pub fn advanced_at(&self) -> Option<Instant> {
+        self.published.borrow().advanced_at
     }
 
     /// The source's present history. It is `None` until the log has reached it, and until then no fill can be

@@ -1,5 +1,7 @@
 //! What a role reports about itself, for `/v1/health` and the log.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Outage;
@@ -11,11 +13,14 @@ pub struct Health {
     pub outage: Option<Outage>,
     /// Problems that affect only some requests, or none yet.
     pub warnings: Vec<Outage>,
+    /// How long the outage has already lasted, if the role knows that.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub lasted: Duration,
 }
 
 impl From<Outage> for Health {
     fn from(outage: Outage) -> Health {
-        Health { outage: Some(outage), warnings: Vec::new() }
+        Health { outage: Some(outage), ..Health::default() }
     }
 }
 
@@ -24,6 +29,8 @@ pub struct SourceHealth {
     /// `None` if the stream has reached the end of the source's log. Otherwise this is what it is waiting for,
     /// which is a problem only if the position stands still: a busy source is never at the end for long.
     pub delay: Option<Outage>,
+    /// If the source is keeping its stream back for a standby, the longest that it can have been doing so.
+    pub held_back_for: Duration,
     /// Whether rows can be read.
     pub reads: Health,
     /// Why clients might have to refetch if a standby were promoted now. It is empty if none would, and `None`

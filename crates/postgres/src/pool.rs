@@ -156,7 +156,7 @@ impl Pool {
         state.drop_closed();
         match state.idle.len() + state.leased {
             0 => outage.into(),
-            _ => Health { outage: None, warnings: vec![outage] },
+            _ => Health { warnings: vec![outage], ..Health::default() },
         }
     }
 }

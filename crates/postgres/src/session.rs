@@ -193,7 +193,12 @@ impl SessionState {
         let (symptoms, mut reads) = (self.symptoms.lock(), self.pool.health());
         reads.warnings.extend(symptoms.failed_tables());
         reads.warnings.extend(symptoms.awaited_standby());
-        SourceHealth { delay: symptoms.delay(), reads, promotion_obstacles: symptoms.promotion_obstacles() }
+        SourceHealth {
+            delay: symptoms.delay(),
+            held_back_for: symptoms.held_back_for(),
+            reads,
+            promotion_obstacles: symptoms.promotion_obstacles(),
+        }
     }
 
     /// Makes every later change to the table reach the log, and returns its oid.

@@ -9,6 +9,8 @@ use tokio::time::Instant;
 
 /// The monitor asks once a second, so an older answer means that Postgres has stopped answering.
 const FRESH: Duration = Duration::from_millis(2500);
+/// The monitor needs up to two rounds to see that a standby is stuck.
+const TIME_TO_NOTICE: Duration = Duration::from_secs(2);
 /// A table's failure is reported for this long, unless a later request succeeds.
 const FAILURE_MEMORY: Duration = Duration::from_secs(60);
 const MAX_FAILED_TABLES: usize = 16;
@@ -30,6 +32,7 @@ pub struct Symptoms {
     failed_tables: BTreeMap<TableName, (Instant, Outage)>,
     /// Which standby Postgres is keeping the stream back for, and what to do about it.
     awaited_standby: Option<String>,
+    awaited_since: Option<Instant>,
     promotion_obstacles: Option<Vec<String>>,
 }
 
@@ -44,7 +47,13 @@ impl Symptoms {
             Some(problem) => tracing::error!("{problem}"),
             None => tracing::info!("Postgres no longer keeps the stream back for a standby"),
         }
+        self.awaited_since = problem.as_ref().map(|_| self.awaited_since.unwrap_or_else(Instant::now));
         self.awaited_standby = problem;
+    }
+
+    /// See [`sv_ports::SourceHealth::held_back_for`].
+    pub fn held_back_for(&self) -> Duration {
+        self.awaited_since.map_or(Duration::ZERO, |noticed| noticed.elapsed() + TIME_TO_NOTICE)
     }
 
     pub fn awaited_standby(&self) -> Option<Outage> {

@@ -70,6 +70,7 @@ fn hear(node: &Node, event: LogEvent) {
     match event {
         LogEvent::Start(checkpoint) => {
             node.recent.forget();
+            node.stalls.lock().forget_positions();
             state.start(checkpoint);
         }
         LogEvent::Batch(batch) => state.follow(batch),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use sv_model::{Catalog, ColumnId, Epoch, Mark, Position};
 use sv_ports::{Ingest, Log, Store, watch};
 use tokio::sync::{Notify, Semaphore};
@@ -18,6 +18,7 @@ use crate::kept_shape::Dictionaries;
 use crate::overload::OverloadWatch;
 use crate::recent::RecentFrontiers;
 use crate::refusal::Refusal;
+use crate::stalls::StallWatch;
 use crate::state::State;
 
 /// How long a request waits for the log, or for its turn, before it is told to try again.
@@ -46,6 +47,7 @@ pub(crate) struct Node {
     pub hearing: Hearing,
     pub held_pages: HeldPages,
     pub overload: OverloadWatch,
+    pub stalls: Mutex<StallWatch>,
     pub recent: RecentFrontiers,
     /// The turns of clients that stay connected, and are being moved to better access paths.
     pub path_changes: Semaphore,
@@ -68,6 +70,7 @@ impl Node {
             has_work: Notify::new(),
             progress: watch::Sender::new(None),
             overload: OverloadWatch::new(),
+            stalls: Mutex::default(),
             dictionaries: Dictionaries::default(),
             column_leases: ColumnLeases::default(),
             path_changes: Semaphore::new(CONCURRENT_PATH_CHANGES),

@@ -16,6 +16,7 @@ use crate::overload::Overload;
 use crate::planner::Planner;
 use crate::refusal::Refusal;
 use crate::source_snapshots::SourceSnapshots;
+use crate::stalls::Stall;
 use crate::subscription::Subscription;
 use crate::subset::SubsetReader;
 use crate::{driver, hearing};
@@ -64,6 +65,11 @@ impl Serve {
     /// since the other nodes may be just as busy.
     pub fn overload(&self) -> Option<Overload> {
         self.node.overload.verdict()
+    }
+
+    /// Says so, if the clients of even one subscription have been waiting for their changes for several seconds.
+    pub fn stall(&self) -> Option<Stall> {
+        self.node.stalls.lock().verdict()
     }
 
     /// Sends the clients away, and takes no more until the log is heard again. It is for a process that knows that

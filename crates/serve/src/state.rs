@@ -45,7 +45,7 @@ type Receiver<T> = oneshot::Receiver<Result<T, Refusal>>;
 /// Where the answer to a request goes. The client may have gone by then.
 enum Reply {
     FirstSync(oneshot::Sender<Result<SyncPage, Refusal>>),
-    CatchUp(oneshot::Sender<Result<CaughtUp, Refusal>>, Progress),
+    CatchUp(oneshot::Sender<Result<CaughtUp, Refusal>>, Progress, Instant),
 }
 
 struct Entry {
@@ -241,7 +241,7 @@ impl State {
 
     pub fn catch_up(&mut self, shared: &Arc<Shared>, from: Progress) -> Result<Receiver<CaughtUp>, Refusal> {
         let (reply, answer) = oneshot::channel();
-        let request = self.register(shared, Reply::CatchUp(reply, from.clone()))?;
+        let request = self.register(shared, Reply::CatchUp(reply, from.clone(), Instant::now()))?;
         self.step(Input::CatchUp { request, subscription: shared.id, from });
         Ok(answer)
     }
@@ -252,8 +252,8 @@ impl State {
             return Ok(None);
         }
         let (reply, answer) = oneshot::channel();
-        let request =
-            self.register(shared, Reply::CatchUp(reply, Progress::Through(self.engine.mark().frontier())))?;
+        let from = Progress::Through(self.engine.mark().frontier());
+        let request = self.register(shared, Reply::CatchUp(reply, from, Instant::now()))?;
         self.step(Input::Hydrate { request, subscription: shared.id });
         Ok(Some(answer))
     }
@@ -304,7 +304,7 @@ impl State {
                 _ = reply.send(Ok(SyncPage { rows, more }));
             }
             Effect::CaughtUp { request, events, reached } => {
-                let (shared, Reply::CatchUp(reply, from)) = self.take_request(request) else {
+                let (shared, Reply::CatchUp(reply, from, _)) = self.take_request(request) else {
                     unreachable!("it asked for events")
                 };
                 if let (Progress::Through(after), Progress::Through(through)) = (from, &reached) {
@@ -323,7 +323,7 @@ impl State {
                 };
                 match reply {
                     Reply::FirstSync(reply) => _ = reply.send(Err(refusal)),
-                    Reply::CatchUp(reply, _) => _ = reply.send(Err(refusal)),
+                    Reply::CatchUp(reply, ..) => _ = reply.send(Err(refusal)),
                 }
             }
         }
@@ -401,6 +401,29 @@ impl State {
             found.served += usize::from(!is_late && entry.last_delivery.is_some_and(|at| at >= recently));
         }
         found
+    }
+
+    pub fn subscription_ids(&self) -> impl Iterator<Item = SubscriptionId> {
+        self.to_check.iter().copied()
+    }
+
+    /// Whether live delivery has yet to bring the subscription to `due`, or has given up on it.
+    pub fn is_behind(&self, id: SubscriptionId, due: Position) -> bool {
+        let has_fallen_behind = || self.subscriptions.get(id).is_some_and(|entry| entry.has_fallen_behind);
+        self.engine.position_of(id).map_or_else(has_fallen_behind, |position| position < due)
+    }
+
+    /// The subscription of each request for a page of catch-up that is older than `age`.
+    pub fn waiting_for_catch_up(&self, age: Duration) -> impl Iterator<Item = SubscriptionId> {
+        self.requests.values().filter_map(move |(shared, reply)| {
+            matches!(reply, Reply::CatchUp(.., asked) if asked.elapsed() >= age).then_some(shared.id)
+        })
+    }
+
+    /// The table whose rows the subscription gives, if it has a client.
+    pub fn table_in_use(&self, id: SubscriptionId) -> Option<&TableName> {
+        let Entry { shared, .. } = self.subscriptions.get(id)?;
+        (shared.clients.load(Relaxed) > 0).then(|| &shared.plan.table.name)
     }
 
     /// Idle clients wait on their own subscriptions alone, so that a delivery takes no lock that all of them share.

@@ -48,6 +48,7 @@ impl Upkeep {
         }
         self.renew(state, now);
         node.overload.tick(state, now);
+        node.stalls.lock().tick(state, now);
         if node.hearing.hears().is_ok() && node.overload.verdict().is_none() {
             node.recent.tick(state.engine.mark().frontier());
         } else {

@@ -52,6 +52,12 @@ struct Report {
 }
 
 impl Report {
+    fn note(&mut self, health: Health, asked: Instant) {
+        let began = asked.min(Instant::now().checked_sub(health.lasted).unwrap_or(asked));
+        self.failing_since = health.outage.as_ref().map(|_| self.failing_since.unwrap_or(began).min(began));
+        self.health = health;
+    }
+
     fn has_lasted(&self) -> bool {
         self.failing_since.is_some_and(|since| since.elapsed() >= TOLERANCE)
     }
@@ -120,7 +126,9 @@ impl HealthCheck {
             let lasting = [&ingest, &*self.own_store.lock()]
                 .map(|it| it.health.outage.clone().filter(|_| it.has_lasted()));
             let minor = lasting.into_iter().chain([own_failure, self.log.outage()]).flatten();
-            return Ok(distinct(minor.chain(ingest.health.warnings).map(|outage| outage.to_string())));
+            let warnings = minor.chain(ingest.health.warnings).map(|outage| outage.to_string());
+            let stall = self.roles.serve.as_ref().and_then(|(serve, _)| serve.stall());
+            return Ok(distinct(warnings.chain(stall.map(|stall| stall.to_string()))));
         }
         // From the source downstream, since the first is the likeliest cause of the rest.
         let causes = [own_failure, ingest.health.outage, self.log.outage(), store.health.outage];
@@ -210,11 +218,7 @@ async fn poll<F: Future<Output = Health>>(report: &Mutex<Report>, ask: impl Fn()
         let asked = Instant::now();
         let silent = |_| Outage::Peer("another node does not answer".into()).into();
         let health = timeout(ANSWER_TIMEOUT, ask()).await.unwrap_or_else(silent);
-        {
-            let report = &mut *report.lock();
-            report.failing_since = health.outage.as_ref().map(|_| report.failing_since.unwrap_or(asked));
-            report.health = health;
-        }
+        report.lock().note(health, asked);
         sleep(POLL_INTERVAL).await;
     }
 }
@@ -227,4 +231,19 @@ fn distinct(texts: impl Iterator<Item = String>) -> Vec<String> {
         }
         kept
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outage_counts_from_when_the_role_says_that_it_began() {
+        let (mut report, outage) = (Report::default(), Health::from(Outage::NoLeader));
+        report.note(Health { lasted: TOLERANCE, ..outage.clone() }, Instant::now());
+        report.note(outage, Instant::now());
+        assert!(report.has_lasted());
+        report.note(Health::default(), Instant::now());
+        assert!(!report.has_lasted());
+    }
 }

@@ -51,6 +51,34 @@ impl Source for Stalling {
     }
 }
 
+/// It says that a standby has kept its stream back for the last hour.
+struct HeldBack(Arc<dyn Source>);
+
+#[async_trait]
+impl Source for HeldBack {
+    async fn open(&self, evict: bool) -> Result<OpenedSource, IngestError> {
+        self.0.open(evict).await
+    }
+
+    fn health(&self) -> SourceHealth {
+        let delay = Some(Outage::Delayed("a standby".into()));
+        SourceHealth { delay, held_back_for: seconds(3600), ..SourceHealth::default() }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_for_a_standby_is_as_old_as_the_last_delivery() {
+    let world = World::new(config());
+    let leader = Ingester::start(config(), Arc::new(HeldBack(world.database.connection(1))), world.chain());
+    until_leading(&leader).await;
+    world.reader().reach(world.database.commit([])).await;
+    world.database.set(|state| state.refuses_commits = true);
+    world.database.commit([]);
+    sleep(millis(5100)).await;
+    let health = leader.health().await;
+    assert!(health.outage.is_some() && (seconds(5)..=millis(5100)).contains(&health.lasted), "{health:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_stream_that_fails_at_the_same_transaction_is_an_unbroken_outage() {
     let (world, limit) = (World::new(config()), Arc::<Mutex<Option<Position>>>::default());

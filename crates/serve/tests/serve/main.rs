@@ -10,6 +10,7 @@ mod random;
 mod readiness;
 mod resumes;
 mod snapshots;
+mod stalls;
 mod stories;
 mod unreadable;
 mod world;

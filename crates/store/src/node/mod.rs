@@ -127,7 +127,7 @@ impl Store for StoreNode {
             (None, Some(error)) => Some(Outage::Disk(format!("the store is out of service: {error}"))),
             (None, None) => Some(Outage::Log("the store has not found its place in the log yet".into())),
         };
-        Health { outage, warnings: Vec::new() }
+        Health { outage, ..Health::default() }
     }
 
     /// A serve role asks this store directly only in a single process. While that is connected to the source, its
