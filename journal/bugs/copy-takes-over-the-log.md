@@ -19,7 +19,7 @@ Nothing in a database tells a copy from a successor, so `ingest/src/claim.rs` as
 | the ingester's server | may take the log |
 |---|---|
 | is at the address where this process saw the log's server, and not on an earlier timeline | at once |
-| is on a later timeline, and has a synchronized copy of the slot or is in one URL with the log's server | at once |
+| is on a later timeline, and is a standby that has just been promoted with a synchronized copy of the slot, or is in one URL with the log's server | at once |
 | is such a replica, but on the same timeline or an earlier one | only while nobody leads |
 | is any other | only while nobody leads, and only if this node has ever been given an address that the log's leaders had or has stood by for one of them, and has not seen the log's database at work beside its own |
 
@@ -28,9 +28,17 @@ The saved log records hashes of its leaders' addresses, each a host, a port and 
 A first version made a node exit whenever its address was not in the log. The fault campaign, whose ingesters each reach Postgres through a proxy of their own, showed that this ends a node of the cluster itself after everything has been restarted.
 So a standby now learns the leaders' addresses, and a node of the same database exits only if it has seen a rival. Otherwise it keeps trying, and its health check says why it does not lead.
 
-Two mistakes remain that no engine could tell from what an operator does on purpose, since every input is the same:
+Postgres marks a copied slot for ever, so after one failover every snapshot of the primary's disk has the mark too. It therefore counts only under two conditions (`is_unused_copy` in `postgres/src/source.rs`):
 
-- A standby that copied the slot is promoted to serve as staging, and its ingester gets production's name. That is a failover.
+- The slot has not moved past the promotion. This refuses a snapshot that is simply started.
+- The server has received WAL from a primary since it started. This refuses a snapshot that is recovered and promoted. Its disk has all that a true standby's has, so the sign must come from the server's memory, as `pg_last_wal_receive_lsn()`.
+  A server that has only tried to reach a dead primary reports the start of a segment there, which does not count.
+
+We did not clear the mark instead, since that takes dropping the slot, which is the leader's lock. Nor did we ignore it, since an ingester that is given only the promoted standby's address could then not replace a leader on the old primary.
+
+Two mistakes remain that no engine could tell from what an operator does on purpose. Each is, step for step, a procedure that must work, so an engine that refused the one would refuse the other:
+
+- A standby that streamed from production and copied the slot is promoted to serve as staging, and its ingester gets production's name. That is a failover in which nobody has stopped the old primary.
 - The other database is at the very same address, such as a proxy on `localhost`, and its node starts with no memory of a refusal while the log has no leader. That is a database replaced in place.
 
 A store or serve node has no database URL, so its `--name` is all that says which database it serves.
@@ -39,17 +47,17 @@ A store or serve node has no database URL, so its `--name` is all that says whic
 
 Availability: to move a cluster to a new address **and** new data directories at once, while keeping NATS, the operator must now delete the stream `<name>_log`. The error says so.
 An ingester that starts just after a restart of Postgres listens for a second before it leads.
+A standby that was restarted after it last streamed, or whose WAL ended exactly with a segment, is treated like one on Postgres 16: the ingester must know it by its address.
 
 Format: a record's summary has the optional field `addresses`. A log without it accepts any address.
 
 ## Tests
 
 - `ingest`: the tests in `claims.rs`.
+- `postgres`: `a_copied_slot_shows_a_promotion_only_until_a_leader_has_used_it` and `a_promoted_snapshot_of_a_promoted_standby_is_not_its_successor`.
 - `end_to_end`: `a_copy_of_the_database_is_refused_the_log`.
 
 ## Second reading
 
-It broke after a failover. Postgres marks a copied slot for ever, so a snapshot of a promoted server's disk passed for a replica, and could take the log whenever nobody led. The mark now counts only until the slot has moved past the promotion
-(`a_copied_slot_shows_a_promotion_only_until_a_leader_has_used_it` in `postgres`). A snapshot of such a server that is then itself promoted has all that a promoted standby has, and is still taken for one.
+It broke the first fix after a failover, with a snapshot of the promoted server's disk, and a third reader broke the second with such a snapshot that was promoted in turn. The two conditions above came from those.
 Reading found no false refusal for proxies, new disks or promotions before Postgres 17, beyond the cost above.
-A third reader reproduced the promoted snapshot, and found nothing on its disk that a true standby lacks: `known_issue_a_promoted_snapshot_of_a_promoted_standby_passes_for_its_successor` in `postgres`.

@@ -18,7 +18,19 @@ Two mechanisms, of which the first needs no clock:
    If it cannot, the client gets a 503. The same holds for a client that comes with the handle from a 409.
 2. A leader stops broadcasting, to its own process too, 3 s after the saved log last confirmed it if it hears nothing from NATS either, and after 20 s otherwise. It goes on trying to save. Its readers then find the log silent, and answer 503.
 
-Within those seconds a client that has never seen the new primary can still get the old one's rows. They are committed there, and the client is told to refetch later.
+### The seconds of the lease
+
+Within those seconds the node still serves the old primary. That is a late answer followed by a 409, and never a wrong one. A request can bring three things:
+
+| the client has | it gets |
+|---|---|
+| a handle of the new primary, from a 200 or a 409 | A 503. The handle names an incarnation or an epoch that this node does not know, and the node cannot confirm its own. So no client goes back from the new history to the old. |
+| no handle, or a position up to the fork | Its query at a position of the old primary's log, in order. Up to the fork that is the new primary's state too. |
+| a position past the fork | More of the same. Every other node, and this one once it is back, refuses that position with a 409, since the old incarnation ends at the fork or the epoch has ended. |
+
+The commits past the fork are committed on the old primary, and it is the promotion that loses them. A client can be sent such a commit with no cut-off at all: by a healthy leader, just before a standby that lacks it is promoted.
+No lease could prevent it, not even one of no length. The promotion happens in Postgres, before any ingester can write it in the saved log, so a leader that read the saved log before each batch would broadcast those commits too.
+Only Postgres can prevent it, and with `synchronized_standby_slots` it does. The lease bounds how long such a client goes without its 409.
 
 ## Cost
 
@@ -34,4 +46,4 @@ Format: an envelope has the optional field `server`, and there is a new call, `C
 
 ## Second reading
 
-It survived a reading of the lease under an idle log, a paused leader and a full JetStream, each of which renews it. Within the lease a client with no handle can still be given the old primary's rows, as is said above. Nothing was changed.
+It survived a reading of the lease under an idle log, a paused leader and a full JetStream, each of which renews it. A later reading of [the seconds of the lease](#the-seconds-of-the-lease) found no wrong answer there. Nothing was changed.

@@ -93,6 +93,8 @@ pub struct Election {
     /// How often this ingester has evicted the slot's holder since it last heard a keepalive. Each eviction doubles
     /// the wait for the next: a holder that keeps taking the slot back is alive, and is writing some other log.
     evictions: u32,
+    /// How many keepalives it had heard at the last eviction.
+    keepalives_at_eviction: u64,
 }
 
 impl Election {
@@ -106,7 +108,17 @@ impl Election {
         let random = StdRng::seed_from_u64(config.seed);
         let claim = Claim::new(&source.addresses(), config.data_directory.as_deref());
         log.set_addresses(source.addresses());
-        Election { config: Arc::new(config), source, log, phase, failures, claim, random, evictions: 0 }
+        Election {
+            config: Arc::new(config),
+            source,
+            log,
+            phase,
+            failures,
+            claim,
+            random,
+            evictions: 0,
+            keepalives_at_eviction: 0,
+        }
     }
 
     pub async fn run(mut self) {
@@ -157,7 +169,8 @@ impl Election {
     /// Returns once this ingester has the slot.
     async fn stand_by(&mut self) -> Result<OpenedSource, StepDown> {
         let mut keepalives = self.log.keepalives_heard();
-        let mut until_eviction = self.eviction_delay();
+        let mut silence = Duration::ZERO;
+        let mut patience = self.draw_patience();
         let mut note_at = Some(keepalives + SETTLED_KEEPALIVES);
         loop {
             match self.source.open(false).await {
@@ -167,11 +180,16 @@ impl Election {
             // Silence is counted in polls and not by the clock, so that a standby that was itself paused
             // does not blame the leader for it.
             sleep(POLL_INTERVAL).await;
-            until_eviction = until_eviction.saturating_sub(POLL_INTERVAL);
-            let evict = until_eviction.is_zero() && self.may_evict().await?;
+            silence += POLL_INTERVAL;
+            // The walsender of a connection that broke can hold the slot too, and is no rival.
+            if self.log.keepalives_heard() != self.keepalives_at_eviction || self.source.is_held_slot_own() {
+                self.evictions = 0;
+            }
+            let is_due = silence >= patience * (1 << self.evictions.min(5));
+            let evict = is_due && self.may_evict().await?;
             if self.log.keepalives_heard() != keepalives {
-                (keepalives, self.evictions) = (self.log.keepalives_heard(), 0);
-                until_eviction = self.eviction_delay();
+                keepalives = self.log.keepalives_heard();
+                (silence, patience) = (Duration::ZERO, self.draw_patience());
                 if note_at.is_some_and(|at| keepalives >= at) {
                     let is_noted = self.claim.note_standing_by(&*self.source, &*self.log).await;
                     note_at = (!is_noted).then_some(keepalives + SETTLED_KEEPALIVES);
@@ -179,15 +197,17 @@ impl Election {
             } else if evict {
                 tracing::warn!("the slot's holder is silent: evicting it");
                 counter!("sharedview_ingest_evictions_total").increment(1);
-                self.evictions += 1;
+                (self.evictions, self.keepalives_at_eviction) = (self.evictions + 1, keepalives);
                 // This starts the other standbys' wait again, so that they do not evict this one in turn.
                 self.log.send_keepalive();
                 match self.source.open(true).await {
-                    Err(IngestError::NotLeader) => until_eviction = self.eviction_delay(),
+                    Err(IngestError::NotLeader) => {
+                        (silence, patience) = (Duration::ZERO, self.draw_patience())
+                    }
                     opened => return Ok(opened?),
                 }
-            } else if until_eviction.is_zero() {
-                until_eviction = self.eviction_delay();
+            } else if is_due {
+                (silence, patience) = (Duration::ZERO, self.draw_patience());
             }
         }
     }
@@ -233,8 +253,8 @@ impl Election {
 
     /// How long the leader may be silent. It is partly random, so that two standbys do not evict at the same
     /// moment.
-    fn eviction_delay(&mut self) -> Duration {
-        self.config.evict_after.mul_f64(self.random.random_range(1.0..1.2)) * (1 << self.evictions.min(5))
+    fn draw_patience(&mut self) -> Duration {
+        self.config.evict_after.mul_f64(self.random.random_range(1.0..1.2))
     }
 
     async fn lead(&self, mut opened: OpenedSource, claimed: &LogEnd) -> Result<Infallible, StepDown> {

@@ -19,6 +19,7 @@ use crate::acknowledgements::Acknowledgements;
 use crate::batcher::Batcher;
 use crate::continuity::Proof;
 use crate::election::{StepDown, next_events};
+use crate::incarnations::{self, Timekeeper};
 use crate::ingester::Phase;
 use crate::leadership::Leadership;
 use crate::netting::{Changes, Netting};
@@ -47,6 +48,7 @@ pub struct Leader {
     /// The incarnations that have had no transaction yet. The frontier does not pass the start of the first until
     /// one comes, since only a transaction can carry the new incarnation to readers.
     starts: Vec<IncarnationStart>,
+    timekeeper: Timekeeper,
     netting: Netting,
     batcher: Batcher,
     acknowledgements: Acknowledgements,
@@ -86,6 +88,7 @@ impl Leader {
             unproven: proof.map(|proof| Unproven { proof, batches: Sorter::default() }),
             batcher: Batcher::new(epoch, position, config.batch_bytes),
             acknowledgements: Acknowledgements::new(needless),
+            timekeeper: Timekeeper::new(saved, config.anchor_interval),
             open: None,
             last_batch: Instant::now(),
             alive: false,
@@ -162,7 +165,10 @@ impl Leader {
                 self.start_leading().await?;
             }
             match event {
-                SourceEvent::Begin(anchor) => self.begin(anchor),
+                SourceEvent::Begin(anchor) => {
+                    self.end_incarnation_at_gap(anchor).await?;
+                    self.begin(anchor);
+                }
                 SourceEvent::Change(change, written_at) if self.open.is_some() => {
                     self.netting.change(change, written_at)?
                 }
@@ -216,6 +222,18 @@ impl Leader {
         self.background_tasks.spawn(self.leadership.clone().abandon_unused());
         self.background_tasks.spawn(self.leadership.clone().revise_statistics());
         self.phase.send_replace(Phase::Leading(self.leadership.clone()));
+        Ok(())
+    }
+
+    async fn end_incarnation_at_gap(&mut self, next: Anchor) -> Result<(), StepDown> {
+        let gap = self.timekeeper.gap_before(next, self.batcher.frontier());
+        if let Some(after) = gap.filter(|_| self.starts.is_empty()) {
+            tracing::info!(%after, "the commits' times have a gap, which a restore could explain");
+            let Leadership { session, epoch, .. } = &*self.leadership;
+            self.starts.push(incarnations::begin(&**session, *epoch, after).await?);
+            // This also waits until the standbys know of the incarnation.
+            session.record_broadcast_limit().await?;
+        }
         Ok(())
     }
 

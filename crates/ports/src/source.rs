@@ -152,6 +152,11 @@ pub trait Source: Send + Sync + 'static {
         None
     }
 
+    /// Whether that slot was still held for this source's own last session, whose end the server has yet to notice.
+    fn is_held_slot_own(&self) -> bool {
+        false
+    }
+
     /// How the server that `open` last reached is related to this one.
     fn kinship(&self, _: SourceServer) -> Kinship {
         Kinship::SameAddress

@@ -46,6 +46,9 @@ pub struct PostgresSource {
     waiting: Mutex<Option<(Arc<Address>, Connection)>>,
     held_slot_start: Mutex<Option<Position>>,
     held_slot_database: Mutex<Option<String>>,
+    /// The walsender of the last session, and whether the slot was last found to be held by it.
+    own_walsender: Mutex<Option<String>>,
+    is_held_slot_own: AtomicBool,
     /// The address of the last server that was asked for the slot, and whether that was an unused copy.
     reached: Mutex<Option<(Arc<Address>, bool)>>,
     stuck: Stuck,
@@ -74,6 +77,8 @@ impl PostgresSource {
             waiting: Mutex::default(),
             held_slot_start: Mutex::default(),
             held_slot_database: Mutex::default(),
+            own_walsender: Mutex::default(),
+            is_held_slot_own: AtomicBool::default(),
             reached: Mutex::default(),
             stuck: Stuck::default(),
             has_spool_failed: Arc::default(),
@@ -110,6 +115,8 @@ impl PostgresSource {
             && let Some(holder) = slot.holder
         {
             *self.held_slot_start.lock() = Some(slot.start());
+            let is_own = *self.own_walsender.lock() == Some(holder.to_string());
+            self.is_held_slot_own.store(is_own, Ordering::Relaxed);
             if !was_waiting {
                 answered(self.check_standby(&mut control, &server)).await?;
             }
@@ -129,6 +136,7 @@ impl PostgresSource {
         let (replication, acquired) =
             answered(self.start(address, &mut control, &server, installation)).await?;
 
+        *self.own_walsender.lock() = Some(acquired.walsender.clone());
         let (identity, start, server) = (acquired.identity.clone(), acquired.start, acquired.primary.server);
         let session = Arc::new(SessionState::new(
             self.target.clone(),
@@ -256,6 +264,10 @@ impl Source for PostgresSource {
 
     fn held_slot_database(&self) -> Option<String> {
         self.held_slot_database.lock().clone()
+    }
+
+    fn is_held_slot_own(&self) -> bool {
+        self.is_held_slot_own.load(Ordering::Relaxed)
     }
 
     fn kinship(&self, other: SourceServer) -> Kinship {

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use sv_ingest::Config;
 use sv_model::Position;
 use sv_ports::{CatalogEvent, SourceEvent};
@@ -290,27 +292,67 @@ async fn a_reader_past_the_end_of_its_incarnation_keeps_the_epoch_if_nothing_was
 }
 
 /// Postgres is restored with its memory, the saved log goes back too, and the only ingester left was paused throughout.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a client that saw the lost commit may resume")]
-async fn known_issue_a_restore_with_memory_is_missed_if_only_a_client_remembers_what_it_undid() {
+/// Returns whether a client that saw what was undone may resume.
+async fn is_restore_with_memory_missed(clock_moves_by: Duration) -> bool {
     let (world, leader, reader) = World::running(config()).await;
     let _standby = world.ingester();
     sleep(seconds(1)).await;
     world.pause(3);
     let (database, records) = (world.database.state().clone(), world.memory.medium().records.clone());
+    let kept = reader.seen().place.unwrap().1.frontier();
     let lost = world.database.commit([write("", "1 lost")]);
     reader.reach(lost).await;
     let (epoch, incarnation) = (reader.seen().starts[0].epoch, reader.seen().catalog.lineage.current());
 
     drop(leader);
     world.pause(2);
-    world.database.restore(database);
+    world.database.restore(State { clock: clock_moves_by, ..database });
     world.memory.medium().records = records;
     filler(&world, 3);
     world.resume(3);
     let restored = world.reader();
     restored.reach(world.database.commit([])).await;
     let seen = restored.seen();
-    let may_resume = seen.place.unwrap().0 == epoch && seen.catalog.lineage.includes(incarnation, lost);
-    assert!(!may_resume, "a client that saw the lost commit may resume");
+    assert!(seen.place.unwrap().0 == epoch && seen.catalog.lineage.includes(incarnation, kept));
+    seen.catalog.lineage.includes(incarnation, lost)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_with_memory_is_noticed_by_the_time_that_it_undid() {
+    assert!(!is_restore_with_memory_missed(seconds(61)).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a client that saw the lost commit may resume")]
+async fn known_issue_a_restore_with_memory_is_missed_if_only_a_client_remembers_what_it_undid() {
+    let is_missed = is_restore_with_memory_missed(Duration::ZERO).await;
+    assert!(!is_missed, "a client that saw the lost commit may resume");
+}
+
+/// That is all that a leader sees if it was restored with its memory too.
+#[tokio::test(start_paused = true)]
+async fn a_gap_in_the_commits_times_ends_the_incarnation_under_a_leader_and_for_the_next() {
+    let (world, leader, reader) = World::running(config()).await;
+    let (_standby, first) = (world.ingester(), reader.seen().catalog.lineage.current());
+    // Neither a clock that goes back nor its return is a gap.
+    for clock in [50, 100, 0, 100] {
+        world.database.set(|state| state.clock = seconds(clock));
+        reader.reach(world.database.commit([])).await;
+    }
+    sleep(seconds(1)).await;
+    assert_eq!(reader.seen().catalog.lineage.current(), first);
+    let kept = reader.seen().place.unwrap().1.frontier();
+
+    world.memory.medium().electing = true;
+    world.database.set(|state| state.clock = seconds(3600));
+    let next = world.database.commit([write("", "1 a")]);
+    let lineage = reader.transaction(next).await.catalog.unwrap().lineage.clone();
+    assert!(lineage.includes(first, kept) && !lineage.includes(first, next));
+
+    drop(leader);
+    sleep(millis(10)).await;
+    world.memory.medium().electing = false;
+    let behind = world.reader();
+    behind.reach(world.database.commit([])).await;
+    assert_eq!((&behind.seen().catalog.lineage, reader.epochs()), (&lineage, 1));
 }

@@ -96,6 +96,8 @@ pub struct State {
     /// How far the streams of leaders in office have come, and which of the openings the last one was.
     pub broadcast_limit: Position,
     pub recorder: Option<(u64, usize)>,
+    /// It stands still unless a test moves it.
+    pub clock: Duration,
     pub refuses_commits: bool,
     /// Commits happen, but their callers get an error.
     pub loses_replies: bool,
@@ -132,7 +134,8 @@ impl Database {
         let position = Position(self.state().head.0 + 10);
         self.set(|state| {
             state.calls.push("commit");
-            let anchor = Anchor { position, xid: position.0 as u32, committed_at: state.calls.len() as i64 };
+            let committed_at = state.clock.as_micros() as i64 + state.calls.len() as i64;
+            let anchor = Anchor { position, xid: position.0 as u32, committed_at };
             let events = [SourceEvent::Begin(anchor)].into_iter().chain(events).chain([SourceEvent::Commit]);
             state.log.extend(events.map(|event| (position, event)));
             state.head = Position(position.0 + 5);
@@ -203,6 +206,10 @@ impl Source for Connection {
             events: events.boxed(),
             session,
         })
+    }
+
+    fn is_held_slot_own(&self) -> bool {
+        self.database.state().holder.is_some_and(|(process, _)| process == self.process)
     }
 
     fn kinship(&self, _: SourceServer) -> Kinship {

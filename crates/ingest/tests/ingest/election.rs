@@ -37,6 +37,35 @@ async fn one_of_several_standbys_evicts_a_paused_leader_who_wakes_as_a_standby()
     assert_eq!((reader.epochs(), world.database.calls("evict")), (1, 1));
 }
 
+/// A process that is alone hears no keepalives, and its own walsender outlives each broken connection.
+#[tokio::test(start_paused = true)]
+async fn a_leader_evicts_what_is_left_of_its_own_stream_as_soon_the_fifth_time_as_the_first() {
+    let (world, _leader, reader) = World::running(config()).await;
+    for _ in 0..5 {
+        world.database.set(|state| state.holder = Some((1, 0)));
+        let started = Instant::now();
+        reader.transaction(world.database.commit([])).await;
+        assert!(started.elapsed() < seconds(5), "{:?}", started.elapsed());
+    }
+}
+
+/// Each leader is paused before the one that it evicted is back to hear it as a standby.
+#[tokio::test(start_paused = true)]
+async fn ingesters_that_are_paused_in_turn_take_over_as_soon_the_tenth_time_as_the_first() {
+    let (world, _first, reader) = World::running(config()).await;
+    let _second = world.ingester();
+    for (paused, resumed) in [(1, 3), (3, 1)].into_iter().cycle().take(10) {
+        // The keepalives of the last second are waiting for it.
+        world.memory.medium().cut_off.clear();
+        sleep(seconds(1)).await;
+        world.pause(paused);
+        world.resume(resumed);
+        let started = Instant::now();
+        reader.transaction(world.database.commit([])).await;
+        assert!(started.elapsed() < seconds(5), "{:?}", started.elapsed());
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_leader_whose_stream_is_slow_to_start_is_left_alone() {
     let (world, leader, reader) = World::running(config()).await;

@@ -74,9 +74,10 @@ async fn an_outage_for_a_standby_is_as_old_as_the_last_delivery() {
     world.reader().reach(world.database.commit([])).await;
     world.database.set(|state| state.refuses_commits = true);
     world.database.commit([]);
-    sleep(millis(5100)).await;
+    // The last progress comes within half a second.
+    sleep(millis(5500)).await;
     let health = leader.health().await;
-    assert!(health.outage.is_some() && (seconds(5)..=millis(5100)).contains(&health.lasted), "{health:?}");
+    assert!(health.outage.is_some() && (seconds(5)..=millis(5500)).contains(&health.lasted), "{health:?}");
 }
 
 #[tokio::test(start_paused = true)]
