@@ -12,7 +12,11 @@ The client brings a handle and a position. Both were issued in a history that no
 
 ## Fix
 
-There is none yet.
+**The usual case is fixed.** A leader commits an anchor every 10 s, and a restore takes the commits of some stretch of time out of the log. Once Postgres's clock is right, the next commit is therefore long after the one before it.
+A leader that meets a gap of over a minute ends the incarnation before it (`Timekeeper` in `ingest/src/incarnations.rs`). The gap is in the log, so this works whether the ingester was paused, stopped, cut off or restored too, and no node's clock is involved.
+If nothing was undone, no client is past that end, so a wrong clock costs a new handle and no refetch.
+
+It still misses a restore that goes back less than a minute, and the positions that Postgres reuses before its clock is put right. Nor does it help if Postgres crashes before a leader has come.
 
 **No fix exists while an offset is a bare position and a handle is settled before the commits that it covers.** Take a snapshot of every machine, with its RAM, at some moment. In one future Postgres commits A, and a client receives it at position P
 under a handle that already existed. In the other, the snapshot is restored, Postgres commits B at P, and another client receives that under the same handle. The two clients now send the same request to servers
@@ -25,11 +29,12 @@ A node would then need that hash for any retained position, so the store would h
 
 ## Cost
 
-None.
+After a minute with no leader and no commit to a synced table, clients reconnect for a new handle. So they do if Postgres's clock jumps a minute ahead.
 
 ## Tests
 
-`ingest`: `known_issue_a_restore_with_memory_is_missed_if_only_a_client_remembers_what_it_undid`, which is expected to fail.
+- `ingest`: `a_restore_with_memory_is_noticed_by_the_time_that_it_undid` and `a_gap_in_the_commits_times_ends_the_incarnation_under_a_leader_and_for_the_next`.
+- `ingest`: `known_issue_a_restore_with_memory_is_missed_if_only_a_client_remembers_what_it_undid`, in which the clock stands still, is expected to fail.
 
 ## Second reading
 
