@@ -13,6 +13,14 @@ The update had only the changed columns, and the client had never loaded the row
 A subset's reply adds `.upserts` to the handle of a client with `log=changes_only` and the default replica. Every update is then sent to it as an insert of the whole row, over HTTP and on a channel.
 A refusal would have stopped every such application, including those that work. A client that follows changes and loads no subset is not affected.
 
+**No stream can both do that and never insert a key that the client holds.** Take two clients at one offset, each of which has loaded the subset `project = 7`. One has also loaded `project = 6`. A task moves from 6 to 7.
+
+- The client that lacks it needs an `insert`, since TanStack DB drops anything else. For the other, that is an insert of a held key. A `delete` first would be a delete of an absent key for the one, and the same key twice in a transaction for both.
+- So a node must tell them apart, and cannot. A client keeps only the handle and offset of its last reply. If both subsets were asked for together and `project = 7` came last, the two streams make the same request.
+  Not even a list of subsets would do, since which rows a client holds also depends on each `limit`, and on the changes since.
+
+An application that needs updates to stay updates sets `replica: 'full'`.
+
 ## Cost
 
 Such a client is sent whole rows, and no longer sees the operation `update`. Its handle changes at its first subset, so its shape joins its channel again. An older node drops the ending, until the next subset.

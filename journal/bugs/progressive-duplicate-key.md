@@ -12,18 +12,23 @@ With `log=full` each subset was read at the newest position. TanStack DB inserts
 
 A subset is read at the client's offset, which during a first sync is one position.
 
-**What is left.** A subset that is sent before the first page has arrived has `offset=-1` and no handle, and one that needs a new arrangement cannot be read before that begins. The first has no cure on the server: the stream's own
-`offset=-1` is in flight meanwhile and is not paused, so no 409 can make the two agree on a position, and the request is the same as that of a client that never starts a stream and must be answered. The query fails with an error, and shows no wrong row.
+A subset whose own arrangement begins after that position is found among the shape's rows, which the first sync is reading anyway. The arrangement is still begun, for later clients.
+
+## What is left, and why no node can mend it
+
+A subset that is sent before the first page has arrived has `offset=-1` and no handle. Two such subsets, or one and the first page, would have to agree on a position.
+
+1. Each request is exactly that of a client which asks for nothing else, and such a client must be given current rows. Two of them that come on either side of an update must differ.
+2. A 409 cannot make them agree. It replaces the stream's handle, and the retry sees only that one, so a request that is held back until the other has been read again runs as if alone. The stream's own `offset=-1` is in flight meanwhile, and no 409 reaches it.
+3. Refusing the subset until it has an offset fails for `fetchSnapshot` on a stream that is never started, which Electric's own tests do. Electric's client also gives up after five 409s, and repeats the same URL after a 503, so it cannot be made to wait for the first page.
+4. TanStack DB refuses the second row only if it differs, and nothing in a reply makes it an update. Leaving the row out would be a wrong answer.
+
+The same holds while the stream catches up after its last page, if that takes several responses: its offset moves, and the earlier subset has left nothing in the client. The query fails with an error, and shows no wrong row.
 
 ## Cost
 
-`fetchSnapshot` gives the rows at the stream's offset, and not the newest.
+`fetchSnapshot` gives the rows at the stream's offset, and not the newest. The first subset by a new key waits until the store has read the shape.
 
 ## Tests
 
-`during_a_first_sync_it_is_read_where_that_is`, in `protocol/subsets.rs`.
-
-## Second reading
-
-Both cases that are left were reproduced on the wire, and are still open. They are `known_issue_subsets_before_the_first_page_disagree` and
-`known_issue_a_subset_that_needs_a_new_arrangement_disagrees_with_the_first_sync`, in `protocol/provisional.rs`.
+`during_a_first_sync_it_is_read_where_that_is`, in `protocol/subsets.rs`. In `protocol/provisional.rs`: `a_subset_that_would_need_a_new_arrangement_agrees_with_the_first_sync`, and `known_issue_subsets_before_the_first_page_disagree` for what is left.

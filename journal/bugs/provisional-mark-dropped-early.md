@@ -11,28 +11,37 @@ A page of the replay could end before them, with a plain offset. An event stream
 
 ## Fix
 
-Every subset's offset is provisional, and names the incarnation of the client's handle. The first response after it does not end, and no `up-to-date` is sent, before the end of Postgres's log,
+A reply that may have been read ahead marks the *handle* as well as the offset, and the mark names the incarnation of that handle. The first response after it does not end, and no `up-to-date` is sent, before the end of Postgres's log,
 since any node may have read another subset that far. An event stream opens with the offset that it was given. A replay is thus also one step, so a row no longer shows an earlier value on the way.
 
-**The refetch cannot be avoided.** Take two requests with one offset. The first needs a new arrangement and is read ahead, and the second is read at the offset and arrives last. Then Postgres and the engine are restored together to before that arrangement.
-The stream's request, the catalog and the lineage are now exactly those of a client that sent only the second request before a plain restart. The first client holds rows that were undone, so both must refetch.
+**Tried first: every subset's offset is provisional.** That was right, but clients of subsets then refetched at every restart or free promotion: 291 times in 17 promotions.
+
+**A position cannot prove that nothing was lost.** Take two requests with one offset. The first is read at the offset and arrives last. The second is read later, ahead of all that the first could know of. Then Postgres and the engine are restored together to before it.
+If the last reply replaces all that the other left in the client, the stream's request, the catalog and the lineage are exactly those of a client that sent only the first request before a plain restart.
+
+**Kept: a reply that was read at the offset has an empty handle.** Electric's client then keeps the one that it has, so the mark survives, and this reply needs none. Its offset is still new each time, or the client would blame a cache.
+
+**What is left.** A client that copies the header blindly would lose its handle. So only one that sends `expired_handle`, as Electric's does after any 409, is given an empty one. That covers every client that begins with a subset.
+One whose stream began first, and that has never had a 409, still refetches. Giving it empty handles too would end that, and break every other client of subsets that has been written so far.
 
 ## Cost
 
-A client refetches if it loads a subset with a handle from before a restart of Postgres. Before, only one that had read ahead did. The response after a subset can be longer than a page.
-It waits for one shared query on Postgres, and is a 503 while Postgres or all ingesters are down.
+A client refetches if it reads a subset ahead, or its first one, with a handle from before a restart of Postgres. The response after such a subset can be longer than a page.
+It waits for one shared query on Postgres, and is a 503 while Postgres or all ingesters are down. A proxy that drops an empty header makes Electric's client fail a subset that it sends by POST. An older node ignores the mark on a handle, and `.upserts` before it.
 
 ## Tests
 
 In `protocol/subsets.rs`: `no_response_ends_before_the_rows_that_were_read_ahead` and `its_offset_does_not_outlast_the_incarnation_until_the_stream_has_answered`.
 
+In `protocol/provisional.rs`: `a_restart_causes_a_refetch_only_after_a_subset_that_was_read_ahead`, and `known_issue_every_subset_is_provisional_for_a_client_that_names_no_expired_handle` for what is left.
+
 ### Tests that changed
 
-The checker allowed a refetch at a new incarnation only after a subset that was read ahead. It now allows it after any subset that the stream has not answered, since the engine cannot know of the client's other replies.
-`a_new_incarnation_excuses_a_refetch_only_from_a_provisional_offset` changes that one case, and adds that no such refetch is allowed once the stream has answered.
+For the first fix, the checker allowed a refetch at a new incarnation after any subset that the stream had not answered. It again allows one only after a first subset or one that was read ahead, and its own test has that case back.
+The restart may still be at any time since the stream last answered. The checker's client now keeps its `expired_handle`, and its handle if a reply has none, as Electric's does. Two tests in `protocol/subsets.rs` and the stand-in for rule 5 in `subset-rules.mjs` allow for the handle's ending.
 
 ## Second reading
 
 The first response still ended too early if the overtaken reply came from a node that was ahead, or was a first subset that needed no new arrangement. It now passes the end of Postgres's log (`the_next_response_has_all_that_any_node_may_have_read`).
-No way was found round the wider refetch, for the reason above. The checker's excuse matches that cause. Its test now also shows that it ends when the stream answers, and that it does not cover a restart before the last answer.
+The checker's test also shows that its excuse ends when the stream answers, and that it does not cover a restart before the last answer.
 A third reader followed the wait for the source's head through the code, and ran no new case. The leader shares one query among all who ask, and commits an empty transaction if an idle stream stops short of the head.

@@ -43,7 +43,7 @@ const lacking = {
   },
   async "5"(address) {
     const current = (await atHead(address)).headers.get("electric-handle")
-    const isStale = current !== address.searchParams.get("handle")
+    const isStale = current !== address.searchParams.get("handle").split(".")[0]
     return isStale ? Response.json([], { status: 409, headers: { "electric-handle": current } }) : fetch(address)
   },
 }

@@ -18,8 +18,19 @@ const BYTES: usize = 61;
 /// A handle can be followed by this character and a note, such as a [`Start`](crate::start::Start).
 const NOTE_SEPARATOR: char = '.';
 
-/// The note for [`Handle::takes_upserts`]. Such a handle needs no other.
+/// The note for [`Handle::takes_upserts`]. Such a handle needs no other note.
 const UPSERTS: &str = "upserts";
+
+/// It ends the handle of a client that may have rows from beyond its offset, after any note.
+const PROVISIONAL: &str = ".ahead";
+
+pub fn provisional_text(handle: Handle) -> String {
+    text(handle) + PROVISIONAL
+}
+
+pub fn is_provisional(text: &str) -> bool {
+    text.ends_with(PROVISIONAL)
+}
 
 pub fn text_with_note(handle: Handle, note: impl Display) -> String {
     format!("{}{NOTE_SEPARATOR}{note}", encode(FORMAT, handle))
@@ -31,7 +42,7 @@ pub fn lifted_text(handle: Handle, lift: Lift) -> String {
 
 /// What [`text_with_note`] added.
 pub fn note(text: &str) -> Option<&str> {
-    Some(text.split_once(NOTE_SEPARATOR)?.1)
+    Some(text.strip_suffix(PROVISIONAL).unwrap_or(text).split_once(NOTE_SEPARATOR)?.1)
 }
 
 pub fn parse(text: &str) -> Option<Handle> {

@@ -84,13 +84,13 @@ pub enum Mode {
 #[derive(Debug, PartialEq)]
 pub struct Continuation {
     pub offset: Offset,
-    /// Set if the offset came with a subset.
+    /// Set if the offset is provisional.
     pub ahead: Option<Box<ReadAhead>>,
     /// [`SubsetOffset::nonce`], if the offset came with a subset.
     pub nonce: u32,
     /// `None` if the client sent no handle, or one that this engine did not issue.
     pub handle: Option<Handle>,
-    /// The handle is [`NO_START`].
+    /// The client may have rows of subsets, and none of their replies has given it a start.
     pub has_no_start: bool,
     pub expired_handle: Option<Handle>,
     pub mode: Mode,
@@ -248,7 +248,8 @@ impl<'a> Parameters<'a> {
         let handle = self.handle.as_deref().map(|text| header("handle", text)).transpose()?;
         let offset = header("offset", self.offset.as_deref().unwrap_or_default())?;
         let step = Step::of(self.handle.as_deref(), self.expired_handle.as_deref());
-        Ok(Some(Box::new(SubsetRequest { subset, handle, offset, step })))
+        let names_expired_handle = self.expired_handle.is_some();
+        Ok(Some(Box::new(SubsetRequest { subset, handle, offset, step, names_expired_handle })))
     }
 
     pub fn continuation(&self) -> Result<Continuation, Problem> {
@@ -281,12 +282,18 @@ impl<'a> Parameters<'a> {
             _ => self.offset.as_deref().and_then(|it| it.split_once('_')?.0.parse().ok()).map(Position),
         };
         let of_subset = self.offset.as_deref().and_then(SubsetOffset::parse);
+        let given = self.handle.as_deref().unwrap_or_default();
+        let handle = handle::parse(given);
+        // The offset of a reply that was read ahead may have been replaced by that of one that was not.
+        let marked = handle.filter(|_| handle::is_provisional(given)).zip(offset.received().position());
+        let overtaken = marked.map(|(handle, position)| ReadAhead { history: handle.history(), position });
+        let has_no_start = given == NO_START || offset == Offset::Now && Start::is_being_chosen(given);
         Ok(Continuation {
             offset,
-            ahead: of_subset.as_ref().and_then(|it| it.ahead).map(Box::new),
+            ahead: of_subset.as_ref().and_then(|it| it.ahead).or(overtaken).map(Box::new),
             nonce: of_subset.map_or(0, |it| it.nonce),
-            handle: self.handle.as_deref().and_then(handle::parse),
-            has_no_start: self.handle.as_deref() == Some(NO_START),
+            handle,
+            has_no_start,
             // The client compares handles as text, and no 200 has one with a start.
             expired_handle: self
                 .expired_handle

@@ -9,7 +9,8 @@ use hyper::StatusCode;
 use sv_model::{Cursor, Position};
 use sv_query::Shape;
 use sv_serve::{
-    Admitted, Chunk, Feed, Handle, Refusal, Rejection, Resumption, Serve, Snapshot, Subscription, admit,
+    Admitted, Chunk, Feed, Handle, Received, Refusal, Rejection, Resumption, Serve, Snapshot, Subscription,
+    admit,
 };
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -75,7 +76,10 @@ impl Shapes {
             }
             _ => None,
         };
-        let client = continuation.resumption();
+        let mut client = continuation.resumption();
+        if continuation.has_no_start {
+            (client.received, client.handle) = (Received::Foreign, None);
+        }
         let respond = |subscription: Subscription, handle| {
             if continuation.mode == Mode::Events {
                 subscription.keep_shape(shape);
@@ -179,6 +183,7 @@ impl Shapes {
         shape: &Shape,
         client: Resumption,
         (ahead, wants_only_changes): (Option<ReadAhead>, bool),
+        lift: Lift,
         grant: Option<&Grant>,
     ) -> Result<Admitted, Problem> {
         let offset = client.received.position().unwrap_or_default();
@@ -193,7 +198,7 @@ impl Shapes {
         match admit(&self.serve, shape, &client, respond).await {
             Err(rejection) if wants_only_changes => Err(self.with_start(shape, rejection, false).await),
             admitted => {
-                admitted.map_err(|rejection| self.with_lift(rejection, Some(offset), Lift::default()))
+                admitted.map_err(|rejection| self.with_lift(rejection, Some(lift.shown(offset)), lift))
             }
         }
     }
@@ -249,12 +254,13 @@ impl Shapes {
                 self.changes(subscription, handle, [*after, exact_from], continuation, grant).await?
             }
             Offset::Start => {
+                let earliest = subscription.head();
                 Box::pin(self.serve.await_snapshot(subscription)).await;
                 // A migration's catalog arrives before its rows. Waiting makes the schema header match the rows
                 // that are sent.
                 Box::pin(self.serve.between_transactions()).await?;
-                let (head, snapshot) = subscription.head_with_snapshot();
-                Box::pin(self.page(handle, reader(head, None), snapshot, dialect, meter.clone())).await?
+                let (at, snapshot) = subscription.start_with_snapshot(earliest);
+                Box::pin(self.page(handle, reader(at, None), snapshot, dialect, meter.clone())).await?
             }
             Offset::Within(at, page) => {
                 let after = self
@@ -265,14 +271,15 @@ impl Shapes {
             }
             Offset::Foreign => unreachable!("an offset of another engine is never admitted"),
             Offset::Now => {
+                let earliest = subscription.head();
                 Box::pin(self.serve.await_snapshot(subscription)).await;
-                let (head, snapshot) = subscription.head_with_snapshot();
+                let (at, snapshot) = subscription.start_with_snapshot(earliest);
                 let mut framer = Framer::new(subscription.plan(), Format::Array);
                 // No change will name the transactions before this point, and the client may be waiting for one.
                 if let Some(snapshot) = snapshot.filter(|_| continuation.wants_only_changes) {
                     framer.snapshot_end(&snapshot);
                 }
-                (Offset::Through(head), true, Body::Whole(framer.finish(Some(head))))
+                (Offset::Through(at), true, Body::Whole(framer.finish(Some(at))))
             }
         };
         Ok(Reply { plan: subscription.plan().clone(), handle, offset, up_to_date, body })

@@ -5,9 +5,10 @@
 //! therefore be later than the rows of any other, or those rows would miss changes. Five rules follow, and
 //! `docs/subsets.md` gives the reasons for each.
 //!
-//! 1. With an offset, read at that position, and return the same position and handle.
+//! 1. With an offset, read at that position, and leave the client there.
 //! 2. With no offset yet, choose the stream's [start](crate::start) before any of the client's subsets is read.
-//! 3. Every offset is *provisional* until the stream has answered, since a subset may have been read ahead of it.
+//! 3. A subset that may have been read ahead of the offset makes it *provisional* until the stream has answered. The mark
+//!    is on the handle too, which a reply that was read at the offset leaves alone.
 //! 4. Do not let the client drop changes that it takes for duplicates, and claim no transaction past the rows.
 //! 5. Never answer a stale handle with 409. Return it, and let the stream refetch.
 
@@ -33,6 +34,9 @@ use crate::request::Continuation;
 use crate::shapes::{Shapes, check_expiry};
 use crate::start::{NO_START, Start, Step};
 use crate::subset_request::{SubsetRequest, invalid};
+
+/// Electric's client keeps its handle or its offset if the reply's is empty.
+const UNCHANGED: HeaderValue = HeaderValue::from_static("");
 
 /// One request that is being answered.
 pub struct SubsetAnswer<'a> {
@@ -66,11 +70,11 @@ impl SubsetAnswer<'_> {
     async fn reply_in_place(&self) -> Result<SubsetReply, Problem> {
         let step = self.step();
         match step {
-            Some(Step::Confirm(handle, start)) => {
+            Some(Step::Settle(handle, start)) => {
                 return Err(Problem::StartAt { refetch: None, handle, start });
             }
             // Another request of this client may have been given a start by a node that is ahead of this one.
-            Some(Step::ReadAhead(..) | Step::ReadWithoutStart) => {
+            Some(Step::ReadAhead(..) | Step::ReadLate | Step::ReadWithoutStart) => {
                 self.shapes.serve.overtake_all_nodes().await?
             }
             None if self.continuation.has_no_start => self.shapes.serve.overtake_all_nodes().await?,
@@ -80,21 +84,23 @@ impl SubsetAnswer<'_> {
         let Resumption { received, handle: given, .. } = client;
         let admitted = |subscription, handle| ready(Ok((subscription, handle)));
         let (subscription, handle) = admit(&self.shapes.serve, self.shape, &client, admitted).await?;
-        let reader = self.plan(&subscription).await?;
+        // A client that will have every row from its stream does not adopt this reply's offset. During a first sync it
+        // refuses two subsets that disagree about a row, so they are read where that sync is.
+        let synced_at = match received {
+            Received::Pages { at, .. } | Received::Through(at) if !self.continuation.wants_only_changes => {
+                Some(at)
+            }
+            _ => None,
+        };
+        let reader = self.plan(&subscription, synced_at).await?;
         if step.is_some() {
             self.shapes.serve.await_snapshot(&subscription).await;
         }
         if !self.continuation.wants_only_changes {
-            // The client will have every row from its stream, and does not adopt this reply's offset. During a first
-            // sync it refuses two subsets that disagree about a row, so they are read where that sync is.
-            let at = match received {
-                Received::Pages { at, .. } | Received::Through(at) => {
-                    self.shapes.check_offset(&subscription, at, None, self.grant).await?;
-                    at
-                }
-                _ => subscription.head(),
-            };
-            let at = at.max(reader.since());
+            if let Some(at) = synced_at {
+                self.shapes.check_offset(&subscription, at, None, self.grant).await?;
+            }
+            let at = synced_at.unwrap_or_else(|| subscription.head()).max(reader.since());
             let (handle, offset) = (value(handle::text(handle)), value(Offset::Through(at)));
             return self.read(subscription, reader, at, [handle, offset]).await;
         }
@@ -105,8 +111,11 @@ impl SubsetAnswer<'_> {
                     true => subscription.await_position_ago(self.shapes.rewind).await?,
                     false => subscription.head(),
                 };
-                let start = Start::Offered(at, round);
+                let start = Start::Offered(at, round, rand::random());
                 return Err(Problem::StartAt { refetch: None, handle, start });
+            }
+            if step == Some(Step::ReadLate) {
+                return self.read(subscription, reader, head, [UNCHANGED; 2]).await;
             }
             let offset = SubsetOffset { through: Position::default(), ahead: None, nonce: rand::random() };
             return self.read(subscription, reader, head, [value(NO_START), value(offset)]).await;
@@ -118,6 +127,14 @@ impl SubsetAnswer<'_> {
             _ => ahead.map_or(after, |ahead| ahead.position.max(after)),
         };
         let at = at.max(reader.since());
+        // Any handle or mark in this reply would replace that of a reply which it overtakes.
+        if self.request.names_expired_handle
+            && (step, ahead, at) == (None, None, after)
+            && given.takes_upserts == self.takes_upserts()
+        {
+            let offset = SubsetOffset { through: after, ahead: None, nonce: rand::random() };
+            return self.read(subscription, reader, at, [UNCHANGED, value(offset)]).await;
+        }
         // Another reply to the same request may have been read at any time since the handle was issued.
         let ahead = Some(ReadAhead { history: given.history(), position: at });
         let offset = SubsetOffset { through: after, ahead, nonce: rand::random() };
@@ -144,7 +161,7 @@ impl SubsetAnswer<'_> {
     /// repeat the changes since its offset.
     async fn reply_to_stale_client(&self) -> Result<SubsetReply, Problem> {
         let subscription = self.shapes.serve.subscribe(self.shape).await?;
-        let reader = self.plan(&subscription).await?;
+        let reader = self.plan(&subscription, None).await?;
         let head = subscription.head().max(reader.since());
         let (client, ahead) = (self.place(), self.continuation.ahead.as_deref());
         let offset = match client.received {
@@ -165,13 +182,15 @@ impl SubsetAnswer<'_> {
     }
 
     fn handle_to_adopt(&self, given: Handle) -> HeaderValue {
-        let takes_upserts =
-            self.continuation.wants_only_changes && self.shape.replica == ReplicaMode::Default;
-        value(handle::text(Handle { takes_upserts, ..given }))
+        value(handle::provisional_text(Handle { takes_upserts: self.takes_upserts(), ..given }))
     }
 
-    async fn plan(&self, subscription: &Subscription) -> Result<SubsetReader, Problem> {
-        let planned = self.shapes.serve.plan_subset(self.shape, subscription, &self.request.subset).await;
+    fn takes_upserts(&self) -> bool {
+        self.continuation.wants_only_changes && self.shape.replica == ReplicaMode::Default
+    }
+
+    async fn plan(&self, subscription: &Subscription, at: Option<Position>) -> Result<SubsetReader, Problem> {
+        let planned = self.shapes.serve.plan_subset(self.shape, subscription, &self.request.subset, at).await;
         planned.map_err(blame_subset)
     }
 

@@ -137,6 +137,7 @@ impl Planner {
         shape: &Shape,
         client: &Client,
         subset: &Subset,
+        at: Option<Position>,
     ) -> Result<SubsetReader, Refusal> {
         if shape.window.is_some() {
             let message = "a window has no subsets: leave out the shape's `order_by` and `limit`";
@@ -148,7 +149,10 @@ impl Planner {
             if !self.subset_paths.prefers_own(shape, client, &plan).await {
                 return Ok(SubsetReader::new(client.clone(), plan, Position::default()));
             } else if let Some(start) = self.subset_paths.arrange(client, &plan, most).await? {
-                return Ok(SubsetReader::new(client.clone(), plan.on_own_paths(), start));
+                return Ok(match at.is_none_or(|at| start <= at) {
+                    true => SubsetReader::new(client.clone(), plan.on_own_paths(), start),
+                    false => SubsetReader::new(client.clone(), plan, Position::default()),
+                });
             }
             on_shape = Some(plan);
         }

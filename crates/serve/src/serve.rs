@@ -185,14 +185,16 @@ impl Serve {
         Ok(Subscription::new(Client::new(self.node.clone(), shared)))
     }
 
-    /// Plans a subset of the shape, whose subscription this is. It may begin an arrangement.
+    /// Plans a subset of the shape, whose subscription this is. It may begin an arrangement. If the subset must be read
+    /// `at` a position, it uses none that began later.
     pub async fn plan_subset(
         &self,
         shape: &Shape,
         subscription: &Subscription,
         subset: &Subset,
+        at: Option<Position>,
     ) -> Result<SubsetReader, Refusal> {
-        self.node.hearing.unless_let_go(self.planner.plan_subset(shape, &subscription.0, subset)).await
+        self.node.hearing.unless_let_go(self.planner.plan_subset(shape, &subscription.0, subset, at)).await
     }
 
     /// Finds or makes the shape's subscription on access paths that earlier statistics chose. It is `None` if those

@@ -28,6 +28,14 @@ impl Snapshot {
     fn includes(&self, xid: Xid) -> bool {
         distance(self.next, xid) < 0 && !self.running.contains(&xid)
     }
+
+    /// Clients compare ids as plain numbers, so those from before a wraparound are left out.
+    pub(crate) fn for_clients(&self) -> Snapshot {
+        Snapshot {
+            next: self.next,
+            running: self.running.iter().copied().filter(|xid| *xid < self.next).collect(),
+        }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -38,6 +46,8 @@ pub(crate) struct Committed {
     pub newest: Position,
     /// The last commit that was not claimed, because it would have skipped too many ids.
     pub unclaimed: Option<Position>,
+    /// The position just before the first such commit, and what that includes.
+    pub before_unclaimed: Option<(Position, Snapshot)>,
     skipped_since_snapshot: usize,
 }
 
@@ -45,6 +55,10 @@ impl Committed {
     pub fn note(&mut self, xid: Xid, position: Position) {
         let Some(Snapshot { next, running }) = &mut self.known else { return };
         self.newest = self.newest.max(position);
+        // Commits are noted again after a snapshot, so it may have claimed this one already.
+        if let Some((_, earlier)) = self.before_unclaimed.as_mut().filter(|(_, it)| it.includes(xid)) {
+            earlier.running.push(xid);
+        }
         let Ok(gap) = usize::try_from(distance(*next, xid)) else {
             return running.retain(|skipped| *skipped != xid);
         };
@@ -54,6 +68,9 @@ impl Committed {
             *next = xid.wrapping_add(1);
         } else {
             self.unclaimed = Some(position);
+            self.before_unclaimed.get_or_insert_with(|| {
+                (position.before(), Snapshot { next: *next, running: running.clone() })
+            });
         }
     }
 
@@ -70,10 +87,8 @@ impl Committed {
         self.known.is_none() || self.skipped_since_snapshot > SKIPPED_PER_SNAPSHOT
     }
 
-    /// Clients compare ids as plain numbers, so those from before a wraparound are left out.
     pub fn snapshot(&self) -> Option<Snapshot> {
-        let Snapshot { next, running } = self.known.as_ref()?;
-        Some(Snapshot { next: *next, running: running.iter().copied().filter(|xid| xid < next).collect() })
+        self.known.as_ref().map(Snapshot::for_clients)
     }
 }
 
@@ -109,5 +124,14 @@ mod tests {
         is(&committed, 9001, &[701, 8000]);
         committed.learn(source(8500, &[8000]));
         is(&committed, 9001, &[8000]);
+    }
+
+    #[test]
+    fn the_position_before_an_unclaimed_commit_claims_none_that_came_after_it() {
+        let mut committed = after(700, &[702, 9000, 701]);
+        committed.learn(source(703, &[700]));
+        (2..).zip([702, 9000, 701]).for_each(|(position, xid)| committed.note(xid, Position(position)));
+        let earlier = Snapshot { next: 703, running: vec![700, 701] };
+        assert_eq!(committed.before_unclaimed, Some((Position(2), earlier)));
     }
 }

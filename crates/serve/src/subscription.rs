@@ -91,11 +91,18 @@ impl Subscription {
         self.0.head()
     }
 
-    /// [`Subscription::head`], and the transactions that it includes, unless the source has yet to give a snapshot.
-    pub fn head_with_snapshot(&self) -> (Position, Option<Snapshot>) {
+    /// Where a client that asked at `earliest` begins, and the transactions which that includes, unless the source has yet
+    /// to give a snapshot. It is the head, or else just before a commit that cannot be claimed, which a change then names.
+    pub fn start_with_snapshot(&self, earliest: Position) -> (Position, Option<Snapshot>) {
         // The lock keeps the driver from moving the two apart.
         let state = self.0.node.state.read();
-        (self.head(), self.snapshot_in(&state, self.head()))
+        let (head, is_ours) = (self.head(), state.engine.epoch() == self.identity().epoch);
+        match &state.committed.before_unclaimed {
+            Some((at, snapshot)) if is_ours && (earliest..=head).contains(at) => {
+                (*at, Some(snapshot.for_clients()))
+            }
+            _ => (head, self.snapshot_in(&state, head)),
+        }
     }
 
     /// Transactions that a position includes. A tick's worth may be missing, and all are if the position is old.

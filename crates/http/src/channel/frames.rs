@@ -10,7 +10,7 @@ use serde_json::{Map, Value, json};
 use sv_serve::{Checkpoint, Refusal, ShapeId};
 
 use crate::body::Body;
-use crate::handle;
+use crate::lift::Lift;
 use crate::problem::Problem;
 
 /// The limit on a client's frame. It has room for the longest URL that an HTTP request can have.
@@ -54,6 +54,9 @@ pub struct ShapeEntry {
     /// It is left out for a member of the last checkpoint.
     pub offset: Option<String>,
     pub expired_handle: Option<String>,
+    /// The client applies the handle's [lift](crate::lift) to each checkpoint's position itself.
+    #[serde(default)]
+    pub lifts: bool,
 }
 
 impl ClientFrame {
@@ -146,8 +149,8 @@ impl NodeFrame {
         NodeFrame::json(json!({ "type": "heartbeat" }))
     }
 
-    /// It is written by hand, since there is one for nearly every delivery.
-    pub fn checkpoint(Checkpoint { position, joined, is_behind }: &Checkpoint) -> NodeFrame {
+    /// It is written by hand, since there is one for nearly every delivery. Each shape that joins has a lift.
+    pub fn checkpoint(Checkpoint { position, joined, is_behind }: &Checkpoint, lifts: &[Lift]) -> NodeFrame {
         let mut text = Vec::with_capacity(64);
         text.extend_from_slice(br#"{"type":"checkpoint","position":""#);
         text.extend_from_slice(itoa::Buffer::new().format(position.0).as_bytes());
@@ -156,8 +159,10 @@ impl NodeFrame {
             text.extend_from_slice(br#","behind":true"#);
         }
         if !joined.is_empty() {
-            let joined =
-                joined.iter().map(|(id, handle)| json!({ "id": id, "handle": handle::text(*handle) }));
+            let joined = joined
+                .iter()
+                .zip(lifts)
+                .map(|((id, handle), lift)| json!({ "id": id, "handle": lift.handle_text(*handle) }));
             write!(text, r#","joined":{}"#, joined.collect::<Value>()).expect("memory takes any write");
         }
         text.push(b'}');

@@ -13,9 +13,10 @@ use super::frames::ShapeEntry;
 use crate::access::Grant;
 use crate::api::{Api, Authorized};
 use crate::callers::Caller;
-use crate::framer::Framer;
+use crate::framer::{Dialect, Framer};
 use crate::handle;
-use crate::offset::ReadAhead;
+use crate::lift::Lift;
+use crate::offset::{Offset, ReadAhead};
 use crate::problem::Problem;
 use crate::request::{Continuation, Parameters};
 
@@ -34,8 +35,7 @@ pub struct Member {
     /// It exists from the shape's first change until a checkpoint ends the last transaction.
     pub framer: Option<Box<Framer>>,
     pub has_joined: bool,
-    /// [`sv_serve::Handle::takes_upserts`].
-    pub takes_upserts: bool,
+    pub dialect: Dialect,
 }
 
 impl Member {
@@ -78,17 +78,22 @@ impl Member {
             not_before: None,
             framer: None,
             has_joined: false,
-            takes_upserts: false,
+            dialect: Dialect::default(),
         })
     }
 
-    pub fn going_on_from(mut self, continuation: Continuation) -> Result<(Member, Continuation), Problem> {
+    pub fn going_on_from(
+        mut self,
+        entry: &ShapeEntry,
+        cursor: Option<&str>,
+    ) -> Result<(Member, Continuation), Problem> {
+        let continuation = continuation(entry, cursor)?;
         // A channel's positions are the true ones, so those of a lifted shape would go back.
-        if !continuation.lift.is_none() {
+        if !continuation.lift.is_none() && !entry.lifts {
             let next = continuation.handle.map(|handle| handle.after([Some(handle)]));
             return Err(Problem::Refetch("restored", next));
         }
-        self.takes_upserts = continuation.dialect().takes_upserts;
+        self.dialect = continuation.dialect();
         Ok((self, continuation))
     }
 
@@ -121,6 +126,7 @@ impl ChannelShape for Member {
     fn admit(&self, client: Resumption) -> BoxFuture<'static, Result<Admitted, Problem>> {
         let (api, shape, grant) = (self.api.clone(), self.shape.clone(), self.grant.clone());
         let subsets = (self.ahead.as_deref().copied().filter(|_| !self.has_joined), self.wants_only_changes);
+        let lift = self.dialect.lift;
         let not_before = self.not_before.clone().filter(|_| !self.has_joined);
         Box::pin(async move {
             let shapes = api.shapes()?;
@@ -128,7 +134,7 @@ impl ChannelShape for Member {
                 Some(checkpoint) => checkpoint.reach(&shapes.serve).await?,
                 None => Position::default(),
             };
-            let admitted = shapes.admit_to_channel(&shape, client, subsets, grant.as_deref()).await?;
+            let admitted = shapes.admit_to_channel(&shape, client, subsets, lift, grant.as_deref()).await?;
             Ok(admitted.joining_from(earliest))
         })
     }
@@ -159,12 +165,18 @@ impl LastCheckpoint {
 }
 
 /// Reads the entry's handle and offset as those of a live request.
-pub fn continuation(entry: &ShapeEntry, cursor: Option<&str>) -> Result<Continuation, Problem> {
+fn continuation(entry: &ShapeEntry, cursor: Option<&str>) -> Result<Continuation, Problem> {
     let offset = entry.offset.clone().or(cursor.map(|cursor| format!("{cursor}_0")));
     let query = form_urlencoded::Serializer::new(String::new())
         .extend_pairs([("live", "true"), ("handle", &entry.handle)])
         .extend_pairs(offset.iter().map(|offset| ("offset", offset)))
         .extend_pairs(entry.expired_handle.iter().map(|handle| ("expired_handle", handle)))
         .finish();
-    Parameters::parse(&query)?.continuation()
+    let mut continuation = Parameters::parse(&query)?.continuation()?;
+    // A cursor is a true position, whatever the shape is shown.
+    if let (None, Some(Ok(position))) = (&entry.offset, cursor.map(str::parse)) {
+        (continuation.offset, continuation.lift) =
+            (Offset::Through(Position(position)), Lift::in_handle(&entry.handle));
+    }
+    Ok(continuation)
 }

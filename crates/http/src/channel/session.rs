@@ -13,11 +13,11 @@ use sv_serve::{Changes, Channel, Checkpoint, ShapeId, Update};
 use tokio::time::{Instant, sleep_until};
 
 use super::frames::{ClientFrame, Close, NodeFrame, ShapeEntry};
-use super::member::{LastCheckpoint, Member, continuation};
+use super::member::{LastCheckpoint, Member};
 use crate::api::{Api, NAMED_SHAPES};
 use crate::callers::Caller;
 use crate::events::jittered;
-use crate::framer::{Dialect, Format, Framer, PIECE_BYTES};
+use crate::framer::{Format, Framer, PIECE_BYTES};
 use crate::problem::Problem;
 
 const MAX_SHAPES: usize = 1000;
@@ -160,7 +160,7 @@ impl Session {
             let needs_token = url.is_none_or(|url| url.starts_with(NAMED_SHAPES));
             let member = Member::authorize(&self.api, &self.caller, url, token);
             let member = tokens.unless_refused(token.filter(|_| needs_token), member).await;
-            match member.and_then(|member| member.going_on_from(continuation(entry, cursor)?)) {
+            match member.and_then(|member| member.going_on_from(entry, cursor)) {
                 Ok((member, continuation)) if entry.offset.is_none() => {
                     self.channel.resume(entry.id, member, continuation.resumption());
                 }
@@ -239,7 +239,7 @@ impl Session {
     fn encode(&mut self, changes: &Changes, mut next: usize, has_checkpoint: bool) -> usize {
         let events = changes.events();
         let Some(member) = self.channel.shape_mut(changes.id) else { return events.len() };
-        let dialect = Dialect { takes_upserts: member.takes_upserts, ..Dialect::default() };
+        let dialect = member.dialect;
         let framer = member
             .framer
             .get_or_insert_with(|| Box::new(Framer::new(&changes.plan, Format::Array).speaking(dialect)));
@@ -269,9 +269,12 @@ impl Session {
         for id in unfinished.map(|(id, _)| id).collect::<Vec<_>>() {
             self.send_messages(id, true);
         }
-        checkpoint.joined.retain(|(id, _)| self.channel.shape_mut(*id).is_some());
+        let mut lifts = Vec::new();
+        checkpoint
+            .joined
+            .retain(|(id, _)| self.channel.shape_mut(*id).map(|it| lifts.push(it.dialect.lift)).is_some());
         self.last_checkpoint = None;
-        self.send(NodeFrame::checkpoint(&checkpoint));
+        self.send(NodeFrame::checkpoint(&checkpoint, &lifts));
     }
 
     /// Runs the channel to its end. Each item is to be one write. `incoming` is `None` if the client cannot send any

@@ -12,10 +12,17 @@ use crate::world::shape;
 
 const MOMENT: Duration = Duration::from_millis(10);
 
-async fn first_sync_claims(serve: &Serve, xid: Xid) -> bool {
+/// Where a first sync is read, and whether it claims the transaction.
+async fn first_sync(serve: &Serve, xid: Xid) -> (Position, bool) {
     let subscription = serve.subscribe(&shape("tasks", "project = 1")).await.unwrap();
+    let earliest = subscription.head();
     serve.await_snapshot(&subscription).await;
-    subscription.head_with_snapshot().1.is_some_and(|it| xid < it.next && !it.running.contains(&xid))
+    let (at, snapshot) = subscription.start_with_snapshot(earliest);
+    (at, snapshot.is_some_and(|it| xid < it.next && !it.running.contains(&xid)))
+}
+
+async fn first_sync_claims(serve: &Serve, xid: Xid) -> bool {
+    first_sync(serve, xid).await.1
 }
 
 #[tokio::test(start_paused = true)]
@@ -48,10 +55,9 @@ async fn a_snapshot_from_before_a_crash_claims_nothing_after_it() {
     assert!(!first_sync_claims(&serve, reused).await);
 }
 
-/// The write is in the first sync's rows, so no change will name it, and `awaitTxId` times out.
+/// No change names a write that is in the first sync's rows, so `awaitTxId` would time out.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the write is in the rows, and is not claimed")]
-async fn known_issue_such_a_write_is_not_claimed_if_it_commits_while_the_first_sync_waits() {
+async fn such_a_write_is_left_to_the_stream_if_it_commits_while_the_first_sync_waits() {
     let world = kestrel();
     let serve = world.serve(Config::default()).await;
     assert!(first_sync_claims(&serve, world.commit([]).0 as Xid).await);
@@ -61,8 +67,10 @@ async fn known_issue_such_a_write_is_not_claimed_if_it_commits_while_the_first_s
     sleep(MOMENT).await;
     let write = async {
         sleep(MOMENT).await;
-        assert_eq!(world.0.lock().commit_after(600).0 as Xid, next + 600);
+        world.0.lock().commit_after(600)
     };
-    let (is_claimed, ()) = tokio::join!(first_sync_claims(&serve, next + 600), write);
-    assert!(is_claimed, "the write is in the rows, and is not claimed");
+    let ((at, is_claimed), written) = tokio::join!(first_sync(&serve, next + 600), write);
+    assert_eq!(written.0 as Xid, next + 600);
+    assert!(at >= earlier);
+    assert_eq!(is_claimed, at >= written, "it must be claimed exactly if it is in the rows");
 }

@@ -46,6 +46,48 @@ async fn a_shape_that_joins_a_channel_with_it_is_sent_whole_rows() {
     assert_eq!(change["value"], json!({ "id": "2", "owner": "2", "title": "new" }));
 }
 
+/// The reply that is read at the offset arrives last, with or without one before it that was read ahead.
+#[tokio::test]
+async fn a_restart_causes_a_refetch_only_after_a_subset_that_was_read_ahead() {
+    let mut world = World::new(CARDS, &[]).await;
+    let shape = "table=cards&log=changes_only&expired_handle=any";
+    let ask =
+        async |page: &Page, subset: &str| world.shape(&format!("{shape}&{}{subset}", page.place())).await;
+    let start = world.shape(&format!("{shape}&offset=now")).await;
+    let live = ask(&ask(&start, "&subset__where=id=1").await, "").await;
+    let (last, ahead) =
+        (ask(&live, "&subset__where=id=2").await, ask(&live, "&subset__where=rank=1500").await);
+    assert_eq!((last.column("id"), last.header("electric-handle")), (vec!["2".into()], ""));
+
+    world.postgres.crash();
+    world.postgres.restart().await.unwrap();
+    let go_on = async |earlier: &Page| {
+        let (handle, offset) = (earlier.header("electric-handle"), last.header("electric-offset"));
+        world.shape(&format!("{shape}&handle={handle}&offset={offset}")).await
+    };
+    let has_new_incarnation = || async {
+        let page = go_on(&live).await;
+        assert_ne!(page.status, 409);
+        ensure!(page.status == 200 && page.header("electric-handle") != live.header("electric-handle"));
+        Ok(())
+    };
+    eventually("the restart", PATIENCE, has_new_incarnation).await.unwrap();
+    let refetch = go_on(&ahead).await;
+    assert_eq!((refetch.status, refetch.header("sharedview-refetch-reason")), (409, "restored"));
+}
+
+/// Such a client may not know to keep its handle when a reply has none, so every reply must mark it.
+#[tokio::test]
+#[should_panic(expected = "a subset that was read at the offset made it provisional")]
+async fn known_issue_every_subset_is_provisional_for_a_client_that_names_no_expired_handle() {
+    let world = World::new(TASKS, &[]).await;
+    let live = world.shape(&format!("{CHANGES}&{}", subset(&world).await.place())).await;
+    let reply = world.shape(&format!("{CHANGES}&{}&subset__where=id=1", live.place())).await;
+    assert_eq!(reply.column("id"), ["1"]);
+    let is_provisional = reply.header("electric-handle").ends_with(".ahead");
+    assert!(!is_provisional, "a subset that was read at the offset made it provisional");
+}
+
 /// An offset from before the handle began stands for any refetch that leaves the shape as it is.
 #[tokio::test]
 async fn after_a_refetch_a_subset_does_not_give_back_the_expired_handle() {
@@ -81,8 +123,7 @@ async fn known_issue_subsets_before_the_first_page_disagree() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "two subsets disagree about a row")]
-async fn known_issue_a_subset_that_needs_a_new_arrangement_disagrees_with_the_first_sync() {
+async fn a_subset_that_would_need_a_new_arrangement_agrees_with_the_first_sync() {
     // A shape of so many keys is never searched for a subset that has an index of its own.
     let schema = format!(
         "{CARDS}; UPDATE cards SET rank = 9999 WHERE id = 297;

@@ -201,7 +201,7 @@ async fn with_an_offset_it_is_read_there_and_claims_no_later_transaction() {
     assert_eq!(reply.column("title"), ["earlier"]);
     assert_eq!(
         (reply.position(), reply.header("electric-handle")),
-        (start.position(), &*format!("{}.upserts", start.header("electric-handle")))
+        (start.position(), &*format!("{}.upserts.ahead", start.header("electric-handle")))
     );
     assert!(!includes(&reply, &later));
     assert_eq!(world.poll(CHANGES, &reply).await.messages()[0]["value"]["title"], "later");
@@ -229,10 +229,15 @@ async fn without_one_it_is_read_at_the_head_and_the_stream_starts_before_every_r
         world.sql(meanwhile).await;
         let xid = write(&world, "second").await;
         let late_offer = start_in(ask("offset=now").await);
-        let second = ask(&format!("offset=now&handle={late_offer}&expired_handle={offer}")).await;
-        assert_eq!((second.column("title"), second.position()), (vec!["second".into()], first.position()));
+        let late = start_in(ask(&format!("offset=now&handle={late_offer}&expired_handle={offer}")).await);
+        let late = format!("offset=now&handle={late}&expired_handle={late_offer}");
+        let second = ask(&late).await;
+        assert_eq!(second.column("title"), ["second"]);
+        assert_eq!([second.header("electric-handle"), second.header("electric-offset")], ["", ""]);
         assert!(includes(&second, &xid));
-        let replay = world.shape(&format!("{CHANGES}&{}", second.place())).await;
+        // If it was another stream that made the offer late, no reply has given this one a start.
+        start_in(world.shape(&format!("{CHANGES}&{late}")).await);
+        let replay = world.shape(&format!("{CHANGES}&{}", first.place())).await;
         if meanwhile == "SELECT" {
             assert_eq!(ids(&replay.messages()), [1, 1]);
             assert!(up_to_date(&replay.messages()).is_some());
@@ -307,7 +312,7 @@ async fn a_stale_handle_is_given_back_for_the_stream_to_refetch() {
     for place in [start.place(), "handle=123-456&offset=789_2".into()] {
         let reply = world.shape(&format!("{CHANGES}&{place}&subset__where=true")).await;
         assert_eq!(reply.column("title"), ["new"]);
-        assert!(place.contains(reply.header("electric-handle").trim_end_matches(".upserts")));
+        assert!(place.contains(reply.header("electric-handle").trim_end_matches(".upserts.ahead")));
         // The handle in the stream's 409 is good for a subset at once.
         let refetch = world.shape(&format!("{CHANGES}&{}", reply.place())).await;
         assert_eq!(refetch.status, 409);

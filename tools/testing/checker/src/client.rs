@@ -80,6 +80,7 @@ impl Nodes {
             failed_node: None,
             gzip: false,
             place: Place::start(None),
+            expired: None,
             events: 0,
             rejected: false,
             places: None,
@@ -99,8 +100,6 @@ fn new_name() -> String {
 #[derive(Clone, Debug)]
 struct Place {
     handle: Option<String>,
-    /// The handle that a first subset had when it got a 409. Electric's client names it in its next request.
-    expired: Option<String>,
     offset: String,
     cursor: String,
     live: bool,
@@ -108,14 +107,13 @@ struct Place {
 
 impl Place {
     fn start(handle: Option<String>) -> Self {
-        Self { handle, expired: None, offset: "-1".to_owned(), cursor: String::new(), live: false }
+        Self { handle, offset: "-1".to_owned(), cursor: String::new(), live: false }
     }
 
     fn after(exchange: &Exchange) -> Self {
         let header = |name: &str| exchange.headers.get(name).cloned();
         Self {
             handle: header("electric-handle"),
-            expired: None,
             offset: header("electric-offset").unwrap_or_default(),
             cursor: header("electric-cursor").unwrap_or_default(),
             live: exchange.live,
@@ -143,6 +141,8 @@ pub struct Client {
     failed_node: Option<usize>,
     gzip: bool,
     place: Place,
+    /// The handle that a client of subsets had at its last 409. Electric's client names it in all its later requests.
+    expired: Option<String>,
     events: usize,
     /// It got a status after which Electric's client does not ask again.
     rejected: bool,
@@ -216,6 +216,7 @@ impl Client {
                 name: new_name(),
                 query: self.query.clone(),
                 place: Place { live: false, ..place.clone() },
+                expired: self.expired.clone(),
                 events: *events,
                 places: None,
                 subsets: self.subsets.clone(),
@@ -325,11 +326,11 @@ impl Client {
         live: bool,
         sse: bool,
     ) -> Result<(Response, Box<Exchange>)> {
-        let Place { handle, expired, offset, cursor, .. } = self.place.clone();
+        let Place { handle, offset, cursor, .. } = self.place.clone();
         let log = if self.is_on_demand() { "changes_only" } else { "full" };
         let mut parameters = vec![("log", log), ("offset", &offset)];
         parameters.extend(handle.as_deref().map(|handle| ("handle", handle)));
-        parameters.extend(expired.as_deref().map(|handle| ("expired_handle", handle)));
+        parameters.extend(self.expired.as_deref().map(|handle| ("expired_handle", handle)));
         if live {
             parameters.extend([("live", "true"), ("cursor", &cursor)]);
         }
@@ -397,8 +398,9 @@ impl Client {
     }
 
     fn start_again(&mut self, handle: Option<String>) {
-        self.place = Place::start(handle);
+        let former = std::mem::replace(&mut self.place, Place::start(handle));
         if self.is_on_demand() {
+            self.expired = former.handle.or(self.expired.take());
             self.place.offset = "now".to_owned();
         }
         self.progress.position.store(0, Relaxed);

@@ -395,7 +395,7 @@ async fn a_new_incarnation_excuses_a_refetch_only_from_a_provisional_offset() ->
     let needless = &[Kind::NeedlessRefetch][..];
     let cases = [
         (end, "restored", Refetches::Provisional, &[][..]),
-        (middle, "restored", Refetches::Provisional, &[]),
+        (middle, "restored", Refetches::Provisional, needless),
         (end, "subset_start", Refetches::None, needless),
         (end, "retention", Refetches::Provisional, needless),
         (end, "restored", Refetches::None, needless),

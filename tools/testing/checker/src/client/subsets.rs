@@ -58,13 +58,12 @@ impl Client {
         let reply = if status == 200 { body } else { std::mem::replace(&mut exchange.refusal, body) };
         self.record(Event::Subset { subset: Box::new(subset), exchange, reply, is_adopted });
         match status {
-            200 if is_adopted => self.place = Place { live: self.place.live, ..place },
-            200 => {}
-            409 if is_cold => {
-                let expired = self.place.handle.take();
-                self.start_again(place.handle);
-                self.place.expired = expired;
+            200 if is_adopted => {
+                let handle = place.handle.filter(|it| !it.is_empty()).or(self.place.handle.take());
+                self.place = Place { live: self.place.live, handle, ..place };
             }
+            200 => {}
+            409 if is_cold => self.start_again(place.handle),
             _ => bail!("status {status} for a subset"),
         }
         Ok(())

@@ -104,13 +104,19 @@ pub(super) fn check(events: &Events, results: &[Results]) -> Verdict {
 
 /// If the session was refused as `restored` while its offset was provisional, returns when it was given its handle.
 ///
-/// That is the case if its stream has sent nothing since a subset whose offset it adopted.
+/// That is the case if its stream has sent nothing since a subset that was read ahead of the offset, or since the client
+/// began.
 pub(super) fn provisional_since(session: &Events) -> Option<Micros> {
     let [earlier @ .., (_, Event::Response(refusal)), (_, Event::Refetch)] = session else { return None };
     let is_restored = refusal.headers.get("sharedview-refetch-reason").is_some_and(|it| it == "restored");
     let last_heard = earlier.iter().rposition(|(_, event)| matches!(event, Event::Messages(_)));
-    let is_adopted = |event: &Event| matches!(event, Event::Subset { is_adopted: true, .. });
+    let is_ahead = |event: &Event| {
+        let Event::Subset { exchange, reply, is_adopted: true, .. } = event else { return false };
+        let read_at =
+            serde_json::from_str::<Reply>(reply).ok().and_then(|it| it.metadata.position.parse().ok());
+        last_heard.is_none() || read_at > position_after(exchange)
+    };
     let since = &earlier[last_heard.unwrap_or(0)..];
-    let is_provisional = refusal.offset.contains("_s") && since.iter().any(|(_, event)| is_adopted(event));
+    let is_provisional = refusal.offset.contains("_s") && since.iter().any(|(_, event)| is_ahead(event));
     since.first().filter(|_| is_restored && is_provisional).map(|(at, _)| *at)
 }
