@@ -12,7 +12,7 @@ A channel offers a lift with every 409, since a ticket does not say which librar
 
 ## Fix
 
-A first sync takes up a lift only if it also has `log=full`, as PGlite's does. A shape whose positions are still lifted cannot join a channel. It is told to refetch, under a handle with no lift.
+A first sync takes up a lift only if it also has `log=full`, as PGlite's does. A shape whose positions are still lifted can join a channel only with `lifts`, by which our package says that it lifts each checkpoint itself. Otherwise it is told to refetch, under a handle with no lift.
 
 ## Cost
 
@@ -24,4 +24,4 @@ A client that looks like PGlite in all three ways, and uses a channel without ou
 
 ## Second reading
 
-The handle in the channel's 409 has no lift, and our package sends no lifted shape to a channel, so reading found no loop of refetches, with a ticket or without. No new case was run.
+The handle in the channel's 409 has no lift, and our package then sent no lifted shape to a channel, so reading found no loop of refetches, with a ticket or without. No new case was run.

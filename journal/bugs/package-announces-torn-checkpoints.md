@@ -17,8 +17,10 @@ One rule, in `streams.ts`: **a stream is at a position only while it is asking f
 Streams are counted one by one where their requests come in and are answered, so no way of leaving the channel can lose one.
 
 - Electric's client does not wait for its listeners between server-sent events, so those prove nothing. The package ends each event stream at once, and after the third the client goes on with long polls.
-- While a stream runs its listeners or backs off, an abort reaches the signal of its last request. So it is absent for as long as that signal lives unaborted, with no time limit. An abort ends it at once, even if its request never settles.
+- While a stream runs its listeners or backs off, an abort reaches the signal of its last request. An abort ends it at once, even if its request never settles. **No clock ends a stream that may have rows.**
 - A stream whose subset was read at another position leaves, and joins again over HTTP, where a node checks its provisional offset. It is at no checkpoint before that position.
+- A stream that is paused and resumed while its listener runs has two loops, and both must ask. The second is known by its `cursor`, and is dropped at the next request that is not live.
+- A stream with a `.lift` handle joins the channel like any other. The node lifts its changes, and the package lifts each checkpoint's position.
 
 ## What no fix can tell apart
 
@@ -30,25 +32,29 @@ In three states Electric's client can stop with no call, abort or other sign tha
 | its first `up-to-date` | it has `subscribe: false` | its listeners |
 | a pause, as for a subset | it is aborted meanwhile | its listeners, or the pause |
 
-Up to any moment, both columns give the package the same calls. So it must either be silent for ever after each refused shape and each closed screen, or forget a stream that may come back. It forgets it after 32 s and `patience`.
-A stream whose own code takes longer in one of those states is in neither `shapes` nor `absent` until its next request. `cluster::channels::known_issue_…` shows that. A cure needs a sign from the app or from Electric's client.
+Up to any moment, both columns give the package the same calls. So it must either be silent after each refused shape and each closed screen, or forget a stream that may come back.
+It used to forget it after 34 s, which tore a checkpoint if `onError` took longer. Now the stream stays absent until the app calls `forget`, and after those 34 s the package prints a warning that says so.
+Only a stream that has never had rows is forgotten, since it shows nothing at any position.
 
 ## Cost
 
-- After a stream has stopped in one of those states, the default `onCheckpoint` is silent for 34 s, where it was for at most 12. A first sync that is refused with another status than 401 costs 3 s.
-- A stream that fails in its own code, as when its function for a header throws, is absent until its signal has been collected as garbage.
+- After a stream with rows has stopped in one of those states, or has failed in its own code, the default `onCheckpoint` is silent until the app calls `forget`. A first sync that is refused costs 3 s, or 34 s after a 401.
+- An entry on a channel has a new field, `lifts`. An older node tells such a shape to refetch.
 - A stream with `liveSse` holds up the channel for up to 0.6 s after each first sync, and Electric's client prints a warning. A client that never falls back to long polls gets a 400.
 - A subset that is read ahead costs one more request.
 
 ## Tests
 
-`tests/clients/package.mjs`, which `cluster::channels` runs, has a story for each.
+`tests/clients/package.mjs`, which `cluster::channels` runs, has a story for each, and a `known_issue_` for the silence. The node's side of a lifted shape is in `protocol/lifts.rs`.
+
+### Tests that changed
+
+The story "streams that have ended without a sign are forgotten" asserted the timeout. It now asserts that they stay absent, that there is a warning, and that `forget` ends them. A new story keeps the timeout for a stream with no rows.
 
 ## Second reading
 
 Three more ways to tear one, all mended, each with stories. A new stream that resumed from a stored offset was taken for a stream of that URL whose listener was running. It is now told apart by its place, and by having no `cursor`.
-A stream that is paused and resumed asks at once, while its listener still runs, so only a live request now counts. (Electric's client then runs two loops, and when one ends it is absent for 34 s. That is left.)
-And streams that all waited over 34 s in `onError`, as for one sign-in, were forgotten once the first came back. A stream that comes back late now has the others expected afresh, which can silence the listener for 34 s more.
-The argument above holds for what is left, a stream that waits that long while others go on. In Electric's client 1.5.28 nothing that the package can see follows the end of `onError`, and the stream keeps its error either way, so garbage collection tells nothing.
-A third reader read these mends and found no fault. A stream that is wrongly taken for a new one leaves the old one absent, which only delays a checkpoint.
-Two silences are open, each with a `known_issue_…` in `cluster::channels`. A stream with a `.lift` handle stays off the channel, so it is absent from every checkpoint. And the two loops above do no harm until the next pause ends both: only one is begun again, and the other is absent for 34 s.
+A stream that is paused and resumed asks at once, while its listener still runs, so only a live request now counts.
+And streams that all waited over 34 s in `onError`, as for one sign-in, were forgotten once the first came back.
+In Electric's client 1.5.28 nothing that the package can see follows the end of `onError`, and the stream keeps its error either way, so garbage collection tells nothing.
+A third reader found the silences of a lifted stream and of two loops. Those mends, and the end of the timeout, came later. A stream that is wrongly taken for a new one leaves the old one absent, which silences the listener and tears nothing.

@@ -20,7 +20,7 @@ Only a client that starts again as `pglite-sync` 0.6 does is lifted, since the o
 
 ## Cost
 
-Such a client's `lsn` is not Postgres's for a while, its changes are copied once more, and the package keeps its shape off the channel. An older node does not know a lifted handle, and orders a refetch.
+Such a client's `lsn` is not Postgres's for a while, and its changes are copied once more. An older node does not know a lifted handle, and orders a refetch.
 
 ## Tests
 

@@ -49,6 +49,7 @@ class Link {
     if (frame.type === "remove") this.shapes.delete(frame.id)
     for (const shape of frame.shapes ?? (frame.type === "add" ? [frame] : [])) {
       const [table, user] = [tableOf(shape.url), userOf(shape.token ?? frame.token)]
+      if (shape.handle.includes(".lift") && !shape.lifts) this.node.refusals[table] = 409
       this.shapes.set(shape.id, { table, user, handle: shape.handle, through: parseInt(shape.offset ?? frame.cursor) })
     }
     const code = text.length > 72 * 1024 ? 1009 : this.shapes.size > 1000 ? 1008 : undefined
@@ -113,12 +114,8 @@ class Node {
     const [query, table, user] = [new URL(url).searchParams, tableOf(url), userOf(sent.get("authorization"))]
     this.requests.push(url)
     await (table === "hanging" ? new Promise(() => {}) : sleep(0))
-    // Only a stream that stays off the channel makes a long poll.
-    const isLive = query.has("live")
-    if (isLive) await until("a commit", () => this.version > parseInt(query.get("offset")))
     const [handle, position] = [`${table}${user}${query.has("expired_handle") ? "'" : ""}`, `${this.version}`]
     const headers = { "electric-handle": handle, "electric-offset": `${position}_0`, "electric-schema": "{}" }
-    if (isLive) headers["electric-cursor"] = position
     if (this.refusals[table]) return Response.json({}, { status: this.refusals[table] })
     if (sent.get("authorization") === this.expiredToken) return Response.json({}, { status: 401 })
     if (query.has("subset__where")) {
@@ -196,7 +193,7 @@ export class Page {
       get version() {
         return shape.currentRows[0]?.version
       },
-      abort: () => (this.streams.delete(followed), stop.abort()),
+      abort: (reason) => (this.streams.delete(followed), stop.abort(reason)),
       stall() {
         const gate = new Gate()
         stream.subscribe(() => gate.pass())

@@ -4,7 +4,7 @@
 //   node package.mjs SETTING_JSON
 
 import assert from "node:assert/strict"
-import { after, test } from "node:test"
+import { after, mock, test } from "node:test"
 import { setImmediate as nextTask } from "node:timers/promises"
 import { setFlagsFromString } from "node:v8"
 import { runInNewContext } from "node:vm"
@@ -214,7 +214,8 @@ story("a stream is absent for as long as it backs off", async (page) => {
   await page.agrees()
 })
 
-story("streams that have ended without a sign are forgotten", async (page) => {
+story("streams that have ended without a sign are absent, with a warning, until the app forgets them", async (page) => {
+  const warn = mock.method(console, "warn", () => {})
   let isSignedIn = true
   const headers = { Authorization: () => (isSignedIn ? token("ada") : assert.fail("signed out")) }
   page.follow("a")
@@ -224,7 +225,21 @@ story("streams that have ended without a sign are forgotten", async (page) => {
   page.node.refuse("refused", 403)
   isSignedIn = false
   await until("they end", () => (page.node.commit(), ending[0].stream.error && ending[2].stream.error))
-  await page.agrees(async () => (passTime(HOUR), await nextTask(), collectGarbage()))
+  await page.misses("refused")
+  passTime(HOUR)
+  for (const table of ["refused", "once", "failing"]) await page.misses(table)
+  assert(warn.mock.calls.some((call) => call.arguments[0].includes("refused holds up")))
+  warn.mock.restore()
+  await page.agrees(() => page.last.absent.forEach((shape) => page.channel.forget(shape)))
+})
+
+story("a stream that was refused before it had rows is forgotten", async (page) => {
+  page.follow("a")
+  page.node.refuse("b", 403)
+  const b = page.follow("b")
+  page.streams.delete(b)
+  await until("a refusal", () => b.stream.error)
+  await page.agrees(() => passTime(HOUR))
 })
 
 story("a stream whose parameters change is still one stream", async (page) => {
@@ -297,7 +312,7 @@ story("a stream that is aborted is not absent, even if its request never ends", 
   page.follow("a")
   const b = page.follow("hanging")
   await page.misses("hanging")
-  b.abort()
+  b.abort("the screen was closed")
   await page.agrees()
 })
 
@@ -330,8 +345,7 @@ story("a shape that is too long for a frame is refused alone", async (page) => {
   await page.agrees(() => passTime(2000))
 })
 
-// Such a stream makes the same calls as one that has ended for good, whose absence must not silence the listener.
-story("known issue: a stream is forgotten if its onError takes longer than the longest back-off", async (page) => {
+story("a stream is absent for as long as its onError takes", async (page) => {
   const gate = new Gate()
   page.follow("a")
   page.follow("b", { onError: () => gate.pass().then(() => ({})) })
@@ -339,38 +353,41 @@ story("known issue: a stream is forgotten if its onError takes longer than the l
   page.node.refuse("b", 403)
   await gate.reached
   passTime(HOUR)
-  page.node.commit()
-  await until("the checkpoint", () => page.last.position === BigInt(page.node.version))
+  await page.misses("b")
+  page.node.refuse("b", undefined)
+  gate.open()
+  await page.agrees()
 })
 
-/** Fails if the stream is absent from each of many checkpoints, although it has their rows and asks for more. */
-async function assertPresent(page, followed, message, meanwhile) {
+/** Fails if the default listener hears of none of many checkpoints, although the stream has their rows and asks for more. */
+async function assertPresent(page, followed, message) {
   for (let commits = 0; commits < 20; commits++) {
     page.node.commit()
     const { version } = page.node
-    await until("its rows", () => (meanwhile?.(), followed.version === `${version}` && page.last?.position >= version))
+    await until("its rows", () => followed.version === `${version}` && page.last?.position >= version)
     await page.settle()
     if (page.agreed >= version) return
   }
   assert.fail(message)
 }
 
-story("known issue: a lifted stream silences the default listener", async (page) => {
+story("a lifted stream is at every checkpoint, and is shown positions of its own", async (page) => {
+  page.node.version = 8
   page.follow("a")
   await page.agrees()
   // This node's handles are the names of its tables.
-  const b = page.follow("b.lift7", { handle: "b.lift7", offset: "1_0" })
-  await until("it is live", () => page.node.requests.some((url) => url.includes("b.lift7") && url.includes("live=true")))
-  passTime(HOUR)
-  await assertPresent(page, b, "a lifted stream is never at a checkpoint")
-})
+  const b = page.follow("b.lift7000", { handle: "b.lift7000", offset: "7000_0" })
+  for (const version of [16, 24, 32]) {
+    page.node.version = version - 1
+    await page.agrees()
+    assert.equal(b.stream.lastOffset, `${7000 + version / 8}_0`)
+  }
+  assert.equal(page.node.requests.length, 2)
+}, { patience: HOUR })
 
-story("known issue: a pause during a listener silences the default listener", async (page) => {
+story("a stream that has come to run two loops is one again after its next pause", async (page) => {
   let setVisibility
   const runtimeVisibility = { subscribe: (listener) => ((setVisibility = listener), () => {}) }
-  // The silence ends after 34 s, so the package's clock moves only a little each time that the story looks.
-  let now = performance.now()
-  performance.now = () => now
   page.follow("a")
   const b = page.follow("b", { runtimeVisibility })
   await page.agrees()
@@ -387,9 +404,22 @@ story("known issue: a pause during a listener silences the default listener", as
   await until("two loops", () => (page.node.commit(), page.last.shapes.length === 3))
   setVisibility("hidden")
   const { version } = page.node
-  await until("both end", () => (page.node.commit(), (now += 10), page.last.position >= version + 3))
+  await until("both end", () => (page.node.commit(), page.last.position >= version + 3))
   setVisibility("visible")
-  await assertPresent(page, b, "a stream that was paused is still absent", () => (now += 10))
+  await assertPresent(page, b, "a stream that was paused is still absent")
+})
+
+// It makes the same calls as a stream that is still paused, and will come back.
+story("known issue: a stream that is aborted while it is paused stays absent", async (page) => {
+  let setVisibility
+  const runtimeVisibility = { subscribe: (listener) => ((setVisibility = listener), () => {}) }
+  const [a, b] = [page.follow("a"), page.follow("b", { runtimeVisibility })]
+  await page.agrees()
+  setVisibility("hidden")
+  await page.misses("b")
+  b.abort()
+  passTime(HOUR)
+  await assertPresent(page, a, "an aborted stream is still absent")
 })
 
 // Electric's client leaves timers running.

@@ -110,6 +110,14 @@ export class Channel {
     return () => void this.#listeners.delete(entry)
   }
 
+  /**
+   * Says that the streams of a shape in `absent` have stopped for good, which they may do with no sign. One that is
+   * waiting for a response is not affected, and one that asks again counts again from then on.
+   */
+  forget(shape: string) {
+    this.#streams.forget(shape)
+  }
+
   /** Disconnects for good. Any stream that has not been aborted fails with a 400. */
   close() {
     this.#isClosed = true
@@ -174,7 +182,6 @@ export class Channel {
 
   /** Answers a stream that is not a member. */
   async #sync(stream: Stream, request: ShapeRequest): Promise<Response> {
-    if (request.isLifted) return (await request.fetchWhole(this.#fetch)).response
     const outcome = await this.#catchUp(request)
     if (outcome instanceof Response) return outcome
     request.init.signal?.throwIfAborted()

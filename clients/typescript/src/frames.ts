@@ -10,6 +10,8 @@ export interface ShapeEntry {
   handle: string
   offset?: string
   expired_handle?: string
+  /** The client shows each checkpoint's position through the handle's lift. */
+  lifts?: true
 }
 
 /** The position of a checkpoint, and the handle of one of its members, which names the history that it is in. */

@@ -2,7 +2,7 @@
 // last one, reading a subset, or gone for good.
 
 import type { Message, ShapeEntry } from "./frames.js"
-import { claimsOf, messagesResponse, upToDate } from "./request.js"
+import { claimsOf, liftOf, messagesResponse, shownTo, upToDate } from "./request.js"
 import type { ShapeRequest } from "./request.js"
 import type { Stream } from "./streams.js"
 
@@ -94,12 +94,13 @@ export class Member {
     this.#unconfirmed = []
     this.sentToken = this.token
     const [offset, expired] = [this.hasJoined ? undefined : this.#start.offset, this.request.parameter("expired_handle")]
-    return { id: this.id, url: this.#start.path, token: this.token, handle: this.handle, offset, expired_handle: expired }
+    const [{ id, token, handle }, lifts] = [this, liftOf(this.handle) ? true : undefined] as const
+    return { id, url: this.#start.path, token, handle, offset, expired_handle: expired, lifts }
   }
 
   /** A request from the shape's place on the channel, with the credentials of `like`. A proxy answers it with a ticket. */
   probe(cursor: string | undefined, like: ShapeRequest, signal: AbortSignal | null) {
-    const request = like.from(this.handle, this.hasJoined ? `${cursor}_0` : this.#start.offset)
+    const request = like.from(this.handle, this.hasJoined ? `${shownTo(this.handle, cursor!)}_0` : this.#start.offset)
     return new Request(request.url, { ...request.init, signal })
   }
 
@@ -125,7 +126,7 @@ export class Member {
 
   /** Gives the waiting stream all that is confirmed, which takes it to the position. If it throws, it has given nothing. */
   deliver(position: string) {
-    const given = { handle: this.handle, position }
+    const given = { handle: this.handle, position: shownTo(this.handle, position) }
     const response = this.#responseAt(given, this.#confirmed.flat())
     ;[this.#given, this.#confirmed] = [given, []]
     this.#respond(response)

@@ -16,7 +16,7 @@ export interface Page {
   readAt?: string
 }
 
-/** Where a stream is. After a subset its offset is spelt differently, but its place is the same. */
+/** Where a stream is. After a subset its handle and offset are spelt differently, but its place is the same. */
 export interface Place {
   /** The URL without the parameters that change from one request to the next. */
   shape: string
@@ -39,7 +39,8 @@ export class ShapeRequest {
       const isOther = LIVE_PARAMETERS.includes(name) || PLACE_PARAMETERS.includes(name) || name.startsWith("subset__")
       if (isOther) shape.searchParams.delete(name)
     }
-    this.place = { shape: shape.href, handle: this.parameter("handle"), position: positionOf(this.parameter("offset")) }
+    const handle = this.parameter("handle")?.replace(/\.ahead$/, "")
+    this.place = { shape: shape.href, handle, position: positionOf(this.parameter("offset")) }
     const [headers, claims] = [new Headers(init.headers), claimsOf(this.bearerToken)]
     headers.delete("accept")
     if (claims) headers.delete("authorization")
@@ -71,11 +72,6 @@ export class ShapeRequest {
   get isForStream() {
     const isSubset = [...this.url.searchParams.keys()].some((name) => name.startsWith("subset__"))
     return !isSubset && (this.init.method ?? "GET").toUpperCase() === "GET"
-  }
-
-  /** Whether the node shows it positions of its own after a restore, which are not the channel's. See `lift.rs`. */
-  get isLifted() {
-    return this.place.handle?.includes(".lift") === true && !this.url.searchParams.has("cache-buster")
   }
 
   get bearerToken() {
@@ -114,6 +110,19 @@ export class ShapeRequest {
 
 function positionOf(offset: string | undefined) {
   return offset?.match(/^(\d+)_[0s]/)?.[1]
+}
+
+/** After a restore, a handle can have a number by which its stream is shown positions of its own. See `lift.rs`. */
+export function liftOf(handle: string | undefined) {
+  return handle?.match(/\.lift(\d+)$/)?.[1]
+}
+
+/** One of the channel's positions, as a stream with that handle is shown it. */
+export function shownTo(handle: string | undefined, position: string) {
+  const lift = liftOf(handle)
+  if (lift === undefined) return position
+  const lifted = BigInt(lift) + BigInt(position) / 8n
+  return lifted > BigInt(position) ? `${lifted}` : position
 }
 
 function payloadOf(token: string) {

@@ -4,16 +4,19 @@
 //   asks only when its listeners have finished with the last response. At any other time the stream is absent, from
 //   its first request until it has ended.
 //
-// A stream does not say that it has ended. But while it waits for a response, runs its listeners or backs off, an abort
-// reaches the signal of its last request, so it is expected back for as long as that takes. Where it could have ended
-// with no sign, it is expected back for as long as Electric's client can take to try again.
+// A stream does not say that it has ended. While it waits for a response, runs its listeners or backs off, an abort
+// reaches the signal of its last request. At other times it can end with no sign, or come back after any time. So one
+// that may have rows has ended only when it is aborted or the app says so. No clock decides that.
 
 import type { Member } from "./member.js"
+import { shownTo } from "./request.js"
 import type { Place, ShapeRequest } from "./request.js"
 
 /** Electric's client waits for at most this many milliseconds before it tries again. The time doubles up to the second. */
 const FIRST_BACKOFF = 1000
 const MAX_BACKOFF = 32_000
+/** The reasons for which Electric's client aborts a request when it means to come back. */
+const PAUSES = ["pause-stream", "force-disconnect-and-refresh", "system-wake", "live-request-timeout"]
 
 export class Stream {
   place: Place
@@ -41,15 +44,20 @@ export class Stream {
    * come back, so they share the list. A stream that fails in some other way lets go of its signal.
    */
   signals: WeakRef<AbortSignal>[] = []
+  /** After this it is forgotten if it has no rows. Otherwise the app is warned. */
   expectedUntil = 0
+  mayHaveRows = false
   isPaused = false
+  /** A stream that is paused and resumed while its listeners run has two loops of requests, which each count as one. */
+  isExtraLoop = false
 
   constructor(place: Place) {
     this.place = this.askedFrom = place
   }
 
   isAt(position: string) {
-    const isAsking = this.request?.place.position === position && this.member?.isWaiting && this.member.isShown
+    const { place } = this.request ?? {}
+    const isAsking = place?.position === shownTo(place?.handle, position) && this.member?.isWaiting && this.member.isShown
     // After a pause it asks at once, even if its listeners are still running, but that request is not live.
     return isAsking === true && this.request!.isLive && this.readThrough <= BigInt(position)
   }
@@ -90,17 +98,16 @@ export class Streams {
   /** Finds the stream that has made the request, or takes it for a new one. */
   noteRequest(request: ShapeRequest): Stream {
     const known = this.#identify(request)
-    // What kept it away for so long, such as a hidden page or a user who had to sign in, may have kept the others too.
-    const isLate = known && known.expectedUntil - this.#patience - performance.now() < MAX_BACKOFF / 2
-    if (isLate && known.refusals === 0 && !known.isWatched) {
-      for (const other of this.#away) if (other.refusals === 0) this.expect(other)
-    }
     const stream = known ?? new Stream(request.place)
+    const hasCursor = request.parameter("cursor") !== undefined
+    stream.isExtraLoop ||= !known && hasCursor
+    stream.mayHaveRows ||= request.place.handle !== undefined
     this.#all.add(stream)
     Object.assign(stream, { request, place: request.place, signals: [], mayHaveMoved: false, isPaused: false })
     ;[stream.askedFrom, stream.credentials] = [request.place, request.credentials]
     stream.isLive ||= request.isLive
-    stream.hasCursor = request.parameter("cursor") !== undefined
+    stream.hasCursor = hasCursor
+    if (hasCursor && !request.isLive) this.#dropOtherLoops(stream)
     const { signal } = request.init
     // Electric's client aborts an event stream by itself, once that has ended.
     if (!signal || request.wantsEvents) return stream
@@ -108,6 +115,28 @@ export class Streams {
     this.#watched.set(signal, request.place)
     if (signal.aborted) this.#noteAbort(signal)
     return stream
+  }
+
+  /**
+   * A pause ends all of a stream's loops, and one is begun again. If another is in fact running the listeners, they
+   * will have finished before this one makes a live request.
+   */
+  #dropOtherLoops(stream: Stream) {
+    const loops = [...this.#all].filter((it) => it.place.shape === stream.place.shape)
+    if (loops.filter((it) => !it.isExtraLoop).length > 1) return
+    for (const loop of loops) {
+      loop.isExtraLoop = loop !== stream
+      if (!loop.request) this.#end(loop)
+    }
+  }
+
+  #end(stream: Stream) {
+    this.#all.delete(stream)
+    this.#onAbort(stream, true)
+  }
+
+  forget(shape: string) {
+    for (const stream of this.#away) if (stream.place.shape === shape) this.#end(stream)
   }
 
   #identify(request: ShapeRequest) {
@@ -133,6 +162,7 @@ export class Streams {
     const isRefused = status >= 400 && status < 500 && status !== 409 && status !== 429
     stream.request = undefined
     if (response && (response.ok || status === 409)) stream.place = request.placeAfter(response)
+    stream.mayHaveRows ||= response?.ok === true
     if (status === 409) [stream.readThrough, stream.hasCursor] = [0n, false]
     else if (response?.ok && stream.member) stream.hasCursor = true
     // A shape that the user may not have is soon forgotten, unless `onError` goes on asking for it.
@@ -152,12 +182,10 @@ export class Streams {
     const here = this.#away.filter((it) => isSamePlace(it.place, place))
     const stream = asking ?? here.find((it) => it.has(signal)) ?? here[0]
     if (!stream) return
-    // Electric's client gives a string as the reason if it means to come back.
-    const hasEnded = typeof signal.reason !== "string"
     ;[stream.request, stream.isPaused] = [undefined, true]
-    if (hasEnded) this.#all.delete(stream)
-    else this.expect(stream)
-    this.#onAbort(stream, hasEnded)
+    if (!PAUSES.includes(signal.reason)) return this.#end(stream)
+    this.expect(stream)
+    this.#onAbort(stream, false)
   }
 
   /** Counts the shape as absent until the subset has been read. Returns the streams that may be given its rows. */
@@ -172,7 +200,7 @@ export class Streams {
     this.#subsets.delete(request)
     const paused = this.#away.filter((it) => pausesStream && it.place.shape === shape)
     for (const stream of paused) {
-      stream.mayHaveMoved = true
+      stream.mayHaveMoved = stream.mayHaveRows = true
       this.expect(stream)
     }
     return paused
@@ -191,9 +219,20 @@ export class Streams {
     for (const stream of this.#all) {
       const { shape } = stream.place
       if (reading.has(shape)) continue
-      if (stream.isAt(position)) shapes.push(shape)
-      else if (stream.isExpectedAt(now)) absent.add(shape)
-      else this.#all.delete(stream)
+      if (stream.isAt(position)) {
+        shapes.push(shape)
+      } else if (stream.isExpectedAt(now)) {
+        absent.add(shape)
+      } else if (stream.mayHaveRows) {
+        absent.add(shape)
+        stream.expectedUntil = Infinity
+        const advice = "If it has stopped for good, pass its entry in `absent` to `channel.forget`."
+        // The rest of the URL may have a secret.
+        const { pathname, searchParams } = new URL(shape)
+        console.warn(`A stream of ${searchParams.get("table") ?? pathname} holds up \`onCheckpoint\`. ${advice}`)
+      } else {
+        this.#all.delete(stream)
+      }
     }
     return { shapes, absent: [...absent] }
   }

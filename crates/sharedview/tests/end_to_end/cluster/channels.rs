@@ -79,21 +79,9 @@ fn tell_known_issue(name: &str) {
 }
 
 #[test]
-#[should_panic(expected = "a checkpoint was torn")]
-fn known_issue_a_stream_whose_on_error_outlasts_the_longest_back_off_is_forgotten() {
-    tell_known_issue("a stream is forgotten");
-}
-
-#[test]
-#[should_panic(expected = "a lifted stream is never at a checkpoint")]
-fn known_issue_a_lifted_stream_silences_the_default_listener() {
-    tell_known_issue("a lifted stream");
-}
-
-#[test]
-#[should_panic(expected = "a stream that was paused is still absent")]
-fn known_issue_a_pause_during_a_listener_silences_the_default_listener() {
-    tell_known_issue("a pause during a listener");
+#[should_panic(expected = "an aborted stream is still absent")]
+fn known_issue_a_stream_that_is_aborted_while_it_is_paused_silences_the_default_listener() {
+    tell_known_issue("a stream that is aborted");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
