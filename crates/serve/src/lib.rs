@@ -33,6 +33,7 @@ mod reads;
 mod recent;
 mod refusal;
 mod resume;
+mod scan_limit;
 mod scans;
 mod serve;
 mod shared;

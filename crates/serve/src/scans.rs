@@ -46,6 +46,10 @@ impl ScanCosts {
         tables.into_iter().collect()
     }
 
+    pub fn count(&self, table: &TableName) -> usize {
+        self.0.get(table).map_or(0, |cost| cost.subscriptions)
+    }
+
     pub fn remove(&mut self, tables: &[TableName]) {
         for table in tables {
             self.0.get_mut(table).expect("the subscription was counted").subscriptions -= 1;

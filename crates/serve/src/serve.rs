@@ -176,6 +176,7 @@ impl Serve {
         let name = name_of(shape);
         let known = {
             let state = self.node.state.read();
+            state.check_room_for(name)?;
             state.find(name, |shared| !shared.is_outdated(state.engine.catalog()))
         };
         let shared = match known {

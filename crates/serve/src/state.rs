@@ -1,6 +1,6 @@
 //! The engine, with the bookkeeping that turns its effects into what clients see. All of it is behind one lock.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -21,6 +21,7 @@ use crate::config::Config;
 use crate::delays::Delays;
 use crate::reads::Order;
 use crate::refusal::Refusal;
+use crate::scan_limit::{ScanLimits, TOO_MANY_SCANS};
 use crate::scans::ScanCosts;
 use crate::shared::Shared;
 use crate::snapshot::Committed;
@@ -89,6 +90,7 @@ pub(crate) struct State {
     pub timeline: Timeline,
     pub delays: Delays,
     pub scans: ScanCosts,
+    scan_limits: ScanLimits,
     /// Reads that the driver has yet to start or cancel.
     pub orders: Vec<Order>,
     /// The arrangements and columns of new plans, which ingest has yet to hear are in use.
@@ -120,6 +122,7 @@ impl State {
             timeline: Timeline::new(config.subset_rewind.max(config.lease)),
             delays,
             scans: ScanCosts::default(),
+            scan_limits: ScanLimits::default(),
             orders,
             to_renew,
             columns_to_renew: BTreeSet::new(),
@@ -139,6 +142,7 @@ impl State {
     pub fn work(&mut self) {
         let scan = self.engine.next_plan().filter(|plan| plan.scanned_tables().next().is_some());
         let scan = scan.map(|plan| (plan.clone(), Instant::now()));
+        self.scan_limits.count_turn(scan.is_some());
         self.step(Input::Work);
         if let Some((plan, began)) = scan {
             self.scans.charge(&plan, began.elapsed());
@@ -195,6 +199,12 @@ impl State {
         let paths = plan.paths_hash(&params);
         if let Some(shared) = self.find(name, |shared| shared.paths == paths) {
             return Ok(shared);
+        }
+        if plan
+            .tables_scanned_for(&params)
+            .any(|table| *table == plan.table.name && self.has_enough_scans(table))
+        {
+            return Err(TOO_MANY_SCANS);
         }
         let scanned_tables = self.scans.add(&plan, &params);
         let mut effects = self
@@ -382,6 +392,36 @@ impl State {
                 continue;
             }
             self.to_check.push_back(id);
+        }
+    }
+
+    fn has_enough_scans(&self, table: &TableName) -> bool {
+        !self.scan_limits.allows(table, self.scans.count(table) + 1)
+    }
+
+    /// Fails if the shape was ended as one scan too many, and there is still no room for it.
+    pub fn check_room_for(&self, name: Digest) -> Result<(), Refusal> {
+        let is_full = self.scan_limits.table_of_ended(name).is_some_and(|table| self.has_enough_scans(table));
+        if is_full && !self.by_name.contains_key(&name) { Err(TOO_MANY_SCANS) } else { Ok(()) }
+    }
+
+    /// Ends most of a table's scans if the engine is too busy with them to deliver in time. It is called at each tick.
+    pub fn end_late_scans(&mut self) {
+        let (frontier, has_work) = (self.engine.mark().frontier(), self.engine.has_work());
+        let Some(due) = self.scan_limits.tick(frontier, has_work) else { return };
+        let mut late = BTreeMap::<TableName, Vec<_>>::new();
+        for (id, Entry { shared, scanned_tables, .. }) in &self.subscriptions {
+            let table = &shared.plan.table.name;
+            if scanned_tables.contains(table) && self.engine.position_of(id).is_some_and(|at| at < due) {
+                late.entry(table.clone()).or_default().push(id);
+            }
+        }
+        for (table, late) in late {
+            for id in self.scan_limits.cut(&table, self.scans.count(&table), late) {
+                self.scan_limits.note_ended(self.subscriptions[id].name, &table);
+                self.subscriptions[id].shared.ended.get_or_init(|| Box::new(TOO_MANY_SCANS));
+                self.step(Input::Unsubscribe(id));
+            }
         }
     }
 

@@ -42,6 +42,7 @@ impl Upkeep {
         // A node that is nearly full cannot afford to wait for clients who may come back.
         let linger = if statistics.is_nearly_full { Duration::ZERO } else { node.config.linger };
         state.end_idle_subscriptions(TICKS_PER_SWEEP, linger);
+        state.end_late_scans();
         state.step(Input::Tick);
         if node.epoch().is_some() {
             state.timeline.tick(state.engine.mark().frontier(), &state.committed);

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use sv_serve::{Config, Feed, Overload, Serve};
+use sv_serve::{Config, Feed, Overload, Refusal, Serve};
 use tokio::time::{advance, sleep};
 
 use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, live, pass_time, put, visible_to};
-use crate::world::World;
+use crate::world::{World, shape};
 
 /// Work takes no time on a paused clock. So this moves the clock between the driver's slices, as a slow processor
 /// would, and returns the verdict after each.
@@ -85,4 +85,42 @@ async fn neither_a_read_that_hangs_nor_a_silent_log_is_overload() {
     }
     sleep(Duration::from_secs(20)).await;
     assert_eq!(serve.overload(), None);
+}
+
+fn scan(number: i64) -> String {
+    format!("project + assignee <> {number}")
+}
+
+#[tokio::test(start_paused = true)]
+async fn scans_that_cannot_be_served_in_time_are_refused_until_there_is_time_for_them() {
+    let (world, serve, mut feeds) = followers((1..=1000).map(scan).chain(["id = 0".into()])).await;
+    world.commit((0..10_000).map(|task| put(TASKS, task, 0, 0)));
+    run_slowly(&world, &serve, 100, SHORT_SLICE).await;
+    let is_refusal = |refusal| matches!(refusal, Refusal::Unavailable(why) if why.contains("scan"));
+    assert!(serve.subscribe(&shape("tasks", &scan(0))).await.err().is_some_and(is_refusal));
+    assert!(serve.subscribe(&shape("tasks", "id = 1")).await.is_ok());
+
+    let mut refused = Vec::new();
+    for feed in &mut feeds {
+        refused.push(feed.next().await.err().is_some_and(is_refusal));
+    }
+    assert!(refused.iter().filter(|it| **it).count() > 500);
+    assert!(!refused[..8].contains(&true) && !refused[1000]);
+
+    pass_time(&world, 10).await;
+    for number in 1..=1000 {
+        live(&serve, &scan(number)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn scans_that_wait_for_the_store_are_not_refused() {
+    let filters = (0..100).map(|user| format!("{} OR {}", scan(user), visible_to(user)));
+    let (world, _serve, mut feeds) = followers(filters).await;
+    world.0.lock().delay = Some(Box::new(|| Duration::from_secs(5)));
+    world.commit([put(TASKS, 1, 7, 1000), put(TEAM_PROJECTS, 1, 1, 7)]);
+    pass_time(&world, 6).await;
+    for feed in &mut feeds {
+        assert_eq!(feed.next().await.unwrap().events.len(), 1);
+    }
 }
