@@ -19,6 +19,7 @@ const QUERIES: usize = 40;
 const WRITERS: usize = 2;
 const TRANSACTIONS_EACH: usize = 70;
 const FILLERS: u64 = 50;
+const LONG_NOTE: usize = 2500;
 
 /// Values come from small ranges, so that rows often meet each other.
 struct Dice {
@@ -45,7 +46,7 @@ impl Dice {
             "flag" => self.one_of(&["true", "false"]).to_owned(),
             "tags" => self.one_of(&["'{}'", "'{1}'", "'{1,2}'", "'{3,NULL}'"]).to_owned(),
             // Long enough to be stored out of line, and left out of the log while it is unchanged.
-            "note" if self.below(12) == 0 => format!("repeat('{}', 2500)", self.below(10)),
+            "note" if self.below(12) == 0 => format!("repeat('{}', {LONG_NOTE})", self.below(10)),
             "note" => format!("'note {}'", self.below(1000)),
             _ => self.below(6).to_string(),
         }
@@ -207,7 +208,11 @@ impl Dice {
         // A later page begins at a key.
         let page = (self.below(4) == 0).then(|| {
             let (column, sign) = (columns[0], self.one_of(&["<", ">", ">="]));
-            format!("({column}, id) {sign} ({}, {})", self.value(column), self.below(12))
+            // A filter cannot call `repeat`, so a long note is written out.
+            let value = self.value(column);
+            let digit = value.strip_prefix("repeat('").map(|rest| &rest[..1]);
+            let value = digit.map_or_else(|| value.clone(), |digit| format!("'{}'", digit.repeat(LONG_NOTE)));
+            format!("({column}, id) {sign} ({value}, {})", self.below(12))
         });
         let mut queries = self.queries();
         for query in &mut queries {
