@@ -17,11 +17,11 @@ In a plain `=`, a row that equals neither of the two values is still just reject
 
 ## Cost
 
-Such a plan has one more view and tests each row. If the subquery is correlated and its own `WHERE` has no other condition, that view is of its whole table, which counts as a scan (`known_issue_…` in the planner's `plans.rs`). Its clients refetch when they move between an earlier build and this one.
+Such a plan has one more view and tests each row. If the subquery is correlated and is compared with a constant, the second row is looked for only under the keys that pass the comparison, with a view for each. At first that was one view of the whole table, which was refused where scans are. Its clients refetch when they move between an earlier build and this one.
 
 ## Tests
 
-`a_subquery_that_is_one_value_fails_once_it_has_a_second_row` in `sv-engine`.
+`a_subquery_that_is_one_value_fails_once_it_has_a_second_row` in `sv-engine`, and `a_correlated_scalar_subquery_on_a_unique_index_is_not_a_scan` in the planner's `plans.rs`.
 
 ## Second reading
 

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeSet;
 
-use sv_model::Slot;
+use sv_model::{KeyForm, Slot};
 
 use super::subquery::Use;
 use super::{Binder, Context, Typed};
@@ -78,7 +78,7 @@ impl<'a> Binder<'a> {
         let has_row = self.has_its_row(syntax, 1)?;
         let passes = self.subquery_as(syntax, Use::Exists(test))?;
         if context == Context::Filter {
-            return Ok(unless_second_row(passes, has_row, context));
+            return Ok(unless_second_row(passes.clone(), among(passes, has_row), context));
         }
         let fails =
             self.subquery_as(syntax, Use::Exists(&|binder, value| Ok(test(binder, value)?.negated())))?;
@@ -109,6 +109,30 @@ impl<'a> Binder<'a> {
 /// Makes `truth OR (NULL AND NOT is_known)`.
 fn or_null_unless(truth: Expr, is_known: Expr) -> Expr {
     Expr::any([truth, Expr::all([Typed::constant(&Value::Null, Ty::Bool).expr, is_known.negated()])])
+}
+
+/// Narrows a correlated `has_row` to the keys for which some row `passes`. A second row matters for no others, and the
+/// search for one then has an access path wherever the test has.
+fn among(mut passes: Expr, mut has_row: Expr) -> Expr {
+    let (Op::Subquery(passing), Op::Subquery(all)) = (&mut passes.op, &mut has_row.op) else {
+        return has_row;
+    };
+    let column = |(slot, form): &(Slot, KeyForm)| {
+        let ty = Ty::of(&all.table.column(*slot)?.ty);
+        (ty.key_form().as_ref() == Some(form)).then_some((*slot, ty))
+    };
+    // A filter with subqueries of its own would be planned once more at each level.
+    let is_flat = !all.filter.has(&|op| matches!(op, Op::Subquery(_)));
+    let columns = all.output.0.iter().map(column).collect::<Option<Vec<_>>>();
+    let Some(columns) = columns.filter(|it| is_flat && !it.is_empty() && passing.output == all.output) else {
+        return has_row;
+    };
+    passing.left = Some(all.output.clone());
+    passing.types = columns.iter().map(|(_, ty)| ty.clone()).collect();
+    passes.arguments =
+        columns.into_iter().map(|(slot, ty)| Expr::new(Op::Column { relation: 0, slot, ty }, [])).collect();
+    all.filter = Expr::all([all.filter.clone(), passes]);
+    has_row
 }
 
 /// Makes a test of a subquery's value fail if the subquery, which `has_row` asks about, has two rows.

@@ -306,10 +306,9 @@ fn a_list_of_all_the_columns_does_not_share_a_plan_with_no_list() {
     assert_ne!(listed.digest, plan.digest, "a new column must end one of them, and only one");
 }
 
-/// The select that looks for a second row has no key, so an engine that refuses scans refuses the shape.
+/// If the select that looks for a second row had no key, an engine that refuses scans would refuse the shape.
 #[test]
-#[should_panic(expected = "the subquery's table is scanned")]
-fn known_issue_a_correlated_scalar_subquery_on_a_unique_index_is_a_scan() {
+fn a_correlated_scalar_subquery_on_a_unique_index_is_not_a_scan() {
     let catalog = altered(&kestrel(), 4, |members| members.columns[2].hints.unique_keys = vec![vec![2]]);
     let scans = |key: &str| {
         let filter = format!("(SELECT team_id FROM team_members m WHERE m.{key} = tasks.assignee_id) = $1");
