@@ -21,11 +21,13 @@ that asks only for changes would refetch without end.
 
 A client moves to new paths only once they have passed that same test. A plan that is a refused scan gives way to an earlier one whose arrangements still exist.
 
-**What is left.** A *new* client is still refused if the statistics choose a key whose group is too large, although other paths would serve it.
+A *new* client was refused too, if the statistics chose a key whose group is too large although another key would serve it. If the store refuses a read of its first request, it is now tried on up to two other sets of paths: those of earlier
+statistics, or those that the planner chooses when the best paths' columns are taken to have one value and no index. That depends only on the query and the catalog, so any node finds the paths by the handle's hash.
+A group that only a later page of the first sync meets, beyond its first 512 groups, still gives the documented 400.
 
 ## Cost
 
-A refetch, where there was a 400. The protocol has one more reason for a 409.
+A refetch, where there was a 400. The protocol has one more reason for a 409. A query with a group that is too large can begin two more arrangements, and cost Postgres two more long reads, before it is refused.
 
 ## Tests
 
@@ -36,5 +38,4 @@ A refetch, where there was a 400. The protocol has one more reason for a 409.
 By reading, `unreadable` replaces only a 400, and a client that starts again at the head meets it again only after another such change. The tests' new limit is off unless a test sets it.
 A row that a query never reaches made its clients refetch, because the search for flips tests every changed value. A failure there now counts as a possible flip, and is reported only if deciding a row meets it again.
 With every value forced to count so, `random` showed that this is unsafe for the key of another view, which may not be hydrated. A failure there has all the subscription's rows decided instead, and `random` then passed.
-The new client's 400 is still open, and has a `known_issue_` test in `unreadable.rs`.
 A third reader read that mend for a hidden error. A failure only adds values or groups to those whose rows are decided again, so it can lose no move. No new case was run.

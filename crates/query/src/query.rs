@@ -103,6 +103,8 @@ pub enum KeyChoice {
     Any,
     /// No composite or derived keys. A table has few columns, but the keys that can be made of them are countless.
     OneColumn,
+    /// Others than the best, if there are any. Statistics are of averages, so the best can have a group that is too large.
+    Other,
 }
 
 /// Electric's `replica` parameter, which says how much of a row an update or a delete carries.
@@ -283,6 +285,13 @@ impl Query {
         if (position, keys) == (None, KeyChoice::Any) {
             return self.plan(catalog, collations);
         }
+        let mut avoided = Vec::new();
+        if keys == KeyChoice::Other {
+            for select in self.plan_before(position, KeyChoice::Any, catalog, collations)?.0.selects {
+                let parts = select.paths.iter().flat_map(|path| &path.index.by.0);
+                avoided.extend(parts.map(|(slot, _)| (select.table, *slot)));
+            }
+        }
         let tables = self.0.tables.iter().filter_map(|name| catalog.table_named(name));
         let tables = tables.map(|table| {
             let mut table = Revision::undo_from(position.unwrap_or(Position(u64::MAX)), table);
@@ -290,7 +299,11 @@ impl Query {
                 column.hints.operators.clear();
                 column.hints.expressions.clear();
             }
-            (table.id, Arc::new(table))
+            let id = table.id;
+            for column in table.columns.iter_mut().filter(|it| avoided.contains(&(id, it.slot))) {
+                (column.distinct, column.indexed) = (Some(1), false);
+            }
+            (id, Arc::new(table))
         });
         self.plan(&Catalog { tables: tables.collect(), ..Catalog::default() }, collations)
     }

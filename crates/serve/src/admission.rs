@@ -1,6 +1,8 @@
 //! Decides whether a client may continue from the handle and offset that it brought, must refetch, or is
 //! refused. The HTTP layer and the simulation both answer every request through [`admit`].
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use sv_engine::Identity;
 use sv_model::{Incarnation, Position, SourceHistory, TableId};
 use sv_query::{QueryError, Shape};
@@ -8,6 +10,9 @@ use sv_query::{QueryError, Shape};
 use crate::refusal::Refusal;
 use crate::serve::Serve;
 use crate::subscription::Subscription;
+
+/// Each set of access paths that fails has cost the source a large read.
+const MOST_PATHS_TRIED: usize = 3;
 
 /// Says which rows a client holds. Any node can judge a handle, since it refers to no stored state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -129,14 +134,23 @@ pub async fn admit<T, Response: Future<Output = Result<T, Refusal>>>(
     respond: impl Fn(Subscription, Handle) -> Response,
 ) -> Result<T, Rejection> {
     // The rare paths are boxed, because an idle long poll keeps this future in memory.
+    let mut detour: Option<Box<Detour>> = None;
     let refusal = loop {
-        let (subscription, handle) = match Box::pin(judge(serve, shape, client)).await {
+        let (subscription, handle) = match Box::pin(judge(serve, shape, client, detour.as_deref())).await {
             Ok(admitted) => admitted,
             Err(refusal) => break refusal,
         };
         let incarnation = subscription.incarnation();
+        let first = (client.received == Received::Nothing).then(|| subscription.0.shared.clone());
         match respond(subscription, handle).await {
             Ok(response) => return Ok(response),
+            Err(refusal @ Refusal::Invalid(_))
+                if let Some(failed) = first.filter(|it| it.has_unreadable_group.load(Relaxed)) =>
+            {
+                _ = failed.is_usable.set(false);
+                let detour = detour.get_or_insert_with(|| Detour { refusal, unreadable: Vec::new() }.into());
+                detour.unreadable.push(failed.paths);
+            }
             Err(Refusal::Unavailable(_)) if incarnation != serve.catalog().lineage.current() => {}
             Err(refusal) => break refusal,
         }
@@ -147,10 +161,35 @@ pub async fn admit<T, Response: Future<Output = Result<T, Refusal>>>(
     }
 }
 
-async fn judge(serve: &Serve, shape: &Shape, client: &Resumption) -> Result<(Subscription, Handle), Refusal> {
+/// A new client's search for access paths that can be read. Statistics are of averages, so they can choose a key whose
+/// group is too large where another's is not.
+struct Detour {
+    /// What the best paths gave, which is the answer if no others do better.
+    refusal: Refusal,
+    unreadable: Vec<u64>,
+}
+
+impl Detour {
+    async fn subscribe(&self, serve: &Serve, shape: &Shape) -> Result<Subscription, Refusal> {
+        if self.unreadable.len() == MOST_PATHS_TRIED {
+            return Err(self.refusal.clone());
+        }
+        match serve.subscribe_except(&self.unreadable, shape).await {
+            Err(Refusal::Invalid(_)) => Err(self.refusal.clone()),
+            outcome => outcome,
+        }
+    }
+}
+
+async fn judge(
+    serve: &Serve,
+    shape: &Shape,
+    client: &Resumption,
+    detour: Option<&Detour>,
+) -> Result<(Subscription, Handle), Refusal> {
     serve.health()?;
     let (handle, position) = match (client.received, client.handle) {
-        (Received::Nothing, _) => return start_afresh(serve, shape, client).await,
+        (Received::Nothing, _) => return start_afresh(serve, shape, client, detour).await,
         (_, None) => return Err(Refusal::Refetch("unknown_handle")),
         (Received::Foreign, _) => return Err(foreign_offset("engine")),
         (Received::Pages { at: position, .. } | Received::Through(position), Some(handle)) => {
@@ -223,6 +262,7 @@ async fn start_afresh(
     serve: &Serve,
     shape: &Shape,
     client: &Resumption,
+    detour: Option<&Detour>,
 ) -> Result<(Subscription, Handle), Refusal> {
     if let Some(Handle { identity, incarnation, .. }) = client.handle
         && let Err(behind @ Refusal::Unavailable(_)) =
@@ -230,7 +270,10 @@ async fn start_afresh(
     {
         return Err(behind);
     }
-    let subscription = serve.subscribe(shape).await?;
+    let subscription = match detour {
+        Some(detour) => detour.subscribe(serve, shape).await?,
+        None => serve.subscribe(shape).await?,
+    };
     let (current, expired) = (Handle::of(&subscription), client.expired_handle);
     let handle = match client.handle {
         Some(given) if given.identity == current.identity && Some(given) != expired => {

@@ -46,6 +46,8 @@ enum Way {
     OneColumn,
     /// Either of those, under the statistics from before a revision.
     Earlier,
+    /// By other columns than the best, for a shape whose best paths have a group that is too large.
+    Other,
 }
 
 /// How well a plan would do, from the best on.
@@ -81,11 +83,19 @@ impl Planner {
         }
     }
 
-    pub async fn subscribe(&self, name: Digest, shape: &Shape) -> Result<Arc<Shared>, Refusal> {
+    /// Subscribes on the best access paths whose hash is not among the `unreadable`.
+    pub async fn subscribe(
+        &self,
+        name: Digest,
+        shape: &Shape,
+        unreadable: &[u64],
+    ) -> Result<Arc<Shared>, Refusal> {
         let parsed = self.parse(shape).await?;
         for _ in 0..ATTEMPTS {
             let (epoch, catalog) = self.epoch_and_catalog();
-            let Some((plan, params)) = self.prepare(&parsed, epoch, &catalog).await? else { continue };
+            let Some((plan, params)) = self.prepare(&parsed, unreadable, epoch, &catalog).await? else {
+                continue;
+            };
             if !self.has_columns(epoch, &catalog, plan.used_columns().collect()).await? {
                 continue;
             }
@@ -221,6 +231,7 @@ impl Planner {
     async fn prepare(
         &self,
         parsed: &Parsed,
+        unreadable: &[u64],
         epoch: Epoch,
         catalog: &Arc<Catalog>,
     ) -> Result<Option<(Plan, Params)>, Refusal> {
@@ -229,7 +240,7 @@ impl Planner {
         if let Some(position) = joined.into_iter().max() {
             return self.node.pass(epoch, position).await.map(|()| None);
         }
-        match self.plan_or_arrange(parsed, epoch, catalog).await {
+        match self.plan_or_arrange(parsed, unreadable, epoch, catalog).await {
             Err(Refusal::Invalid(_) | Refusal::UnprovenOrder(_)) if self.catalog_moves_on(catalog).await => {
                 Ok(None)
             }
@@ -241,6 +252,7 @@ impl Planner {
     async fn plan_or_arrange(
         &self,
         parsed: &Parsed,
+        unreadable: &[u64],
         epoch: Epoch,
         catalog: &Arc<Catalog>,
     ) -> Result<Option<(Plan, Params)>, Refusal> {
@@ -253,6 +265,11 @@ impl Planner {
                 None => Fit::Good,
             };
             match way {
+                _ if !unreadable.is_empty() => {
+                    let is_good = fit(has_room(MOST_ARRANGEMENTS_FOR_ANY_KEY)) == Fit::Good;
+                    (is_good && !unreadable.contains(&plan.paths_hash(params))).then_some(Fit::Good)
+                }
+                Way::Other => None,
                 Way::Best => (has_room(MOST_ARRANGEMENTS_FOR_ANY_KEY) && scans.check(plan, params).is_ok())
                     .then_some(Fit::Good),
                 Way::OneColumn => Some(fit(has_room(Catalog::MAX_ARRANGEMENTS_PER_TABLE))),
@@ -261,7 +278,7 @@ impl Planner {
             }
         };
         let found = self.search(parsed, epoch, catalog, judge).await?;
-        let (plan, params) = found.expect("a plan on one column always has a fit");
+        let (plan, params) = found.ok_or_else(|| Refusal::invalid("where", "no access paths can be read"))?;
         scans.check(&plan, &params)?;
         if is_arranged(&plan, catalog) {
             return Ok(Some((plan, params)));
@@ -283,18 +300,24 @@ impl Planner {
         let (mut best, mut revision) = (None, None);
         for _ in 0..=MAX_EARLIER_PLANS {
             let before = revision;
-            for (keys, way) in [(KeyChoice::Any, Way::Best), (KeyChoice::OneColumn, Way::OneColumn)] {
+            let way = |way| if before.is_some() { Way::Earlier } else { way };
+            for (keys, way) in [
+                (KeyChoice::Any, way(Way::Best)),
+                (KeyChoice::OneColumn, way(Way::OneColumn)),
+                (KeyChoice::Other, Way::Other),
+            ] {
                 let (query, against) = (query.clone(), catalog.clone());
                 let plan =
                     move |collations: &Collations| query.plan_before(before, keys, &against, collations);
                 let (plan, params) = match self.bind(*filter_bytes, history, plan).await {
                     // The query can depend on a unique index that earlier statistics lack.
                     Err(Refusal::Invalid(_)) if before.is_some() => return Ok(best.map(|(_, found)| found)),
+                    Err(Refusal::Invalid(_)) if keys == KeyChoice::Other => continue,
                     planned => planned?,
                 };
                 revision =
                     plan.revisions(catalog).filter(|at| before.is_none_or(|before| *at < before)).max();
-                match judge(&plan, &params, if before.is_some() { Way::Earlier } else { way }) {
+                match judge(&plan, &params, way) {
                     Some(Fit::Good) => return Ok(Some((plan, params))),
                     Some(fit) if best.as_ref().is_none_or(|(best, _)| fit < *best) => {
                         best = Some((fit, (plan, params)))

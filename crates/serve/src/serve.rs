@@ -181,7 +181,9 @@ impl Serve {
         };
         let shared = match known {
             Some(shared) => shared,
-            None => Box::pin(self.node.hearing.unless_let_go(self.planner.subscribe(name, shape))).await?,
+            None => {
+                Box::pin(self.node.hearing.unless_let_go(self.planner.subscribe(name, shape, &[]))).await?
+            }
         };
         Ok(Subscription::new(Client::new(self.node.clone(), shared)))
     }
@@ -196,6 +198,17 @@ impl Serve {
         at: Option<Position>,
     ) -> Result<SubsetReader, Refusal> {
         self.node.hearing.unless_let_go(self.planner.plan_subset(shape, &subscription.0, subset, at)).await
+    }
+
+    /// Finds or makes the shape's subscription on other access paths than these, which have a group that is too large.
+    pub(crate) async fn subscribe_except(
+        &self,
+        paths: &[u64],
+        shape: &Shape,
+    ) -> Result<Subscription, Refusal> {
+        let shared =
+            self.node.hearing.unless_let_go(self.planner.subscribe(name_of(shape), shape, paths)).await?;
+        Ok(Subscription::new(Client::new(self.node.clone(), shared)))
     }
 
     /// Finds or makes the shape's subscription on access paths that earlier statistics chose. It is `None` if those

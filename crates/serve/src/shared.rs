@@ -29,6 +29,8 @@ pub(crate) struct Shared {
     pub chosen_at: AtomicU64,
     /// Whether it was found able to take over the clients of former paths.
     pub is_usable: OnceLock<bool>,
+    /// Whether the store has refused one of its reads for good, as it does if a group is too large.
+    pub has_unreadable_group: AtomicBool,
     pub tail: Mutex<Tail>,
     /// Why the subscription has ended, once it has.
     pub ended: OnceLock<Box<Refusal>>,
@@ -86,6 +88,7 @@ impl Shared {
             paths,
             chosen_at,
             is_usable: OnceLock::new(),
+            has_unreadable_group: AtomicBool::new(false),
             tail,
             ended,
             changed,

@@ -326,6 +326,9 @@ impl State {
             }
             Effect::Refused { request, reason } => {
                 let (shared, reply) = self.take_request(request);
+                if matches!(error, Some(StoreError::Invalid(_))) {
+                    shared.has_unreadable_group.store(true, Relaxed);
+                }
                 let refusal = match (shared.is_open(), error) {
                     (Err(ended), _) => ended,
                     (Ok(()), Some(error)) if reason == Reason::ReadFailed => error.clone().into(),

@@ -157,15 +157,34 @@ async fn it_is_not_moved_to_paths_whose_group_is_too_large() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the group is too large")]
-async fn known_issue_a_new_client_is_refused_on_such_paths_though_others_would_serve_it() {
+async fn a_new_client_is_served_on_other_paths_and_any_node_goes_on_with_it() {
     let (world, filter) = (kestrel(), "project = 7 AND assignee = 0 ORDER BY id LIMIT 3");
     let serve = world.serve(Config::default()).await;
     world.commit((0..20).map(|id| put(TASKS, id, id, 0)));
     world.0.lock().most_group_rows = Some(10);
     revise(&world, 1, |it| it.distinct = Some(10_000)).await;
     revise(&world, 2, |it| it.distinct = Some(100_000_000)).await;
-    poll(&serve, filter, None).await;
+    let (place, _) = poll(&serve, filter, None).await;
+    goes_on(&world, &world.serve(Config::default()).await, filter, place).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_is_refused_only_if_every_key_has_such_a_group() {
+    let (world, shape) = (kestrel(), shape("tasks", "project = 7 AND assignee = 0"));
+    let serve = world.serve(Config::default()).await;
+    world.0.lock().most_group_rows = Some(10);
+    let client = Resumption { received: Received::Nothing, handle: None, expired_handle: None };
+    let first_page =
+        |it: Subscription, _| async move { Ok(it.first_sync(it.head(), None).await?.rows.len()) };
+    for (project, assignee) in [(8, 0), (7, 1)] {
+        world.commit((0..20).map(|id| put(TASKS, id, project, assignee)).chain([put(TASKS, 20, 7, 0)]));
+        sleep(Duration::from_millis(10)).await;
+        assert_eq!(admit(&serve, &shape, &client, first_page).await, Ok(1));
+    }
+    world.commit((0..20).map(|id| put(TASKS, id, 7, 0)));
+    sleep(Duration::from_millis(10)).await;
+    let refusal = admit(&serve, &shape, &client, first_page).await.unwrap_err().refusal;
+    assert!(refusal.to_string().contains("the group is too large"), "{refusal}");
 }
 
 #[tokio::test(start_paused = true)]
