@@ -28,3 +28,9 @@ A page that starts after a text of over 14 KB, or after one with hundreds of sym
 ## Second reading
 
 It survived a reading. A constant that is passed over only widens an edge, under `AND` and `OR` alike, and a list with one such value falls back to its two edges.
+
+## What is open
+
+`ORDER BY` refuses only a text with 2 KiB of symbols in a row. Shorter runs pass, and one comparison of two such texts can still take over a second, uncounted, on the engine's thread (`known_issue_…` in `costly_orders.rs`).
+A lower bound for each text was considered and not made. A transaction's rows are sorted with thousands of comparisons, so a bound that made that safe would refuse a text with some thirty emoji in a row. It would also change which keys are reserved, on which the
+store and the serve role of two builds must agree. The fix is to sort outside the engine's lock, or to count comparisons and pause between them.

@@ -15,26 +15,29 @@ Planning a filter, and testing it on a row, each have an `Allowance` of steps th
 - An `AND` or an `OR` keeps a share for each later operand, so a cheap condition still rejects a row on which another has failed.
 - `&&`, `@>` and `<@` on arrays, and `?|` and `?&` on jsonb, are no longer quadratic, so long lists are still answered.
 - The steps are charged to the engine's turn. A first sync that has taken far more than its share moves to a lane of its own.
-- One walk through a subquery's rows has a bound too.
+- One walk through a subquery's rows has a bound too. A walk that only lists groups stops testing at an eighth of it, and lists the remaining values untested. That is safe, because each row of those groups is tested afterwards.
+- The part of a filter that has no constants is tested without an allowance (`Select::admits`), so the planner lets it read only 32 values. Further conditions go to the part that has an allowance.
 
 ## Cost
 
 A filter beyond [the bounds](../../docs/queries.md#the-work-of-one-filter) gets a 400. Counting adds a few instructions to each operator, which has not been measured.
 
 The bound on a subquery's rows is about a second, for which the node does nothing else. How many of those rows a node tests depends on its views, so close to that bound two nodes can differ on whether they refuse.
-The part of a subquery's filter that has no constants is tested without a bound when a view is kept up. Only whoever writes a shape can make that costly.
+Under a costly subquery, a first sync can read groups that turn out to have no row for it. A subquery that reads over 32 values in conditions without constants keeps those columns in its views.
 
 ## Tests
 
-`allowances.rs` in `sv-query`, and the last two tests of `cost.rs` in `sv-engine`.
+`allowances.rs` in `sv-query`, and the tests of costly filters and of large settings in `cost.rs` in `sv-engine`.
 
 ## Tests that changed
 
 The test of `like` passes it an unlimited allowance.
+`a_subquery_that_is_costly_on_each_of_many_rows_fails_and_does_not_stop_the_engine` now has all its 3,000 rows behind one value, which a task asks about. With a value for each row, the query is now answered.
 
 ## Second reading
 
 I timed about twenty operators on hostile values against their charges. Arrays, jsonb and long numerics took at most 3 ns for a step.
 glibc's comparisons took up to 1,400 ns, and those that find a seek's edges were not charged at all. [Both are mended](costly-constants-in-a-collation.md).
 The change to the test of `like` leaves it as strict as it was.
-Still open: the bound on a subquery's rows refuses an ordinary filter. Over 40,000 rows, `settings->>'role' = 'admin'` is answered if each `jsonb` has 5,000 bytes and refused at 5,500. With two fields it is refused at 5,000 (`known_issue_…` in `cost.rs`).
+The bound on a subquery's rows refused an ordinary filter: `settings->>'role' = 'admin'` over 40,000 rows of 5,500 bytes. Listing untested values mended that.
+Still open: the same rows are refused if they are all behind one value and none passes (`known_issue_…` in `cost.rs`). Only a probe that can be interrupted would answer that without stopping the node, and every caller of a probe would have to be able to pause.

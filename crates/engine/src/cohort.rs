@@ -10,16 +10,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use sv_model::{Cursor, Item, Page, Position, Priority, Row, SortKey, Want};
-use sv_query::CommonConditions;
+use sv_model::{Cursor, Group, Position, Priority, SortKey, Want};
+use sv_query::{CommonConditions, EvalError};
 
 use crate::budget::Budget;
 use crate::bundle::{Bundle, Cut, Meter};
+use crate::changed_rows::ChangedRows;
 use crate::context::{ATTEMPTS, Context};
 use crate::evaluation::Evaluation;
 use crate::event::{Candidate, Event};
 use crate::ids::{RequestId, SubscriptionId};
 use crate::interface::{Effect, ReadRequest, Reason};
+use crate::listing::Listing;
 use crate::loads::Asker;
 use crate::margins::margin::Margin;
 use crate::moved_rows::{MovedRows, Writes};
@@ -84,7 +86,8 @@ struct Reading {
 }
 
 enum Stage {
-    ChangedRows,
+    Listing(Box<Listing>),
+    ChangedRows(ChangedRows),
     MovedRows {
         changes: Vec<Arc<Candidate>>,
         moved: Box<MovedRows>,
@@ -174,7 +177,8 @@ impl Cohort {
                 None => return Ok(false),
             },
         };
-        let is_done = self.advance(context, &mut reading, answer, budget);
+        let is_done = self.read_changes(context, &mut reading, budget).map_err(Reason::of_filter)?
+            && self.advance(context, &mut reading, answer, budget);
         self.reading = Some(reading);
         Ok(is_done)
     }
@@ -201,14 +205,12 @@ impl Cohort {
             context.subscriptions.get(id).iter().for_each(|it| subscribers.add(plan, id, &it.params));
         }
         let end = Progress::Through(reach.span.through);
-        Some(Reading {
-            held_at: context.tick,
-            reach,
-            page_bytes,
-            subscribers,
-            end,
-            stage: Stage::ChangedRows,
-        })
+        let params = self.members.keys().filter_map(|id| Some(&context.subscriptions.get(*id)?.params));
+        let stage = match reach.span.after == reach.span.through {
+            true => Stage::ChangedRows(ChangedRows::default()),
+            false => Stage::Listing(reach.listing(&context.views, plan, params).into()),
+        };
+        Some(Reading { held_at: context.tick, reach, page_bytes, subscribers, end, stage })
     }
 
     /// Every page walks its members' views, and lists the groups that their values name, however few rows it then has
@@ -242,12 +244,21 @@ impl Cohort {
         mut answer: Option<Answer>,
         budget: &mut Budget,
     ) -> bool {
-        if let Stage::ChangedRows = reading.stage {
-            if answer.is_none() && self.read_changes(context, reading, budget) {
-                return false;
+        if let Stage::ChangedRows(changed) = &mut reading.stage {
+            let mut changed = std::mem::take(changed);
+            if let Some(mut answer) = answer.take() {
+                let router = router(context, self.task, &reading.subscribers, &reading.reach);
+                changed.take_page(router, &mut answer, budget);
+                if answer.page.more.is_some() && changed.has_copies_to_read(reading.page_bytes) {
+                    reading.stage = Stage::ChangedRows(changed);
+                    self.ask(context, reading, answer.asked, answer.page.more);
+                    return false;
+                } else if let Some(cursor) = answer.page.more {
+                    reading.end = self.start.cut_at(cursor);
+                }
             }
-            let changes =
-                answer.take().map(|answer| self.take_changes(context, reading, answer)).unwrap_or_default();
+            let mut changes = changed.candidates;
+            changes.retain(|change| reading.end.includes(change.order()));
             reading.stage = self.locate(context, reading, changes, budget);
         }
         if let Stage::MovedRows { changes, moved, sifting } = &mut reading.stage {
@@ -279,63 +290,39 @@ impl Cohort {
         turn == Turn::Finished
     }
 
-    /// Returns false if there is nothing to read.
+    /// Lists the members' groups, and asks for their changes. Returns true if there is nothing more to do about that.
     fn read_changes(
         &self,
         context: &mut Context,
-        Reading { reach, page_bytes, .. }: &Reading,
+        reading: &mut Reading,
         budget: &mut Budget,
-    ) -> bool {
-        let (Span { after, through }, mut groups) = (reach.span, Vec::new());
-        if after == through {
-            return false;
-        }
-        let params = self.members.keys().filter_map(|id| Some(&context.subscriptions.get(*id)?.params));
-        reach.each_group(&context.views, context.plans.get(self.task.plan), params, |group| {
-            budget.charge(1);
-            if !context.empty.is_empty_from(&group, after) {
-                groups.push(group);
-            }
-        });
-        groups.sort_unstable();
-        groups.dedup();
-        if groups.is_empty() {
-            return false;
-        }
-        let request = ReadRequest {
-            groups: groups.into(),
-            want: Want::Changes { after, through },
-            after: self.start.cursor().cloned(),
-            limit_bytes: *page_bytes,
-            priority: self.priority,
-            asker: None,
+    ) -> Result<bool, EvalError> {
+        let (Stage::Listing(listing), span) = (&mut reading.stage, reading.reach.span) else {
+            return Ok(true);
         };
-        context.read(self.task, request);
-        true
+        let is_wanted = |group: &Group| !context.empty.is_empty_from(group, span.after);
+        let Some(groups) = listing.run(
+            &context.views,
+            |_, rows| Ok(rows.total().present_during(span)),
+            is_wanted,
+            budget,
+        )?
+        else {
+            context.scheduler.wake(self.task);
+            return Ok(false);
+        };
+        reading.stage = Stage::ChangedRows(ChangedRows::default());
+        if groups.is_empty() {
+            return Ok(true);
+        }
+        self.ask(context, reading, groups.into(), self.start.cursor().cloned());
+        Ok(false)
     }
 
-    fn take_changes(
-        &self,
-        context: &Context,
-        reading: &mut Reading,
-        Answer { asked, page }: Answer,
-    ) -> Vec<Arc<Candidate>> {
-        let (Page { items, more, .. }, table) = (page, &context.plans.get(self.task.plan).plan.table);
-        if let Some(cursor) = more {
-            reading.end = self.start.cut_at(cursor);
-        }
-        let candidate = |Item { position, group, xid, old, new }| {
-            let primary_key =
-                table.primary_key_of(new.as_ref().or(old.as_ref()).expect("a change has a row"));
-            let at = Cursor { position, group: asked[group as usize].clone(), primary_key };
-            Arc::new(Candidate::changed(
-                at,
-                xid,
-                old.as_ref().map(Row::detached),
-                new.as_ref().map(Row::detached),
-            ))
-        };
-        items.into_iter().map(candidate).filter(|change| reading.end.includes(change.order())).collect()
+    fn ask(&self, context: &mut Context, reading: &Reading, groups: Arc<[Group]>, after: Option<Cursor>) {
+        let want = Want::Changes { after: reading.reach.span.after, through: reading.reach.span.through };
+        let (limit_bytes, priority) = (reading.page_bytes, self.priority);
+        context.read(self.task, ReadRequest { groups, want, after, limit_bytes, priority, asker: None });
     }
 
     fn locate(
@@ -376,7 +363,7 @@ impl Cohort {
 
     fn route(&mut self, context: &mut Context, reading: &mut Reading, budget: &mut Budget) {
         let Stage::MovedRows { changes, moved, sifting } =
-            std::mem::replace(&mut reading.stage, Stage::ChangedRows)
+            std::mem::replace(&mut reading.stage, Stage::ChangedRows(ChangedRows::default()))
         else {
             unreachable!("the moved rows have just been read")
         };

@@ -21,6 +21,7 @@ use crate::reads::Answer;
 use crate::scheduler::{Job, Task};
 use crate::subscriptions::{Subscription, identity, plan_ending};
 use crate::views::Horizon;
+use crate::window::first_rows::list_page;
 
 /// The work of one [`Input::Work`].
 const TURN: usize = 2048;
@@ -283,7 +284,9 @@ impl Engine {
             (Job::Deliver { .. } | Job::Locate | Job::Move(_), None) => {}
             (Job::Load(id), _) => self.run_load(task, id, budget),
             (Job::Page(_), _) => {
-                let Some(Answer { page, .. }) = context.reads.take(task) else { return };
+                let Some(Answer { page, .. }) = context.reads.take(task) else {
+                    return list_page(context, task, budget).unwrap_or_else(|it| self.fail(task, it, false));
+                };
                 budget.charge(4 * page.items.len());
                 context
                     .end_page(task, Some(page))

@@ -34,10 +34,13 @@ pub fn decide(
     if firsts.is_some_and(|firsts| !firsts.contains(&Some(&candidate.group))) {
         return Ok(None);
     }
-    let includes = |probe: Probe<'_>, row: &Option<Row>, side: usize| match (row, firsts) {
+    let includes = |probe: Probe<'_>, row: &Option<Row>, side: usize| match (row, &candidate.spread) {
         (None, _) => Ok(false),
-        (Some(_), Some(firsts)) if firsts[side].is_none() => Ok(false),
-        (Some(row), Some(_)) => Ok(outer.keyed && outer.admits(row) || probe.matches(Plan::OUTER, row)?),
+        (Some(_), Some(_)) if firsts.is_some_and(|firsts| firsts[side].is_none()) => Ok(false),
+        (Some(row), Some(spread)) => {
+            let probe = probe.sharing(row, &spread.memos[side]);
+            Ok(outer.keyed && outer.admits(row) || probe.matches(Plan::OUTER, row)?)
+        }
         (Some(row), None) => probe.includes(row),
     };
     let (was, is) = (includes(earlier, &candidate.before, 0)?, includes(now, &candidate.after, 1)?);
@@ -135,8 +138,9 @@ impl Evaluation {
                     Some((position, same)) if candidate.is_moved && position == candidate.position => same,
                     _ => {
                         let operation = decide(reader, &mut self.memo, candidate);
-                        budget
-                            .charge(reader.plan.cost(1, candidate.row_bytes()) + self.memo.take_steps() / 2);
+                        // A filter is charged for what it reads of a spread's row, which is usually none of it.
+                        let bytes = if candidate.spread.is_some() { 0 } else { candidate.row_bytes() };
+                        budget.charge(reader.plan.cost(1, bytes) + self.memo.take_steps() / 2);
                         operation?
                     }
                 };

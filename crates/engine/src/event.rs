@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use sv_model::{Cursor, EvalError, Group, Key, Position, Row, SortKey, Xid};
+use sv_query::RowMemo;
 
 use crate::progress::{Order, Progress};
 
@@ -80,6 +81,8 @@ pub(crate) struct Spread {
     /// The groups of the old row and of the new one, in order. Of an array's, it has only those that some
     /// subscription's constants name.
     pub groups: [Box<[Group]>; 2],
+    /// What the subscriptions' filters have worked out from each of the two.
+    pub memos: [RowMemo; 2],
     candidates: usize,
     encoded: [OnceLock<Box<[u8]>>; 3],
     is_charged: AtomicBool,
@@ -87,7 +90,8 @@ pub(crate) struct Spread {
 
 impl Spread {
     pub fn new(groups: [Box<[Group]>; 2], candidates: usize) -> Spread {
-        Spread { groups, candidates, encoded: Default::default(), is_charged: AtomicBool::new(false) }
+        let (memos, encoded, is_charged) = Default::default();
+        Spread { groups, memos, candidates, encoded, is_charged }
     }
 }
 

@@ -5,13 +5,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_model::{Cursor, Item, Position, Priority, Row, Want};
+use sv_model::{Cursor, Group, Item, Position, Priority, Row, Want};
 use sv_query::EvalError;
 
 use crate::budget::Budget;
 use crate::context::{ATTEMPTS, Context};
 use crate::ids::{RequestId, SubscriptionId};
 use crate::interface::{Effect, Reason};
+use crate::listing::Listing;
 use crate::loads::Asker;
 use crate::margins::margin::SortedRow;
 use crate::pipelines::Pipelines;
@@ -43,7 +44,8 @@ pub struct FirstSync {
     attempts: usize,
     /// The subscription's views once they are hydrated, and the tick at which they were last held.
     held: Option<(Reach, u64)>,
-    /// A window has `first_rows` in place of this. Both are `None` while no views are held.
+    /// A window has `first_rows` in place of the next two. All are `None` while no views are held.
+    listing: Option<Listing>,
     reading: Option<Reading>,
     first_rows: Option<FirstRows>,
 }
@@ -89,6 +91,7 @@ impl FirstSync {
             subset,
             attempts: 0,
             held: None,
+            listing: None,
             reading: None,
             first_rows: None,
         }
@@ -125,7 +128,10 @@ impl FirstSync {
                 reading
             }
             None => {
-                let scan = self.scan(context, budget).map_err(Reason::of_filter)?;
+                let Some(scan) = self.scan(context, budget).map_err(Reason::of_filter)? else {
+                    context.scheduler.postpone(task);
+                    return Ok(false);
+                };
                 self.reading.insert(Reading {
                     began: context.now,
                     scan,
@@ -174,7 +180,8 @@ impl FirstSync {
         budget: &mut Budget,
     ) -> Result<bool, Reason> {
         if self.held.take_if(|(reach, held_at)| !context.renew(reach, held_at)).is_some() {
-            (self.attempts, self.reading, self.first_rows) = (self.attempts + 1, None, None);
+            self.attempts += 1;
+            (self.listing, self.reading, self.first_rows) = (None, None, None);
         }
         if self.attempts == ATTEMPTS {
             return Err(Reason::TooSlow);
@@ -220,25 +227,31 @@ impl FirstSync {
         Ok(None)
     }
 
-    /// The scan of the subscription's groups, less those that are known to be empty.
-    fn scan(&self, context: &Context, budget: &mut Budget) -> Result<Scan, EvalError> {
-        let (at, mut groups, mut memo) = (self.span.after, Vec::new(), Memo::default());
+    /// The scan of the subscription's groups, less those that are known to be empty. It is `None` if listing them has
+    /// paused.
+    fn scan(&mut self, context: &Context, budget: &mut Budget) -> Result<Option<Scan>, EvalError> {
+        let (at, subset, memo) = (self.span.after, self.subset.as_ref(), &mut Memo::default());
         let reader = context.reader(self.subscription).expect("the subscription exists");
-        let keep = |group| {
-            if !context.empty.is_empty_from(&group, at) {
-                groups.push(group);
+        let mut listing = match (self.listing.take(), subset.filter(|it| it.plan.uses_own_paths())) {
+            (Some(listing), _) => listing,
+            (None, None) => Listing::of(reader, at, memo)?,
+            (None, Some(subset)) => {
+                let mut listing = Listing::new(at);
+                subset.plan.own_groups().for_each(|group| listing.add(group));
+                listing
             }
         };
-        let visited = match &self.subset {
-            Some(subset) => subset.each_group(reader, reader.at(at, &mut memo), keep),
-            None => reader.at(at, &mut memo).each_group(keep),
+        let is_wanted = |group: &Group| {
+            !context.empty.is_empty_from(group, at) && subset.is_none_or(|it| it.may_match(reader, group))
         };
-        budget.charge(memo.take_steps());
-        visited?;
-        match self.subset.as_ref().and_then(|subset| Some((subset, subset.plan.seek()?))) {
-            Some((subset, seek)) => subset.ordered_scan(seek, groups, (at, self.after.as_ref())),
-            None => Ok(Scan::new(groups, at, self.after.clone(), FIRST_WINDOW)),
-        }
+        let Some(groups) = listing.run_for(reader, memo, is_wanted, budget)? else {
+            self.listing = Some(listing);
+            return Ok(None);
+        };
+        Ok(Some(match subset.and_then(|subset| Some((subset, subset.plan.seek()?))) {
+            Some((subset, seek)) => subset.ordered_scan(seek, groups, (at, self.after.as_ref()))?,
+            None => Scan::new(groups, at, self.after.clone(), FIRST_WINDOW),
+        }))
     }
 }
 

@@ -69,6 +69,15 @@ impl<V> KeyMap<V> {
         self.0.iter().flatten()
     }
 
+    /// How many parts it has. Once there are several, a key stays in its part.
+    pub fn parts(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn iter_part(&self, part: usize) -> impl Iterator<Item = (&Key, &V)> {
+        self.0[part].iter()
+    }
+
     pub fn into_entries(self) -> Entries<V> {
         self.0.into_iter().flatten()
     }

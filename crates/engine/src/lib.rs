@@ -31,6 +31,7 @@
 mod budget;
 mod bundle;
 mod catch_up;
+mod changed_rows;
 mod cohort;
 mod context;
 mod empty_groups;
@@ -44,6 +45,7 @@ mod ids;
 mod index;
 mod interface;
 mod key_map;
+mod listing;
 mod live;
 mod loads;
 mod margins;

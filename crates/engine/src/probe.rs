@@ -7,7 +7,7 @@ use std::cell::Cell;
 
 use sv_model::value::TOO_MUCH_WORK;
 use sv_model::{Group, Key, Position, Row};
-use sv_query::{EvalError, Keys, Params, SelectId, Subqueries};
+use sv_query::{EvalError, Keys, Params, RowMemo, SelectId, Subqueries};
 
 use crate::budget::filter_units;
 use crate::ids::{FamilyId, Map, PathId, Set};
@@ -25,6 +25,8 @@ const MOST_ANSWERS: usize = 1 << 16;
 /// A probe cannot be interrupted, and may test any number of a subquery's rows. It gives up once costly rows have taken
 /// this much work, which is about a second. Ordinary rows do not count.
 const MOST_FILTER_WORK: usize = 1 << 25;
+/// A probe that only lists groups stops testing rows after this much, and lists the rest of the values untested.
+const MOST_LISTING_WORK: usize = MOST_FILTER_WORK / 8;
 
 /// Whether a value is in a subquery's result at a position.
 type Answers = Map<(SelectId, Position, Key), Result<bool, EvalError>>;
@@ -68,7 +70,8 @@ impl<'a> Reader<'a> {
         assert!(position <= self.views.frontier(), "the views have not reached {position}");
         let (answers, steps) = (Cell::from_mut(&mut memo.answers), Cell::from_mut(&mut memo.steps));
         memo.filter_work = 0;
-        Probe { reader: self, position, answers, steps, filter_work: Cell::from_mut(&mut memo.filter_work) }
+        let filter_work = Cell::from_mut(&mut memo.filter_work);
+        Probe { reader: self, position, answers, steps, filter_work, is_listing: false, shared_row: None }
     }
 }
 
@@ -79,6 +82,9 @@ pub struct Probe<'a> {
     answers: &'a Cell<Answers>,
     steps: &'a Cell<usize>,
     filter_work: &'a Cell<usize>,
+    /// Whether it may find too many values. That is safe for groups, since each of their rows is tested afterwards.
+    is_listing: bool,
+    shared_row: Option<(&'a Row, &'a RowMemo)>,
 }
 
 type Test<'t, T> = &'t mut dyn FnMut(&T) -> Result<bool, EvalError>;
@@ -94,6 +100,16 @@ impl<'a> Probe<'a> {
     /// The probe for the state that the transaction at this position started from.
     pub fn before(self) -> Probe<'a> {
         Probe { position: self.position.before(), ..self }
+    }
+
+    /// The probe for testing a row that many of the plan's subscriptions test, with what they have found out about it.
+    pub fn sharing(self, row: &'a Row, memo: &'a RowMemo) -> Probe<'a> {
+        Probe { shared_row: Some((row, memo)), ..self }
+    }
+
+    /// The probe for listing groups. Once a subquery's filter has been costly, it also finds values whose rows fail it.
+    pub fn listing(self) -> Probe<'a> {
+        Probe { is_listing: true, ..self }
     }
 
     /// Whether the row is in the subscription's result.
@@ -146,18 +162,9 @@ impl<'a> Probe<'a> {
         Ok(groups.get(first))
     }
 
-    /// Visits the groups that hold the subscription's rows, some perhaps more than once.
-    pub fn each_group(&self, mut visit: impl FnMut(Group)) -> Result<(), EvalError> {
-        for path in &self.reader.plan.outer().paths {
-            self.each_key(path.keys, |key| {
-                visit(Group { arrangement: path.index.arrangement, key: key.clone() })
-            })?;
-        }
-        Ok(())
-    }
-
-    /// The same, but for the groups of the views that are listed already. A view is added to those if it has the same
-    /// values for every subscription, so a team's projects are visited once for all its members.
+    /// Visits the groups that hold the subscription's rows, some perhaps more than once, but for the groups of the views
+    /// that are listed already. A view is added to those if it has the same values for every subscription, so a team's
+    /// projects are visited once for all its members.
     pub fn each_new_group(&self, listed: &mut Listed, mut visit: impl FnMut(Group)) -> Result<(), EvalError> {
         let plan = self.reader.plan;
         for (place, path) in plan.outer().paths.iter().enumerate() {
@@ -165,7 +172,7 @@ impl<'a> Probe<'a> {
                 |key: &Key| visit(Group { arrangement: path.index.arrangement, key: key.clone() });
             match path.keys {
                 Keys::Values(child) if plan.plan.selects[child].keyed => {
-                    self.any_view(child, &mut |view| {
+                    self.listing().any_view(child, &mut |view| {
                         if listed.insert((place, self.position, view.family, view.key.clone())) {
                             let present = view.values.iter().filter(|(value, supports)| {
                                 self.step();
@@ -182,16 +189,16 @@ impl<'a> Probe<'a> {
         Ok(())
     }
 
-    /// Visits the keys of one access path, some perhaps more than once.
+    /// Visits the keys of one access path, some perhaps more than once. It [may visit others](Probe::listing).
     pub fn each_key(&self, keys: Keys, mut visit: impl FnMut(&Key)) -> Result<(), EvalError> {
         let mut visit = |key: &Key| {
             visit(key);
             Ok(false)
         };
-        self.any_key(keys, &mut visit).map(drop)
+        self.listing().any_key(keys, &mut visit).map(drop)
     }
 
-    /// The first so many groups that [`Probe::each_group`] would visit.
+    /// The first so many of the groups that hold the subscription's rows.
     pub fn first_groups(&self, limit: usize) -> Result<Vec<Group>, EvalError> {
         let mut groups = Vec::new();
         any(&self.reader.plan.outer().paths, |path| {
@@ -251,11 +258,16 @@ impl<'a> Probe<'a> {
     }
 
     /// Whether one of the rows behind a value is present and passes the subscription's part of the filter.
-    fn is_supported(&self, select: SelectId, supports: &Supports) -> Result<bool, EvalError> {
+    pub fn is_supported(&self, select: SelectId, supports: &Supports) -> Result<bool, EvalError> {
         any(supports.iter(), |(rest, versions)| {
             self.step();
+            let is_tested = !self.is_listing || self.filter_work.get() <= MOST_LISTING_WORK;
+            let exact = Probe { is_listing: false, ..*self };
             Ok(versions.present_at(self.position)
-                && rest.as_deref().map_or(Ok(true), |row| self.matches(select, row))?)
+                && rest
+                    .as_deref()
+                    .filter(|_| is_tested)
+                    .map_or(Ok(true), |row| exact.matches(select, row))?)
         })
     }
 
@@ -322,6 +334,10 @@ impl Subqueries for Probe<'_> {
     fn charge(&self, steps: usize) {
         self.steps.update(|own| own + 2 * filter_units(steps));
         self.filter_work.update(|work| work + filter_units(steps));
+    }
+
+    fn row_memo(&self, row: &Row) -> Option<&RowMemo> {
+        self.shared_row.filter(|(shared, _)| std::ptr::eq(*shared, row)).map(|(_, memo)| memo)
     }
 
     fn contains(&self, select: SelectId, value: &Key) -> Result<bool, EvalError> {

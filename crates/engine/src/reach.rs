@@ -7,6 +7,7 @@ use sv_model::{Group, Key};
 use sv_query::{Keys, Params, Plan};
 
 use crate::ids::{PathId, Set, ViewId};
+use crate::listing::Listing;
 use crate::plan::SharedPlan;
 use crate::progress::Span;
 use crate::views::Views;
@@ -73,25 +74,28 @@ impl Reach {
         })
     }
 
-    /// Visits every group that may hold a row of these subscriptions during the span, some more than once.
-    pub fn each_group<'p>(
+    /// The listing of every group that may hold a row of these subscriptions during the span.
+    pub fn listing<'p>(
         &self,
         views: &Views,
         plan: &SharedPlan,
         subscriptions: impl Iterator<Item = &'p Params> + Clone,
-        mut visit: impl FnMut(Group),
-    ) {
+    ) -> Listing {
+        let mut listing = Listing::new(self.span.after);
         for path in plan.paths_of(Plan::OUTER).map(|path| plan.path(path)) {
-            let mut visit =
-                |key: &Key| visit(Group { arrangement: path.index.arrangement, key: key.clone() });
+            let arrangement = path.index.arrangement;
             match path.keys {
-                Keys::Constant(own) => subscriptions.clone().flat_map(|it| it.keys(own)).for_each(&mut visit),
+                Keys::Constant(own) => {
+                    let keys = subscriptions.clone().flat_map(|it| it.keys(own));
+                    keys.for_each(|key| listing.add(Group { arrangement, key: key.clone() }));
+                }
                 Keys::Values(child) => {
                     let reached = plan.paths_of(child).flat_map(|inner| self.of_path(inner));
                     let reached = reached.filter_map(|id| views.get(*id));
-                    reached.flat_map(|view| view.keys_during(self.span)).for_each(&mut visit);
+                    reached.for_each(|view| listing.add_view(views, view, arrangement, child));
                 }
             }
         }
+        listing
     }
 }

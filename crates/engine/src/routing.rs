@@ -179,14 +179,23 @@ impl<'a> Router<'a> {
         let primary_key =
             self.plan.plan.table.primary_key_of(change.rows().next().expect("a change has a row"));
         let groups = self.access_groups(change.rows());
-        let spread = (groups.len() > MANY_CANDIDATES && self.plan.can_spread()).then(|| {
-            let of_each = [&old, &new].map(|row| self.access_groups(row.iter()).into_boxed_slice());
-            Arc::new(Spread::new(of_each, groups.len()))
-        });
+        let spread = self.spread([&old, &new], groups.len());
         groups.into_iter().map(move |group| {
             let at = Cursor { position, group, primary_key: primary_key.clone() };
             Arc::new(Candidate::changed(at, xid, old.clone(), new.clone()).with_spread(spread.clone()))
         })
+    }
+
+    /// What the candidates of a change are to share, if they are many.
+    pub fn spread(self, rows: [&Option<Row>; 2], candidates: usize) -> Option<Arc<Spread>> {
+        self.would_spread(candidates).then(|| {
+            let of_each = rows.map(|row| self.access_groups(row.iter()).into_boxed_slice());
+            Arc::new(Spread::new(of_each, candidates))
+        })
+    }
+
+    pub fn would_spread(self, candidates: usize) -> bool {
+        candidates > MANY_CANDIDATES && self.plan.can_spread()
     }
 
     /// Routes rows by whichever of the plan's routes turns out to be the cheapest for them.

@@ -27,7 +27,8 @@ impl Sifting {
     /// Returns whether it has tested all the changes, which must be the same at each call.
     pub fn run(&mut self, plan: &SharedPlan, changes: &[Arc<Candidate>], budget: &mut Budget) -> bool {
         for change in &changes[self.done..] {
-            if let Some(common) = &self.common {
+            // The members share the work of testing a spread's row anyway, and here it would be tested for each copy.
+            if let Some(common) = self.common.as_ref().filter(|_| change.spread.is_none()) {
                 if budget.is_spent() {
                     return false;
                 }

@@ -20,25 +20,12 @@ pub struct SubsetRead {
 }
 
 impl SubsetRead {
-    /// Visits the groups that may have a row of both the subscription and the subset, some perhaps more than once.
-    pub(crate) fn each_group(
-        &self,
-        reader: Reader<'_>,
-        probe: Probe<'_>,
-        mut visit: impl FnMut(Group),
-    ) -> Result<(), EvalError> {
-        if self.plan.uses_own_paths() {
-            self.plan.own_groups().for_each(visit);
-            return Ok(());
-        }
-        probe.each_group(|group| {
-            let mut paths = reader.plan.outer().paths.iter();
-            if paths
+    /// Whether one of the groups that are listed for it may have a row of both the subscription and the subset.
+    pub(crate) fn may_match(&self, reader: Reader<'_>, group: &Group) -> bool {
+        let mut paths = reader.plan.outer().paths.iter();
+        self.plan.uses_own_paths()
+            || paths
                 .any(|it| it.index.arrangement == group.arrangement && self.plan.may_match(it, &group.key))
-            {
-                visit(group);
-            }
-        })
     }
 
     /// The scan of the groups for a subset that has a seek. It starts after a cursor from [`cursor_after`].

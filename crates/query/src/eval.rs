@@ -4,8 +4,10 @@ use smallvec::SmallVec;
 use sv_model::{Cell, Key, KeyForm, Row, Slot};
 
 use crate::expr::{Comparison, Expr, Op};
+use crate::function::Function;
+use crate::value::array::Array;
 use crate::value::{Allowance, Evaluated, INVALID, MISTYPED, TextOrder, Ty, Value};
-use crate::{Params, SelectId, Subqueries};
+use crate::{Params, RowMemo, SelectId, Subqueries};
 
 /// Up to this many columns, it is cheaper to probe for every pattern of NULLs than to walk a view.
 const MAX_PROBED_COLUMNS: usize = 4;
@@ -31,7 +33,12 @@ pub fn passes(
     let bytes = bytes.max(SMALL_ROW_BYTES);
     let steps = STEPS_PER_ROW + STEPS_PER_BYTE[0] * bytes.min(LARGE_ROW_BYTES) + STEPS_PER_BYTE[1] * bytes;
     let allowance = Allowance::new(steps);
-    let evaluator = Evaluator { row, subscription: Some((params, views)), allowance: &allowance };
+    let evaluator = Evaluator {
+        row,
+        subscription: Some((params, views)),
+        memo: views.row_memo(row),
+        allowance: &allowance,
+    };
     let truth = evaluator.junction(conditions, false, |condition| evaluator.is(condition, true).map(Some));
     views.charge(steps - allowance.left());
     Ok(truth? == Some(true))
@@ -58,6 +65,8 @@ pub struct Evaluator<'a> {
     pub row: &'a Row,
     /// The subscription's constants and subquery results. An expression that uses neither needs none.
     pub subscription: Option<(&'a Params, &'a dyn Subqueries)>,
+    /// It is set if many subscriptions test the row.
+    pub memo: Option<&'a RowMemo>,
     pub allowance: &'a Allowance,
 }
 
@@ -85,8 +94,66 @@ impl<'a> Evaluator<'a> {
     }
 
     pub fn value(&self, expr: &'a Expr) -> Evaluated<Value<'a>> {
-        let argument = |place: usize| self.value(&expr.arguments[place]);
-        let mut arguments = expr.arguments.iter().map(|argument| self.value(argument));
+        let is_operation =
+            || matches!(expr.op, Op::Call(_) | Op::Compare(..) | Op::IsDistinct | Op::Quantified { .. });
+        let Some(memo) = self.memo.filter(|_| is_operation() && RowMemo::suits(expr, self.row)) else {
+            return self.compute(expr, &|argument| self.value(argument));
+        };
+        if let Some(known) = memo.get(expr, self.params()?) {
+            return Ok(if let Value::Text(text) = known {
+                Value::Text((&**text).into())
+            } else {
+                known.clone()
+            });
+        }
+        if let Some((array, items)) = self.narrowed(memo, expr)? {
+            let value =
+                |it: &'a Expr| if std::ptr::eq(it, array) { Ok(items.clone()) } else { self.value(it) };
+            return self.compute(expr, &value);
+        }
+        let value = self.compute(expr, &|argument| self.value(argument))?;
+        // Copying an array would take about as long as parsing it.
+        if memo.has_room() && !matches!(value, Value::Array(_)) {
+            memo.keep(expr, self.params()?, value.clone());
+        }
+        Ok(value)
+    }
+
+    /// If the expression only asks whether a column's array has some values, returns that argument, and a few of its
+    /// items that give the same answer: those that are asked for, and the last, which is NULL if any is.
+    fn narrowed(&self, memo: &'a RowMemo, expr: &'a Expr) -> Evaluated<Option<(&'a Expr, Value<'a>)>> {
+        let is_long = |it: &Expr| matches!(it.op, Op::Column { .. }) && RowMemo::suits(it, self.row);
+        let (array, sought) = match (&expr.op, &expr.arguments[..]) {
+            (Op::Quantified { comparison, all, .. }, [value, array])
+                if *comparison == if *all { Comparison::NotEqual } else { Comparison::Equal } =>
+            {
+                (array, value)
+            }
+            (Op::Call(Function::Overlaps), [values, array]) if is_long(array) => (array, values),
+            (Op::Call(Function::Contains | Function::Overlaps), [array, values]) => (array, values),
+            _ => return Ok(None),
+        };
+        if !is_long(array) || RowMemo::suits(sought, self.row) {
+            return Ok(None);
+        }
+        let Some(items) = memo.sorted_items(array, self.params()?, || self.value(array))? else {
+            return Ok(None);
+        };
+        let sought = self.value(sought)?;
+        let sought =
+            if let Value::Array(it) = &sought { &it.items[..] } else { std::slice::from_ref(&sought) };
+        let find = |value| Some(&items[items.binary_search_by(|item| item.compare(value)).ok()?]);
+        let few = sought.iter().filter_map(find).chain(items.last()).cloned().collect();
+        Ok(Some((array, Value::Array(Box::new(Array::list(1, few))))))
+    }
+
+    fn compute(
+        &self,
+        expr: &'a Expr,
+        value: &impl Fn(&'a Expr) -> Evaluated<Value<'a>>,
+    ) -> Evaluated<Value<'a>> {
+        let argument = |place: usize| value(&expr.arguments[place]);
+        let mut arguments = expr.arguments.iter().map(value);
         Ok(match &expr.op {
             Op::Column { slot, ty, .. } => self.read(ty, self.row.cell(*slot))?,
             Op::Literal(ty, text) => self.read(ty, text.as_deref().map(str::as_bytes))?,

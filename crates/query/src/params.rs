@@ -37,6 +37,10 @@ impl Params {
         size_of::<Params>() + size_of_val(&*self.constants) + keys.sum::<usize>()
     }
 
+    pub(crate) fn list(&self, constant: usize) -> &[Key] {
+        &self.constants[constant]
+    }
+
     pub(crate) fn lists_in(&self, constants: Range<usize>) -> &[Box<[Key]>] {
         &self.constants[constants]
     }

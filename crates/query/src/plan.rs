@@ -13,7 +13,7 @@ use crate::dependencies::Dependencies;
 use crate::eval::{Evaluator, passes};
 use crate::expr::{Expr, Op};
 use crate::value::Allowance;
-use crate::{Digest, EvalError, Params, ReplicaMode};
+use crate::{Digest, EvalError, Params, ReplicaMode, RowMemo};
 
 /// An index into [`Plan::selects`].
 pub type SelectId = usize;
@@ -184,9 +184,10 @@ pub struct Select {
 
 impl Select {
     /// Whether the row passes the part of the filter that is the same for every subscriber. A row that fails
-    /// it matches for nobody.
+    /// it matches for nobody. The planner keeps that part small, so this takes time in proportion to the row's size.
     pub fn admits(&self, row: &Row) -> bool {
-        Evaluator { row, subscription: None, allowance: &Allowance::unlimited() }.is(&self.fixed, true)
+        Evaluator { row, subscription: None, memo: None, allowance: &Allowance::unlimited() }
+            .is(&self.fixed, true)
             == Ok(true)
     }
 
@@ -301,4 +302,9 @@ pub trait Subqueries {
 
     /// Is told how many steps of its [`Allowance`] a filter has taken on one row.
     fn charge(&self, _steps: usize) {}
+
+    /// What other subscriptions of the plan have worked out from this row, if many test it.
+    fn row_memo(&self, _row: &Row) -> Option<&RowMemo> {
+        None
+    }
 }

@@ -20,6 +20,8 @@ const MAX_SELECTS: usize = 33;
 /// Limits the size of a filter. It may be evaluated for every change to its table, while other subscribers
 /// wait.
 const MAX_NODES: usize = 10_000;
+/// The fixed part of a filter is tested without an allowance, so it may read a value only this many times.
+const MAX_FIXED_READS: usize = 32;
 const MAX_PARAMS_BYTES: usize = 2 << 20;
 
 /// Makes the plan. `dependencies` has what binding took from the catalog, and planning adds to it.
@@ -179,8 +181,12 @@ impl Planner<'_> {
             constants: self.constants.len()..self.constants.len(),
         });
         self.lift(&mut filter, id, true);
-        let (fixed, varying): (Vec<_>, Vec<_>) =
-            Expr::all([filter]).split(&Op::And).into_iter().partition(is_fixed);
+        let mut reads_left = MAX_FIXED_READS;
+        let mut fits = |it: &Expr| reads_left.checked_sub(values_read(it)).map(|left| reads_left = left);
+        let (fixed, varying): (Vec<_>, Vec<_>) = Expr::all([filter])
+            .split(&Op::And)
+            .into_iter()
+            .partition(|it| is_fixed(it) && fits(it).is_some());
         let Planner { selects, tables, constants, origins, leading, allowance, .. } = self;
         let leading = leading.as_ref().filter(|_| id == Plan::OUTER);
         let Choice { paths, keyed, replaced, routes } = AccessPathChooser {
@@ -297,4 +303,13 @@ fn is_fixed(condition: &Expr) -> bool {
         Compare(_, order) => !order.is_bytewise(),
         _ => !matches!(op, Column { .. } | Literal(..) | And | Or | Not | IsNull | IsDistinct | Coalesce),
     })
+}
+
+/// How many times an expression reads a value that may be large.
+fn values_read(expr: &Expr) -> usize {
+    match (&expr.op, &expr.arguments[..]) {
+        (Op::IsNull, [Expr { op: Op::Column { .. }, .. }]) => 0,
+        (Op::Column { ty, .. }, _) => usize::from(*ty != Ty::Bool),
+        (_, arguments) => arguments.iter().map(values_read).sum(),
+    }
 }

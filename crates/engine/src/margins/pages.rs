@@ -10,6 +10,8 @@ use sv_model::{ArrangementId, EvalError, Group, Key, OrderedRange, Page, Positio
 
 use crate::bundle::{Charge, Meter};
 use crate::ids::{FamilyId, Map, PageId, PlanId};
+use crate::interface::ReadRequest;
+use crate::listing::Listing;
 use crate::scheduler::{Job, Task};
 
 /// Some of the groups that a subscription reads.
@@ -41,8 +43,10 @@ pub type SharedPage = Arc<OnceLock<Result<SortedPage, EvalError>>>;
 
 /// A read that is under way.
 pub struct PageRead {
-    request: PageRequest,
+    pub request: PageRequest,
     page: SharedPage,
+    /// While the groups of a large view are being listed, the read that still lacks them.
+    pub unasked: Option<(Listing, ReadRequest)>,
     /// The first is the task that started it.
     pub waiters: Vec<Task>,
 }
@@ -69,11 +73,17 @@ impl Pages {
     }
 
     /// Returns the page to come, and the task under which the caller must read it.
-    pub fn start(&mut self, request: PageRequest, waiter: Task) -> (SharedPage, Task) {
+    pub fn start(
+        &mut self,
+        request: PageRequest,
+        waiter: Task,
+        unasked: Option<(Listing, ReadRequest)>,
+    ) -> (SharedPage, Task) {
         let (page, plan) = (SharedPage::default(), request.plan);
         let id = self.reads.insert(PageRead {
             request: request.clone(),
             page: page.clone(),
+            unasked,
             waiters: vec![waiter],
         });
         self.under_way.insert(request, id);
@@ -86,7 +96,7 @@ impl Pages {
 
     /// Ends a read, and returns the tasks that were waiting for it. With no answer they must be failed.
     pub fn end(&mut self, id: PageId, answer: Option<Page>, meter: &Meter) -> Vec<Task> {
-        let Some(PageRead { request, page, waiters }) = self.reads.remove(id) else { return Vec::new() };
+        let Some(PageRead { request, page, waiters, .. }) = self.reads.remove(id) else { return Vec::new() };
         self.under_way.remove(&request);
         if let Some(Page { items, more, .. }) = answer {
             let rows = items.into_iter().map(|item| item.new.expect("a page of rows has only rows"));

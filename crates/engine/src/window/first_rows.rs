@@ -7,20 +7,22 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use sv_model::{ArrangementId, Edge, Group, OrderedRange, Position, Want};
-use sv_query::{EvalError, Keys};
+use sv_model::{Edge, Group, OrderedRange, Page, Position, Want};
+use sv_query::{EvalError, Keys, Plan};
 
 use crate::budget::Budget;
 use crate::context::Context;
+use crate::empty_groups::EmptyGroups;
 use crate::ids::SubscriptionId;
 use crate::interface::{ReadRequest, Reason};
+use crate::listing::Listing;
 use crate::loads::Asker;
 use crate::margins::margin::SortedRow;
 use crate::margins::pages::{Groups, PageRequest, SharedPage, SortedPage};
 use crate::probe::{Memo, NOT_HYDRATED};
-use crate::progress::Span;
 use crate::scan::grown;
-use crate::views::View;
+use crate::scheduler::{Job, Task};
+use crate::views::Views;
 
 /// A view is read by itself if it has more readers than this, or takes more memory than this.
 const MANY_READERS: usize = 16;
@@ -56,6 +58,10 @@ pub struct FirstRows {
     /// It finds `needed` rows, and goes on to `wanted` unless they are very large.
     needed: usize,
     wanted: usize,
+    /// The stretches of the order that are read.
+    ranges: Vec<Arc<OrderedRange>>,
+    /// The groups that are in no stream yet.
+    others: Option<Listing>,
     /// Those that are not finished.
     streams: Vec<Stream>,
     memo: Memo,
@@ -80,17 +86,53 @@ impl FirstRows {
         let stretches = Edge::reserved_before(&order, &bounds).into_iter().chain([bounds]);
         let range = |[from, to]: [Edge; 2]| OrderedRange { order: order.clone(), from, to, rows: wanted };
         let ranges = Vec::from_iter(stretches.map(range).map(Arc::new));
-        let (streams, memo, rows, bytes, is_stopped) = Default::default();
-        let mut this =
-            FirstRows { asker, subscription, at, needed, wanted, streams, memo, rows, bytes, is_stopped };
+        let (others, streams, memo, rows, bytes, is_stopped) = Default::default();
+        let mut this = FirstRows {
+            asker,
+            subscription,
+            at,
+            needed,
+            wanted,
+            ranges,
+            others,
+            streams,
+            memo,
+            rows,
+            bytes,
+            is_stopped,
+        };
         for groups in this.divide_groups(context, budget).map_err(Reason::of_filter)? {
-            for range in ranges.iter().cloned() {
-                let request = PageRequest { plan: asker.task.plan, groups: groups.clone(), at, range };
-                let page = this.ask(context, &request, 0, budget);
-                this.streams.push(Stream { request, page, taken: 0, pages_read: 0 });
-            }
+            this.open_streams(context, &groups, budget).map_err(Reason::of_filter)?;
         }
+        this.list_others(context, budget).map_err(Reason::of_filter)?;
         Ok(this)
+    }
+
+    fn open_streams(
+        &mut self,
+        context: &mut Context,
+        groups: &Groups,
+        budget: &mut Budget,
+    ) -> Result<(), EvalError> {
+        for range in self.ranges.clone() {
+            let request =
+                PageRequest { plan: self.asker.task.plan, groups: groups.clone(), at: self.at, range };
+            let page = self.ask(context, &request, 0, budget)?;
+            self.streams.push(Stream { request, page, taken: 0, pages_read: 0 });
+        }
+        Ok(())
+    }
+
+    /// Lists more of the groups that share a read, and starts that read once it has them all.
+    fn list_others(&mut self, context: &mut Context, budget: &mut Budget) -> Result<(), EvalError> {
+        let Some(listing) = &mut self.others else { return Ok(()) };
+        let reader = context.reader(self.subscription).expect("it exists");
+        let is_wanted = |group: &Group| !context.empty.is_empty_from(group, self.at);
+        if let Some(groups) = listing.run_for(reader, &mut self.memo, is_wanted, budget)? {
+            self.others = None;
+            self.open_streams(context, &Groups::Listed(groups.into()), budget)?;
+        }
+        Ok(())
     }
 
     /// The rows, and whether the subscription has no others.
@@ -98,30 +140,30 @@ impl FirstRows {
         (self.rows, self.streams.is_empty() && !self.is_stopped)
     }
 
-    /// Divides the subscription's groups among the streams.
+    /// Returns the views that are read by themselves, and begins to list all the subscription's other groups.
     fn divide_groups(&mut self, context: &Context, budget: &mut Budget) -> Result<Vec<Groups>, EvalError> {
         let (reader, router) =
             (context.reader(self.subscription).expect("it exists"), context.router(self.asker.task.plan));
-        let (plan, probe) = (reader.plan, reader.at(self.at, &mut self.memo));
+        let plan = reader.plan;
         // Otherwise each window behind the guard would test all its team's rows, only to find none.
-        if plan.outer().is_shut(reader.params, &probe) {
+        if plan.outer().is_shut(reader.params, &reader.at(self.at, &mut self.memo)) {
             budget.charge(self.memo.take_steps());
             return Ok(Vec::new());
         }
-        let (mut views, mut others) = (Vec::new(), Vec::new());
+        let (mut views, mut others) = (Vec::new(), Listing::new(self.at));
         for path in &plan.outer().paths {
             let arrangement = path.index.arrangement;
             match path.keys {
                 // If a subquery's filter is only its key, a view has the same values for all who read it.
                 Keys::Values(child) if plan.plan.selects[child].keyed => {
-                    probe.any_view(child, &mut |view| {
+                    reader.at(self.at, &mut self.memo).listing().any_view(child, &mut |view| {
                         let path = plan.paths_of(child).find(|path| plan.family(*path) == view.family);
                         let key = (path.expect("the view is one of the subquery's"), view.key.clone());
                         views.push((Reverse(view.bytes), key, arrangement));
                         Ok(false)
                     })?;
                 }
-                keys => probe.each_key(keys, |key| others.push(Group { arrangement, key: key.clone() }))?,
+                _ => others.add_path(reader, path, &mut self.memo)?,
             }
         }
         views.sort_unstable();
@@ -132,11 +174,11 @@ impl FirstRows {
             if divided.len() < MOST_SEPARATE_VIEWS && (bytes > LARGE_VIEW_BYTES || is_popular()) {
                 divided.push(Groups::OfView { family: plan.family(path), key, arrangement });
             } else {
-                others.extend(groups_of(probe.view(path, &key)?, arrangement, self.at));
+                let view = reader.at(self.at, &mut self.memo).view(path, &key)?;
+                others.add_view(reader.views, view, arrangement, plan.select_of(path));
             }
         }
-        budget.charge(self.memo.take_steps() + others.len());
-        divided.push(Groups::Listed(to_read(context, others, self.at)));
+        self.others = Some(others);
         Ok(divided)
     }
 
@@ -147,32 +189,58 @@ impl FirstRows {
         request: &PageRequest,
         pages_read: u32,
         budget: &mut Budget,
-    ) -> SharedPage {
+    ) -> Result<SharedPage, EvalError> {
         let Asker { task, priority, subscription: asker } = self.asker;
         if let Some(page) = context.windows.pages.find(request, task) {
-            return page;
+            return Ok(page);
         }
+        let mut listing = Listing::new(self.at);
         let groups = match &request.groups {
-            Groups::Listed(groups) => groups.clone(),
+            Groups::Listed(groups) => Some(groups.clone()),
             Groups::OfView { family, key, arrangement } => {
-                let view = context.views.find(*family, key).expect("the subscription reads the view");
-                to_read(context, groups_of(view, *arrangement, self.at).collect(), self.at)
+                let Context { views, empty, .. } = &*context;
+                listing.add_view(
+                    views,
+                    views.find(*family, key).ok_or(NOT_HYDRATED)?,
+                    *arrangement,
+                    Plan::OUTER,
+                );
+                present_groups(&mut listing, (views, empty), self.at, budget)?.map(Arc::from)
             }
         };
-        budget.charge(groups.len());
-        if groups.is_empty() {
-            return Arc::new(Ok(SortedPage::default()).into());
+        if groups.as_ref().is_some_and(|groups| groups.is_empty()) {
+            return Ok(Arc::new(Ok(SortedPage::default()).into()));
         }
-        let (page, task) = context.windows.pages.start(request.clone(), task);
         let want = Want::Ordered { at: self.at, range: request.range.clone() };
-        let limit_bytes = grown(context.limits.page_bytes, pages_read);
+        let (limit_bytes, is_listed) = (grown(context.limits.page_bytes, pages_read), groups.is_some());
+        let read = ReadRequest {
+            groups: groups.unwrap_or_default(),
+            want,
+            after: None,
+            limit_bytes,
+            priority,
+            asker,
+        };
+        budget.charge(read.groups.len());
         context.counters.window_reads += 1;
-        context.read(task, ReadRequest { groups, want, after: None, limit_bytes, priority, asker });
-        page
+        let unasked = (!is_listed).then(|| (listing, read.clone()));
+        let (page, task) = context.windows.pages.start(request.clone(), task, unasked);
+        if is_listed {
+            context.read(task, read)
+        } else {
+            context.scheduler.wake(task)
+        }
+        Ok(page)
     }
 
     pub fn run(&mut self, context: &mut Context, budget: &mut Budget) -> Result<Turn, Reason> {
         context.subscriptions.get(self.subscription).ok_or(Reason::Ended)?;
+        while self.others.is_some() {
+            if budget.is_spent() {
+                return Ok(Turn::Paused);
+            }
+            self.list_others(context, budget).map_err(Reason::of_filter)?;
+        }
         loop {
             self.streams.retain(|stream| !stream.is_finished());
             let is_enough =
@@ -184,7 +252,7 @@ impl FirstRows {
             } else if budget.is_spent() {
                 return Ok(Turn::Paused);
             }
-            self.turn_pages(context, budget);
+            self.turn_pages(context, budget).map_err(Reason::of_filter)?;
             let pages = self.streams.iter().map(|stream| stream.page.get());
             let Some(pages) = pages.collect::<Option<Vec<_>>>() else { return Ok(Turn::Waiting) };
             let mut next = None;
@@ -199,17 +267,18 @@ impl FirstRows {
     }
 
     /// Asks for the next page of each stream whose rows have all been taken.
-    fn turn_pages(&mut self, context: &mut Context, budget: &mut Budget) {
+    fn turn_pages(&mut self, context: &mut Context, budget: &mut Budget) -> Result<(), EvalError> {
         for place in 0..self.streams.len() {
             // The page that follows may be at hand already.
             while let Some(range) = self.streams[place].next_range() {
                 let Stream { request, pages_read, .. } = &self.streams[place];
                 let (request, pages_read) =
                     (PageRequest { range: range.into(), ..request.clone() }, pages_read + 1);
-                let page = self.ask(context, &request, pages_read, budget);
+                let page = self.ask(context, &request, pages_read, budget)?;
                 self.streams[place] = Stream { request, page, taken: 0, pages_read };
             }
         }
+        Ok(())
     }
 
     fn take_row(
@@ -253,18 +322,32 @@ impl Stream {
     }
 }
 
-fn groups_of(view: &View, arrangement: ArrangementId, at: Position) -> impl Iterator<Item = Group> {
-    view.keys_during(Span { after: at, through: at }).map(move |key| Group { arrangement, key: key.clone() })
+/// Lists more of the groups of a page for windows, and asks the store for the page once it has them all.
+pub fn list_page(context: &mut Context, task: Task, budget: &mut Budget) -> Result<(), Reason> {
+    let Job::Page(id) = task.job else { panic!("it is not the task of a page") };
+    let Context { windows, views, empty, .. } = context;
+    let Some(read) = windows.pages.get_mut(id) else { return Ok(()) };
+    let Some((listing, _)) = &mut read.unasked else { return Ok(()) };
+    let listed =
+        present_groups(listing, (views, empty), read.request.at, budget).map_err(Reason::of_filter)?;
+    match listed.map(|groups| (groups, read.unasked.take().expect("it was just seen").1)) {
+        None => context.scheduler.wake(task),
+        Some((groups, _)) if groups.is_empty() => context
+            .end_page(task, Some(Page::default()))
+            .into_iter()
+            .for_each(|it| context.scheduler.wake(it)),
+        Some((groups, request)) => context.read(task, ReadRequest { groups: groups.into(), ..request }),
+    }
+    Ok(())
 }
 
-/// Puts groups in the order that a read needs, and leaves out those that are known to be empty.
-fn to_read(context: &Context, mut groups: Vec<Group>, at: Position) -> Arc<[Group]> {
-    groups.retain(|group| !context.empty.is_empty_from(group, at));
-    // Comparing numbers is several times faster than comparing keys, and leaves the second sort little to do.
-    groups.sort_by_cached_key(|Group { key, .. }| {
-        key.encoded().iter().chain(&[0; 8]).take(8).fold(0, |start, byte| start << 8 | u64::from(*byte))
-    });
-    groups.sort();
-    groups.dedup();
-    groups.into()
+/// Goes on with the listing of a view that has the same values for all who read it.
+fn present_groups(
+    listing: &mut Listing,
+    (views, empty): (&Views, &EmptyGroups),
+    at: Position,
+    budget: &mut Budget,
+) -> Result<Option<Vec<Group>>, EvalError> {
+    let is_wanted = |group: &Group| !empty.is_empty_from(group, at);
+    listing.run(views, |_, rows| Ok(rows.total().present_at(at)), is_wanted, budget)
 }

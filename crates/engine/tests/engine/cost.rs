@@ -73,7 +73,9 @@ fn a_costly_first_sync_does_not_keep_the_others_of_its_plan_waiting() {
 #[test]
 fn a_subquery_that_is_costly_on_each_of_many_rows_fails_and_does_not_stop_the_engine() {
     let mut node = Node::new(Database::new(&TABLES), LIMITS);
-    node.log.extend(node.database.commit(pairs(1, 1, 3000), usize::MAX));
+    // All the rows are behind the value that the task asks about.
+    let same_project = (0..3000).map(|id| (1, id, Some(vec![Some(0), Some(0)])));
+    node.log.extend(node.database.commit(same_project.chain(pairs(0, 1, 1)), usize::MAX));
     node.follow_all();
     let long = Vec::from_iter((10_000..20_000).map(|it| it.to_string())).join(",");
     let projects = format!("SELECT project FROM team_projects WHERE team = 0 AND id > ANY ('{{{long}}}')");
@@ -113,32 +115,44 @@ fn nor_once_for_each_read_that_finds_it_under_a_deep_plan() {
     assert!(many <= 6 * one, "{one} turns with one team, and {many} with eight");
 }
 
-#[test]
-#[should_panic(expected = "a team's settings are too much work")]
-fn known_issue_a_subquery_that_reads_a_field_of_a_large_team_s_jsonb_is_refused() {
+/// Syncs twenty tasks, under a team of 40,000 in which the members with even ids are admins. Returns how many it gets.
+fn tasks_under_large_settings(filter: &str) -> Result<usize, Reason> {
     let mut database = Database::new(&[TABLES[0], ("members", &["id", "team", "settings"])]);
     let table = Arc::make_mut(Arc::make_mut(&mut database.catalog).tables.get_mut(&TableId(1)).unwrap());
     let column = &mut table.columns[2];
     (column.ty.name, column.ty.oid) = ("jsonb".into(), 3802);
     (column.indexed, column.hints) = Default::default();
     let mut node = Node::new(database, Limits { page_bytes: 64 << 20, ..LIMITS });
-    let settings = format!(r#"{{"role": "admin", "notes": "{}"}}"#, "x".repeat(5500));
     let member = |id: i64| {
+        let (role, notes) = (["admin", "guest"][id as usize % 2], "x".repeat(5500));
+        let settings = format!(r#"{{"role": "{role}", "notes": "{notes}{id}"}}"#);
         let new = Row::new([&*id.to_string(), "0", &settings].map(|cell| Some(cell.as_bytes())));
         Change { table: TableId(1), old: None, new: Some(new) }
     };
     node.log.extend(node.database.publish((0..40_000).map(member).collect(), None, usize::MAX));
-    node.log.extend(node.database.commit(pairs(0, 1, 10), usize::MAX));
+    node.log.extend(node.database.commit(pairs(0, 1, 20), usize::MAX));
     node.follow_all();
-    let admins = "SELECT id FROM members WHERE team = 0 AND settings->>'role' = 'admin'";
-    let subscription = node.subscribe("tasks", &format!("assignee IN ({admins})"));
+    let subscription = node.subscribe("tasks", filter);
     let (request, at) = (node.new_request(), node.engine.mark().frontier());
     node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
     node.settle();
     match node.effects.pop() {
-        Some(Effect::Refused { reason, .. }) if reason == Reason::FilterFailed(TOO_MUCH_WORK) => {
-            panic!("a team's settings are too much work")
-        }
-        last => assert!(matches!(last, Some(Effect::Synced { rows, .. }) if rows.len() == 10)),
+        Some(Effect::Refused { reason, .. }) => Err(reason),
+        Some(Effect::Synced { rows, .. }) => Ok(rows.len()),
+        _ => panic!("the first sync has no answer"),
     }
+}
+
+#[test]
+fn a_subquery_may_read_a_field_of_a_large_team_s_jsonb() {
+    let admins = "assignee IN (SELECT id FROM members WHERE team = 0 AND settings->>'role' = 'admin')";
+    assert_eq!(tasks_under_large_settings(admins), Ok(10));
+    assert_eq!(tasks_under_large_settings(&format!("{admins} ORDER BY id LIMIT 15")), Ok(10));
+}
+
+#[test]
+#[should_panic(expected = "a team's settings are too much work")]
+fn known_issue_it_is_refused_if_all_those_rows_are_behind_one_value_and_none_passes() {
+    let owned = "project IN (SELECT team FROM members WHERE team = 0 AND settings->>'role' = 'owner')";
+    assert_eq!(tasks_under_large_settings(owned), Ok(0), "a team's settings are too much work");
 }

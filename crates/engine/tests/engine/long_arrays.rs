@@ -1,11 +1,11 @@
 //! One row that lists a whole team, each of whose members has a subscription.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::prelude::*;
 use sv_engine::{Effect, Input, Limits, Operation, Progress, SubscriptionId};
-use sv_model::{Change, Row, TableId};
+use sv_model::{Change, Position, Row, TableId};
 
 use crate::database::Database;
 use crate::node::{LIMITS, Node};
@@ -163,34 +163,69 @@ fn a_long_array_is_not_searched_for_each_member_however_membership_is_spelled() 
 }
 
 #[test]
-#[should_panic(expected = "the array is read for each member")]
-fn known_issue_a_second_condition_on_a_long_array_reads_it_for_each_member() {
-    assert_the_array_is_read_once("'?' = ANY (members) AND cardinality(members) > 1");
+fn nor_does_a_second_condition_read_it_for_each_member() {
+    for second in [
+        "cardinality(members) > 1",
+        "members[1] < ? + 1",
+        "'50000?' <> ALL (members)",
+        "NOT members @> '{?,-1}'",
+        "('{-?}' && members OR status = 1)",
+    ] {
+        assert_the_array_is_read_once(&format!("'?' = ANY (members) AND {second}"));
+    }
+}
+
+/// Has members resume together from a position until they are current. Returns what each is given, and the most pages
+/// that any needed.
+fn resume(
+    node: &mut Node,
+    members: &[SubscriptionId],
+    from: Position,
+) -> (BTreeMap<SubscriptionId, Vec<Operation>>, usize) {
+    let (mut given, mut pages) = (BTreeMap::<_, Vec<_>>::new(), 0);
+    let mut behind = Vec::from_iter(members.iter().map(|it| (*it, Progress::Through(from))));
+    while !behind.is_empty() {
+        let mut asked = BTreeMap::new();
+        node.effects.clear();
+        for (subscription, from) in behind.drain(..) {
+            let request = node.new_request();
+            asked.insert(request, subscription);
+            node.step(Input::CatchUp { request, subscription, from });
+        }
+        node.settle();
+        for effect in &node.effects {
+            if let Effect::CaughtUp { request, events, reached } = effect {
+                let member = asked.remove(request).unwrap();
+                events.iter().for_each(|event| given.entry(member).or_default().push(event.operation));
+                behind.extend(
+                    (reached.complete() < node.engine.mark().frontier()).then(|| (member, reached.clone())),
+                );
+            }
+        }
+        assert!(asked.is_empty());
+        pages += 1;
+    }
+    (given, pages)
 }
 
 #[test]
-#[should_panic(expected = "the row is read for each member")]
-fn known_issue_members_who_resume_together_across_a_row_each_have_it_read() {
-    let node = &mut node(LIMITS);
-    let filter = |member| format!("'{member}' = ANY (members)");
+fn members_who_resume_together_across_a_row_need_one_page_and_share_its_encoding() {
+    // A page has room for three copies of the row.
+    let node = &mut node(Limits { page_bytes: 15_000, ..LIMITS });
+    let filter = |member| format!("'{member}' = ANY (members) AND cardinality(members) > 1");
     node.arrange("teams", &filter(0));
     let before = node.engine.mark().frontier();
     change(node, None, Some(&Team { owner: 0, status: 1, members: (0..5000).collect() }));
-    for member in 0..100 {
-        let (subscription, request) = (node.subscribe("teams", &filter(member)), node.new_request());
-        node.step(Input::CatchUp { request, subscription, from: Progress::Through(before) });
-    }
-    node.work_until_idle();
-    let mut copies = 0;
-    while let Some((_, read)) = node.reads.first() {
-        let page = node.database.read(&read.groups, read.want.clone(), read.after.as_ref(), read.limit_bytes);
-        copies += page.items.len();
-        node.answer(0);
-        node.work_until_idle();
-    }
-    let has_row = |it: &&Effect| matches!(it, Effect::CaughtUp { events, .. } if events.len() == 1);
-    assert_eq!(node.effects.iter().filter(has_row).count(), 100);
-    assert!(copies <= 10, "the row is read for each member: {copies} copies");
+    let members = Vec::from_iter((0..100).map(|member| node.subscribe("teams", &filter(member))));
+    node.turns = 0;
+    let (given, pages) = resume(node, &members, before);
+    assert_eq!(given.values().filter(|it| **it == [Operation::Insert]).count(), 100);
+    assert!(pages == 1 && node.turns < 60, "it took {pages} pages and {} turns", node.turns);
+    let encodings = node.effects.iter().filter_map(|effect| match effect {
+        Effect::CaughtUp { events, .. } => Some(std::ptr::from_ref(events[0].encoded())),
+        _ => None,
+    });
+    assert_eq!(BTreeSet::from_iter(encodings).len(), 1);
 }
 
 #[test]
@@ -235,4 +270,48 @@ fn a_row_that_is_in_many_groups_without_an_array_is_routed_as_usual() {
         node.settle();
     }
     assert!(node.effects.iter().any(|it| matches!(it, Effect::Deliver { events, .. } if events.len() == 1)));
+}
+
+#[test]
+fn members_who_share_what_they_read_of_long_arrays_are_each_given_their_own_answer() {
+    type Test = fn(&[u32], u32) -> bool;
+    let conditions: [(&str, Test); 7] = [
+        ("cardinality(members) > 100 + ?", |all, it| all.len() as u32 > 100 + it),
+        ("members[3] < ?", |all, it| all[2] < it),
+        ("? + 50 = ANY (members)", |all, it| all.contains(&(it + 50))),
+        ("? + 50 <> ALL (members)", |all, it| !all.contains(&(it + 50))),
+        ("? + 150 < ANY (members)", |all, it| all.iter().any(|other| it + 150 < *other)),
+        ("NOT members @> '{1?,3}'", |all, it| {
+            !all.contains(&format!("1{it}").parse().unwrap()) || !all.contains(&3)
+        }),
+        ("NOT '{1?,3,NULL}' && members", |all, it| {
+            !all.contains(&format!("1{it}").parse().unwrap()) && !all.contains(&3)
+        }),
+    ];
+    for (page_bytes, (condition, passes)) in [100, 5000, 1 << 20].into_iter().cycle().zip(conditions) {
+        let (node, random) = (&mut node(Limits { page_bytes, ..LIMITS }), &mut SmallRng::seed_from_u64(1));
+        let filter =
+            |member: u32| format!("'?' = ANY (members) AND {condition}").replace('?', &member.to_string());
+        let members = Vec::from_iter((0..60).map(|it| follow(node, &filter(it))));
+        let (before, mut old, mut all) = (node.engine.mark().frontier(), None, BTreeMap::<_, Vec<_>>::new());
+        for _ in 0..12 {
+            let mut listed = Vec::from_iter((0..200).filter(|_| random.random_bool(0.6)));
+            listed.shuffle(random);
+            let new = Some(Team { owner: 0, status: 1, members: listed });
+            let expected = (0..).zip(&members).filter_map(|(it, subscription)| {
+                let admits = |team: &Team| team.members.contains(&it) && passes(&team.members, it);
+                let operation = match [&old, &new].map(|team| team.as_ref().is_some_and(admits)) {
+                    [false, false] => return None,
+                    [false, true] => Operation::Insert,
+                    [true, true] => Operation::Update,
+                    [true, false] => Operation::Delete,
+                };
+                all.entry(*subscription).or_default().push(operation);
+                Some((*subscription, vec![operation]))
+            });
+            assert_eq!(change(node, old.as_ref(), new.as_ref()), expected.collect(), "{condition}");
+            old = new;
+        }
+        assert_eq!(resume(node, &members, before).0, all, "{condition}");
+    }
 }

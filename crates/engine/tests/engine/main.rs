@@ -3,6 +3,7 @@ mod bystanders;
 mod cost;
 mod database;
 mod failures;
+mod large_views;
 mod long_arrays;
 mod moves;
 mod node;

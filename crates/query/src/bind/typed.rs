@@ -102,7 +102,8 @@ impl Typed {
 
     /// Evaluates an expression that reads no column.
     pub fn with_value<T>(&self, then: impl FnOnce(Value<'_>) -> T) -> Checked<T> {
-        let evaluator = Evaluator { row: &Row::default(), subscription: None, allowance: &self.allowance() };
+        let evaluator =
+            Evaluator { row: &Row::default(), subscription: None, memo: None, allowance: &self.allowance() };
         evaluator
             .value(&self.expr)
             .map(then)

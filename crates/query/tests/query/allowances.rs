@@ -144,3 +144,13 @@ fn the_longest_lists_are_still_planned() {
         assert_eq!(planned.map(drop), Ok(()), "{filter:.80}");
     }
 }
+
+/// Views are kept up with [`sv_query::Select::admits`], which has no allowance.
+#[test]
+fn a_filter_with_no_constants_cannot_escape_its_allowance() {
+    let filter = repeated(500, "members IS DISTINCT FROM members", " OR ");
+    let (plan, _) = schema::plan(&notes(), &shape("notes", &filter, &[])).unwrap();
+    let row = Row::new(["1", "", "{1}", "1"].map(|cell| Some(cell.as_bytes())));
+    assert!(plan.selects[0].admits(&row) && !plan.selects[0].keyed, "it is tested without an allowance");
+    assert!(test(&filter, &[], "").0.is_err_and(|error| error.0.contains(TOO_MUCH)));
+}

@@ -104,3 +104,14 @@ async fn a_filter_pays_for_the_characters_that_glibc_is_slow_to_find() {
         assert_eq!(test(unit.repeat(1500 / unit.len())), Ok(()), "{unit}");
     }
 }
+
+/// A filter is stopped at 32 million steps. The comparisons that sort a window's rows are neither stopped nor counted.
+#[test]
+#[should_panic(expected = "one comparison may take")]
+fn known_issue_a_row_that_a_filter_may_not_compare_is_still_sorted() {
+    let order = TextOrder::new("counting", Counting(Arc::default()));
+    let name = format!("{}a", "1".repeat(2000)).repeat(100);
+    let is_sorted = subset(&order, "true", &[]).seek().unwrap().order.key(&person(&name)).is_ok();
+    let steps = order.steps(&sv_model::value::Value::Text(name.into()));
+    assert!(!is_sorted || steps < 32 << 20, "one comparison may take {steps} steps");
+}
