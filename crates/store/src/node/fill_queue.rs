@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use sv_model::{ArrangementId, Catalog, Group};
 use sv_ports::{Outage, Priority, StoreError, watch};
 use tokio::sync::Notify;
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use crate::replica::{Intake, RowsVersion};
@@ -104,12 +105,12 @@ impl FillQueue {
     /// Waits until the groups, which must be in ascending order, are worth looking for again. Their fills go on even
     /// if the caller gives up. With `alone`, the fills that it adds take no other reader's groups.
     pub async fn fill(&self, groups: &[Group], priority: Priority, alone: bool) -> Result<(), StoreError> {
-        let joined = self.add(groups, priority, alone, true)?;
+        let joined = self.add(groups, priority, alone, true).await?;
         let is_held_up = |group: &&Group| self.state.lock().fills.contains_key(*group);
         let overtake = async {
             sleep(PATIENCE).await;
             let left = Vec::from_iter(groups.iter().filter(is_held_up).cloned());
-            wait_for_all(&self.add(&left, priority, alone, false)?, groups).await
+            wait_for_all(&self.add(&left, priority, alone, false).await?, groups).await
         };
         tokio::select! {
             biased;
@@ -118,21 +119,42 @@ impl FillQueue {
         }
     }
 
-    /// Returns each fill that has some of the groups.
-    fn add(
+    /// Returns each fill that has some of the groups. Adding a million takes half a second, so it gives up the queue's
+    /// lock and its thread after each fill's worth.
+    async fn add(
         &self,
         groups: &[Group],
         priority: Priority,
         alone: bool,
         is_patient: bool,
     ) -> Result<Vec<Arc<SharedFill>>, StoreError> {
-        let queue = &mut *self.state.lock();
+        self.check(groups)?;
+        let mut joined = Vec::new();
+        for (number, part) in groups.chunks(MAX_GROUPS_PER_FILL).enumerate() {
+            if number > 0 {
+                yield_now().await;
+            }
+            joined.extend(self.add_part(part, priority, alone, is_patient));
+        }
+        Ok(joined)
+    }
+
+    fn check(&self, groups: &[Group]) -> Result<(), StoreError> {
+        let queue = self.state.lock();
         if let Some(refusal) = groups.iter().find_map(|group| queue.refused.get(group)) {
             return Err(refusal.why.clone());
         }
-        if queue.fills.len() > MAX_GROUPS {
-            return Err(Outage::Overloaded.into());
-        }
+        if queue.fills.len() > MAX_GROUPS { Err(Outage::Overloaded.into()) } else { Ok(()) }
+    }
+
+    fn add_part(
+        &self,
+        groups: &[Group],
+        priority: Priority,
+        alone: bool,
+        is_patient: bool,
+    ) -> Vec<Arc<SharedFill>> {
+        let queue = &mut *self.state.lock();
         let (mut joined, mut latest) = (Vec::new(), None::<Arc<SharedFill>>);
         for group in groups {
             let priority = priority.for_rows_of(group);
@@ -152,7 +174,7 @@ impl FillQueue {
                 joined.push(fill);
             }
         }
-        Ok(joined)
+        joined
     }
 
     /// A fill that has not started and can take the group. It is a new one if need be.
@@ -236,5 +258,27 @@ impl FillQueue {
     pub fn is_claimed(&self, group: &Group) -> bool {
         let queue = self.state.lock();
         queue.fills.get(group).is_some_and(|fill| fill.state.lock().claimed.binary_search(group).is_ok())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use sv_model::Key;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_reader_of_very_many_groups_lets_others_run_while_it_adds_them() {
+        let group = |number: usize| Group {
+            arrangement: ArrangementId(1),
+            key: Key::from_encoded(&number.to_be_bytes()),
+        };
+        let (queue, groups) = (FillQueue::default(), Vec::from_iter((0..3 * MAX_GROUPS_PER_FILL).map(group)));
+        let mut filled = std::pin::pin!(queue.fill(&groups, Priority::FirstSync, false));
+        for parts in 1..=3 {
+            assert!(filled.as_mut().now_or_never().is_none());
+            assert_eq!(queue.state.lock().fills.len(), parts * MAX_GROUPS_PER_FILL);
+        }
     }
 }

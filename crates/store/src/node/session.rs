@@ -288,7 +288,7 @@ impl StoreSession {
             match self.work_in(turn, move |replica| replica.read(&shared, is_long)).await? {
                 ReadOutcome::Page(page) => {
                     self.wide_reads.note(&read);
-                    return Ok(Page { filled_bytes: bill.settle(&read, &self.replica), ..page });
+                    return Ok(Page { filled_bytes: bill.settle(&read, &self.replica).await, ..page });
                 }
                 ReadOutcome::Slow => is_long = true,
                 ReadOutcome::Missing(groups) if fills < MAX_FILLS && (may_fill || groups.is_empty()) => {

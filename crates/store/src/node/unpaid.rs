@@ -7,12 +7,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sv_model::Group;
 use sv_ports::{Read, Want};
+use tokio::task::yield_now;
 use tokio::time::Instant;
 
 use crate::replica::{Replica, long_key_bytes};
 
 /// No more groups than this are remembered, and none whose key is long.
 const MAX_GROUPS: usize = 65_536;
+/// A bill lets other tasks have its thread after it has looked up this many groups.
+const GROUPS_PER_STEP: usize = 16_384;
 /// They are all forgotten after this long.
 const MEMORY: Duration = Duration::from_secs(120);
 
@@ -34,17 +37,26 @@ impl Unpaid {
 
 impl Bill<'_> {
     /// The bytes to charge for a read that has been answered.
-    pub fn settle(mut self, read: &Read, replica: &Replica) -> u64 {
-        let mut groups = BTreeSet::from_iter(self.groups.drain(..));
+    pub async fn settle(mut self, read: &Read, replica: &Replica) -> u64 {
         if read.after.is_none() && !matches!(read.want, Want::Changes { .. }) {
             let mut state = self.unpaid.0.lock();
             state.take_if(|(unpaid, since)| unpaid.is_empty() || since.elapsed() > MEMORY);
             if let Some((unpaid, _)) = &mut *state {
-                groups.extend(read.groups.iter().filter_map(|group| unpaid.take(group)));
+                self.groups.extend(read.groups.iter().filter_map(|group| unpaid.take(group)));
             }
         }
         let bytes = |group| replica.resident.get(group).map_or(0, |it| it.bytes) + long_key_bytes(group);
-        groups.iter().map(bytes).sum()
+        self.groups.sort();
+        self.groups.dedup();
+        let mut sum = 0;
+        for (number, part) in self.groups.chunks(GROUPS_PER_STEP).enumerate() {
+            if number > 0 {
+                yield_now().await;
+            }
+            sum += part.iter().map(bytes).sum::<u64>();
+        }
+        self.groups.clear();
+        sum
     }
 }
 
