@@ -328,8 +328,8 @@ pub fn list_page(context: &mut Context, task: Task, budget: &mut Budget) -> Resu
     let Context { windows, views, empty, .. } = context;
     let Some(read) = windows.pages.get_mut(id) else { return Ok(()) };
     let Some((listing, _)) = &mut read.unasked else { return Ok(()) };
-    let listed =
-        present_groups(listing, (views, empty), read.request.at, budget).map_err(Reason::of_filter)?;
+    // A page holds no views. Its view loses the position only if the holds of all who wait for it have expired.
+    let listed = present_groups(listing, (views, empty), read.request.at, budget).or(Err(Reason::TooSlow))?;
     match listed.map(|groups| (groups, read.unasked.take().expect("it was just seen").1)) {
         None => context.scheduler.wake(task),
         Some((groups, _)) if groups.is_empty() => context
