@@ -183,8 +183,8 @@ impl<E: Processes> Scene<E> {
         }
         self.recorder.flush()?;
         let record = Record::read(self.folder.path())?;
-        let report =
-            judge(&record, &self.postgres.url(), Limits { latency: LATENCY }).await?.into_result()?;
+        let limits = Limits { latency: LATENCY, first_sync: None, allows_refusals: true };
+        let report = judge(&record, &self.postgres.url(), limits).await?.into_result()?;
         ensure!(!self.engine.any_failed(), "the engine ended");
         println!("{report}");
         Ok(report)

@@ -319,13 +319,13 @@ impl Client {
     }
 
     /// Completes the request with the shape and the client's place in it, and waits for the response's headers.
-    async fn send(
+    fn send(
         &self,
         mut request: RequestBuilder,
         node: String,
         live: bool,
         sse: bool,
-    ) -> Result<(Response, Box<Exchange>)> {
+    ) -> impl Future<Output = Result<(Response, Box<Exchange>)>> + use<> {
         let Place { handle, offset, cursor, .. } = self.place.clone();
         let log = if self.is_on_demand() { "changes_only" } else { "full" };
         let mut parameters = vec![("log", log), ("offset", &offset)];
@@ -340,15 +340,18 @@ impl Client {
         if self.gzip {
             request = request.header("accept-encoding", "gzip, deflate");
         }
-        let (request, sent_at) =
-            (request.query(&self.query.url_parameters()).query(&parameters), Some(now()));
-        let response = request.send().await.map_err(reqwest::Error::without_url).context(node.clone())?;
-        let header = |name: &str| Some(response.headers().get(name)?.to_str().ok()?.to_owned());
-        let headers =
-            RECORDED_HEADERS.iter().filter_map(|&name| Some((name.to_owned(), header(name)?))).collect();
-        let (status, gzip, refusal) = (response.status().as_u16(), self.gzip, String::new());
-        let exchange = Exchange { node, sent_at, handle, offset, live, sse, gzip, status, headers, refusal };
-        Ok((response, Box::new(exchange)))
+        let (request, gzip) = (request.query(&self.query.url_parameters()).query(&parameters), self.gzip);
+        async move {
+            let sent_at = Some(now());
+            let response = request.send().await.map_err(reqwest::Error::without_url).context(node.clone())?;
+            let header = |name: &str| Some(response.headers().get(name)?.to_str().ok()?.to_owned());
+            let headers =
+                RECORDED_HEADERS.iter().filter_map(|&name| Some((name.to_owned(), header(name)?))).collect();
+            let (status, refusal) = (response.status().as_u16(), String::new());
+            let exchange =
+                Exchange { node, sent_at, handle, offset, live, sse, gzip, status, headers, refusal };
+            Ok((response, Box::new(exchange)))
+        }
     }
 
     async fn exchange(&mut self, node: String) -> Result<()> {

@@ -19,6 +19,8 @@ pub type Cells = Vec<Option<String>>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct History {
     pub began_at: Micros,
+    #[serde(default)]
+    pub ended_at: Micros,
     /// Creates the types, tables and indexes, without constraints.
     pub schema: String,
     pub before: Vec<Table>,
@@ -114,7 +116,7 @@ impl Capture {
         let schema = statements.iter().map(|row| row.get(0)).collect::<Vec<String>>().join(";\n");
         let (began_at, transactions, after) = (now(), Vec::new(), Vec::new());
         let notes = Notes::begin(&source, began_at).await?;
-        Ok(Self(History { began_at, schema, before, transactions, after, notes }))
+        Ok(Self(History { began_at, ended_at: 0, schema, before, transactions, after, notes }))
     }
 
     /// The capture to go on with if a copy of the source's disk, made now, is put back. The copy has the slot,
@@ -138,7 +140,8 @@ impl Capture {
         self.0.notes.taken.extend(decoder.notes);
         decoder.transactions.retain(|transaction| !transaction.changes.is_empty());
         source.batch_execute(&format!("SELECT pg_drop_replication_slot('{slot}')")).await?;
-        Ok(History { transactions: decoder.transactions, after: read_tables(&source).await?, ..self.0 })
+        let after = read_tables(&source).await?;
+        Ok(History { transactions: decoder.transactions, after, ended_at: now(), ..self.0 })
     }
 }
 

@@ -106,6 +106,12 @@ pub struct Disturbance {
     /// Whether the allowance holds only for channels that are not restless, and any delay of other clients is excused.
     #[serde(default)]
     pub only_channels_are_timed: bool,
+    /// Whether nothing fails in it, as in a migration, so that it excuses no refusal.
+    #[serde(default)]
+    pub is_routine: bool,
+    /// The URL of each node whose process was started in it, with a time just before that.
+    #[serde(default)]
+    pub starts: Vec<(String, Micros)>,
 }
 
 /// Who may be told to refetch because of a disturbance, unless they have been served since it ended.

@@ -52,7 +52,7 @@ async fn kinds(postgres: &Postgres, history: &History, frames: &[Value]) -> Resu
     tokio::select! { () = serve => {}, () = channel.catch_up(history.end()) => {} }
     recorder.write(&Entry::History(history.clone()));
     recorder.flush()?;
-    let limits = Limits { latency: Duration::from_secs(3600) };
+    let limits = Limits { latency: Duration::from_secs(3600), first_sync: None, allows_refusals: false };
     let report = judge(&Record::read(folder.path())?, &postgres.url(), limits).await?;
     Ok(report.violations.iter().map(|violation| violation.kind).collect())
 }

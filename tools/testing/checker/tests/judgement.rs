@@ -71,7 +71,9 @@ fn record(history: &History, deliveries: &Deliveries) -> Record {
 }
 
 async fn kinds(postgres: &Postgres, record: &Record) -> Result<Vec<Kind>> {
-    let report = judge(record, &postgres.url(), Limits { latency: Duration::from_secs(2) }).await?;
+    let (latency, first_sync) = (Duration::from_secs(2), Some(Duration::from_secs(10)));
+    let report =
+        judge(record, &postgres.url(), Limits { latency, first_sync, allows_refusals: false }).await?;
     Ok(report.violations.iter().map(|violation| violation.kind).collect())
 }
 

@@ -13,7 +13,7 @@ use sv_testbed::{Engine, EngineOptions, Postgres, eventually, libraries};
 use tokio::time::sleep;
 
 use crate::role::Role;
-use crate::round::{CALM, Outcome, RECOVERY, ensure_current, judge_folder};
+use crate::round::{CALM, Outcome, RECOVERY, ensure_current, judge_folder, take_starts};
 use crate::workload::Workload;
 use crate::world::postgres_options;
 
@@ -115,7 +115,7 @@ impl Pair {
     }
 
     /// Waits until one process serves and the other stands by, and leaves a calm after that.
-    async fn recover(&self, what: String, from: u64) -> Result<()> {
+    async fn recover(&mut self, what: String, from: u64) -> Result<()> {
         let is_recovered = async || {
             let (active, standby) =
                 (self.active.get("/v1/health").await?, self.standby.get("/v1/health").await?);
@@ -123,7 +123,8 @@ impl Pair {
             ensure_current(&self.clients, self.postgres.end_of_log().await?).await
         };
         eventually(&format!("recovery from {what}"), RECOVERY, is_recovered).await?;
-        let disturbance = Disturbance { what, from, until: now(), ..Disturbance::default() };
+        let starts = [take_starts(&mut self.active), take_starts(&mut self.standby)].concat();
+        let disturbance = Disturbance { what, from, until: now(), starts, ..Disturbance::default() };
         self.recorder.write(&Entry::Disturbance(disturbance));
         sleep(CALM).await;
         Ok(())

@@ -32,6 +32,9 @@ use crate::role::Role;
 use crate::round::Outcome;
 use crate::workload::Workload;
 
+/// How much longer than a change a first sync or a subset may take.
+const FIRST_SYNC: Duration = Duration::from_secs(8);
+
 /// `run` does it all on this machine. The other commands are its parts, for a cluster that runs elsewhere.
 #[derive(Parser)]
 enum Command {
@@ -80,11 +83,15 @@ struct Latency {
     /// The longest that a change may take while nothing is wrong.
     #[arg(long, default_value_t = 2000)]
     latency_ms: u64,
+    /// Counts a round even if the machine could not keep up its commits. Its nodes may then refuse requests.
+    #[arg(long)]
+    any_load: bool,
 }
 
 impl Latency {
     fn limits(&self) -> Limits {
-        Limits { latency: Duration::from_millis(self.latency_ms) }
+        let latency = Duration::from_millis(self.latency_ms);
+        Limits { latency, first_sync: Some(latency + FIRST_SYNC), allows_refusals: self.any_load }
     }
 }
 
@@ -115,9 +122,6 @@ struct Campaign {
     /// the others, and otherwise `superuser`.
     #[arg(long)]
     role: Option<Role>,
-    /// Counts a round even if the machine could not keep up its commits.
-    #[arg(long)]
-    any_load: bool,
     /// Where the record and logs of a failed round are kept.
     #[arg(long, default_value = "target/faults")]
     out: PathBuf,
@@ -189,7 +193,7 @@ impl Campaign {
         println!("{} faults at {commits_per_second:.0} commits/s\n{report}", faults.len());
         ensure!(report.violations.is_empty(), "a promise was broken");
         ensure!(
-            self.any_load || commits_per_second >= self.workload.commits.into(),
+            self.latency.any_load || commits_per_second >= self.workload.commits.into(),
             "the load was too light"
         );
         std::fs::remove_dir_all(folder)?;

@@ -233,6 +233,7 @@ impl Fault {
         let seconds = match self {
             Everyday(operation) => return operation.delay,
             ClockJump(..) | HarmlessMigration | RewritingMigration(_) | StallClients | ReconnectWave => 0,
+            MigrationStorm => 0,
             // Stopping a node with SIGTERM pauses nothing, and a standby or another NATS server takes over at once.
             Restart(_) | Kill(Ingest(_)) | EmptyDisk(Ingest(_)) | KillNats(_) | WipeNats(_) => 0,
             // The time until the standby accepts writes is excused separately.
@@ -256,10 +257,9 @@ impl Fault {
     fn is_free(self) -> bool {
         use Fault::*;
         match self {
-            Everyday(operation) => {
-                operation.delay == Some(Duration::ZERO) && operation.refetches == Refetches::None
-            }
-            _ => matches!(self, ClockJump(..) | HarmlessMigration | StallClients),
+            Everyday(operation) => operation.delay == Some(Duration::ZERO),
+            HarmlessMigration | RewritingMigration(_) | MigrationStorm => true,
+            _ => matches!(self, ClockJump(..) | StallClients | ReconnectWave),
         }
     }
 
@@ -300,6 +300,11 @@ impl Episode {
             [only] => only.allowance(),
             _ => None,
         }
+    }
+
+    /// Whether nothing fails in it.
+    pub fn is_routine(&self) -> bool {
+        self.faults.iter().all(|fault| fault.is_free())
     }
 
     /// The tables on which every shape may refetch. Without event triggers, any migration of a table may cost that.
@@ -398,4 +403,26 @@ pub fn draw(seed: u64, count: usize, overlap: usize, wanted: impl Fn(Fault) -> b
         episodes.push(Episode { faults: chosen, duration: Duration::from_millis(milliseconds) });
     }
     episodes
+}
+
+#[test]
+fn what_is_no_failure_excuses_no_delay_and_no_refusal() {
+    use Fault::*;
+    let operation = |name| Everyday(CATALOGUE.iter().find(|it| it.name == name).unwrap());
+    let episode = |faults: &[Fault]| Episode { faults: faults.to_vec(), duration: Duration::ZERO };
+    let routine = [
+        &[operation("backfill")][..],
+        &[MigrationStorm],
+        &[RewritingMigration("tasks"), ReconnectWave],
+        &[operation("rails_add_column"), ReconnectWave],
+    ];
+    for episode in routine.map(episode) {
+        assert_eq!((episode.allowance(), episode.is_routine()), (Some(Duration::ZERO), true), "{episode:?}");
+    }
+    let with_a_failure = episode(&[MigrationStorm, Kill(Node::Store(0))]);
+    assert_eq!(
+        (with_a_failure.allowance(), with_a_failure.is_routine()),
+        (Some(Duration::from_secs(1)), false)
+    );
+    assert_eq!(episode(&[operation("role_timeouts")]).allowance(), Some(Duration::from_secs(1)));
 }

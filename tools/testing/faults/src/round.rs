@@ -3,14 +3,14 @@
 use std::fs;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use sv_checker::{
-    Clients, Disturbance, Entry, Event, Kind, Limits, Nodes, Position, Query, Record, Recorder, Refetches,
-    Report, Violation, judge, now,
+    Clients, Disturbance, Entry, Event, Kind, Limits, Micros, Nodes, Position, Query, Record, Recorder,
+    Refetches, Report, Violation, judge, now,
 };
-use sv_testbed::Postgres;
+use sv_testbed::{Engine, Postgres};
 use tokio::time::{sleep, timeout};
 
 use crate::everyday;
@@ -89,6 +89,13 @@ pub async fn ensure_current(clients: &Clients, head: Position) -> Result<()> {
     let share = clients.share_at(head, Workload::is_busy);
     ensure!(share >= 0.97, "only {:.0}% of the busy clients are current", share * 100.0);
     Ok(())
+}
+
+/// The node's starts since this was last called.
+pub fn take_starts(node: &mut Engine) -> Vec<(String, Micros)> {
+    let (url, starts) = (node.url(), std::mem::take(&mut node.starts));
+    let times = starts.into_iter().filter_map(|at| at.duration_since(UNIX_EPOCH).ok());
+    times.map(|at| (url.clone(), at.as_micros() as Micros)).collect()
 }
 
 impl Round {
@@ -187,6 +194,8 @@ impl Round {
             refetches: episode.refetches(),
             allowance: allowance.map(|allowance| allowance.as_micros() as u64),
             only_channels_are_timed,
+            is_routine: allowance.is_some() && episode.is_routine(),
+            starts: self.world.cluster.serve.iter_mut().flat_map(|node| take_starts(node)).collect(),
         };
         let tables = episode.migrated_tables(self.world.role).into_iter();
         let provisional = episode.begins_an_incarnation().then_some(Refetches::Provisional);

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
 
@@ -49,6 +49,8 @@ pub struct Engine {
     process: Option<Process>,
     /// A change to these takes effect at the next restart.
     pub options: EngineOptions,
+    /// The time just before each start of its process.
+    pub starts: Vec<SystemTime>,
     port: u16,
     scratch: Scratch,
 }
@@ -67,8 +69,13 @@ impl Engine {
 
     /// Does not wait for health, which may depend on nodes that are yet to start.
     pub fn spawn(options: EngineOptions) -> Result<Self> {
-        let mut engine =
-            Self { process: None, options, port: free_port()?, scratch: Scratch::new("engine")? };
+        let mut engine = Self {
+            process: None,
+            options,
+            starts: Vec::new(),
+            port: free_port()?,
+            scratch: Scratch::new("engine")?,
+        };
         engine.respawn()?;
         Ok(engine)
     }
@@ -76,7 +83,13 @@ impl Engine {
     /// Starts another process with the very same command, port and data directory.
     pub fn twin(&self) -> Result<Self> {
         let options = EngineOptions { data_dir: Some(self.data_dir()), ..self.options.clone() };
-        let mut twin = Self { process: None, options, port: self.port, scratch: Scratch::new("engine")? };
+        let mut twin = Self {
+            process: None,
+            options,
+            starts: Vec::new(),
+            port: self.port,
+            scratch: Scratch::new("engine")?,
+        };
         twin.respawn()?;
         Ok(twin)
     }
@@ -90,6 +103,7 @@ impl Engine {
         if !self.options.arguments.iter().any(|argument| argument == "--secret" || argument == "--insecure") {
             command.arg("--insecure");
         }
+        self.starts.push(SystemTime::now());
         self.process = Some(Process::spawn(&mut command, &self.log_path())?);
         Ok(())
     }

@@ -1,13 +1,16 @@
 //! A client that asks for subsets while it follows its shape, as TanStack DB does.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
+use futures::{StreamExt, stream::FuturesUnordered};
 use rand::seq::IndexedRandom;
 use serde_json::{Map, Value, json};
 
 use super::{Client, Place};
 use crate::body::Body;
+use crate::record::Exchange;
 use crate::{Event, Subset, now};
 
 /// What a client does with its shape's stream.
@@ -17,6 +20,8 @@ pub enum Loading {
     Progressive,
     /// It has `log=changes_only`, begins with a subset, and goes on from the offset of each reply.
     OnDemand,
+    /// The same, but it begins with three subsets at once, whose requests and replies are delayed on their way.
+    Concurrent,
 }
 
 impl Client {
@@ -29,20 +34,66 @@ impl Client {
     }
 
     pub(super) fn is_on_demand(&self) -> bool {
-        matches!(self.subsets, Some((_, Loading::OnDemand)))
+        matches!(self.subsets, Some((_, Loading::OnDemand | Loading::Concurrent)))
     }
 
     /// Changes may wait meanwhile, since a subset is a first sync of its rows.
     pub(super) async fn exchange_subset(&mut self, node: String) -> Result<()> {
-        let Some((subsets, _)) = &self.subsets else { bail!("it has no subsets") };
+        let Some((subsets, loading)) = self.subsets.clone() else { bail!("it has no subsets") };
+        if loading == Loading::Concurrent && self.place.offset == "now" {
+            self.ask_at_once(&subsets).await;
+            return Ok(());
+        }
         let (subset, sent_at) = (subsets.choose(&mut rand::rng()).expect("there is one").clone(), now());
         let outcome = self.ask(node, subset).await;
         self.record_at(sent_at, Event::Away { until: now() });
         outcome
     }
 
-    async fn ask(&mut self, node: String, subset: Subset) -> Result<()> {
-        let (url, parts) = (format!("{node}/v1/shape"), parts(&subset));
+    /// As in Electric's client, a 409 replaces the handle and never the offset, and the last reply's offset is kept.
+    async fn ask_at_once(&mut self, subsets: &[Subset]) {
+        let delay = |most: u64| tokio::time::sleep(Duration::from_millis(rand::random_range(0..most)));
+        let delayed = |client: &Self, subset: Subset| {
+            let reply = client.fetch(client.nodes.choose(None).1, &subset);
+            async move {
+                delay(600).await;
+                let reply = reply.await;
+                delay(200).await;
+                (subset, reply)
+            }
+        };
+        let chosen = (0..3).filter_map(|_| subsets.choose(&mut rand::rng()).cloned());
+        let mut open: FuturesUnordered<_> = chosen.map(|subset| delayed(self, subset)).collect();
+        let mut since = now();
+        while let Some((subset, reply)) = open.next().await {
+            self.record_at(std::mem::replace(&mut since, now()), Event::Away { until: now() });
+            let used = reply.as_ref().ok().and_then(|(exchange, _)| exchange.handle.clone());
+            match reply.and_then(|reply| self.record_subset(subset.clone(), reply)) {
+                Ok((200, place)) => {
+                    self.adopt(place);
+                    continue;
+                }
+                Ok((409, place)) => {
+                    (self.place.handle, self.expired) = (place.handle, used.or(self.expired.take()))
+                }
+                Ok(_) => {}
+                Err(error) => self.record(Event::Failure(format!("{error:#}"))),
+            }
+            open.push(delayed(self, subset));
+        }
+    }
+
+    fn adopt(&mut self, place: Place) {
+        let handle = place.handle.filter(|it| !it.is_empty()).or(self.place.handle.take());
+        self.place = Place { live: self.place.live, handle, ..place };
+    }
+
+    fn fetch(
+        &self,
+        node: String,
+        subset: &Subset,
+    ) -> impl Future<Output = Result<(Box<Exchange>, Vec<u8>)>> + use<> {
+        let (url, parts) = (format!("{node}/v1/shape"), parts(subset));
         let request = if rand::random() {
             self.nodes.http.post(url).body(Value::Object(parts).to_string())
         } else {
@@ -50,18 +101,31 @@ impl Client {
             let pairs = parts.into_iter().map(|(name, value)| (format!("subset__{name}"), text(value)));
             self.nodes.http.get(url).query(&pairs.collect::<Vec<_>>())
         };
-        let (response, mut exchange) = self.send(request, node, false, false).await?;
+        let sent = self.send(request, node, false, false);
+        async {
+            let (response, exchange) = sent.await?;
+            Ok((exchange, response.bytes().await?.into()))
+        }
+    }
+
+    /// Returns the reply's status, and the place that it names.
+    fn record_subset(&mut self, subset: Subset, reply: (Box<Exchange>, Vec<u8>)) -> Result<(u16, Place)> {
+        let (mut exchange, bytes) = reply;
         let body = Body::new(exchange.headers.contains_key("content-encoding"));
-        let body = self.decoded(body.whole(&response.bytes().await?))?;
+        let body = self.decoded(body.whole(&bytes))?;
         let (status, place) = (exchange.status, Place::after(&exchange));
-        let (is_adopted, is_cold) = (self.is_on_demand(), exchange.offset == "now");
+        let is_adopted = self.is_on_demand();
         let reply = if status == 200 { body } else { std::mem::replace(&mut exchange.refusal, body) };
         self.record(Event::Subset { subset: Box::new(subset), exchange, reply, is_adopted });
+        Ok((status, place))
+    }
+
+    async fn ask(&mut self, node: String, subset: Subset) -> Result<()> {
+        let (is_adopted, is_cold) = (self.is_on_demand(), self.place.offset == "now");
+        let reply = self.fetch(node, &subset).await?;
+        let (status, place) = self.record_subset(subset, reply)?;
         match status {
-            200 if is_adopted => {
-                let handle = place.handle.filter(|it| !it.is_empty()).or(self.place.handle.take());
-                self.place = Place { live: self.place.live, handle, ..place };
-            }
+            200 if is_adopted => self.adopt(place),
             200 => {}
             409 if is_cold => self.start_again(place.handle),
             _ => bail!("status {status} for a subset"),

@@ -1,7 +1,9 @@
 //! Compares a record with the oracle's answers.
 
 mod far_behind;
+mod held;
 mod protocol;
+mod refusals;
 mod report;
 mod staleness;
 mod stream;
@@ -15,6 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 
+use self::held::Held;
 pub use self::report::{Kind, Report, Violation};
 use self::stream::{Message, Stream, Verdict, require};
 use self::subsets::Results;
@@ -33,6 +36,10 @@ type Orders<'a> = HashMap<(*const Step, Arc<str>), (u64, &'a str)>;
 pub struct Limits {
     /// The longest that a change may take to arrive, not counting disturbances, first syncs or time away.
     pub latency: Duration,
+    /// The same for a first sync or a subset, if they are timed.
+    pub first_sync: Option<Duration>,
+    /// Whether a node may answer 429 or 5xx though nothing has failed, as it should if its machine is overloaded.
+    pub allows_refusals: bool,
 }
 
 /// Judges every client in the record. The oracle works in a new database on the server at `oracle_url`.
@@ -66,6 +73,8 @@ pub async fn judge(record: &Record, oracle_url: &str, limits: Limits) -> Result<
         |index: usize| answers.iter().map(|steps| Results::new(asked[index], &steps[index])).collect();
     let subsets: HashMap<_, Vec<_>> = subsets.into_iter().zip((queries.len()..).map(results_of)).collect();
 
+    let abandoned_at = &staleness::abandoned_at(&record.histories)[..];
+
     let judge_share = |share: &[(&String, usize, Vec<_>)]| {
         let mut report = Report::default();
         let mut orders = Orders::new();
@@ -76,7 +85,16 @@ pub async fn judge(record: &Record, oracle_url: &str, limits: Limits) -> Result<
             let in_channel = has(|event| matches!(event, Event::InChannel { .. }));
             let in_steady_channel = has(|event| matches!(event, Event::InChannel { is_restless: false }));
             let (query, disturbances) = (queries[*number], &record.disturbances);
-            let case = Case { name, query, in_channel, in_steady_channel, answers, disturbances, limits };
+            let case = Case {
+                name,
+                query,
+                in_channel,
+                in_steady_channel,
+                answers,
+                abandoned_at,
+                disturbances,
+                limits,
+            };
             report.merge(case.judge(events, &mut orders));
             for (index, (_, event)) in events.iter().enumerate() {
                 let Some(subset) = subset_of(event) else { continue };
@@ -116,6 +134,8 @@ struct Case<'a> {
     in_steady_channel: bool,
     /// The query's steps in each history.
     answers: Vec<&'a [Step]>,
+    /// When the source left each history but the last.
+    abandoned_at: &'a [Micros],
     disturbances: &'a [Disturbance],
     limits: Limits,
 }
@@ -129,6 +149,7 @@ struct Reading<'a> {
     live_since: Option<Micros>,
     /// Whether it ended with a refetch that is allowed because the client was too far behind.
     was_far_behind: bool,
+    held: Held,
 }
 
 impl<'a> Case<'a> {
@@ -136,11 +157,22 @@ impl<'a> Case<'a> {
         let mut report = Report::default();
         let is_slow = events.iter().any(|(_, event)| matches!(event, Event::ReadsSlowly));
         let mut sessions = events.split_inclusive(|(_, event)| matches!(event, Event::Refetch)).peekable();
+        let away = |(at, event): &&(Micros, Event)| match event {
+            Event::Away { until } => Some((*at, *until)),
+            _ => None,
+        };
+        let absences: Vec<_> = events.iter().filter_map(away).collect();
+        let (mut began_at, mut history) = (events[0].0, 0);
+        report.violations.extend(self.needless_refusal(events));
         while let Some(session) = sessions.next() {
             let (ended_at, ending) = session[session.len() - 1];
             let is_last = sessions.peek().is_none() && !matches!(ending, Event::Left);
             // One that ends with a refetch has not recovered, but what it had may well have been right.
-            let reading = self.best_reading(session, is_last && !matches!(ending, Event::Refetch));
+            let reading =
+                self.best_reading(session, is_last && !matches!(ending, Event::Refetch), &mut history);
+            let first_sync = self.judge_first_sync(session, (began_at, reading.live_since), &absences);
+            report.violations.extend(self.violation(first_sync, session));
+            began_at = *ended_at;
             self.judge_latency(&reading, session, &mut report);
             report.violations.extend(self.violation(self.judge_orders(&reading, orders), session));
             let last_commit = reading.received.last().map(|(_, step)| step.committed_at);
@@ -166,12 +198,24 @@ impl<'a> Case<'a> {
         report
     }
 
-    /// A session must lie wholly in one history, and a client's last session in the last history.
-    fn best_reading(&self, session: &Events, is_last: bool) -> Reading<'a> {
-        let candidates = &self.answers[if is_last { self.answers.len() - 1 } else { 0 }..];
-        let readings = candidates.iter().map(|steps| self.read(session, steps, is_last));
-        let merit = |reading: &Reading| (reading.report.violations.is_empty(), reading.report.states);
-        readings.max_by_key(merit).expect("there is a history")
+    /// A session must lie wholly in one history, and a client's last session in the last history. That history may not
+    /// be one that was abandoned before the session began, nor earlier than `reached`, to which the client's earlier
+    /// sessions have taken it.
+    fn best_reading(&self, session: &Events, is_last: bool, reached: &mut usize) -> Reading<'a> {
+        let candidates = if is_last { self.answers.len() - 1 } else { 0 }..self.answers.len();
+        let readings: Vec<_> =
+            candidates.map(|history| (history, self.read(session, self.answers[history], is_last))).collect();
+        let earliest = self.earliest_history(session).max(*reached);
+        let is_right = |reading: &Reading| reading.report.violations.is_empty();
+        let fitting = readings.iter().find(|(history, reading)| *history >= earliest && is_right(reading));
+        *reached = fitting.filter(|(_, it)| it.report.states > 0).map_or(*reached, |(history, _)| *history);
+        let merit = |(history, it): &(usize, Reading)| (is_right(it), *history >= earliest, it.report.states);
+        let (history, mut reading) = readings.into_iter().max_by_key(merit).expect("there is a history");
+        if history < earliest && is_right(&reading) {
+            let detail = format!("it began again in history {history}, which the source had abandoned");
+            reading.report.violations.extend(self.violation(Err((Kind::Stale, detail)), session));
+        }
+        reading
     }
 
     /// Stops at the first violation, since all that follows it would be wrong too.
@@ -244,6 +288,10 @@ impl<'a> Case<'a> {
             .any(|d| d.refetches == Refetches::Provisional && d.from <= *at && since <= d.until)
     }
 
+    fn allowance_of(&self, disturbance: &Disturbance) -> Option<Micros> {
+        disturbance.allowance.filter(|_| self.in_steady_channel || !disturbance.only_channels_are_timed)
+    }
+
     fn judge_latency(&self, reading: &Reading, session: &Events, report: &mut Report) {
         let mut absences = vec![(0, reading.live_since.unwrap_or(Micros::MAX))];
         for (at, event) in session {
@@ -253,8 +301,7 @@ impl<'a> Case<'a> {
                 _ => {}
             }
         }
-        let allowance_of =
-            |d: &Disturbance| d.allowance.filter(|_| self.in_steady_channel || !d.only_channels_are_timed);
+        let allowance_of = |d: &Disturbance| self.allowance_of(d);
         let unlimited = self.disturbances.iter().filter(|d| allowance_of(d).is_none());
         let mut excuses: Vec<_> = unlimited.map(|d| (d.from, d.until)).collect();
         excuses.extend(&absences);
@@ -311,6 +358,7 @@ impl<'a> Reading<'a> {
             Event::Messages(json) => {
                 let (messages, mut received) = (parse(json)?, Vec::new());
                 stream.receive(&messages, &mut received)?;
+                self.held.receive(&messages, &stream.rows)?;
                 self.received.extend(received.into_iter().map(|step| (*at, step)));
                 if messages.last().is_some_and(Message::is_up_to_date) {
                     self.live_since.get_or_insert(*at);
@@ -334,9 +382,10 @@ impl<'a> Reading<'a> {
                 self.report.new_handles += 1;
                 stream.handle = handle.as_str().into();
             }
-            Event::Subset { exchange, is_adopted, .. } if exchange.status == 200 => {
+            Event::Subset { exchange, reply, is_adopted, .. } if exchange.status == 200 => {
                 self.report.subsets += 1;
-                if let Some(position) = subsets::position_after(exchange).filter(|_| *is_adopted) {
+                if let Some(position) = is_adopted.then(|| held::start(events)).flatten() {
+                    self.held.load(exchange, reply);
                     stream.begin_without_rows(position);
                     stream.note_subset();
                 }

@@ -23,11 +23,14 @@ pub enum Kind {
     WrongSubset,
     /// Two clients of one query got a transaction's messages in different orders, or numbered differently.
     Unrepeatable,
-    /// A request that was not live ended in an up-to-date that was behind its node.
+    /// A request that was not live ended in an up-to-date that was behind its node, or behind the node's start. Or a
+    /// client began in a history that had been abandoned.
     Stale,
     /// A rule that Electric's clients depend on was broken.
     Protocol,
     NeedlessRefetch,
+    /// A request got a 429 or a 5xx though nothing had failed.
+    Refused,
     Late,
     /// A client did not end with the source's last state, or the cluster did not come back.
     NoRecovery,

@@ -1,10 +1,18 @@
 //! A request that is not live may end in `up-to-date` only at its node's own position. So that position can be no
-//! older than any which the same node had given to any client before the request was sent.
+//! older than any which the same node had given to any client before the request was sent. Nor can it be older
+//! than what had been committed when the node's process started, since a node catches up before it answers.
+//!
+//! And a client may not begin in a history that the source has abandoned.
 
 use std::collections::BTreeMap;
 
-use super::{Kind, Violation};
-use crate::{Event, Micros, Position, Record};
+use super::{Case, Events, Kind, Violation};
+use crate::{Disturbance, Event, History, Micros, Position, Record};
+
+/// A node that has stopped delivering must have noticed within this time.
+const NOTICE: Micros = 10_000_000;
+/// A commit is given its time before it is flushed. Each connection has at most one such, and there are fewer than this.
+const UNFLUSHED: usize = 100;
 
 /// An `up-to-date` that a node sent.
 struct Claim<'a> {
@@ -17,10 +25,33 @@ struct Claim<'a> {
 
 pub(super) fn check(record: &Record) -> Vec<Violation> {
     let mut violations = Vec::new();
+    let abandoned_at = abandoned_at(&record.histories);
+    let history_at = |time| abandoned_at.iter().take_while(|&&abandoned| abandoned < time).count();
     for (node, mut claims) in claims_by_node(record) {
         claims.sort_by_key(|claim| claim.received_at);
+        let mut committed = BTreeMap::new();
         for claim in &claims {
             let Some(asked_at) = claim.asked_at else { continue };
+            let started_at = last_start(&record.disturbances, node, asked_at);
+            if let Some(started_at) = started_at {
+                // A history ends some time before the next is recorded as having begun.
+                let last = record.histories.iter().take_while(|it| it.ended_at < claim.received_at).count();
+                let possible =
+                    record.histories.iter().enumerate().take(last + 1).skip(history_at(started_at));
+                let due = possible.map(|(number, history)| {
+                    *committed
+                        .entry((number, started_at))
+                        .or_insert_with(|| committed_before(history, started_at))
+                });
+                if let Some(due) = due.min().filter(|&due| due > claim.position) {
+                    let Claim { client, position, received_at, .. } = claim;
+                    let detail = format!(
+                        "client {client} is up to date at {position}, but {due} was committed before {node} started"
+                    );
+                    violations.push(Violation { kind: Kind::Stale, at: *received_at, detail });
+                    continue;
+                }
+            }
             let earlier = &claims[..claims.partition_point(|other| other.received_at < asked_at)];
             // A fault may have restarted the node, or taken positions back.
             let is_undisturbed = |since: Micros| {
@@ -36,6 +67,38 @@ pub(super) fn check(record: &Record) -> Vec<Violation> {
         }
     }
     violations
+}
+
+/// When the source left each history but the last, or a little later.
+pub(super) fn abandoned_at(histories: &[History]) -> Vec<Micros> {
+    histories.windows(2).map(|pair| pair[0].ended_at.max(pair[1].began_at)).collect()
+}
+
+fn last_start(disturbances: &[Disturbance], node: &str, before: Micros) -> Option<Micros> {
+    let starts = disturbances.iter().flat_map(|disturbance| &disturbance.starts);
+    starts.filter(|(url, at)| url == node && *at <= before).map(|(_, at)| *at).max()
+}
+
+fn committed_before(history: &History, time: Micros) -> Position {
+    let mut earlier = history.transactions.iter().rev().filter(|it| it.committed_at < time);
+    earlier.nth(UNFLUSHED).map_or(0, |transaction| transaction.position)
+}
+
+impl Case<'_> {
+    /// The first history that the session may lie in. A node that was running when the source left one has some time
+    /// to notice that, and a node that started later has none.
+    pub(super) fn earliest_history(&self, session: &Events) -> usize {
+        let first = session.iter().find_map(|(_, event)| match event {
+            Event::Response(exchange) | Event::Subset { exchange, .. } if exchange.status == 200 => {
+                Some((&exchange.node, exchange.sent_at?))
+            }
+            _ => None,
+        });
+        let Some((node, sent_at)) = first else { return 0 };
+        let noticed = sent_at.saturating_sub(NOTICE + self.limits.latency.as_micros() as u64);
+        let known = last_start(self.disturbances, node, sent_at).unwrap_or(0).max(noticed);
+        self.abandoned_at.iter().take_while(|&&abandoned| abandoned < known).count()
+    }
 }
 
 fn claims_by_node(record: &Record) -> BTreeMap<&str, Vec<Claim<'_>>> {

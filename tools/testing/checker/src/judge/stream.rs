@@ -49,6 +49,15 @@ impl Message {
     pub fn is_up_to_date(&self) -> bool {
         self.headers.control.as_deref() == Some("up-to-date")
     }
+
+    /// Changes rows as a client does that holds only some of its shape's.
+    pub fn apply_to(&self, rows: &mut BTreeMap<String, Values>) {
+        match self.headers.operation.as_deref() {
+            Some("delete") => drop(rows.remove(&self.key)),
+            Some(_) => rows.entry(self.key.clone()).or_default().extend(self.value.clone()),
+            None => {}
+        }
+    }
 }
 
 pub(super) struct Stream<'a> {

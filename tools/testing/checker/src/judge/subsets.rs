@@ -18,9 +18,15 @@ use crate::{Event, Micros, Position, Query};
 pub(super) struct Results(Vec<(Position, u64)>);
 
 #[derive(Deserialize)]
-struct Reply {
+pub(super) struct Reply {
     metadata: Metadata,
-    data: Vec<Inserted>,
+    pub data: Vec<Inserted>,
+}
+
+impl Reply {
+    pub fn position(&self) -> Position {
+        self.metadata.position.parse().unwrap_or_default()
+    }
 }
 
 #[derive(Deserialize)]
@@ -29,9 +35,9 @@ struct Metadata {
 }
 
 #[derive(Deserialize)]
-struct Inserted {
-    key: String,
-    value: Values,
+pub(super) struct Inserted {
+    pub key: String,
+    pub value: Values,
 }
 
 fn hash<'a>(key: &str, cells: impl Iterator<Item = (&'a String, &'a Option<String>)>) -> u64 {

@@ -205,7 +205,7 @@ CREATE INDEX documents_due ON documents (due); CREATE INDEX documents_tags ON do
   ALTER TABLE documents ALTER tenant RESET (n_distinct); ANALYZE documents
 
 -- docs/guarantees.md allows 17 s behind a million rows, and these are two transactions of a tenth of that.
-== backfill delay=3.4
+== backfill
 \backfill
 
 == partitions_add
@@ -266,7 +266,7 @@ ALTER TABLE ONLY app.boards ADD CONSTRAINT boards_pkey PRIMARY KEY (board_id)
 
 -- Settings. They stay for the rest of the round, since the engine must work with them and not only outlast them.
 
-== role_timeouts delay=4.4
+== role_timeouts delay=1
 ALTER ROLE sync_engine SET statement_timeout = '50ms'; ALTER ROLE sync_engine SET lock_timeout = '10ms';
   ALTER ROLE sync_engine SET idle_in_transaction_session_timeout = '50ms';
   ALTER ROLE sync_engine SET idle_session_timeout = '500ms'
@@ -275,7 +275,7 @@ ALTER ROLE sync_engine SET statement_timeout = '50ms'; ALTER ROLE sync_engine SE
 \new_clients
 \backfill
 
-== role_transaction_timeout delay=4.4 since=17
+== role_transaction_timeout delay=1 since=17
 ALTER ROLE sync_engine IN DATABASE postgres SET transaction_timeout = '50ms'
 \reconnect
 \wait

@@ -1,0 +1,207 @@
+//! The checker must notice answers that are right at their own position, and still break a promise: they are too old,
+//! or too late, or do not fit together, or are refusals.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use sv_checker::{
+    Capture, Disturbance, Event, History, Kind, Limits, Micros, Position, Query, Record, Refetches, Subset,
+    judge,
+};
+use sv_testbed::Postgres;
+
+const SECOND: Micros = 1_000_000;
+const COMMITS: usize = 110;
+
+type Events = Vec<(Micros, Event)>;
+
+/// Task 1 has the number of commits so far as its title. Task 2 never changes.
+async fn history(postgres: &Postgres) -> Result<History> {
+    let source = postgres.connect().await?;
+    let schema =
+        "CREATE TABLE tasks (id int PRIMARY KEY, title int); INSERT INTO tasks VALUES (1, 0), (2, 0)";
+    source.batch_execute(schema).await?;
+    let capture = Capture::begin(&postgres.url()).await?;
+    for _ in 0..COMMITS {
+        source.batch_execute("UPDATE tasks SET title = title + 1 WHERE id = 1").await?;
+    }
+    capture.finish(&postgres.url()).await
+}
+
+fn position(history: &History, commits: usize) -> Position {
+    history.transactions[commits - 1].position
+}
+
+fn row(id: usize, title: usize) -> Value {
+    let value = json!({"id": id.to_string(), "title": title.to_string()});
+    json!({"key": format!(r#""public"."tasks"/"{id}""#), "value": value, "headers": {"operation": "insert"}})
+}
+
+fn up_to_date(position: Position) -> Value {
+    json!({"headers": {"control": "up-to-date", "global_last_seen_lsn": position.to_string()}})
+}
+
+fn exchange(sent_at: Micros, status: u16, offset: &str, next_offset: &str) -> Value {
+    let headers = json!({"electric-handle": "h", "electric-offset": next_offset, "electric-schema": "{}", "retry-after": "1"});
+    json!({
+        "node": "a", "sent_at": sent_at, "handle": null, "offset": offset, "live": false, "sse": false,
+        "gzip": false, "status": status, "refusal": "", "headers": headers,
+    })
+}
+
+fn response(at: Micros, status: u16) -> (Micros, Event) {
+    (at, Event::Response(serde_json::from_value(exchange(at, status, "-1", "1_0")).unwrap()))
+}
+
+/// A first sync, as it is after so many commits.
+fn first_sync(at: Micros, history: &History, commits: usize) -> Events {
+    let messages = json!([row(1, commits), row(2, 0), up_to_date(position(history, commits))]);
+    vec![response(at, 200), (at, Event::Messages(messages.to_string()))]
+}
+
+fn record(histories: &[&History], mut events: Events, disturbances: Vec<Disturbance>) -> Record {
+    let (first, last) = (events[0].0, events[events.len() - 1].0);
+    events.insert(0, (first, Event::Start(Query { full_replica: true, ..Query::all("tasks") })));
+    events.push((last, Event::Left));
+    let histories = histories.iter().copied().cloned().collect();
+    Record { clients: [("one".to_owned(), events)].into(), histories, disturbances }
+}
+
+async fn kinds(postgres: &Postgres, record: &Record) -> Result<Vec<Kind>> {
+    let (latency, first_sync) = (Duration::from_secs(2), Some(Duration::from_secs(10)));
+    let report =
+        judge(record, &postgres.url(), Limits { latency, first_sync, allows_refusals: false }).await?;
+    Ok(report.violations.iter().map(|violation| violation.kind).collect())
+}
+
+fn failure(from: Micros, until: Micros) -> Disturbance {
+    Disturbance { from, until, ..Disturbance::default() }
+}
+
+fn start(node: &str, at: Micros) -> Disturbance {
+    Disturbance { starts: vec![(node.to_owned(), at)], ..failure(at, at + 60 * SECOND) }
+}
+
+#[tokio::test]
+async fn a_node_that_has_started_must_have_what_was_committed_before() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let history = history(&postgres).await?;
+    let at = history.ended_at;
+    let cases = [
+        (start("a", at), 1, &[Kind::Stale][..]),
+        (start("a", at), COMMITS, &[]),
+        (start("another", at), 1, &[]),
+        (start("a", history.began_at), 1, &[]),
+        // The process that it replaced was asked.
+        (start("a", at + 2), 1, &[]),
+    ];
+    for (start, commits, expected) in cases {
+        let record = record(&[&history], first_sync(at + 1, &history, commits), vec![start]);
+        assert_eq!(kinds(&postgres, &record).await?, expected, "{:?}", record.disturbances);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_client_may_not_begin_in_an_abandoned_history() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let old = history(&postgres).await?;
+    // It lacks the old history's commits, but for the last, which it has at a later position.
+    let mut new = old.clone();
+    new.transactions.drain(..COMMITS - 1);
+    new.transactions[0].position += 1000;
+    let (at, in_old) = (old.ended_at, |at| first_sync(at, &old, COMMITS));
+    let in_new = |at| {
+        let messages = json!([row(1, COMMITS), row(2, 0), up_to_date(new.end())]);
+        vec![response(at, 200), (at, Event::Messages(messages.to_string()))]
+    };
+    let mut shorter = old.clone();
+    (shorter.after, _) = (Vec::new(), shorter.transactions.pop());
+    let refetch = || vec![(at + 2, Event::Refetch)];
+    let restore = Disturbance { refetches: Refetches::All, ..failure(at, at + 60 * SECOND) };
+    let restarted = Disturbance { refetches: Refetches::All, ..start("a", at + 1) };
+    let in_shorter = |at| first_sync(at, &shorter, COMMITS - 1);
+    let cases = [
+        (&old, in_old(at + 11 * SECOND), &restore, &[][..]),
+        (&old, in_old(at + 13 * SECOND), &restore, &[Kind::Stale]),
+        (&old, in_new(at + 13 * SECOND), &restore, &[]),
+        (&old, in_old(at + 2), &restarted, &[Kind::Stale]),
+        (&shorter, [in_shorter(at + 1), refetch(), in_new(at + 3)].concat(), &restore, &[]),
+        (&shorter, [in_new(at + 1), refetch(), in_shorter(at + 3)].concat(), &restore, &[Kind::Stale]),
+    ];
+    for (index, (old, events, disturbance, expected)) in cases.into_iter().enumerate() {
+        let record = record(&[old, &new], events, vec![disturbance.clone()]);
+        assert_eq!(kinds(&postgres, &record).await?, expected, "case {index}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_rows_that_subsets_leave_must_be_at_the_position_of_the_stream() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let history = history(&postgres).await?;
+    let at = history.transactions[0].committed_at;
+    // Each reply is right by itself. It has a task as it is after `read` commits, and an offset after `offset`.
+    let subset = |id: usize, read: usize, offset: usize| {
+        let offset = format!("{}_sTOKEN", position(&history, offset));
+        let metadata = json!({"position": position(&history, read).to_string()});
+        Event::Subset {
+            subset: Subset { predicate: format!("id = {id}"), ..Subset::default() }.into(),
+            exchange: serde_json::from_value(exchange(at, 200, "now", &offset)).unwrap(),
+            reply: json!({"metadata": metadata, "data": [row(id, if id == 1 { read } else { 0 })]})
+                .to_string(),
+            is_adopted: true,
+        }
+    };
+    let stream = |after: usize, through: usize| {
+        let update = |commits: usize| {
+            let (transaction, mut message) = (&history.transactions[commits - 1], row(1, commits));
+            message["old_value"] = json!({"title": (commits - 1).to_string()});
+            message["headers"] = json!({"operation": "update", "lsn": transaction.position.to_string(), "txids": [transaction.xid]});
+            message
+        };
+        let messages = (after + 1..=through).map(update).chain([up_to_date(position(&history, through))]);
+        Event::Messages(Value::from_iter(messages).to_string())
+    };
+    let cases = [
+        (vec![subset(1, 2, 1), subset(2, 3, 1), stream(1, 3)], &[][..]),
+        (vec![subset(2, 3, 3), subset(1, 2, 1), stream(1, 3)], &[]),
+        // The second reply's offset takes the stream past a change to the first reply's row.
+        (vec![subset(1, 2, 2), subset(2, 3, 3), stream(3, 3)], &[Kind::Gap]),
+        // The client is told that it is up to date while it holds a later row.
+        (vec![subset(1, 3, 1), stream(1, 1)], &[Kind::WrongState]),
+        (vec![subset(2, 1, 1), stream(1, 2), subset(1, 4, 2), stream(2, 2)], &[Kind::WrongState]),
+    ];
+    for (index, (events, expected)) in cases.into_iter().enumerate() {
+        let record = record(&[&history], events.into_iter().map(|event| (at, event)).collect(), Vec::new());
+        assert_eq!(kinds(&postgres, &record).await?, expected, "case {index}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn only_a_failure_excuses_a_refusal_or_a_slow_first_sync() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let history = history(&postgres).await?;
+    let (at, later) = (history.ended_at, history.ended_at + 11 * SECOND);
+    let synced = |at| first_sync(at, &history, COMMITS);
+    let lost = |at| vec![(at, Event::Failure("no answer".to_owned()))];
+    let migration = Disturbance { allowance: Some(0), is_routine: true, ..failure(at, later) };
+    let cases = [
+        ([vec![response(at, 503)], synced(at + 1)].concat(), None, &[Kind::Refused][..]),
+        ([vec![response(at, 429)], synced(at + 1)].concat(), None, &[Kind::Refused]),
+        ([vec![response(at, 503)], synced(at + 1)].concat(), Some(migration.clone()), &[Kind::Refused]),
+        ([vec![response(at, 503)], synced(at + 1)].concat(), Some(failure(at - 2, at - 1)), &[Kind::Refused]),
+        ([vec![response(at, 503)], synced(later)].concat(), Some(failure(at, at + SECOND)), &[]),
+        ([lost(at), synced(later)].concat(), None, &[Kind::Late]),
+        ([lost(at), synced(later)].concat(), Some(migration), &[Kind::Late]),
+        ([lost(at), lost(later)].concat(), None, &[Kind::Late]),
+        ([vec![(at, Event::Away { until: later })], synced(later)].concat(), None, &[]),
+    ];
+    for (index, (events, disturbance, expected)) in cases.into_iter().enumerate() {
+        let record = record(&[&history], events, Vec::from_iter(disturbance));
+        assert_eq!(kinds(&postgres, &record).await?, expected, "case {index}");
+    }
+    Ok(())
+}
