@@ -246,6 +246,20 @@ impl Database {
         }
     }
 
+    /// One transaction that inserts or replaces these rows, and is visible at once.
+    pub fn put(&mut self, table: usize, new_rows: impl IntoIterator<Item = Values>) {
+        self.invisible.clear();
+        let (mut state, mut events) = (self.draft(), Vec::new());
+        for new in new_rows {
+            let old = state.rows[table].extract_if(.., |old| old[0] == new[0]).next();
+            let change =
+                Change { table: TableId(table as u32), old: old.as_ref().map(row), new: Some(row(&new)) };
+            events.push(SourceEvent::Change(change, Position::MAX));
+            state.rows[table].push(new);
+        }
+        self.commit(events, state.into(), None);
+    }
+
     /// A migration, a truncation, a deletion of shapes, or the omission of a column by a leader that has heard of no
     /// query that uses it. With `harmless` no client may notice.
     pub fn migrate(&mut self, harmless: bool) -> Option<Upheaval> {

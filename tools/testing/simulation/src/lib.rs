@@ -14,12 +14,14 @@
 //! front      requests, in place of the HTTP layer         client   the checks
 //! predicate  random queries, and the oracle for them      faults   what goes wrong
 //! channel    a client with several shapes, and the checks of its checkpoints
+//! crowd      many windows over a few keys, with which some seeds end
 //! transcripts  what each handle and offset gave, which must never vary
 //! ```
 
 mod channel;
 mod client;
 mod counters;
+mod crowd;
 mod database;
 mod faults;
 mod front;

@@ -150,6 +150,11 @@ impl Window {
         Window { order: order.collect(), limit: 1, after: None }.variant(rng, domain)
     }
 
+    #[allow(dead_code, reason = "the serve role's tests do not use it")]
+    pub fn first_by(column: usize) -> Window {
+        Window { order: vec![(column, false, false)], limit: 1, after: None }
+    }
+
     /// Another limit and page of the same order.
     pub fn variant(&self, rng: &mut impl Rng, domain: i64) -> Window {
         let after = rng.random_ratio(1, 4).then(|| [1, 2].map(|scale| rng.random_range(0..scale * domain)));

@@ -1,6 +1,7 @@
 //! The clients' queries, and their correct results.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -56,6 +57,24 @@ pub fn queries(random: &mut StdRng, has_revisions: bool) -> Vec<Arc<Query>> {
         queries.extend(variants.iter().cycle().take(clients).cloned());
     }
     queries
+}
+
+/// For each user, the row of `t0` with the least `c` among those of their teams. In `t1`, `a` is a team and `b` a user.
+pub fn first_tasks(users: Range<i64>) -> Vec<Arc<Query>> {
+    let teams = Inner { left: vec![1], table: 1, output: vec![1], filter: Predicate::Equals(2, 1).into() };
+    let predicate = Arc::new(Predicate::In(teams));
+    let query = |user| {
+        let (predicate, window) = (predicate.clone(), Some(Window::first_by(3)));
+        Arc::new(Query {
+            table: 0,
+            predicate,
+            params: [0, user, 0],
+            listed: None,
+            window,
+            answers: Mutex::default(),
+        })
+    };
+    users.map(query).collect()
 }
 
 impl Query {

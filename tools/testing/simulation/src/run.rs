@@ -117,7 +117,8 @@ impl Run {
         self.storm()?;
         self.recover()?;
         self.calm()?;
-        self.repeat()
+        self.repeat()?;
+        if self.random.random_ratio(1, 4) { self.crowd() } else { Some(()) }
     }
 
     fn client(&self, number: usize) -> Client {
@@ -141,6 +142,12 @@ impl Run {
         (0..CHANNELS).for_each(|_| self.start_channel());
     }
 
+    pub fn add_client(&mut self, query: Arc<Query>) {
+        self.queries.push(query);
+        self.audience.lock().places.push(None);
+        self.clients.process.handle.spawn(self.client(self.queries.len() - 1).run());
+    }
+
     /// Its shapes have the queries of other clients, and arrive at different times.
     fn start_channel(&mut self) {
         let mut clients = Vec::new();
@@ -153,7 +160,7 @@ impl Run {
         self.clients.process.handle.spawn(ChannelClient::new(clients).run());
     }
 
-    fn step(&mut self) -> Option<()> {
+    pub fn step(&mut self) -> Option<()> {
         self.world.tick();
         let mut order: Vec<_> = self.running.values_mut().chain([&mut self.clients]).collect();
         order.shuffle(&mut self.random);
@@ -235,7 +242,7 @@ impl Run {
         Some(())
     }
 
-    fn recover(&mut self) -> Option<()> {
+    pub fn recover(&mut self) -> Option<()> {
         self.world.trace(format_args!("every fault has healed"));
         self.audience.lock().attentive = true;
         let healed = self.mark_healing();
