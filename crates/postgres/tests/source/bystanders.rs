@@ -1,14 +1,16 @@
 //! What the engine installs must not fail or hold up the application's commands.
 
 use anyhow::Result;
-use sv_testbed::{PostgresOptions, connect};
+use sv_model::Catalog;
+use sv_testbed::{Postgres, PostgresOptions, connect};
 
-use crate::follower::{name, start, until};
+use crate::follower::{Follower, name, start, until};
 
 on_each_version!(
     serializable_commands_do_not_conflict_in_the_triggers,
     commands_that_must_write_nothing_first_work_in_a_restored_copy,
     a_join_locks_one_partition_at_a_time,
+    so_does_one_that_makes_the_schema_large,
 );
 
 async fn serializable_commands_do_not_conflict_in_the_triggers(options: PostgresOptions) -> Result<()> {
@@ -77,27 +79,52 @@ async fn commands_that_must_write_nothing_first_work_in_a_restored_copy(
     Ok(())
 }
 
-async fn a_join_locks_one_partition_at_a_time(options: PostgresOptions) -> Result<()> {
-    // This holds the join at its last partition, where it would have had all the others' locks.
-    let schema = "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id);
-        DO $$ BEGIN FOR n IN 0..29 LOOP
+/// A trigger holds the join at its last partition, where it would have had all the others' locks.
+fn partitions_through(last: u32) -> String {
+    format!("CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        DO $$ BEGIN FOR n IN 0..{last} LOOP
             EXECUTE format('CREATE TABLE p%s PARTITION OF t FOR VALUES FROM (%1$s) TO (%1$s + 1)', n); END LOOP; END $$;
         CREATE FUNCTION pause() RETURNS event_trigger LANGUAGE plpgsql SET lock_timeout = 0 AS $$ BEGIN
-            PERFORM pg_advisory_xact_lock(1) FROM pg_event_trigger_ddl_commands() WHERE object_identity = 'public.p29';
+            PERFORM pg_advisory_xact_lock(1) FROM pg_event_trigger_ddl_commands() WHERE object_identity = 'public.p{last}';
         END $$;
-        CREATE EVENT TRIGGER z ON ddl_command_end EXECUTE FUNCTION pause()";
-    let (postgres, mut follower) = start(options, schema).await?;
+        CREATE EVENT TRIGGER z ON ddl_command_end EXECUTE FUNCTION pause()")
+}
+
+/// Writes to every partition before the last while the join is held there, and fails if that has to wait.
+async fn write_during(postgres: &Postgres, last: u32, join: impl Future<Output = Result<()>>) -> Result<()> {
     let application = postgres.connect().await?;
     application.batch_execute("SELECT pg_advisory_lock(1); SET lock_timeout = '1ms'").await?;
     let write = async {
-        until(&postgres, "SELECT bool_or(wait_event = 'advisory') FROM pg_stat_activity").await?;
-        application.batch_execute("INSERT INTO t SELECT generate_series(0, 28)").await?;
+        until(postgres, "SELECT bool_or(wait_event = 'advisory') FROM pg_stat_activity").await?;
+        application.batch_execute(&format!("INSERT INTO t SELECT generate_series(0, {last} - 1)")).await?;
         anyhow::Ok(application.batch_execute("SELECT pg_advisory_unlock(1)").await?)
     };
+    tokio::try_join!(write, join).map(drop)
+}
+
+async fn a_join_locks_one_partition_at_a_time(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start(options, &partitions_through(29)).await?;
     let session = follower.opened.session.clone();
-    tokio::try_join!(write, async { Ok(session.join(name("t")).await?) })?;
+    write_during(&postgres, 29, async { Ok(session.join(name("t")).await?) }).await?;
     postgres.execute("INSERT INTO t VALUES (29); TRUNCATE p0").await?;
     assert_eq!(follower.news().await?, ["joined", "> 29", "truncated"]);
     assert_eq!(follower.scan("t").await?.len(), 29);
+    Ok(())
+}
+
+async fn so_does_one_that_makes_the_schema_large(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut first) = start(options, &partitions_through(49)).await?;
+    let mut joined = None;
+    let join = async {
+        // A session that polls ends when the schema becomes large, and the next has notices.
+        let _ = first.join("t").await;
+        drop(first);
+        joined.insert(Follower::open(&postgres.url(), Catalog::default()).await?).join("t").await
+    };
+    write_during(&postgres, 49, join).await?;
+    let mut follower = joined.expect("it has joined");
+    postgres.execute("INSERT INTO t VALUES (49); TRUNCATE p0").await?;
+    assert_eq!(follower.news().await?, ["> 49", "truncated"]);
+    assert_eq!(follower.scan("t").await?.len(), 49);
     Ok(())
 }

@@ -208,7 +208,7 @@ fn latency(results: &Results) -> Vec<Check> {
     });
     let mut checks = vec![
         at_most("p99 of the worst 10 s, ms", worst(windows), 250.0),
-        at_most("slowest, ms", timings.outside_backfill(0..i64::MAX).quantile(1.0), 2e3),
+        at_most("slowest, ms", timings.during(0..i64::MAX).quantile(1.0), 2e3),
     ];
     if results.load.profile.mix.maintenance {
         // A small profile's backfill can be over before anything is delivered.
