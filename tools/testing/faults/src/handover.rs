@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use sv_checker::{Capture, Clients, Disturbance, Entry, Limits, Nodes, Recorder, now};
+use sv_checker::{Capture, Clients, Disturbance, Entry, Limits, Nodes, Recorder, Refetches, now};
 use sv_testbed::{Engine, EngineOptions, Postgres, eventually, libraries};
 use tokio::time::sleep;
 
+use crate::disk::Disk;
 use crate::role::Role;
 use crate::round::{CALM, Outcome, RECOVERY, ensure_current, judge_folder, take_starts};
 use crate::workload::Workload;
@@ -25,6 +26,8 @@ enum Handover {
     PauseAndKill,
     /// The standby is killed as it takes over, and the first process is started again.
     KillBoth,
+    /// Their machine loses power, and with it all that was not synced.
+    PowerCut,
 }
 
 struct Pair {
@@ -33,13 +36,14 @@ struct Pair {
     postgres: Postgres,
     clients: Clients,
     recorder: Recorder,
+    disk: Option<Disk>,
 }
 
-/// Leaves the record and every log in `folder`.
+/// Leaves the record and every log in `folder`. With `cuts_power`, every handover is a power cut.
 pub async fn run(
     workload: Workload,
     role: Role,
-    count: usize,
+    (count, cuts_power): (usize, bool),
     seed: u64,
     limits: Limits,
     folder: &Path,
@@ -49,19 +53,21 @@ pub async fn run(
     role.create(&postgres).await?;
     let capture = Capture::begin(&postgres.url()).await?;
     let options = EngineOptions { environment: libraries::environment()?, ..EngineOptions::default() };
-    let options = options.flag("--database-url", Role::url(&[postgres.port()]));
+    let mut options = options.flag("--database-url", Role::url(&[postgres.port()]));
+    let disk = cuts_power.then(|| Disk::attach(&mut options)).transpose()?;
     let active = Engine::start_with(options.flag("--drain-notice", "0s")).await?;
     let standby =
         Engine::spawn(EngineOptions { data_dir: Some(active.data_dir()), ..active.options.clone() })?;
     let nodes = Nodes::new(vec![active.url(), standby.url()], recorder.clone())?;
     let (writers, started, from) = (workload.write(&postgres.url(), seed), Instant::now(), now());
     let clients = workload.subscribe(&nodes, CALM * 2 * count as u32);
-    let mut pair = Pair { active, standby, postgres, clients, recorder: recorder.clone() };
+    let mut pair = Pair { active, standby, postgres, clients, recorder: recorder.clone(), disk };
 
     let mut random = StdRng::seed_from_u64(seed);
     let mut kinds = [Handover::Stop, Handover::Kill, Handover::PauseAndKill, Handover::KillBoth];
     kinds.shuffle(&mut random);
-    let handovers: Vec<_> = kinds.into_iter().cycle().take(count).collect();
+    let kinds = if cuts_power { &[Handover::PowerCut][..] } else { &kinds };
+    let handovers: Vec<_> = kinds.iter().copied().cycle().take(count).collect();
     let played = async {
         pair.recover("the start".into(), from).await?;
         for &handover in &handovers {
@@ -100,6 +106,12 @@ impl Pair {
                 sleep(Duration::from_millis(random.random_range(300..5000))).await;
                 self.active.kill();
             }
+            Handover::PowerCut => {
+                self.active.kill();
+                self.standby.kill();
+                println!("it has lost {} writes", self.disk.as_ref().context("no disk")?.cut_power()?);
+                self.standby.respawn()?;
+            }
             Handover::KillBoth => {
                 self.active.kill();
                 sleep(Duration::from_millis(random.random_range(0..300))).await;
@@ -124,7 +136,10 @@ impl Pair {
         };
         eventually(&format!("recovery from {what}"), RECOVERY, is_recovered).await?;
         let starts = [take_starts(&mut self.active), take_starts(&mut self.standby)].concat();
-        let disturbance = Disturbance { what, from, until: now(), starts, ..Disturbance::default() };
+        // An ingester begins an incarnation if its machine has restarted.
+        let refetches = if self.disk.is_some() { Refetches::Provisional } else { Refetches::None };
+        let disturbance =
+            Disturbance { what, from, until: now(), refetches, starts, ..Disturbance::default() };
         self.recorder.write(&Entry::Disturbance(disturbance));
         sleep(CALM).await;
         Ok(())

@@ -2,17 +2,21 @@
 
 mod articles;
 mod cards;
+mod disk;
 mod documents;
 mod everyday;
 mod handover;
 mod health;
+mod lookalikes;
 mod machine;
 mod plan;
+mod power;
 mod promotion;
 mod restore;
 mod role;
 mod round;
 mod screens;
+mod timetable;
 mod violations;
 mod workload;
 mod world;
@@ -30,6 +34,7 @@ use sv_testbed::PostgresOptions;
 use crate::plan::Fault;
 use crate::role::Role;
 use crate::round::Outcome;
+use crate::timetable::Timetable;
 use crate::workload::Workload;
 
 /// How much longer than a change a first sync or a subset may take.
@@ -109,10 +114,15 @@ struct Campaign {
     /// kind of these faults is `Handover`.
     #[arg(long, default_value_t = 4)]
     handovers: usize,
+    /// In place of a seed's rounds, cuts the power of a cluster's machines by a fixed timetable, and then that of a
+    /// single process as often as `--handovers` says.
+    #[arg(long)]
+    power_cuts: bool,
     /// The most faults at one time.
     #[arg(long, default_value_t = 4)]
     overlap: usize,
-    /// Only kinds of fault that contain one of these, such as `Disk,Kill Store` or `Everyday` or `rails_`.
+    /// Only kinds of fault that contain one of these, such as `Disk,Kill Store` or `Everyday` or `rails_`. Each
+    /// seed ends with a round of the requests and faults behind past bugs, whose kinds begin with `Awkward`.
     #[arg(long, value_delimiter = ',')]
     only: Vec<String>,
     /// Leaves out these kinds. The other faults that a seed draws stay the same without `Everyday`.
@@ -159,21 +169,45 @@ impl Campaign {
         let (role, version) = (self.role.unwrap_or(Role::of_seed(seed)), PostgresOptions::default().version);
         println!("Postgres {version}, as a {role:?}");
         let wanted = |fault: Fault| self.is_chosen(&fault.kind()) && fault.is_possible(role, version);
-        let (episodes, limits) = (plan::draw(seed, self.faults, self.overlap, wanted), self.latency.limits());
-        let has_handovers = self.handovers > 0 && self.is_chosen("Handover");
+        let (mut first, mut awkward) = (Timetable::default(), Timetable::default());
+        if self.power_cuts {
+            first = timetable::power_cuts();
+            first.episodes.retain(|episode| episode.faults.iter().copied().all(wanted));
+            if self.latency.any_load {
+                (first.period, first.excused_for) = Default::default();
+            }
+        } else {
+            first.episodes = plan::draw(seed, self.faults, self.overlap, wanted);
+            let chosen = timetable::awkward().into_iter().filter(|(name, episode)| {
+                let is_possible = episode.faults.iter().all(|fault| fault.is_possible(role, version));
+                is_possible && self.is_chosen(&format!("Awkward {name}"))
+            });
+            awkward.episodes = chosen.map(|(_, episode)| episode).collect();
+        }
+        let (has_handovers, limits) =
+            (self.handovers > 0 && self.is_chosen("Handover"), self.latency.limits());
+        let cluster_round = async |name: String, workload, timetable: &Timetable| {
+            let timed = timetable.episodes.iter().filter(|episode| episode.allowance().is_some()).count();
+            println!("delays are judged in {timed} of {} episodes", timetable.episodes.len());
+            self.round(&name, async |folder| {
+                round::run(workload, role, timetable, seed, limits, folder).await
+            })
+            .await
+        };
         let mut faults = Vec::new();
-        if !episodes.is_empty() || !has_handovers {
-            let timed = episodes.iter().filter(|episode| episode.allowance().is_some()).count();
-            println!("delays are judged in {timed} of {} episodes", episodes.len());
-            let round =
-                async |folder: &Path| round::run(self.workload, role, &episodes, seed, limits, folder).await;
-            faults.extend(self.round(&format!("seed-{seed}"), round).await?);
+        if !first.episodes.is_empty() || !has_handovers && awkward.episodes.is_empty() {
+            faults.extend(cluster_round(format!("seed-{seed}"), self.workload, &first).await?);
         }
         if has_handovers {
             let round = async |folder: &Path| {
-                handover::run(self.workload, role, self.handovers, seed, limits, folder).await
+                handover::run(self.workload, role, (self.handovers, self.power_cuts), seed, limits, folder)
+                    .await
             };
             faults.extend(self.round(&format!("seed-{seed}-handovers"), round).await?);
+        }
+        if !awkward.episodes.is_empty() {
+            let workload = Workload { is_awkward: true, ..self.workload };
+            faults.extend(cluster_round(format!("seed-{seed}-awkward"), workload, &awkward).await?);
         }
         Ok(faults)
     }

@@ -8,6 +8,7 @@ use sv_checker::Refetches;
 
 use crate::everyday::{CATALOGUE, Operation};
 use crate::role::Role;
+use crate::timetable::Machines;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Node {
@@ -119,6 +120,14 @@ pub enum Fault {
     StallClients,
     ReconnectWave,
     Everyday(&'static Operation),
+    /// This and the following are never drawn. See [`crate::timetable`].
+    PowerCut(Machines),
+    /// Every node is stopped and started in turn, three times over.
+    RollingRestarts,
+    /// Tens of thousands of commits, as fast as Postgres makes them.
+    Backlog,
+    /// The leading ingester loses NATS, and keeps its clients.
+    CutOffLeader,
 }
 
 impl Fault {
@@ -186,6 +195,7 @@ impl Fault {
             | Self::Restart(_)
             | Self::Restore(_)
             | Self::Outage(_)
+            | Self::PowerCut(_)
             | Self::Promote(_) => words.join(" "),
             _ => words[0].to_owned(),
         }
@@ -233,7 +243,7 @@ impl Fault {
         let seconds = match self {
             Everyday(operation) => return operation.delay,
             ClockJump(..) | HarmlessMigration | RewritingMigration(_) | StallClients | ReconnectWave => 0,
-            MigrationStorm => 0,
+            MigrationStorm | RollingRestarts => 0,
             // Stopping a node with SIGTERM pauses nothing, and a standby or another NATS server takes over at once.
             Restart(_) | Kill(Ingest(_)) | EmptyDisk(Ingest(_)) | KillNats(_) | WipeNats(_) => 0,
             // The time until the standby accepts writes is excused separately.
@@ -269,6 +279,7 @@ impl Fault {
         match self {
             KillEverything | Outage(Stores | StoresAndNats | Site) => 3,
             Restore(Restored::Unsaved | Restored::Everything) => 3,
+            PowerCut(Machines::Stores | Machines::Everything) => 3,
             Kill(Store(_)) | Pause(Store(_)) | Restart(Store(_)) => 1,
             Network(ToNats(Store(_)) | FromPeers(Store(_)) | Around(Store(_)), _) => 1,
             _ => self.loses_a_copy().into(),
@@ -327,7 +338,7 @@ impl Episode {
             matches!(
                 fault,
                 CrashPostgres | RestartPostgres | Promote(_) | Restore(_) | Outage(Site | Ingesters)
-            )
+            ) || matches!(fault, PowerCut(Machines::Postgres | Machines::Ingesters | Machines::Everything))
         })
     }
 

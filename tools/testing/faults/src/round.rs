@@ -17,6 +17,7 @@ use crate::everyday;
 use crate::health::HealthWatch;
 use crate::plan::{Episode, Fault, NODES, Node};
 use crate::role::{ROLE, Role};
+use crate::timetable::Timetable;
 use crate::workload::Workload;
 use crate::world::{World, postgres_options};
 
@@ -39,23 +40,24 @@ pub struct Outcome {
 struct Round {
     world: World,
     health: HealthWatch,
+    excused_for: Option<Duration>,
 }
 
 /// Leaves the record and every log in `folder`.
 pub async fn run(
     workload: Workload,
     role: Role,
-    episodes: &[Episode],
+    timetable: &Timetable,
     seed: u64,
     limits: Limits,
     folder: &Path,
 ) -> Result<Outcome> {
     let recorder = Recorder::create(folder)?;
-    let has_promotions = episodes.iter().any(|episode| episode.promotion().is_some());
-    let mut world = World::start(workload, role, recorder.clone(), seed, has_promotions).await?;
+    let mut world = World::start(workload, role, recorder.clone(), seed, timetable).await?;
     world.writers = workload.write(&world.postgres.url(), seed);
-    let mut round = Round { health: HealthWatch::start(&mut world)?, world };
-    let played = round.play(workload, episodes).await;
+    let mut round =
+        Round { health: HealthWatch::start(&mut world)?, world, excused_for: timetable.excused_for };
+    let played = round.play(workload, timetable).await;
     round.keep_logs(folder)?;
     let violations = round.world.violations.take();
     drop(round);
@@ -99,20 +101,30 @@ pub fn take_starts(node: &mut Engine) -> Vec<(String, Micros)> {
 }
 
 impl Round {
-    async fn play(&mut self, workload: Workload, episodes: &[Episode]) -> Result<(Vec<Fault>, Duration)> {
+    async fn play(&mut self, workload: Workload, timetable: &Timetable) -> Result<(Vec<Fault>, Duration)> {
         let (started, from) = (Instant::now(), now());
-        let nodes = Nodes::new(self.world.cluster.serve_urls(), self.world.recorder.clone())?;
-        let span = episodes.iter().map(|episode| episode.duration + CALM * 2).sum::<Duration>() + CALM;
+        let Timetable { episodes, period, .. } = timetable;
+        let until_period = |number: usize| sleep((*period * number as u32).saturating_sub(started.elapsed()));
+        let mut urls = self.world.cluster.serve_urls();
+        urls.extend(self.world.cluster.ingest.iter().filter(|_| workload.is_awkward).map(|node| node.url()));
+        let nodes = Nodes::new(urls, self.world.recorder.clone())?;
+        let span =
+            episodes.iter().map(|episode| (episode.duration + CALM * 2).max(*period)).sum::<Duration>()
+                + CALM;
         self.world.clients = workload.subscribe(&nodes, span);
         let mut recovered =
             self.recover(&Episode { faults: Vec::new(), duration: Duration::ZERO }, from).await;
         let mut done = Vec::new();
-        for episode in episodes {
+        for (number, episode) in (1..).zip(episodes) {
             if recovered {
+                until_period(number).await;
                 workload.add_sleepers(&nodes, &mut self.world.clients).await;
                 recovered = self.disturb(episode).await.with_context(|| format!("{episode:?}"))?;
                 done.extend(&episode.faults);
             }
+        }
+        if recovered {
+            until_period(episodes.len() + 1).await;
         }
         let (_paused, loaded_for) = (self.world.writers.pause().await, started.elapsed());
         self.print_what_was_exercised().await;
@@ -186,7 +198,9 @@ impl Round {
             let reason = reason.map(|error| format!("{error:#}")).unwrap_or_default();
             self.world.violations.add(Kind::NoRecovery, format!("{what}: {reason}"));
         }
-        let until = if recovered { now() } else { u64::MAX };
+        let excused_for = self.excused_for.filter(|_| !episode.faults.is_empty()).unwrap_or(Duration::MAX);
+        let overrun = healed.elapsed().saturating_sub(excused_for).as_micros() as u64;
+        let until = if recovered { now() - overrun } else { u64::MAX };
         let disturbance = Disturbance {
             what,
             from,
@@ -195,7 +209,7 @@ impl Round {
             allowance: allowance.map(|allowance| allowance.as_micros() as u64),
             only_channels_are_timed,
             is_routine: allowance.is_some() && episode.is_routine(),
-            starts: self.world.cluster.serve.iter_mut().flat_map(|node| take_starts(node)).collect(),
+            starts: self.world.cluster.nodes().flat_map(|node| take_starts(node)).collect(),
         };
         let tables = episode.migrated_tables(self.world.role).into_iter();
         let provisional = episode.begins_an_incarnation().then_some(Refetches::Provisional);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
-use sv_checker::{Client, Clients, Habit, Nodes, Query, Transport};
+use sv_checker::{Client, Clients, Habit, Loading, Nodes, Query, Transport};
 use sv_testbed::connect;
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock, watch};
 use tokio::task::JoinSet;
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::documents::{self, ADMINISTRATORS};
 use crate::everyday::application;
-use crate::{articles, cards, screens};
+use crate::{articles, cards, lookalikes, screens};
 
 const TEAMS_OF_USER: &str = "SELECT team_id FROM team_members WHERE user_id = $1";
 const WRITERS: u32 = 48;
@@ -40,6 +40,9 @@ pub struct Workload {
     /// Commits a second that a round must average. The writers aim higher, as Postgres is sometimes down.
     #[arg(long, default_value_t = 2000)]
     pub commits: u32,
+    /// Adds the requests behind past bugs: queries that look alike, rows in many groups, and concurrent first subsets.
+    #[arg(skip)]
+    pub is_awkward: bool,
 }
 
 impl Workload {
@@ -82,6 +85,9 @@ impl Workload {
         source.batch_execute(&sql).await?;
         for schema in [documents::schema(), cards::schema(), articles::schema()] {
             source.batch_execute(&schema).await?;
+        }
+        if self.is_awkward {
+            source.batch_execute(&lookalikes::schema()).await?;
         }
         application::populate(&source).await?;
         Ok(source.batch_execute("ANALYZE").await?)
@@ -161,6 +167,17 @@ impl Workload {
             Self::add_with_every_habit(&mut clients, nodes, &query, number);
         }
         screens::subscribe(&mut clients, nodes, self.subscriptions / 50, span);
+        if self.is_awkward {
+            for (number, query) in (0..).zip(lookalikes::queries()) {
+                Self::add_with_every_habit(&mut clients, nodes, &query, number);
+            }
+            for number in 1..=30 {
+                let query = Query { full_replica: number % 2 == 0, ..Query::all("pages") };
+                let client = Self::client(nodes, &query, number);
+                let client = client.with_subsets(&lookalikes::subsets(), Loading::Concurrent);
+                clients.add_later(client, span * number / 30);
+            }
+        }
         clients
     }
 
@@ -293,6 +310,10 @@ impl Workload {
         let mut counts = 0..;
         writers.add(ARTICLE_EVERY, move || articles::write(&mut wide, counts.next().unwrap_or_default()));
         writers.add(STORM_EVERY, || toggle("team_projects", "project_id", 0, 0));
+        if self.is_awkward {
+            let mut random = random(WRITERS + 27);
+            writers.add(ARTICLE_EVERY, move || lookalikes::write(&mut random));
+        }
         writers
     }
 }

@@ -11,13 +11,22 @@ use sv_testbed::{
 };
 use tokio::task::block_in_place;
 
+use crate::disk::Disk;
 use crate::everyday;
 use crate::machine::{Machine, corrupt};
 use crate::plan::{Down, Fault, NODES, Node, Trouble, Wire};
 use crate::restore::Snapshot;
 use crate::role::Role;
+use crate::timetable::Timetable;
 use crate::violations::Violations;
 use crate::workload::{Workload, Writers};
+
+/// Nobody sees these rows, so the commits of the writers that follow them are what clients must not miss.
+const BACKLOG: &str = "DO $$ BEGIN FOR n IN 1..50000 LOOP
+    INSERT INTO tasks (id, project_id, title) VALUES (2000000000 + n % 100, -2, n)
+      ON CONFLICT (id) DO UPDATE SET title = excluded.title;
+    COMMIT;
+  END LOOP; END $$";
 
 pub struct World {
     pub clients: Clients,
@@ -39,6 +48,8 @@ pub struct World {
     pub former_postgres_logs: Vec<String>,
     /// Each node's clock and disk, in the order of [`NODES`].
     machines: Vec<Machine>,
+    /// Their disks in the same order, if the round has power cuts.
+    pub disks: Vec<Disk>,
     /// The processes that have been sent SIGTERM.
     stopping: Vec<u32>,
     pub violations: Violations,
@@ -54,8 +65,11 @@ impl World {
         role: Role,
         recorder: Recorder,
         seed: u64,
-        has_promotions: bool,
+        timetable: &Timetable,
     ) -> Result<Self> {
+        let has_promotions = timetable.has(|fault| matches!(fault, Fault::Promote(_)));
+        let (has_power_cuts, mut disks) =
+            (timetable.has(|fault| matches!(fault, Fault::PowerCut(_))), Vec::new());
         let mut options = postgres_options()?.set("wal_keep_size", "2GB");
         if seed % 2 == 1 {
             // Postgres then streams the large transactions before they commit.
@@ -76,6 +90,7 @@ impl World {
             options.environment.push(("SHAREDVIEW_STATISTICS_INTERVAL".to_owned(), "2s".to_owned()));
             options.environment.extend(libraries::environment()?);
             machines.push(machine);
+            disks.extend(has_power_cuts.then(|| Disk::attach(&mut options)).transpose()?);
             match node {
                 Node::Store(_) => cluster.store.push(cluster.spawn_with("store", options)?),
                 Node::Serve(_) => cluster.serve.push(cluster.spawn_with("serve", options)?),
@@ -83,7 +98,8 @@ impl World {
                     let proxy = Proxy::start(postgres.port())?;
                     let standby_proxy = has_promotions.then(|| Proxy::start(free_port()?)).transpose()?;
                     let ports: Vec<_> = [&proxy].into_iter().chain(&standby_proxy).map(Proxy::port).collect();
-                    let mut ingest = cluster.spawn_with("ingest", options)?;
+                    let roles = if workload.is_awkward { "ingest,serve" } else { "ingest" };
+                    let mut ingest = cluster.spawn_with(roles, options)?;
                     for url in
                         ingest.options.arguments.iter_mut().filter(|text| text.starts_with("postgres:"))
                     {
@@ -115,6 +131,7 @@ impl World {
             other_postgres: None,
             former_postgres_logs: Vec::new(),
             machines,
+            disks,
             stopping: Vec::new(),
             violations: Violations::default(),
             operation_number: 0,
@@ -141,7 +158,7 @@ impl World {
         self.cluster.ingest.iter_mut().try_for_each(|node| node.wipe())
     }
 
-    fn kill_nats(&mut self) {
+    pub fn kill_nats(&mut self) {
         (0..3).for_each(|server| self.cluster.nats.kill(server));
     }
 
@@ -158,7 +175,7 @@ impl World {
         self.start_nats().await
     }
 
-    async fn start_nats(&mut self) -> Result<()> {
+    pub async fn start_nats(&mut self) -> Result<()> {
         for server in 0..3 {
             self.cluster.nats.restart(server).await?;
         }
@@ -244,6 +261,15 @@ impl World {
             // It comes when the episode's other faults are in place.
             Fault::MigrationStorm => {}
             Fault::Everyday(operation) => everyday::begin(self, operation).await?,
+            Fault::PowerCut(machines) => self.cut_power(machines),
+            Fault::RollingRestarts => {
+                for node in NODES.repeat(3) {
+                    ensure!(self.node(node).stop().await?.success(), "SIGTERM did not end {node:?} cleanly");
+                    self.node(node).restart().await?;
+                }
+            }
+            Fault::Backlog => self.postgres.execute(BACKLOG).await?,
+            Fault::CutOffLeader => self.cluster.ingest[self.cluster.leader().await?].set_nats_link(Link::CUT),
         }
         Ok(())
     }
@@ -297,7 +323,13 @@ impl World {
             Fault::Restore(restored) => self.restore_snapshot(restored).await?,
             Fault::ClockJump(node, _) => self.machine(node).set_clock_offset(0)?,
             Fault::Everyday(operation) => everyday::finish(self, operation).await?,
+            Fault::PowerCut(machines) => self.restore_power(machines).await?,
+            Fault::CutOffLeader => {
+                self.cluster.ingest.iter().for_each(|node| node.set_nats_link(Link::default()))
+            }
             Fault::DropSlot
+            | Fault::RollingRestarts
+            | Fault::Backlog
             | Fault::HarmlessMigration
             | Fault::MigrationStorm
             | Fault::RewritingMigration(_)

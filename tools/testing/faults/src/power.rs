@@ -1,0 +1,44 @@
+//! Power cuts. A machine falls silent without closing its connections, and starts again with only what it had synced.
+//!
+//! NATS and Postgres lose nothing that they had written, so this tests the engine's syncs and not theirs.
+
+use anyhow::Result;
+use tokio::task::block_in_place;
+
+use crate::plan::NODES;
+use crate::timetable::Machines;
+use crate::world::World;
+
+impl World {
+    pub fn cut_power(&mut self, machines: Machines) {
+        NODES.into_iter().filter(|&node| machines.include(node)).for_each(|node| self.node(node).pause());
+        if matches!(machines, Machines::Nats | Machines::Everything) {
+            (0..3).filter_map(|server| self.cluster.nats.process(server)).for_each(|nats| nats.pause());
+        }
+        if matches!(machines, Machines::Postgres | Machines::Everything) {
+            self.postgres.pause();
+        }
+    }
+
+    pub async fn restore_power(&mut self, machines: Machines) -> Result<()> {
+        let nodes: Vec<_> =
+            NODES.into_iter().enumerate().filter(|&(_, node)| machines.include(node)).collect();
+        for &(index, node) in &nodes {
+            self.node(node).kill();
+            println!("{node:?} has lost {} writes", block_in_place(|| self.disks[index].cut_power())?);
+        }
+        let has_postgres = matches!(machines, Machines::Postgres | Machines::Everything);
+        if has_postgres {
+            self.postgres.crash();
+        }
+        if matches!(machines, Machines::Nats | Machines::Everything) {
+            self.kill_nats();
+            self.start_nats().await?;
+        }
+        nodes.iter().try_for_each(|&(_, node)| self.node(node).respawn())?;
+        if has_postgres {
+            self.postgres.restart().await?;
+        }
+        Ok(())
+    }
+}

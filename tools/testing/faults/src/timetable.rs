@@ -1,0 +1,78 @@
+//! The rounds whose faults are written down, and not drawn: power cuts, and the combinations behind past bugs.
+
+use std::time::Duration;
+
+use crate::plan::{Down, Episode, Fault, Node, Promotion, Trouble, Wire};
+
+/// The machines that lose power together.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Machines {
+    OneStore,
+    Stores,
+    Nats,
+    Ingesters,
+    ServeNodes,
+    Postgres,
+    Everything,
+}
+
+impl Machines {
+    pub fn include(self, node: Node) -> bool {
+        match node {
+            _ if self == Self::Everything => true,
+            Node::Store(index) => self == Self::Stores || (self, index) == (Self::OneStore, 0),
+            Node::Ingest(_) => self == Self::Ingesters,
+            Node::Serve(_) => self == Self::ServeNodes,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Timetable {
+    pub episodes: Vec<Episode>,
+    /// The least time from the start of the round or of an episode to the next, or to the end.
+    pub period: Duration,
+    /// No delay is excused for longer than this after the faults have healed, even if the recovery is not over.
+    pub excused_for: Option<Duration>,
+}
+
+impl Timetable {
+    pub fn has(&self, test: impl Fn(&Fault) -> bool) -> bool {
+        self.episodes.iter().flat_map(|episode| &episode.faults).any(test)
+    }
+}
+
+fn episode(faults: &[Fault], seconds: u64) -> Episode {
+    Episode { faults: faults.to_vec(), duration: Duration::from_secs(seconds) }
+}
+
+/// That of the first test of power cuts in docs/fleet.md, which wrote for 315 s.
+pub fn power_cuts() -> Timetable {
+    use Machines::*;
+    let cut = |machines| episode(&[Fault::PowerCut(machines)], 3);
+    let mut episodes = Vec::from([OneStore, Stores, Nats, Ingesters, ServeNodes, Postgres].map(cut));
+    let one_of_each = [Node::Ingest(0), Node::Store(1), Node::Serve(2)].map(Wire::Around);
+    let cut_off = one_of_each.map(|wire| Fault::Network(wire, Trouble::Cut));
+    episodes.extend([episode(&[&cut_off[..], &[Fault::PauseNats(0)]].concat(), 10), cut(Everything)]);
+    Timetable { episodes, period: Duration::from_secs(35), excused_for: Some(Duration::from_secs(15)) }
+}
+
+/// Each with its name. The faults of an episode begin in this order.
+pub fn awkward() -> Vec<(&'static str, Episode)> {
+    use {Fault::*, Promotion::*};
+    let (no_leader, hidden) = (Outage(Down::Ingesters), UnannouncedMigration("tasks"));
+    vec![
+        ("rolling restarts", episode(&[RollingRestarts], 0)),
+        ("backlog at a restart", episode(&[KillEverything, Backlog], 2)),
+        (
+            "backlog for empty disks",
+            episode(&[EmptyDisk(Node::Serve(0)), EmptyDisk(Node::Store(0)), Backlog], 2),
+        ),
+        ("backlog for a new leader", episode(&[no_leader, Kill(Node::Serve(1)), Backlog], 2)),
+        ("cut-off leader in a promotion", episode(&[CutOffLeader, Promote(SplitBrain)], 12)),
+        ("migrations in an outage", episode(&[KillEverything, MigrationStorm], 1)),
+        ("hidden migration in an outage", episode(&[KillEverything, hidden], 2)),
+        ("hidden migration before a promotion", episode(&[no_leader, hidden, Promote(Crashed)], 2)),
+        ("hidden migration before a lossy promotion", episode(&[hidden, Promote(Behind)], 2)),
+    ]
+}
