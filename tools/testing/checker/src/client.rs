@@ -11,6 +11,7 @@ use anyhow::{Context, Result, bail};
 use rand::seq::IteratorRandom;
 use reqwest::{RequestBuilder, Response};
 use serde::Deserialize;
+use tokio::task::JoinSet;
 
 pub use self::subsets::Loading;
 use crate::body::Body;
@@ -85,6 +86,7 @@ impl Nodes {
             rejected: false,
             places: None,
             subsets: None,
+            open: JoinSet::new(),
             progress: Arc::default(),
         };
         client.record(Event::Start(query.clone()));
@@ -149,6 +151,7 @@ pub struct Client {
     /// Each place that it has been at, and how many events it had by then.
     places: Option<Vec<(Place, usize)>>,
     subsets: Option<(Arc<[Subset]>, Loading)>,
+    open: JoinSet<subsets::OpenSubset>,
     pub(crate) progress: Arc<Progress>,
 }
 
@@ -220,6 +223,7 @@ impl Client {
                 events: *events,
                 places: None,
                 subsets: self.subsets.clone(),
+                open: JoinSet::new(),
                 progress: Arc::default(),
                 ..*self
             };
@@ -298,7 +302,7 @@ impl Client {
     async fn attempt(&mut self, wants_subset: bool) {
         self.stall().await;
         let (index, node) = self.nodes.choose(self.failed_node.take());
-        let is_subset = wants_subset || self.place.offset == "now";
+        let is_subset = wants_subset || self.lacks_first_subsets();
         let outcome = if is_subset { self.exchange_subset(node).await } else { self.exchange(node).await };
         if let Err(error) = outcome {
             self.failed_node = Some(index);

@@ -1,10 +1,10 @@
 //! A client that asks for subsets while it follows its shape, as TanStack DB does.
 
+use std::mem::replace;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use futures::{StreamExt, stream::FuturesUnordered};
 use rand::seq::IndexedRandom;
 use serde_json::{Map, Value, json};
 
@@ -24,6 +24,14 @@ pub enum Loading {
     Concurrent,
 }
 
+/// One of several first subsets, with what its request named.
+pub(super) struct OpenSubset {
+    subset: Subset,
+    place: Place,
+    expired: Option<String>,
+    reply: Result<(Box<Exchange>, Vec<u8>)>,
+}
+
 impl Client {
     /// Makes it interrupt its stream every second or so, to ask for one of these.
     pub fn with_subsets(self, subsets: &[Subset], loading: Loading) -> Self {
@@ -37,10 +45,14 @@ impl Client {
         matches!(self.subsets, Some((_, Loading::OnDemand | Loading::Concurrent)))
     }
 
+    pub(super) fn lacks_first_subsets(&self) -> bool {
+        self.place.offset == "now" || !self.open.is_empty()
+    }
+
     /// Changes may wait meanwhile, since a subset is a first sync of its rows.
     pub(super) async fn exchange_subset(&mut self, node: String) -> Result<()> {
         let Some((subsets, loading)) = self.subsets.clone() else { bail!("it has no subsets") };
-        if loading == Loading::Concurrent && self.place.offset == "now" {
+        if loading == Loading::Concurrent && self.lacks_first_subsets() {
             self.ask_at_once(&subsets).await;
             return Ok(());
         }
@@ -50,42 +62,49 @@ impl Client {
         outcome
     }
 
-    /// As in Electric's client, a 409 replaces the handle and never the offset, and the last reply's offset is kept.
+    /// As in Electric's client, a 409 replaces the handle and never the offset, the last reply's offset is kept, and a
+    /// request that fails is repeated as it was.
     async fn ask_at_once(&mut self, subsets: &[Subset]) {
-        let delay = |most: u64| tokio::time::sleep(Duration::from_millis(rand::random_range(0..most)));
-        let delayed = |client: &Self, subset: Subset| {
-            let reply = client.fetch(client.nodes.choose(None).1, &subset);
-            async move {
-                delay(600).await;
-                let reply = reply.await;
-                delay(200).await;
-                (subset, reply)
-            }
-        };
-        let chosen = (0..3).filter_map(|_| subsets.choose(&mut rand::rng()).cloned());
-        let mut open: FuturesUnordered<_> = chosen.map(|subset| delayed(self, subset)).collect();
+        if self.open.is_empty() {
+            subsets.choose_multiple(&mut rand::rng(), 3).for_each(|subset| self.open_subset(subset.clone()));
+        }
         let mut since = now();
-        while let Some((subset, reply)) = open.next().await {
-            self.record_at(std::mem::replace(&mut since, now()), Event::Away { until: now() });
-            let used = reply.as_ref().ok().and_then(|(exchange, _)| exchange.handle.clone());
+        while let Some(joined) = self.open.join_next().await {
+            let OpenSubset { subset, place, expired, reply } = joined.expect("a request does not panic");
+            self.record_at(replace(&mut since, now()), Event::Away { until: now() });
             match reply.and_then(|reply| self.record_subset(subset.clone(), reply)) {
-                Ok((200, place)) => {
-                    self.adopt(place);
-                    continue;
+                Ok((200, next)) => self.adopt(next),
+                Ok((409, next)) => {
+                    (self.place.handle, self.expired) = (next.handle, place.handle.or(self.expired.take()));
+                    self.open_subset(subset);
                 }
-                Ok((409, place)) => {
-                    (self.place.handle, self.expired) = (place.handle, used.or(self.expired.take()))
+                outcome => {
+                    self.record(Event::Failure(format!("{outcome:?}")));
+                    let present = (replace(&mut self.place, place), replace(&mut self.expired, expired));
+                    self.open_subset(subset);
+                    (self.place, self.expired) = present;
                 }
-                Ok(_) => {}
-                Err(error) => self.record(Event::Failure(format!("{error:#}"))),
             }
-            open.push(delayed(self, subset));
         }
     }
 
+    fn open_subset(&mut self, subset: Subset) {
+        let delay = |most: u64| tokio::time::sleep(Duration::from_millis(rand::random_range(0..most)));
+        let (place, expired) = (self.place.clone(), self.expired.clone());
+        let reply = self.fetch(self.nodes.choose(None).1, &subset);
+        self.open.spawn(async move {
+            delay(600).await;
+            let reply = reply.await;
+            delay(200).await;
+            OpenSubset { subset, place, expired, reply }
+        });
+    }
+
+    /// An empty header leaves the client's own value.
     fn adopt(&mut self, place: Place) {
         let handle = place.handle.filter(|it| !it.is_empty()).or(self.place.handle.take());
-        self.place = Place { live: self.place.live, handle, ..place };
+        let offset = if place.offset.is_empty() { self.place.offset.clone() } else { place.offset };
+        self.place = Place { live: self.place.live, handle, offset, ..place };
     }
 
     fn fetch(
@@ -115,7 +134,7 @@ impl Client {
         let body = self.decoded(body.whole(&bytes))?;
         let (status, place) = (exchange.status, Place::after(&exchange));
         let is_adopted = self.is_on_demand();
-        let reply = if status == 200 { body } else { std::mem::replace(&mut exchange.refusal, body) };
+        let reply = if status == 200 { body } else { replace(&mut exchange.refusal, body) };
         self.record(Event::Subset { subset: Box::new(subset), exchange, reply, is_adopted });
         Ok((status, place))
     }

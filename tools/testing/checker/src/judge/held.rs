@@ -23,13 +23,11 @@ pub(super) struct Held {
 impl Held {
     /// A reply that is malformed, or that is earlier than its own offset, is reported with the subset.
     pub fn load(&mut self, exchange: &Exchange, reply: &str) {
-        let (Some(offset), Ok(reply)) = (position_after(exchange), serde_json::from_str::<Reply>(reply))
-        else {
-            return;
-        };
-        let read_at = reply.position().max(offset);
-        self.unanswered =
-            Some((self.unanswered.map_or(read_at, |(earliest, _)| earliest.min(read_at)), offset));
+        let Ok(reply) = serde_json::from_str::<Reply>(reply) else { return };
+        let (earliest, kept) = self.unanswered.unwrap_or((Position::MAX, 0));
+        let offset = position_after(exchange);
+        let read_at = reply.position().max(offset.unwrap_or(0));
+        self.unanswered = Some((earliest.min(read_at), offset.unwrap_or(kept)));
         for row in reply.data {
             self.loaded.insert(row.key.clone());
             self.rows.insert(row.key, row.value);

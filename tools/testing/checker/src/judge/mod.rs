@@ -384,9 +384,9 @@ impl<'a> Reading<'a> {
             }
             Event::Subset { exchange, reply, is_adopted, .. } if exchange.status == 200 => {
                 self.report.subsets += 1;
-                if let Some(position) = is_adopted.then(|| held::start(events)).flatten() {
+                if *is_adopted {
                     self.held.load(exchange, reply);
-                    stream.begin_without_rows(position);
+                    held::start(events).into_iter().for_each(|position| stream.begin_without_rows(position));
                     stream.note_subset();
                 }
             }

@@ -84,8 +84,12 @@ pub(super) fn check(events: &Events, results: &[Results]) -> Verdict {
         require!(is_allowed, Protocol, "{subset:?} was refused: {exchange:?}");
         return Ok(());
     }
+    // A reply to a late first request names no offset, and leaves the client the start that another reply gives it.
+    let names_none =
+        is_adopted.then(|| exchange.headers.get("electric-offset")).flatten().is_some_and(String::is_empty);
+    let kept = names_none.then(|| position_of(&exchange.offset).unwrap_or(0));
     let (Some(position), Ok(Reply { metadata, data })) =
-        (position_after(exchange), serde_json::from_str(reply))
+        (position_after(exchange).or(kept), serde_json::from_str(reply))
     else {
         return Err((Kind::Protocol, format!("not a subset's reply: {exchange:?}, {reply:.500}")));
     };
