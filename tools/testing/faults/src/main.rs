@@ -33,7 +33,7 @@ use sv_testbed::PostgresOptions;
 
 use crate::plan::Fault;
 use crate::role::Role;
-use crate::round::Outcome;
+use crate::round::{Outcome, RECOVERY};
 use crate::timetable::Timetable;
 use crate::workload::Workload;
 
@@ -88,7 +88,8 @@ struct Latency {
     /// The longest that a change may take while nothing is wrong.
     #[arg(long, default_value_t = 2000)]
     latency_ms: u64,
-    /// Counts a round even if the machine could not keep up its commits. Its nodes may then refuse requests.
+    /// Counts a round even if the machine could not keep up its commits. Its nodes may then refuse requests, and
+    /// take a minute over a first sync.
     #[arg(long)]
     any_load: bool,
 }
@@ -96,7 +97,8 @@ struct Latency {
 impl Latency {
     fn limits(&self) -> Limits {
         let latency = Duration::from_millis(self.latency_ms);
-        Limits { latency, first_sync: Some(latency + FIRST_SYNC), allows_refusals: self.any_load }
+        let first_sync = Some(if self.any_load { RECOVERY } else { latency + FIRST_SYNC });
+        Limits { latency, first_sync, allows_refusals: self.any_load }
     }
 }
 

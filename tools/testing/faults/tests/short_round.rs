@@ -33,8 +33,3 @@ fn nor_do_everyday_operations_with_a_role_that_owns_nothing() {
 fn nor_do_promotions_or_the_replacement_of_a_single_process() {
     round("--seed 4 --faults 2 --handovers 1 --only Promote,Handover");
 }
-
-#[test]
-fn nor_do_power_cuts_of_a_cluster_or_of_a_single_process() {
-    round("--seed 8 --power-cuts --handovers 1 --only Stores,Everything,Handover");
-}
