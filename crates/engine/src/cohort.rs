@@ -50,6 +50,8 @@ const FEWEST_DELTAS: usize = 256;
 /// A page has at least this much room for each value in the views that its members reach, up to the second figure.
 const BYTES_PER_VALUE: usize = 64;
 const WIDENED_PAGE_BYTES: usize = 1 << 20;
+/// Windows that reach fewer values than this are each opened at their own position.
+const MANY_VALUES: usize = 1024;
 
 /// One client's request.
 pub struct Member {
@@ -72,6 +74,8 @@ pub struct Cohort {
     target: Position,
     pages: usize,
     attempts: usize,
+    /// Whether the members are windows that reach many values.
+    opens_together: bool,
     /// It is `None` until the members' views are hydrated.
     reading: Option<Reading>,
 }
@@ -127,6 +131,7 @@ impl Cohort {
             target,
             pages,
             attempts: 0,
+            opens_together: false,
             reading: None,
         }
     }
@@ -148,6 +153,12 @@ impl Cohort {
         let mut members: Vec<_> = self.members.into_values().flatten().chain(self.passed_over).collect();
         members.sort_by(|a, b| a.from.cmp(&b.from));
         members
+    }
+
+    /// Where a member's changes are worked out from. Reading a large view's first rows at an old position looks in the
+    /// history of all its groups. So windows that have no margin all open at the cohort's start, and share that read.
+    fn start_of(&self, member: &Member) -> Position {
+        if self.opens_together && member.margin.is_none() { &self.start } else { &member.from }.complete()
     }
 
     fn asker(&self) -> Asker {
@@ -184,7 +195,7 @@ impl Cohort {
     }
 
     fn hydrate(
-        &self,
+        &mut self,
         context: &mut Context,
         pipelines: &mut Pipelines,
         budget: &mut Budget,
@@ -197,9 +208,10 @@ impl Cohort {
         if self.start.cursor().is_some() {
             reach.span = span;
         }
-        let page_bytes = self.page_bytes(context, &reach);
-        reach.span = self.affordable(context, &reach, page_bytes);
+        let (page_bytes, values) = (self.page_bytes(context, &reach), reach.values(&context.views));
+        reach.span = reach.with_deltas(&context.views, FEWEST_DELTAS.max(page_bytes / DELTA_BYTES));
         let plan = context.plans.get(self.task.plan);
+        self.opens_together = plan.plan.window.is_some() && values >= MANY_VALUES;
         let mut subscribers = Subscribers::new(plan);
         for id in ids {
             context.subscriptions.get(id).iter().for_each(|it| subscribers.add(plan, id, &it.params));
@@ -216,25 +228,8 @@ impl Cohort {
     /// Every page walks its members' views, and lists the groups that their values name, however few rows it then has
     /// room for. It must have room in proportion, or a backlog would take time in the product of the two sizes.
     fn page_bytes(&self, context: &Context, reach: &Reach) -> usize {
-        let views = reach.views().filter_map(|(_, id)| context.views.get(id));
-        let values: usize = views.map(|view| view.values.len()).sum();
+        let values = reach.values(&context.views);
         (self.pages * context.limits.page_bytes).max(WIDENED_PAGE_BYTES.min(BYTES_PER_VALUE * values))
-    }
-
-    /// The first part of the span, with about as many view deltas as a page has room for. A page may fill long before
-    /// its span ends, so locating the moves of a whole backlog for each page would take quadratic time.
-    fn affordable(&self, context: &Context, reach: &Reach, page_bytes: usize) -> Span {
-        let (plan, span) = (context.plans.get(self.task.plan), reach.span);
-        let most = FEWEST_DELTAS.max(page_bytes / DELTA_BYTES);
-        let views = reach
-            .changed_in(&context.views, span)
-            .filter_map(|(path, key)| context.views.find(plan.family(path), &key));
-        let mut positions =
-            Vec::from_iter(views.flat_map(|view| view.deltas_in(span).take(most + 1)).map(|it| it.position));
-        if positions.len() <= most {
-            return span;
-        }
-        Span { through: *positions.select_nth_unstable(most).1, ..span }
     }
 
     fn advance(
@@ -335,8 +330,7 @@ impl Cohort {
         let router = router(context, self.task, &reading.subscribers, &reading.reach);
         let span = Span { after: self.start.complete(), through: reading.end.begun() };
         let params = |id, position| {
-            let is_needed =
-                self.members.get(&id).is_some_and(|members| members[0].from.complete() < position);
+            let is_needed = self.members.get(&id).is_some_and(|it| self.start_of(&it[0]) < position);
             Some(&context.subscriptions.get(id).filter(|_| is_needed)?.params)
         };
         let in_order = self.start.cursor().is_some();
@@ -412,10 +406,11 @@ impl Cohort {
         // Those that the page has not reached keep their margins, and their windows are not read.
         let ahead = self.members.extract_if(.., |_, members| members[0].from.complete() > through);
         self.passed_over.extend(ahead.flat_map(|(_, members)| members));
-        let firsts = self.members.iter_mut().map(|(id, members)| (*id, &mut members[0]));
-        let starts = Vec::from_iter(firsts.map(|(id, it)| (id, it.from.complete(), it.margin.take())));
-        for (id, after, margin) in starts {
-            let margin = margin.or_else(|| context.windows.take_between_pages(id, after));
+        for id in Vec::from_iter(self.members.keys().copied()) {
+            let first = &mut self.members.get_mut(&id).expect("it has not been answered")[0];
+            let own = first.from.complete();
+            let margin = first.margin.take().or_else(|| context.windows.take_between_pages(id, own));
+            let after = if margin.is_some() { own } else { self.start_of(&self.members[&id][0]) };
             let bundles = routed.remove(&id).into_iter().flatten().chain(unfinished.clone()).collect();
             let start = (Span { after, through }, margin);
             if let Err(reason) = stages.add(context, (self.asker(), id), start, bundles) {

@@ -67,6 +67,23 @@ impl Reach {
         (0..).map(PathId).zip(&self.views).flat_map(|(path, ids)| ids.iter().map(move |id| (path, *id)))
     }
 
+    /// How many values the views have in all.
+    pub fn values(&self, views: &Views) -> usize {
+        self.views().filter_map(|(_, id)| views.get(id)).map(|view| view.values.len()).sum()
+    }
+
+    /// The first part of the span, with about so many view deltas. A page of catch-up may fill long before its span
+    /// ends, so locating the moves of a whole backlog for each page would take quadratic time.
+    pub fn with_deltas(&self, views: &Views, most: usize) -> Span {
+        let (span, views) = (self.span, self.views().filter_map(|(_, id)| views.get(id)));
+        let mut positions =
+            Vec::from_iter(views.flat_map(|view| view.deltas_in(span).take(most + 1)).map(|it| it.position));
+        if positions.len() <= most {
+            return span;
+        }
+        Span { through: *positions.select_nth_unstable(most).1, ..span }
+    }
+
     /// Those of the views that changed in a span.
     pub fn changed_in<'a>(&'a self, views: &'a Views, span: Span) -> impl Iterator<Item = ViewKey> + 'a {
         self.views().filter_map(move |(path, id)| {

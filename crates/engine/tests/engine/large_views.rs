@@ -5,7 +5,7 @@ use sv_model::TableId;
 
 use crate::database::{Database, Write};
 use crate::node::{LIMITS, Node};
-use crate::stories::TABLES;
+use crate::stories::{TABLES, VISIBLE};
 
 const PROJECTS: i64 = 110_000;
 
@@ -66,4 +66,34 @@ fn no_turn_lists_all_the_groups_and_they_are_those_of_the_position_that_is_read(
         assert_eq!(rows, Some(2), "round {round}");
         commit(node, [put(1, 7, 0, 7)]);
     }
+}
+
+#[test]
+fn windows_that_resume_together_from_different_positions_share_one_read_of_a_large_team() {
+    let node = &mut Node::new(Database::new(&TABLES), LIMITS);
+    let filter = |user: i64| format!("{} ORDER BY assignee LIMIT 3", VISIBLE.replace('?', &user.to_string()));
+    node.arrange("tasks", &filter(0));
+    commit(node, (0..2000).flat_map(|id| [put(0, id, id, 100 + id), put(1, id, 0, id)]));
+    commit(node, (0..20).map(|user| put(2, user, 0, user)));
+    // Each user leaves before a transaction that takes the first project from the team, and brings in one more task.
+    let mut requests = Vec::new();
+    for user in 0..20 {
+        requests.push((user, node.new_request(), Progress::Through(node.engine.mark().frontier())));
+        commit(node, [(1, user, None)]);
+    }
+    for (user, request, from) in requests.clone() {
+        let subscription = node.subscribe("tasks", &filter(user));
+        node.step(Input::CatchUp { request, subscription, from });
+    }
+    node.settle();
+    for (user, asked, _) in requests {
+        let events = node.effects.iter().find_map(|effect| match effect {
+            Effect::CaughtUp { request, events, .. } if *request == asked => Some(events.len() as i64),
+            _ => None,
+        });
+        assert_eq!(events, Some(2 * (20 - user)));
+    }
+    let is_of_team = |it: &&Effect| matches!(it, Effect::Read { request, .. } if request.groups.len() > 1000);
+    let reads = node.effects.iter().filter(is_of_team).count();
+    assert!(reads <= 6, "the team's groups were read {reads} times");
 }
