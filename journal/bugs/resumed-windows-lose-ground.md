@@ -10,6 +10,7 @@ A window that was ten times as far behind took a hundred times as long to resume
 - A group with many later changes had them sorted on disk again for each position at which it was read.
 - A client waited only 50 ms for a similar cohort. Pages that took longer than that were therefore not shared, which made them slower still.
 - A window's margin was kept for its next page for only 2 to 4 s. Once pages took longer, each began by reading the window at an old position, which made them longer still. So did each page that had not reached a client.
+- Each window was first read at its own position. Forty windows made forty reads of 50,000 groups, and each read looked in the history of every group that had changed since.
 
 ## Fix
 
@@ -17,18 +18,21 @@ An ordered read stops scanning when it has found its rows, or after 16 chunks. I
 
 Clients that are more than 16 MiB of log behind wait for up to 2 s to share a page. A window's margin now waits with its client's request, and a page does not read the windows that it has not reached.
 
-**What is left.** The forty windows have been tried only on four cores that were shared with other work, and had none idle. There 22 of them were not current after 30 s of load, and all were 13 s after it ended.
-Most of the time goes on each window's first read of 50,000 groups at an old position, which looks in the history of every group that has changed since.
+If a cohort's windows reach over 1,000 values, those that have no margin all open at the cohort's start, so they share one read. Each is then given only the events after its own position.
 
-On 24 mostly idle cores, `61b2d8a` passes the original script: all forty are current after 13.2 s, under load. That is still late, so [our copy](../../tests/known-issues/late/resumed-windows-lose-ground.mjs) now also asks for 2 s, and is expected to fail.
+**What is left.** On five cores that other work shared, the forty were current after 6.8 s under load, where they had lost ground and needed 53 s. One alone took 3.5 s on those cores, and 1.2 s on idle ones.
+The first client to come back has a cohort to itself, and the rest wait up to 2 s for it, so together they need about twice as long as one. They have not been timed on idle cores since, so
+[our copy of the script](../../tests/known-issues/late/resumed-windows-lose-ground.mjs), which asks for 2 s, is still expected to fail.
+The store could also keep each group's first key for a span of positions, which would make the one read that is left cheap. That has not been tried.
 
 ## Cost
 
 Such a client can wait that long behind a slow cohort of its own plan. An ordered read behind a long history now writes an undo to disk.
+A window that opens before its own position can meet a row that fails its filter there, and then refetches.
 
 ## Tests
 
-`old_positions.rs` in the store's tests counts the bytes that are read and written. Two tests in the engine's `backlogs.rs` count cohorts, and the reads of windows.
+`old_positions.rs` in the store's tests counts the bytes that are read and written. Two tests in the engine's `backlogs.rs` count cohorts, and the reads of windows. One in `large_views.rs` counts the reads of a team for twenty windows.
 
 ## Second reading
 

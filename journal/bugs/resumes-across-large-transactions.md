@@ -11,7 +11,8 @@ Each flip of the guard reads the whole table at an old position, and the store s
 ## Fix
 
 **It is only partly fixed.** One undo on disk [now serves every later position](resumed-windows-lose-ground.md). On four cores the guards then took 4.1 s, and the scans 2.9 s, where 2 s is promised.
-Nothing has been tried for the reading of the changes themselves.
+A profile of the resumes is flat: no function has over 8% of the samples, and the time goes on reading, merging and testing each of the 600,000 changes once. Only a store that could filter them, or a refetch in place of the resume, would be
+much quicker. Neither has been tried.
 
 ## Cost
 
