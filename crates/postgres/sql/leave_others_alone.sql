@@ -1,8 +1,6 @@
 -- Fails the script that it begins, if that would change or drop something that the engine did not make.
 SET LOCAL search_path = pg_catalog, pg_temp;
 SET LOCAL standard_conforming_strings = on;
--- psql can be set to go on after an error. This cursor is then still open, and fails the COMMIT.
-DECLARE refusal CURSOR WITH HOLD FOR SELECT current_setting('the script was refused, and has changed nothing');
 DO $$
 DECLARE
   listed text := (SELECT string_agg(pg_describe_object(classid, objid, 0), ', ' ORDER BY objid) FROM (
@@ -12,5 +10,4 @@ BEGIN
     RAISE USING ERRCODE = 'SV002', MESSAGE = format('the engine would have to change or drop what it did not make: %s. '
       'Fix: move or rename that, or give the engine another --name', listed);
   END IF;
-  EXECUTE 'CLOSE refusal';
 END $$;

@@ -176,6 +176,21 @@ BEGIN
   RETURN reader;
 END $$;
 
+-- Runs statements that take a role's rights. A member that does not inherit those, as a NOINHERIT installer on Postgres 15,
+-- gets them through a function that it gives to the role. No other transaction ever sees that function.
+CREATE OR REPLACE FUNCTION @name@.run_as(role name, statements text[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF statements <> '{}' AND NOT pg_has_role(role, 'USAGE') THEN
+    statements := ARRAY[
+      format('CREATE FUNCTION pg_temp.@name@_once() RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS %L',
+        format('BEGIN %s; DROP FUNCTION pg_temp.@name@_once(); END', array_to_string(statements, '; '))),
+      'GRANT EXECUTE ON FUNCTION pg_temp.@name@_once() TO PUBLIC',
+      format('ALTER FUNCTION pg_temp.@name@_once() OWNER TO %I', role),
+      'SELECT pg_temp.@name@_once()'];
+  END IF;
+  PERFORM @name@.run_without_triggers(statements);
+END $$;
+
 -- Makes a copy of `read_part` that runs as the table's reader, and returns its name. The copy is temporary, so it is
 -- in no dump and no other session can call it. The result is NULL if whoever installed this may not arrange it.
 CREATE OR REPLACE FUNCTION @name@.isolate_reads(root oid) RETURNS text LANGUAGE plpgsql SECURITY DEFINER
@@ -202,19 +217,19 @@ BEGIN
         AND pg_has_role(caller_name, relowner, 'USAGE') AND @name@.is_harmless_reader(root, relowner);
       IF NOT FOUND THEN RAISE insufficient_privilege; END IF;
     END IF;
+    PERFORM @name@.run_as(pg_get_userbyid(proowner), ARRAY['DROP FUNCTION ' || copy]) FROM pg_proc WHERE oid = to_regproc(copy);
     -- REASSIGN OWNED can give the copy to any role, and a table's owner can give its copy SECURITY INVOKER, a role or a
     -- search path. So it checks whom it runs as, and that only SECURITY DEFINER has made it so.
     PERFORM @name@.run_without_triggers(ARRAY[
-      format('CREATE OR REPLACE FUNCTION %s(query text, settings json) RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER AS %L',
+      format('CREATE FUNCTION %s(query text, settings json) RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER AS %L',
         copy, format($s$BEGIN IF pg_catalog.format('%%I %%I %%I', current_user, session_user, pg_catalog.current_setting('role'))
             OPERATOR(pg_catalog.<>) %L THEN RAISE insufficient_privilege; END IF; %s; END$s$,
           format('%I %I %I', reader, session_user, current_setting('role')), (SELECT prosrc FROM pg_proc WHERE oid = '@name@.read_part'::regproc))),
-      format('ALTER FUNCTION %s OWNER TO %I', copy, reader),
-      format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', copy),
-      format('GRANT EXECUTE ON FUNCTION %s TO %I', copy, caller_name)]);
+      format('ALTER FUNCTION %s OWNER TO %I', copy, reader)]);
     -- Default privileges may have given it to another table's owner, whose code runs in this session too.
-    PERFORM @name@.run_without_triggers(ARRAY(SELECT DISTINCT format('REVOKE ALL ON FUNCTION %s FROM %s CASCADE', copy, grantee::regrole)
-      FROM pg_proc, aclexplode(proacl) WHERE oid = to_regproc(copy) AND grantee NOT IN (0, proowner) AND pg_get_userbyid(grantee) <> caller_name));
+    PERFORM @name@.run_as(reader, ARRAY(SELECT DISTINCT format('REVOKE ALL ON FUNCTION %s FROM %s CASCADE', copy, grantee::regrole)
+        FROM pg_proc, aclexplode(proacl) WHERE oid = to_regproc(copy) AND grantee NOT IN (0, proowner))
+      || format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', copy) || format('GRANT EXECUTE ON FUNCTION %s TO %I', copy, caller_name));
     RETURN copy;
   EXCEPTION WHEN insufficient_privilege THEN
     IF exposed IS NOT NULL THEN

@@ -12,7 +12,7 @@ use crate::setup::{Server, drop_slot};
 
 /// Raise this whenever a script changes. An engine that finds a lower version installed runs the scripts again, and one
 /// that finds a higher version uses it. So keep what earlier builds call: see `docs/formats.md`.
-const VERSION: u32 = 27;
+const VERSION: u32 = 28;
 const SCRIPTS: &[&str] = &[
     include_str!("../sql/schema.sql"),
     include_str!("../sql/catalog_events.sql"),
@@ -33,17 +33,7 @@ const OTHERS_OBJECTS: &str = include_str!("../sql/others_objects.sql");
 /// Every script that installs, upgrades or drops the schema begins with this.
 const LEAVE_OTHERS_ALONE: &str = include_str!("../sql/leave_others_alone.sql");
 const DROP_SCHEMA: &str = include_str!("../sql/drop_schema.sql");
-/// An upgrade runs what it finds in the schema, such as a table's triggers, so its owner must not gain rights by that.
-/// The cursor fails the `COMMIT` if psql goes on after the error.
-const REQUIRE_OWN_SCHEMA: &str = "\
-DECLARE other_owner CURSOR WITH HOLD FOR SELECT current_setting('the script was refused, and has changed nothing');
-DO $$ BEGIN
-  IF NOT (SELECT rolsuper OR rolname = current_user FROM pg_catalog.pg_roles
-      WHERE oid = (SELECT nspowner FROM pg_catalog.pg_namespace WHERE nspname = '@name@')) THEN
-    RAISE 'run this as the owner of the schema @name@';
-  END IF;
-  EXECUTE 'CLOSE other_owner';
-END $$;\n";
+const REQUIRE_OWN_SCHEMA: &str = include_str!("../sql/require_own_schema.sql");
 
 pub const INSTALLATION: &str = "SELECT json_build_object('secret', secret, \
     'watchers', @name@.event_trigger_versions(), 'channel', @name@.events_publication_version(), 'facts', '@name@.facts'::regclass::oid::int8, \
@@ -167,31 +157,44 @@ pub fn publication_script(server: &Server, target: &Target) -> String {
 /// The script that a superuser runs on the engine's behalf. The triggers run with their owner's rights, so nothing
 /// that another role made is kept, and the engine's role may use the schema but not change it.
 pub fn administrator_script(server: &Server, target: &Target) -> String {
-    with_grants(server, target, &format!("{DROP_SCHEMA}{}\n{EVENT_TRIGGERS}", SCRIPTS.join("\n")))
+    // Making the schema fails if another role has made one since it was dropped.
+    let parts = [&[DROP_SCHEMA, "CREATE SCHEMA @name@;\n"], SCRIPTS, &[EVENT_TRIGGERS]].concat();
+    with_grants(server, target, &parts)
 }
 
 /// The script with which an administrator upgrades a schema that is [`SchemaState::Outdated`]. It keeps the tables and
 /// the event triggers, so that no client refetches.
 pub fn upgrade_script(server: &Server, target: &Target) -> String {
-    with_grants(server, target, &format!("{REQUIRE_OWN_SCHEMA}{}", SCRIPTS.join("\n")))
+    with_grants(server, target, &[&[REQUIRE_OWN_SCHEMA], SCRIPTS].concat())
 }
 
 /// The script that removes all that the engine has made, apart from the slot.
 pub fn uninstall_script(server: &Server, target: &Target) -> String {
-    let rest = include_str!("../sql/uninstall.sql");
-    render(server, target, &format!("BEGIN;\n{LEAVE_OTHERS_ALONE}{DROP_SCHEMA}{rest}COMMIT;"))
+    as_one_statement(server, target, &[DROP_SCHEMA, include_str!("../sql/uninstall.sql")], "")
 }
 
-fn with_grants(server: &Server, target: &Target, scripts: &str) -> String {
+/// psql can be set to go on after an error. A script is therefore one statement, so that nothing runs after a refusal.
+/// `last` is run as it is, since it may have a role's name.
+fn as_one_statement(server: &Server, target: &Target, scripts: &[&str], last: &str) -> String {
+    let unused = |tag: &String| !last.contains(tag);
+    let tag = (1..).map(|number| format!("$script{number}$")).find(unused).expect("they never run out");
+    let execute = |script: &&str| format!("EXECUTE $part$\n{}$part$;\n", render(server, target, script));
+    let parts = String::from_iter([LEAVE_OTHERS_ALONE].iter().chain(scripts).map(execute));
+    format!(
+        "BEGIN;\nDO {tag} BEGIN\nSET LOCAL standard_conforming_strings = on;\n{parts}{last}END {tag};\nCOMMIT;"
+    )
+}
+
+fn with_grants(server: &Server, target: &Target, scripts: &[&str]) -> String {
     let grants = format!(
         "GRANT USAGE ON SCHEMA {0} TO {1};\n\
          GRANT SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA {0} TO {1};\n\
          REVOKE INSERT, UPDATE, DELETE ON {0}.withdrawn FROM {1};\n\
          GRANT SELECT, UPDATE ON ALL SEQUENCES IN SCHEMA {0} TO {1};\n\
-         GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA {0} TO {1};",
+         GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA {0} TO {1};\n",
         target.name, server.role
     );
-    format!("BEGIN;\n{}{grants}\nCOMMIT;", render(server, target, &format!("{LEAVE_OTHERS_ALONE}{scripts}")))
+    as_one_statement(server, target, scripts, &grants)
 }
 
 /// Makes or repairs whatever needs it, apart from the slot.

@@ -35,6 +35,7 @@ mod ordinary_commands;
 mod other_histories;
 mod others_objects;
 mod passing;
+mod planted_code;
 mod printing;
 mod providers;
 mod publications;

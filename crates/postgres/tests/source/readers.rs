@@ -56,7 +56,7 @@ async fn the_engine_may_log_in_as_one_role_and_work_as_another(options: Postgres
 }
 
 /// A `REVOKE` by a role that lacks the rights of the function's owner only warns.
-async fn read_as_an_installer_that_inherits_nothing(options: PostgresOptions) -> Result<()> {
+async fn an_installer_that_inherits_nothing_keeps_others_from_a_readers_function(options: PostgresOptions) -> Result<()> {
     let postgres = Postgres::start_with(options).await?;
     postgres.execute("CREATE ROLE app LOGIN REPLICATION CREATEROLE NOINHERIT PASSWORD 'password'").await?;
     postgres.execute("CREATE DATABASE app OWNER app").await?;
@@ -72,20 +72,12 @@ async fn read_as_an_installer_that_inherits_nothing(options: PostgresOptions) ->
         !client.query_one(is_open, &[]).await?.get::<_, bool>(0),
         "anybody may call the reader's function"
     );
+    // The function is made again when a read finds that its reader lacks a right.
+    let isolate = "SELECT sharedview.isolate_reads('t'::regclass) IS NOT NULL";
+    for _ in 0..2 {
+        ensure!(client.query_one(isolate, &[]).await?.get::<_, bool>(0), "reads are no longer isolated");
+    }
     Ok(())
-}
-
-async fn an_installer_that_inherits_nothing_keeps_others_from_a_readers_function(
-    options: PostgresOptions,
-) -> Result<()> {
-    if options.version < 16 { Ok(()) } else { read_as_an_installer_that_inherits_nothing(options).await }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "anybody may call the reader's function")]
-async fn known_issue_on_postgres_15_an_installer_that_inherits_nothing_leaves_the_function_to_everybody() {
-    let options = PostgresOptions { version: 15, ..Default::default() };
-    read_as_an_installer_that_inherits_nothing(options).await.unwrap();
 }
 
 /// The usual recipe for dropping a role first gives what it owns to another, which may be a superuser.
