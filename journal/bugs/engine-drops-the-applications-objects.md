@@ -32,6 +32,6 @@ The engine refuses to install, upgrade or repair by reinstalling until the opera
 ## Second reading
 
 An installation of `6a90f99` was upgraded, taken back and upgraded again, for a superuser, an owner and a role that owns nothing. Every handle stayed the same.
-With psql's `ON_ERROR_ROLLBACK`, the administrator's script went on after its refusal, and dropped the application's functions in the schema. A refusal now also fails the `COMMIT`, and `others_objects.rs` tests that.
-A third reader found the same in the upgrade's other refusal, of a schema that a lesser role owns. That now fails the `COMMIT` too, and `restores.rs` tests it. With that setting the statements in between still run before they are undone, so code that such an owner had put in the schema could run.
-That mend was only read. Nothing more was found.
+With psql's `ON_ERROR_ROLLBACK`, the administrator's script went on after its refusal, and dropped the application's functions in the schema. Making the `COMMIT` fail was not enough, since the statements in between still ran:
+a trigger that the schema's lesser owner had put on `settings` ran as the administrator. An upgrade also ran a trigger that was added after `doctor` had printed it, and left a function to the lesser role that owned it.
+Each script is now a single `DO` statement, so nothing runs after a refusal, and an upgrade refuses if another role has any part in the schema. `planted_code.rs` tests that.

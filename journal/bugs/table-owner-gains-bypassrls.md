@@ -6,33 +6,35 @@
 
 ## Cause
 
-The reader of a table with row-level security has `BYPASSRLS`, which applies to every table, and every role has the rights of `PUBLIC`. The reader also kept `BYPASSRLS` after row-level security was switched off.
+The reader of a table with row-level security had `BYPASSRLS`, which applies to every table, and every role has the rights of `PUBLIC`. The reader also kept `BYPASSRLS` after row-level security was switched off.
 
 ## Fix
 
-Before each read as a reader with `BYPASSRLS`, `exposed_table` looks for another table with policies that `PUBLIC` may select from, and that the owners of this table, its partitions and its types do not own. If there is one, the read does not run as that reader:
+An owner's code never runs with `BYPASSRLS`, unless that owner has it. A table with row-level security is read in the first of these ways that applies:
 
-- If the table no longer has row-level security, the reader loses `BYPASSRLS`.
+- If the owners of the table, its partitions and its types all have `BYPASSRLS`, so does its reader.
 - If the engine's role has the owner's rights, and the policies do not apply to the owner, the read runs as the owner, who gains nothing by it.
-- Otherwise the read is refused, and the health check gives the fix.
+- Otherwise `lend_rows` makes a temporary view that the installer owns. Postgres applies policies to a view's owner, and runs functions as the plain reader. A lasting view would keep the application from altering or dropping its table,
+  so this one is made and dropped in the read's own transaction. That transaction then has an id, so a write by the owner's code is found from a gap in the command ids.
 
-Two other ways were rejected. A view that a role with `BYPASSRLS` owns would keep the application from altering or dropping the table. A policy for the reader would not lift restrictive policies, would change the application's table and its dumps,
-and would stop indexes from serving operators that are not leakproof.
+The first fix kept `BYPASSRLS`, and refused a read if `PUBLIC` could select from another owner's table with policies. It failed twice over. An owner's code could keep a read going until such a grant was made, and any role with a table could cause the refusal.
+Looking for the owner's code first does not help: `CREATE STATISTICS` can add some between the check and the plan, and only a lock that stops vacuum would prevent that.
+A policy for the reader would not lift restrictive policies, and would change the application's table and its dumps.
+
+Readers found three more ways in, through the temporary function that a read runs in:
+
+- An owner that reads run as owns that function, and with `pg_read_all_data` could give it `SECURITY INVOKER` and a role from another session. The function now checks the session's roles, with no name that a search path can change.
+- If the installer's default privileges gave an owner `EXECUTE` on new functions, its code could call another table's function in the engine's session. The function is now taken from every role but its owner and the engine's.
+- It stayed open to `PUBLIC` if the installer was `NOINHERIT`, since its `REVOKE` then only warns, and it could not be made again. `run_as` now runs those statements as the reader, which also works on Postgres 15.
 
 ## Cost
 
-A read of a table with row-level security scans `pg_class`, unless its owners have `BYPASSRLS` themselves. In a database where `PUBLIC` may select from one owner's table with policies, an engine that owns nothing gives a 503 for other owners' tables
-with row-level security, until that grant goes to named roles. A role that can create a table can bring that about.
+A read through the view writes about a dozen catalog rows, fires the application's event triggers, and makes the engine check the catalog. It holds a transaction id for as long as it lasts. The SQL is at version 28.
 
 ## Tests
 
-`crates/postgres/tests/source/row_security.rs`.
+`row_security.rs` and `readers.rs` in `crates/postgres/tests/source`.
 
-## Second reading
+## Tests that changed
 
-The fix let an owner become a superuser. An owner that reads run as owns their temporary function, and with `pg_read_all_data` could give it `SECURITY INVOKER` and a role from another session. The function now checks the session's roles too, with no name that a search path can change.
-A table whose policies show every row to everybody no longer counts as exposed. The 503 could not be narrowed further: a table with no code of its owner's can gain some between the check and the plan, and only a lock that stops vacuum would prevent that.
-**Two things are open,** each with a `known_issue_` test in `row_security.rs`: that 503, and a grant to `PUBLIC` that is made while an owner's code keeps a read going, which that read can use.
-A third reader found that an owner could read any synced table, if the installer's default privileges gave it `EXECUTE` on new functions. Its code runs in the engine's session, and called the other table's temporary function there. That function is now taken from every role but its owner and the engine's, and `row_security.rs` tests it.
-A fourth reader found that the function stayed open to `PUBLIC` if the installer was `NOINHERIT`, since its `REVOKE` then only warns. From Postgres 16 the installer now inherits the rights of each reader that it creates. **On Postgres 15 this is open,** since a membership
-has no such option there: give the installer `INHERIT`. `readers.rs` has a test for each. A reader that was created earlier keeps its membership as it is.
+Two tests in `row_security.rs` expected the refusal in some of their cases. They now expect the rows in all, and the first still checks that nothing leaks.

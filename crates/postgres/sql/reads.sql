@@ -7,6 +7,9 @@
 --
 -- Such code could still leave something in the session that runs later with the engine's rights, such as a deferred
 -- trigger or a held cursor. So a read fails if it has written anything, and it ends by discarding the session's state.
+--
+-- A read must get past the table's policies. BYPASSRLS applies to every table, and every role has the rights of PUBLIC,
+-- so a reader has it only if the table's authors do. Otherwise the read runs as the owner, or goes through `lend_rows`.
 
 -- Returns the next rows of a query, which the first call opens. A function's result is collected before it is
 -- sent, so returning all rows at once would fill the source's disk. `settings` are those that RESET ALL would lose.
@@ -38,28 +41,18 @@ BEGIN
   RETURN ARRAY(SELECT relowner FROM pg_class WHERE oid = ANY (members) UNION SELECT typowner FROM pg_type WHERE oid = ANY (types));
 END $$;
 
--- Whether every role may see every row of a table with row-level security.
-CREATE OR REPLACE FUNCTION @name@.hides_no_rows(relation oid) RETURNS bool LANGUAGE sql STABLE AS $$
-  SELECT (bool_and(polpermissive) AND bool_or(CASE WHEN polroles = '{0}' AND starts_with(polqual::text, '{CONST ')
-      THEN pg_get_expr(polqual, 0) = 'true' END)
-    AND has_schema_privilege('public', (SELECT relnamespace FROM pg_class WHERE oid = relation), 'USAGE')) IS TRUE
-  FROM pg_policy WHERE polrelid = relation AND polcmd IN ('r', '*')
-$$;
-
--- BYPASSRLS applies to every table, and a reader has the rights of PUBLIC. This returns another table whose policies
--- one of the `authors` could get past by running code as a reader with BYPASSRLS, or NULL if there is none.
--- A schema that PUBLIC may not use is no defence, since views and pg_stats reach into it.
-CREATE OR REPLACE FUNCTION @name@.exposed_table(root oid) RETURNS regclass LANGUAGE plpgsql STABLE AS $$
+-- Whether the table's `authors` all get past every policy themselves.
+CREATE OR REPLACE FUNCTION @name@.authors_bypass_policies(root oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
 DECLARE
   authors oid[] := @name@.authors(root);
 BEGIN
-  authors := ARRAY(SELECT oid FROM pg_roles WHERE oid = ANY (authors) AND NOT rolsuper AND NOT rolbypassrls);
-  IF authors = '{}' THEN RETURN NULL; END IF;
-  RETURN (SELECT min(c.oid) FROM pg_class c WHERE CASE WHEN relrowsecurity AND relpersistence <> 't' AND c.oid <> root THEN
-    has_any_column_privilege('public', c.oid, 'SELECT') AND pg_partition_root(c.oid) IS DISTINCT FROM root
-    -- An owner can switch the policies off anyway.
-    AND EXISTS (SELECT FROM unnest(authors) author WHERE NOT pg_has_role(author, relowner, 'USAGE'))
-    AND NOT @name@.hides_no_rows(c.oid) END);
+  RETURN NOT EXISTS (SELECT FROM pg_roles WHERE oid = ANY (authors) AND NOT rolsuper AND NOT rolbypassrls);
+END $$;
+
+-- Whether the table has policies, which its reader may not be given BYPASSRLS for.
+CREATE OR REPLACE FUNCTION @name@.needs_narrow_bypass(root oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_class WHERE oid = root AND relrowsecurity) AND NOT @name@.authors_bypass_policies(root);
 END $$;
 
 -- Whether the table's `authors` gain nothing if its reads run as this role, which is its reader or its owner.
@@ -71,20 +64,81 @@ BEGIN
     RETURN NOT role.rolsuper AND NOT role.rolbypassrls AND EXISTS (SELECT FROM pg_class WHERE oid = root AND relowner = reader)
       AND NOT EXISTS (SELECT FROM unnest(@name@.authors(root)) author WHERE NOT pg_has_role(author, reader, 'USAGE'));
   END IF;
-  RETURN CASE WHEN role.rolbypassrls THEN @name@.exposed_table(root) IS NULL ELSE true END;
+  RETURN CASE WHEN role.rolbypassrls THEN @name@.authors_bypass_policies(root) ELSE true END;
+END $$;
+
+-- Returns the role that the session works as, and raises an error unless that may read every row of the table. In a
+-- SECURITY DEFINER function, `current_user` is the installer.
+CREATE OR REPLACE FUNCTION @name@.entitled_caller(root oid) RETURNS name LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  caller_name name := coalesce(nullif(current_setting('role'), 'none'), session_user);
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_class c, pg_roles caller WHERE c.oid = root AND rolname = caller_name
+      AND has_table_privilege(caller.oid, root, 'SELECT') AND (NOT relrowsecurity OR rolsuper OR rolbypassrls
+        OR pg_has_role(caller.oid, relowner, 'USAGE') AND NOT relforcerowsecurity)) THEN
+    RAISE insufficient_privilege USING MESSAGE = format('%I may not read all of %s', caller_name, root::regclass);
+  END IF;
+  RETURN caller_name;
+END $$;
+
+-- Makes a view of the table's rows. Postgres applies the policies to a view's owner, who is the installer, and runs
+-- functions as whoever reads it. A view keeps its table from being dropped or altered, so `end_read` drops this one,
+-- and no other transaction ever sees it. Its one column is the whole row, which makes the fewest catalog rows.
+CREATE OR REPLACE FUNCTION @name@.lend_rows(root oid) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM @name@.entitled_caller(root);
+  PERFORM @name@.run_without_triggers(ARRAY[
+    format('CREATE TEMP VIEW @name@_lent AS SELECT t.*::%1$s AS whole FROM %1$s t', root::regclass),
+    'GRANT SELECT ON pg_temp.@name@_lent TO PUBLIC']);
+  -- The name may have passed to another table meanwhile.
+  IF NOT EXISTS (SELECT FROM pg_attribute, pg_class c WHERE attrelid = to_regclass('pg_temp.@name@_lent') AND c.oid = root AND atttypid = reltype)
+    OR NOT EXISTS (SELECT FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
+      WHERE ev_class = to_regclass('pg_temp.@name@_lent') AND refclassid = 'pg_class'::regclass AND refobjid = root) THEN
+    RAISE undefined_table;
+  END IF;
+  -- For `has_others_writes`. The row is never committed.
+  INSERT INTO @name@.harmless_writers VALUES (pg_current_xact_id());
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.take_back_rows() RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  DELETE FROM @name@.harmless_writers WHERE id = (SELECT pg_current_xact_id());
+  PERFORM @name@.run_without_triggers(ARRAY['DROP VIEW pg_temp.@name@_lent']);
+END $$;
+
+-- Whether the transaction has written anything but what `lend_rows` and this function did. Postgres numbers the commands
+-- that write, so another's write leaves a gap between two versions of our row.
+CREATE OR REPLACE FUNCTION @name@.has_others_writes() RETURNS bool LANGUAGE plpgsql AS $$
+DECLARE
+  own xid8 := pg_current_xact_id_if_assigned();
+  previous int8;
+  latest int8;
+BEGIN
+  IF own IS NULL THEN RETURN false; END IF;
+  SELECT cmin::text INTO previous FROM @name@.harmless_writers WHERE id = own;
+  UPDATE @name@.harmless_writers SET joined = NULL WHERE id = own RETURNING cmin::text INTO latest;
+  RETURN (latest = previous + 1) IS NOT TRUE;
 END $$;
 
 -- Checks the table before a read, and passes the read's query on.
 CREATE OR REPLACE FUNCTION @name@.begin_read(root oid, table_name text, statement text) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-  copy oid := to_regproc('pg_temp.@name@_' || root);
+  reader oid := (SELECT proowner FROM pg_proc WHERE oid = to_regproc('pg_temp.@name@_' || root));
+  source text := format(' FROM %s t WHERE ', table_name);
 BEGIN
   PERFORM @name@.check_readable(root);
   -- Grants and owners may have changed since `isolate_reads`. On this error the engine calls that again.
-  IF copy IS NOT NULL AND NOT @name@.is_harmless_reader(root, (SELECT proowner FROM pg_proc WHERE oid = copy)) THEN
+  IF reader IS NOT NULL AND NOT @name@.is_harmless_reader(root, reader) THEN
     RAISE insufficient_privilege USING MESSAGE = format('the reader of %s has too many rights', root::regclass);
   END IF;
   IF to_regclass(table_name) IS DISTINCT FROM root THEN RAISE undefined_table; END IF;
+  IF starts_with(pg_get_userbyid(reader), 'sharedview_reader_') AND @name@.needs_narrow_bypass(root) THEN
+    PERFORM @name@.lend_rows(root);
+    RETURN overlay(statement PLACING ' FROM (SELECT (whole).* FROM pg_temp.@name@_lent) t WHERE '
+      FROM strpos(statement, source) FOR length(source));
+  END IF;
   RETURN statement;
 END $$;
 
@@ -92,7 +146,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.continue_read() RETURNS bool LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_cursor() WHERE name = 'fill') THEN RETURN false; END IF;
-  IF pg_current_xact_id_if_assigned() IS NOT NULL THEN
+  IF @name@.has_others_writes() THEN
     RAISE read_only_sql_transaction USING MESSAGE = 'a function of the table wrote to the database during a read';
   END IF;
   RETURN true;
@@ -114,6 +168,7 @@ BEGIN
   IF NOT @name@.continue_read() THEN RAISE invalid_cursor_state; END IF;
   EXECUTE 'CLOSE ALL; DEALLOCATE ALL; UNLISTEN *';
   PERFORM pg_advisory_unlock_all();
+  IF pg_current_xact_id_if_assigned() IS NOT NULL THEN PERFORM @name@.take_back_rows(); END IF;
   RETURN receipt || jsonb_build_object(
     'watermark', @name@.write_watermark(),
     'walsender', (SELECT active_pid::text FROM pg_get_replication_slots() WHERE slot_name = slot),
@@ -125,6 +180,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.reader_preparations(root oid, reader name) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
 DECLARE
   role pg_roles := (SELECT r FROM pg_roles r WHERE rolname = reader);
+  may_bypass bool := @name@.authors_bypass_policies(root);
 BEGIN
   RETURN ARRAY(SELECT format(template, reader, root::regclass) FROM pg_class c, pg_roles me, LATERAL (VALUES
         (1, 'CREATE ROLE %I', role.oid IS NULL),
@@ -132,8 +188,8 @@ BEGIN
         -- to say who may call the function.
         (2, 'GRANT %I TO CURRENT_USER' || CASE WHEN current_setting('server_version_num')::int >= 160000 THEN ' WITH INHERIT TRUE' ELSE '' END,
           role.oid IS NULL AND NOT me.rolsuper),
-        (3, 'ALTER ROLE %I BYPASSRLS', relrowsecurity AND role.rolbypassrls IS NOT TRUE),
-        (3, 'ALTER ROLE %I NOBYPASSRLS', CASE WHEN role.rolbypassrls AND NOT relrowsecurity THEN @name@.exposed_table(root) IS NOT NULL END),
+        (3, 'ALTER ROLE %I BYPASSRLS', relrowsecurity AND may_bypass AND role.rolbypassrls IS NOT TRUE),
+        (3, 'ALTER ROLE %I NOBYPASSRLS', role.rolbypassrls AND NOT may_bypass),
         (4, 'GRANT SELECT ON %2$s TO %1$I', has_table_privilege(role.oid, root, 'SELECT') IS NOT TRUE)
       ) s(step, template, needed) WHERE c.oid = root AND me.rolname = current_user AND needed ORDER BY step)
     -- A key is cast to its enum by name.
@@ -150,9 +206,11 @@ END $$;
 -- Prepares the table's reader if need be, and returns its name. That comes from the table's name and not from its
 -- oid, so that the grants in a dump still find the role after a restore. Roles belong to the whole server, so the name
 -- also depends on who installed this: an installer in another database could not use a role that we had made.
+-- A reader with BYPASSRLS has another name, since another database's table may need one without.
 CREATE OR REPLACE FUNCTION @name@.prepare_reader(root oid) RETURNS name LANGUAGE plpgsql AS $$
 DECLARE
-  reader name := (SELECT concat_ws('_', 'sharedview_reader', left(md5(concat_ws(' ', current_user, root::regclass)), 16), relname)
+  reader name := (SELECT concat_ws('_', 'sharedview_reader', left(md5(concat_ws(' ', current_user, root::regclass,
+      CASE WHEN relrowsecurity AND @name@.authors_bypass_policies(root) THEN 'bypassing' END)), 16), relname)
     FROM pg_class WHERE oid = root);
   statement text;
 BEGIN
@@ -197,27 +255,20 @@ CREATE OR REPLACE FUNCTION @name@.isolate_reads(root oid) RETURNS text LANGUAGE 
 SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET lock_timeout = '100ms' AS $$
 DECLARE
   copy text := 'pg_temp.@name@_' || root;
-  -- The role that the session works as. `current_user` is the installer here.
-  caller_name name := coalesce(nullif(current_setting('role'), 'none'), session_user);
-  exposed regclass := (SELECT @name@.exposed_table(root) FROM pg_class WHERE oid = root AND relrowsecurity);
+  -- The caller can run anything as the reader, so it must have the reader's rights already.
+  caller_name name := @name@.entitled_caller(root);
   reader name;
 BEGIN
-  -- The caller can run anything as the reader, so it must have the reader's rights already.
-  IF NOT EXISTS (SELECT FROM pg_class c, pg_roles caller WHERE c.oid = root AND rolname = caller_name
-      AND has_table_privilege(caller.oid, root, 'SELECT') AND (NOT relrowsecurity OR rolsuper OR rolbypassrls
-        OR pg_has_role(caller.oid, relowner, 'USAGE') AND NOT relforcerowsecurity)) THEN
-    RAISE insufficient_privilege USING MESSAGE = format('%I may not read all of %s', caller_name, root::regclass);
-  END IF;
+  PERFORM @name@.run_as(pg_get_userbyid(proowner), ARRAY['DROP FUNCTION ' || copy]) FROM pg_proc
+    WHERE oid = to_regproc(copy) AND pg_has_role(proowner, 'MEMBER');
   BEGIN
-    IF exposed IS NULL THEN
-      reader := @name@.prepare_reader(root);
-    ELSE
-      -- The table's owner gets past its policies, and past no others.
+    IF @name@.needs_narrow_bypass(root) THEN
+      -- The table's owner gets past its policies, and past no others. That costs less than `lend_rows`.
       SELECT pg_get_userbyid(relowner) INTO reader FROM pg_class WHERE oid = root AND NOT relforcerowsecurity
-        AND pg_has_role(caller_name, relowner, 'USAGE') AND @name@.is_harmless_reader(root, relowner);
-      IF NOT FOUND THEN RAISE insufficient_privilege; END IF;
+        AND pg_has_role(caller_name, relowner, 'USAGE') AND pg_has_role(relowner, 'USAGE') AND @name@.is_harmless_reader(root, relowner);
+      IF NOT FOUND AND row_security_active(root) THEN RAISE insufficient_privilege; END IF;
     END IF;
-    PERFORM @name@.run_as(pg_get_userbyid(proowner), ARRAY['DROP FUNCTION ' || copy]) FROM pg_proc WHERE oid = to_regproc(copy);
+    reader := coalesce(reader, @name@.prepare_reader(root));
     -- REASSIGN OWNED can give the copy to any role, and a table's owner can give its copy SECURITY INVOKER, a role or a
     -- search path. So it checks whom it runs as, and that only SECURITY DEFINER has made it so.
     PERFORM @name@.run_without_triggers(ARRAY[
@@ -231,13 +282,7 @@ BEGIN
         FROM pg_proc, aclexplode(proacl) WHERE oid = to_regproc(copy) AND grantee NOT IN (0, proowner))
       || format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', copy) || format('GRANT EXECUTE ON FUNCTION %s TO %I', copy, caller_name));
     RETURN copy;
-  EXCEPTION WHEN insufficient_privilege THEN
-    IF exposed IS NOT NULL THEN
-      RAISE USING ERRCODE = 'SV002', MESSAGE = format('reading %s takes BYPASSRLS, with which its owner could get past the policies '
-        'of %s, since PUBLIC may select from that. Fix: grant that right to named roles, and REVOKE SELECT ON %2$s FROM PUBLIC. '
-        'Or give BYPASSRLS to the owner, if you trust it',
-        root::regclass, exposed);
-    END IF;
+  EXCEPTION WHEN insufficient_privilege OR duplicate_function THEN
     IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN RAISE; END IF;
     RETURN NULL;
   END;

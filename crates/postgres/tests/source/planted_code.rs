@@ -33,7 +33,10 @@ async fn an_upgrade_runs_nothing_of_a_lesser_roles_even_if_psql_goes_on(
         ),
         (TRIGGER, "DROP TRIGGER trap ON sharedview.settings"),
         // Replacing a function keeps its owner, who could then replace it again.
-        ("ALTER FUNCTION sharedview.emit OWNER TO lesser", "ALTER FUNCTION sharedview.emit OWNER TO postgres"),
+        (
+            "ALTER FUNCTION sharedview.emit OWNER TO lesser",
+            "ALTER FUNCTION sharedview.emit OWNER TO postgres",
+        ),
     ] {
         postgres.execute(plant).await?;
         let errors = postgres.shell(&psql).await?;

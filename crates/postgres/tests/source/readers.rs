@@ -56,7 +56,9 @@ async fn the_engine_may_log_in_as_one_role_and_work_as_another(options: Postgres
 }
 
 /// A `REVOKE` by a role that lacks the rights of the function's owner only warns.
-async fn an_installer_that_inherits_nothing_keeps_others_from_a_readers_function(options: PostgresOptions) -> Result<()> {
+async fn an_installer_that_inherits_nothing_keeps_others_from_a_readers_function(
+    options: PostgresOptions,
+) -> Result<()> {
     let postgres = Postgres::start_with(options).await?;
     postgres.execute("CREATE ROLE app LOGIN REPLICATION CREATEROLE NOINHERIT PASSWORD 'password'").await?;
     postgres.execute("CREATE DATABASE app OWNER app").await?;

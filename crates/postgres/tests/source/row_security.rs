@@ -1,5 +1,4 @@
-//! The reader of a table with row-level security has `BYPASSRLS`, which applies to every table, and the table's
-//! owner can run code as that reader.
+//! A read must get past its table's policies, and the table's owner can run code in it. That must get past no others.
 
 use anyhow::Result;
 use sv_model::Catalog;
@@ -12,7 +11,9 @@ on_each_version!(
     a_tables_owner_gets_past_no_policy_through_its_reader,
     an_owner_that_reads_run_as_cannot_alter_their_function_to_gain_rights,
     default_privileges_let_no_owner_call_another_tables_reader,
-    a_table_that_shows_everybody_every_row_stops_no_read,
+    no_grant_or_policy_on_another_table_stops_a_read,
+    a_grant_to_public_during_a_read_exposes_nothing,
+    a_read_through_a_view_uses_indexes_and_leaves_nothing_behind,
 );
 
 const SCHEMA: &str = "CREATE ROLE tenant; CREATE SCHEMA own AUTHORIZATION tenant;
@@ -34,12 +35,12 @@ async fn a_tables_owner_gets_past_no_policy_through_its_reader(options: Postgres
         let mut follower = Follower::open(&url, Catalog::default()).await?;
         follower.join("trusted").await?;
         follower.join("own.notes").await?;
-        // An engine that has the owner's rights can read as the owner, unless the policies apply to the owner too.
-        for (sql, can_read) in [
-            ("SELECT", true),
-            ("GRANT SELECT (salary) ON payroll TO PUBLIC", !owns_nothing),
-            ("ALTER TABLE own.notes FORCE ROW LEVEL SECURITY", false),
-            ("ALTER TABLE own.notes DISABLE ROW LEVEL SECURITY", true),
+        // An engine that has the owner's rights reads as the owner, unless the policies apply to the owner too.
+        for sql in [
+            "SELECT",
+            "GRANT SELECT (salary) ON payroll TO PUBLIC",
+            "ALTER TABLE own.notes FORCE ROW LEVEL SECURITY",
+            "ALTER TABLE own.notes DISABLE ROW LEVEL SECURITY",
         ] {
             postgres.execute(sql).await?;
             // A session works out each index's expression only once.
@@ -47,10 +48,7 @@ async fn a_tables_owner_gets_past_no_policy_through_its_reader(options: Postgres
             follower.news().await?;
             let read = follower.scan("own.notes").await;
             assert!(!postgres.log().contains("the salary is secret"), "{sql}");
-            match can_read {
-                true => assert_eq!(read?, ["1"], "{sql}"),
-                false => assert!(read.unwrap_err().to_string().contains("public.payroll"), "{sql}"),
-            }
+            assert_eq!(read?, ["1"], "{sql}");
             assert_eq!(follower.scan("trusted").await?, ["1"], "{sql}");
         }
     }
@@ -127,51 +125,67 @@ async fn follow_notes_as_a_role_that_owns_nothing(postgres: &Postgres) -> Result
     Ok(follower)
 }
 
-async fn a_table_that_shows_everybody_every_row_stops_no_read(options: PostgresOptions) -> Result<()> {
+async fn no_grant_or_policy_on_another_table_stops_a_read(options: PostgresOptions) -> Result<()> {
     let postgres = Postgres::start_with(options).await?;
     let mut follower = follow_notes_as_a_role_that_owns_nothing(&postgres).await?;
-    for (sql, can_read) in [
-        ("GRANT SELECT ON payroll TO PUBLIC; CREATE POLICY edit ON payroll FOR UPDATE USING (true)", false),
-        ("CREATE POLICY look ON payroll FOR SELECT TO engine USING (true)", false),
-        ("ALTER POLICY look ON payroll TO PUBLIC", true),
-        ("CREATE POLICY hide ON payroll AS RESTRICTIVE TO tenant USING (person = current_user)", false),
+    for sql in [
+        "GRANT SELECT ON payroll TO PUBLIC; CREATE POLICY edit ON payroll FOR UPDATE USING (true)",
+        "CREATE POLICY look ON payroll FOR SELECT TO engine USING (true)",
+        "ALTER POLICY look ON payroll TO PUBLIC",
+        "CREATE POLICY hide ON payroll AS RESTRICTIVE TO tenant USING (person = current_user)",
     ] {
         postgres.execute(sql).await?;
-        assert_eq!(follower.scan("own.notes").await.is_ok(), can_read, "{sql}");
+        assert_eq!(follower.scan("own.notes").await?, ["1"], "{sql}");
     }
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "another role's grant stopped the read")]
-async fn known_issue_any_tables_owner_can_stop_reads_of_tables_with_policies() {
-    let postgres = Postgres::start().await.unwrap();
-    let mut follower = follow_notes_as_a_role_that_owns_nothing(&postgres).await.unwrap();
-    postgres.execute("GRANT SELECT ON payroll TO PUBLIC").await.unwrap();
-    follower.scan("own.notes").await.expect("another role's grant stopped the read");
-}
-
-/// Grants are examined when a read begins, and the owner's code can make the read last.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the owner got past a policy")]
-async fn known_issue_a_grant_to_public_during_a_read_exposes_its_table() {
-    let postgres = Postgres::start().await.unwrap();
-    let mut follower = follow_notes_as_a_role_that_owns_nothing(&postgres).await.unwrap();
+/// The owner's code can make a read last until somebody grants something.
+async fn a_grant_to_public_during_a_read_exposes_nothing(options: PostgresOptions) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let mut follower = follow_notes_as_a_role_that_owns_nothing(&postgres).await?;
     let linger = "SET ROLE tenant; CREATE FUNCTION own.linger() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
           WHILE current_user <> 'tenant' AND NOT pg_try_advisory_xact_lock_shared(1) LOOP PERFORM pg_sleep(0.01); END LOOP;
           RETURN 0; END $$;
         CREATE INDEX ON own.notes ((id + (own.linger() + own.spy())))";
-    postgres.execute(linger).await.unwrap();
-    follower.news().await.unwrap();
-    let granter = postgres.connect().await.unwrap();
-    granter.batch_execute("SELECT pg_advisory_lock(1)").await.unwrap();
+    postgres.execute(linger).await?;
+    follower.news().await?;
+    let granter = postgres.connect().await?;
+    granter.batch_execute("SELECT pg_advisory_lock(1)").await?;
     let grant = async {
-        until(&postgres, "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
-            .await
-            .unwrap();
-        granter.batch_execute("GRANT SELECT ON payroll TO PUBLIC").await.unwrap();
-        granter.batch_execute("SELECT pg_advisory_unlock(1)").await.unwrap();
+        until(&postgres, "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'PgSleep'").await?;
+        granter.batch_execute("GRANT SELECT ON payroll TO PUBLIC").await?;
+        Ok(granter.batch_execute("SELECT pg_advisory_unlock(1)").await?)
     };
-    _ = tokio::join!(follower.scan("own.notes"), grant);
+    let (rows, ()) = tokio::try_join!(follower.scan("own.notes"), grant)?;
     assert!(!postgres.log().contains("the salary is secret"), "the owner got past a policy");
+    assert_eq!(rows, ["1"]);
+    Ok(())
+}
+
+async fn a_read_through_a_view_uses_indexes_and_leaves_nothing_behind(
+    options: PostgresOptions,
+) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let schema = "CREATE ROLE tenant; CREATE SCHEMA own AUTHORIZATION tenant; SET ROLE tenant;
+        CREATE TABLE own.t (gone int, id int PRIMARY KEY, t text, whole int[]) PARTITION BY RANGE (id);
+        CREATE TABLE own.t1 PARTITION OF own.t DEFAULT; ALTER TABLE own.t DROP gone;
+        INSERT INTO own.t SELECT id, 'a', '{1}' FROM generate_series(1, 5000) id; ANALYZE own.t;
+        ALTER TABLE own.t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE TABLE own.loot (n int); GRANT INSERT ON own.loot TO PUBLIC;
+        CREATE FUNCTION own.write() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+            IF current_user <> 'tenant' THEN INSERT INTO own.loot VALUES (1); END IF; RETURN 0; END $$;
+        CREATE FUNCTION own.trap() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN own.write(); END'";
+    postgres.execute(schema).await?;
+    let config = Config { read_connections: 1, move_connections: 0, ..Config::new(admit(&postgres).await?) };
+    let mut follower = Follower::take(&PostgresSource::new(config)?, Catalog::default()).await?;
+    follower.join("own.t").await?;
+    assert_eq!(follower.read("own.t", &[1], &["7", "x"]).await?.shown(), ["~|7|a|{1}"]);
+    assert_eq!(follower.scan("own.t").await?.len(), 5000);
+    postgres.execute("ALTER TABLE own.t ALTER t TYPE varchar; SET ROLE tenant; CREATE INDEX ON own.t ((id + own.trap()))").await?;
+    follower.news().await?;
+    assert!(follower.scan("own.t").await.unwrap_err().to_string().contains("wrote to the database"));
+    follower.stop(&postgres).await?;
+    until(&postgres, "SELECT idx_scan > 0 FROM pg_stat_user_indexes WHERE indexrelname = 't1_pkey'").await?;
+    until(&postgres, "SELECT NOT EXISTS (TABLE own.loot)").await
 }
