@@ -319,8 +319,9 @@ END $$;
 
 -- Returns `catalog_check::Beginning`. A leader calls it before it decodes anything. Whether dead links still count as
 -- accounted for depends on the transaction at which the stream first stops, so with any of those no check is due sooner.
-CREATE OR REPLACE FUNCTION @name@.begin_checks() RETURNS json LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION @name@.begin_checks(is_earlier_build bool DEFAULT true) RETURNS json LANGUAGE plpgsql AS $$
 BEGIN
+  IF is_earlier_build THEN UPDATE @name@.settings SET ignores_messages = NULL WHERE ignores_messages; END IF;
   PERFORM FROM @name@.judged FOR SHARE;
   PERFORM set_config('@name@.probe', pg_current_xact_id()::text, false);
   PERFORM @name@.request_check(), @name@.write_watermark();

@@ -21,7 +21,7 @@ DO $$ BEGIN PERFORM set_config('@name@.quiet', md5(secret || pg_current_xact_id(
 -- `channel` is the value that `events_publication_version` had when the history began.
 ALTER TABLE @name@.settings ADD IF NOT EXISTS channel text;
 -- Any role can write a logical message that the walsender fails on, so the engine does not ask for them. Earlier builds
--- did, and all leaders of a history must be sent the same transactions, so this is NULL in a history that one of those began.
+-- did, and a leader must be sent its predecessor's anchor, so this is NULL from when one of those leads until `detours.rs` sets it.
 ALTER TABLE @name@.settings ADD IF NOT EXISTS ignores_messages bool;
 ALTER TABLE @name@.settings ALTER ignores_messages SET DEFAULT true;
 

@@ -93,7 +93,7 @@ pub struct Beginning {
 }
 
 pub async fn begin(session: &SessionState) -> Result<Beginning> {
-    call(session, "SELECT @name@.begin_checks()", &[]).await
+    call(session, "SELECT @name@.begin_checks(false)", &[]).await
 }
 
 #[derive(Deserialize)]

@@ -33,7 +33,12 @@ pub mod code {
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("Postgres: {message} ({code})")]
-    Server { code: String, message: String },
+    Server {
+        code: String,
+        message: String,
+        /// What Postgres was doing, which for a walsender names the callback of `pgoutput`.
+        context: String,
+    },
     #[error("the connection to Postgres failed: {0}")]
     Io(#[from] std::io::Error),
     #[error("Postgres sent something unexpected: {0}")]
@@ -57,6 +62,8 @@ pub enum Error {
     UnannouncedMigration,
     #[error("so many relations are now followed that the engine reconnects, to stop polling the catalog")]
     SchemaGrown,
+    #[error("the engine reconnects, to stream with its usual options again")]
+    DetourOver,
     #[error("the connection did not reach the server whose log is being followed")]
     WrongServer,
     #[error("{0} has become the primary")]
@@ -97,7 +104,9 @@ impl Error {
 
     pub fn into_outage(self) -> Outage {
         match self {
-            Error::Server { code, message } if code == code::RIGHT_REVOKED => Outage::Misconfigured(message),
+            Error::Server { code, message, .. } if code == code::RIGHT_REVOKED => {
+                Outage::Misconfigured(message)
+            }
             Error::Misconfigured(message) => Outage::Misconfigured(message),
             Error::TableChanged(_) => Outage::Stale,
             Error::TableLocked(table) => Outage::TableLocked(table),
@@ -116,7 +125,7 @@ impl Error {
 impl From<Error> for IngestError {
     fn from(error: Error) -> IngestError {
         match error {
-            Error::Server { code, message } if code == code::REFUSED => IngestError::Invalid(message),
+            Error::Server { code, message, .. } if code == code::REFUSED => IngestError::Invalid(message),
 
             Error::SlotTaken => IngestError::NotLeader,
             other => other.into_outage().into(),

@@ -15,7 +15,8 @@
 //! relates a read's snapshot to log positions, and `locks` keeps a locked table from delaying the others.
 //!
 //! **Watching.** `monitor` polls for what the stream cannot show, and `symptoms` collects it for the health check.
-//! `stuck` decides when the slot must be replaced, and `money` notices a change of `lc_monetary`. `incarnations`
+//! `stuck` decides when the slot must be replaced, `detours` when the stream can have its usual options again, and
+//! `money` notices a change of `lc_monetary`. `incarnations`
 //! records in Postgres how far its history was broadcast. A crash loses that, and `restarts` then finds the crash.
 //!
 //! **Standbys.** `hosts` finds the primary among the URL's hosts, and notices when another takes its place.
@@ -31,6 +32,7 @@ mod collations;
 mod config;
 mod decoder;
 mod describe;
+mod detours;
 mod doctor;
 mod error;
 mod gate;

@@ -17,8 +17,8 @@ pub enum Output<'a> {
     Relation(Announcement),
     Change(TableId, RawChange<'a>),
     Truncate(Vec<TableId>),
-    /// A logical message. Any role can write these, so they are never read. They are asked for only in a history that
-    /// an earlier build began, which wrote its watermarks as messages.
+    /// A logical message. Any role can write these, so they are never read. They are asked for only just after
+    /// an earlier build has led, which wrote its watermarks as messages.
     Message,
     Other,
 }

@@ -55,6 +55,10 @@ pub struct AcquiredSlot {
     pub installation: Installation,
     pub money: MoneyLocale,
     pub detection: Detection,
+    /// Set if an earlier build may have been the last to lead. No such leader has broadcast anything after this position.
+    pub messages_end: Option<Position>,
+    /// Whether streaming is off because the stream has failed on a transaction that was still open.
+    pub avoids_open_transactions: bool,
 }
 
 /// The session as ingest uses it, through [`SourceSession`].

@@ -160,7 +160,7 @@ pub async fn uninstall(config: &Config) -> Result<(), IngestError> {
     let script = uninstall_script(&server, &target);
     let problem = match connection.script(&script).await {
         Err(error) if error.is(code::INSUFFICIENT_PRIVILEGE) => format!("run as a superuser:\n{script}"),
-        Err(Error::Server { code, message }) if code == code::RIGHT_REVOKED => message,
+        Err(Error::Server { code, message, .. }) if code == code::RIGHT_REVOKED => message,
         other => return Ok(other?),
     };
     Err(Outage::Misconfigured(format!("the slot is gone. For the rest, {problem}")).into())

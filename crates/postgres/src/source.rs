@@ -12,6 +12,7 @@ use sv_ports::{IngestError, Kinship, OpenedSource, Outage, Source, SourceHealth,
 use crate::catalog_check::Detection;
 use crate::client::{Address, Connection, answered};
 use crate::config::{Config, Target};
+use crate::detours::{self, Options};
 use crate::doctor::{Finding, Severity, examine};
 use crate::error::{Error, Result, code};
 use crate::hosts::{Primary, START_TIME};
@@ -153,6 +154,14 @@ impl PostgresSource {
         );
         monitor::spawn(control, session.clone());
         promotion::spawn(session.clone());
+        session
+            .acquired
+            .messages_end
+            .into_iter()
+            .for_each(|end| detours::outlast_messages(session.clone(), end));
+        if session.acquired.avoids_open_transactions {
+            detours::outlast_open_transactions(session.clone());
+        }
         let probed = session.clone();
         tokio::spawn(async move { probed.during(probed.pool.probe()).await });
         *self.stage.lock() = Stage::Open(Arc::downgrade(&session));
@@ -209,7 +218,12 @@ impl PostgresSource {
         let [money] = first_row(&mut replication, &format!("SELECT {}", money::LOCALE)).await?;
         let money: MoneyLocale =
             serde_json::from_str(&money).map_err(|error| Error::Protocol(error.to_string()))?;
-        let streaming = !self.has_spool_failed.load(Ordering::Relaxed);
+        let wanted = Options {
+            streaming: !self.has_spool_failed.load(Ordering::Relaxed),
+            messages: messages == "true",
+        };
+        let Options { streaming, messages } =
+            self.stuck.choose(wanted, inspected.slot.as_ref().map(Slot::start).unwrap_or_default());
         if streaming {
             let [_] = first_row(&mut replication, SMALL_BLOCKS).await?;
         }
@@ -236,6 +250,10 @@ impl PostgresSource {
             self.stuck.note(&error, start);
             return Err(error);
         }
+        let messages_end = match wanted.messages {
+            true => Some(control.json("SELECT to_json(pg_current_wal_insert_lsn() - '0/0')", &[]).await?),
+            false => None,
+        };
         // Without failover slots, a slot on a promoted standby is a new one, or a copy that may have missed changes.
         let timeline =
             if inspected.has_failover_slots() { String::new() } else { format!("timeline {timeline} ") };
@@ -244,7 +262,18 @@ impl PostgresSource {
         let primary = Primary { address: address.clone(), server };
         Ok((
             replication,
-            AcquiredSlot { primary, slot, walsender, identity, start, installation, money, detection },
+            AcquiredSlot {
+                primary,
+                slot,
+                walsender,
+                identity,
+                start,
+                installation,
+                money,
+                detection,
+                messages_end,
+                avoids_open_transactions: wanted.streaming && !streaming,
+            },
         ))
     }
 }

@@ -68,6 +68,7 @@ pub fn spawn(
             decoded: Decoded::default(),
             commits: Vec::new(),
             carried: Vec::new(),
+            withheld: None,
         };
         let error = tokio::select! {
             Err(error) = shared.during(stream.run()) => error,
@@ -106,6 +107,8 @@ struct Stream<'a> {
     commits: Vec<(Position, Xid)>,
     /// What [`Decoder::take_carried`] has returned, until the slot has passed it.
     carried: Vec<Range<Position>>,
+    /// A transaction that has had only messages so far, and that a leader which asks for none may not be sent.
+    withheld: Option<Anchor>,
 }
 
 /// Why decoding has stopped before the end of what has arrived.
@@ -217,6 +220,8 @@ impl Stream<'_> {
     /// Decodes all that has arrived, unless it must stop sooner.
     fn decode(&mut self, decoder: &mut Decoder, notices: &mut CatalogNotices<'_>) -> Result<Option<Stop>> {
         let events = &mut self.decoded.events;
+        let is_past_messages =
+            |position| self.session.acquired.messages_end.is_some_and(|end| position > end);
         while let Some((tag, mut body)) = self.connection.buffered() {
             match tag {
                 b'd' => {}
@@ -237,7 +242,15 @@ impl Stream<'_> {
                     let (lsn, _end_of_log) = (Position(body.u64()?), body.u64()?);
                     self.sent_micros = Some(body.u64()? as i64);
                     match Frame::parse(body, self.spools.is_in_block())? {
+                        Frame::Whole(Output::Begin(anchor)) if is_past_messages(anchor.position) => {
+                            self.withheld = Some(anchor)
+                        }
+                        Frame::Whole(Output::Message | Output::Other) => {}
+                        Frame::Whole(Output::Commit) if self.withheld.is_some() => self.withheld = None,
                         Frame::Whole(output) => {
+                            if let Some(anchor) = self.withheld.take() {
+                                decoder.decode(Output::Begin(anchor), lsn, events)?;
+                            }
                             if let (Output::Commit, Some(begun)) = (&output, decoder.transaction()) {
                                 self.commits.push((begun.position, begun.xid));
                                 self.position = begun.position;
@@ -259,6 +272,7 @@ impl Stream<'_> {
                                         || self.announced.get(&table).map(guess).unwrap_or_default();
                                     self.spools.push_change(origin, (table, change, tuples), key_columns)?;
                                 }
+                                Output::Message if is_past_messages(lsn) => {}
                                 output => {
                                     if let Output::Relation(announcement) = output {
                                         self.announced.insert(announcement.table, announcement);
@@ -277,7 +291,7 @@ impl Stream<'_> {
                     // commit.
                     let complete = Position(body.u64()?).before();
                     self.sent_micros = Some(body.u64()? as i64);
-                    if decoder.transaction().is_none() {
+                    if decoder.transaction().is_none() && self.withheld.is_none() {
                         self.position = self.position.max(decoder.limit_progress(complete));
                         events.push(SourceEvent::Progress(self.position));
                     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sv_model::Position;
 
+use crate::detours::Options;
 use crate::error::{Error, code};
 
 /// How many sessions in a row must fail at one place, with an error that might have been a passing one.
@@ -16,35 +17,61 @@ const NOT_THE_LOGS_FAULT: [&str; 6] = ["08", "25", "40", "53", "55", "57"];
 
 /// Remembers, from one session to the next, where the stream has been failing.
 #[derive(Clone, Default)]
-pub struct Stuck(Arc<Mutex<Failures>>);
+pub struct Stuck {
+    failures: Arc<Mutex<Failures>>,
+    /// Those of the latest session.
+    options: Arc<Mutex<Options>>,
+}
 
 #[derive(Default)]
 struct Failures {
     /// The furthest that any of the failed sessions got.
     reached: Position,
     count: u32,
+    /// The options that may be all that is wrong.
+    blamed: Options,
 }
 
 impl Stuck {
     pub fn note(&self, streaming_error: &Error, reached: Position) {
-        if !matches!(streaming_error, Error::Server { .. })
-            || NOT_THE_LOGS_FAULT.iter().any(|class| streaming_error.is(class))
-        {
+        let Error::Server { context, .. } = streaming_error else { return };
+        if NOT_THE_LOGS_FAULT.iter().any(|class| streaming_error.is(class)) {
             return;
         }
-        let mut failures = self.0.lock();
+        let options = *self.options.lock();
+        let mut failures = self.failures.lock();
         if reached > failures.reached {
-            *failures = Failures { reached, count: 0 };
+            (failures.reached, failures.count) = (reached, 0);
+        }
+        // A message is not needed, and an open transaction may never commit. No language translates a callback's name.
+        if options.messages && context.contains("message") {
+            return failures.blamed.messages = true;
+        } else if options.streaming && context.contains("stream_") {
+            return failures.blamed.streaming = true;
         }
         // The first is a change from a time when the publication did not exist, which is an error before Postgres 18.
         let is_certain = streaming_error.is(code::UNDEFINED_OBJECT) || streaming_error.is_unprintable();
         failures.count = if is_certain { ATTEMPTS } else { failures.count + 1 };
     }
 
+    /// The options for a session whose slot starts here: those `wanted`, less any that the stream has failed on since.
+    pub fn choose(&self, wanted: Options, start: Position) -> Options {
+        let mut failures = self.failures.lock();
+        if start > failures.reached {
+            failures.blamed = Options::default();
+        }
+        let Options { streaming, messages } = failures.blamed;
+        let chosen =
+            Options { streaming: wanted.streaming && !streaming, messages: wanted.messages && !messages };
+        drop(failures);
+        *self.options.lock() = chosen;
+        chosen
+    }
+
     /// Whether to replace a slot that starts here. One that starts further on has been replaced already, by
     /// another ingester.
     pub fn take(&self, start: Position) -> bool {
-        let mut failures = self.0.lock();
+        let mut failures = self.failures.lock();
         failures.count >= ATTEMPTS && start <= std::mem::take(&mut *failures).reached
     }
 }

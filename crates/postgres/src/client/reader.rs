@@ -62,7 +62,8 @@ impl<'a> Reader<'a> {
 
     /// Reads an ErrorResponse. A table's owner can choose the names in its message, and even raise one.
     pub fn into_error(self) -> Error {
-        let [code, message] = [b'C', b'M'].map(|tag| one_line(&String::from_utf8_lossy(self.field(tag))));
-        Error::Server { code, message }
+        let [code, message, context] =
+            [b'C', b'M', b'W'].map(|tag| one_line(&String::from_utf8_lossy(self.field(tag))));
+        Error::Server { code, message, context }
     }
 }

@@ -18,6 +18,7 @@ on_each_version!(
     a_slot_that_cannot_go_on_is_replaced,
     a_slot_is_replaced_once_however_many_have_failed_on_it,
     a_slot_is_replaced_though_each_session_fails_before_it_reads_why,
+    a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits,
     a_table_whose_definition_cannot_be_streamed_is_refused,
     a_migration_to_such_a_definition_costs_only_its_table,
     even_without_event_triggers,
@@ -173,6 +174,43 @@ async fn a_slot_is_replaced_though_each_session_fails_before_it_reads_why(
     };
     sv_testbed::eventually("a new slot", LIMIT, attempt).await?;
     assert!(sessions.get() <= 10, "the slot was not replaced");
+    Ok(())
+}
+
+async fn a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits(
+    options: PostgresOptions,
+) -> Result<()> {
+    let initdb_arguments = vec!["--encoding=SQL_ASCII".into(), "--locale=C".into()];
+    let options = PostgresOptions { initdb_arguments, ..options }.set("logical_decoding_work_mem", "64kB");
+    let (postgres, mut follower) = start(options, SCHEMA).await?;
+    follower.join("t").await?;
+    let (catalog, writer) = (follower.catalog.clone(), postgres.connect().await?);
+    follower.stop(&postgres).await?;
+    let source = PostgresSource::new(Config::new(postgres.url()))?;
+    let mut follower = Follower::take(&source, catalog.clone()).await?;
+    for (id, end) in [(1, "ROLLBACK"), (2, "COMMIT")] {
+        let large =
+            r"BEGIN; INSERT INTO t VALUES (0, E'\x81'); INSERT INTO other SELECT generate_series(1, 5000)";
+        writer.batch_execute(large).await?;
+        // This flushes the WAL.
+        postgres.execute(&format!("INSERT INTO t VALUES ({id})")).await?;
+        follower.end().await?;
+        // A new slot would wait for the writer.
+        follower = tokio::time::timeout(LIMIT, Follower::take(&source, catalog.clone())).await??;
+        assert!(follower.news().await?.contains(&format!("> {id}|~")));
+        writer.batch_execute(end).await?;
+        // The session ends in either case, so that large transactions are streamed again.
+        let go_on = async {
+            while follower.step().await.is_ok() {
+                follower.opened.session.acknowledge(follower.position);
+            }
+        };
+        tokio::time::timeout(LIMIT, go_on).await?;
+        let reached = follower.position;
+        follower = Follower::take(&source, catalog.clone()).await?;
+        assert_eq!(follower.opened.start > reached, end == "COMMIT");
+        follower.news().await?;
+    }
     Ok(())
 }
 

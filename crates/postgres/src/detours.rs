@@ -1,0 +1,87 @@
+//! Options that the stream has only until the slot is past the reason for them. The session then ends, and the next has
+//! the usual ones.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sv_model::{Position, Priority};
+use tokio::time::sleep;
+
+use crate::error::{Error, Result};
+use crate::session::SessionState;
+
+const INTERVAL: Duration = Duration::from_millis(500);
+/// A session that no longer needs messages ignores them for this long, so that it does not end in the midst of an upgrade.
+const LINGER: Duration = Duration::from_secs(300);
+
+/// The slot moves only behind a transaction, so this commits one.
+const HAS_PASSED: &str = "SELECT to_json(EXISTS (SELECT FROM pg_replication_slots \
+    WHERE slot_name = $1 AND confirmed_flush_lsn - '0/0' > $2)) FROM @name@.write_watermark()";
+const IGNORE_MESSAGES: &str = "WITH done AS (UPDATE @name@.settings SET ignores_messages = true) \
+    SELECT NULL FROM @name@.require_slot($1, $2)";
+
+/// What is asked of `pgoutput`.
+#[derive(Clone, Copy, Default)]
+pub struct Options {
+    /// Whether large transactions are sent while they are open.
+    pub streaming: bool,
+    /// Earlier builds asked for logical messages, so the anchor that one has left may be a transaction of nothing else.
+    pub messages: bool,
+}
+
+/// Ends a session without streaming once the transactions that are now open are behind the slot, since the stream failed
+/// on one of them.
+pub fn outlast_open_transactions(session: Arc<SessionState>) {
+    spawn(session, |session| async move {
+        let ours: String =
+            session.call(Priority::Move, "SELECT to_json(pg_current_xact_id()::text)", &[]).await?;
+        let end = "SELECT CASE WHEN pg_snapshot_xmin(pg_current_snapshot()) > $1::xid8 \
+            THEN pg_current_wal_insert_lsn() - '0/0' END";
+        loop {
+            match session.call(Priority::Move, end, &[&ours]).await? {
+                Some(end) => return pass(&session, end).await,
+                None => sleep(INTERVAL).await,
+            }
+        }
+    });
+}
+
+/// Records that no leader needs messages any more. That is so once the slot has passed `end`, since the anchor is after
+/// the slot, and the stream gives no transaction of messages alone after `end`.
+pub fn outlast_messages(session: Arc<SessionState>, end: Position) {
+    spawn(session, move |session| async move {
+        pass(&session, end).await?;
+        let slot = [&*session.acquired.slot, &session.acquired.walsender];
+        session.call::<()>(Priority::Move, IGNORE_MESSAGES, &slot).await?;
+        sleep(LINGER).await;
+        Ok(())
+    });
+}
+
+/// Ends the session once `wait` has succeeded. It is tried again after any failure.
+fn spawn<F: Future<Output = Result<()>> + Send>(
+    session: Arc<SessionState>,
+    wait: impl Fn(Arc<SessionState>) -> F + Send + Sync + 'static,
+) {
+    let waited = session.clone();
+    let attempts = async move {
+        while wait(waited.clone()).await.is_err() {
+            sleep(INTERVAL).await;
+        }
+        Ok(())
+    };
+    tokio::spawn(async move {
+        _ = session.during(attempts).await;
+        session.end(Error::DetourOver);
+    });
+}
+
+async fn pass(session: &SessionState, end: Position) -> Result<()> {
+    while !session
+        .call::<bool>(Priority::Move, HAS_PASSED, &[&session.acquired.slot, &end.to_string()])
+        .await?
+    {
+        sleep(INTERVAL).await;
+    }
+    Ok(())
+}
