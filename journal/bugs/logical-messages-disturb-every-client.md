@@ -12,12 +12,15 @@ The engine wrote its watermarks and anchors as logical messages, and so asked Po
 
 A watermark is a row of the table `facts`, as a catalog event is, and the stream is started with `messages 'false'`.
 
-All leaders of a history must be sent the same transactions, or the proof of continuity fails. So `settings.ignores_messages` says which kind a history is. One that an earlier build began keeps its messages, and an upgrade costs no refetch. It also keeps these
-bugs, until the history ends or `sharedview uninstall` is run.
+A leader must be sent its predecessor's anchor, or the proof of continuity fails, and an earlier build's anchor may be a transaction of messages alone. So an earlier build's call of `begin_checks` clears `settings.ignores_messages`, and the next leader
+asks for messages. It drops those that commit after it took the slot, so none becomes its anchor. Once the slot has passed that place it sets the flag, and five minutes later it reconnects. If a message ends the stream before that, the next session asks for none, and keeps the slot.
+At first the flag was set only by a new history, which left the bugs in every installation that had been upgraded.
 
 ## Cost
 
-Each fill inserts and deletes a small row, which autovacuum removes, where it used to write a message. That has not been measured. Another publication `FOR ALL TABLES` carries those rows too. If an earlier build leads a history that this one began, a change of leader between the two can make every client refetch.
+Each fill inserts and deletes a small row, which autovacuum removes, where it used to write a message. That has not been measured. Another publication `FOR ALL TABLES` carries those rows too.
+In the five minutes after an upgrade, a large message still passes through the ingester's memory. If the application commits transactions of messages alone, every client can refetch when an earlier build takes over,
+or when the leader changes in the second before the flag is set.
 
 ## Tests
 
@@ -26,4 +29,7 @@ Each fill inserts and deletes a small row, which autovacuum removes, where it us
 ## Second reading
 
 `6a90f99` reads the new watermarks, so going back to it after an upgrade cost no refetch. By reading, a watermark's position still lies between the commits that its fill saw and its own, and its commit waits for no standby.
-**A history that an earlier build began is still open,** as `known_issue_a_message_can_end_the_stream_of_a_history_that_an_earlier_build_began` shows. The test of such a history relied on a catalog check having ended, and no longer does.
+
+## Tests that changed
+
+A test expected messages to be streamed throughout a history that an earlier build began. It now expects those that such a build may have broadcast, and no others.

@@ -14,10 +14,13 @@ Both are silent, and a deadline was all that told them apart. The statements tha
 After 2 s of silence, the ingester asks on another connection what the read's backend is doing. If it is working, the fill's readers get an empty part, which restarts their deadlines. If it is found waiting for the engine
 four times with nothing heard in between, the read fails, and is made again on another connection. This covers all of a read's statements.
 
+A backend that hangs in the middle of a statement looks like a slow one, since `pg_stat_activity` shows no progress of either. So a read that has been silent for 60 s, or 300 s without an index, is cancelled and fails.
+The next such read of that table is allowed twice as long, so a slow one still ends.
+
 ## Cost
 
 One more statement when a pooled connection opens, and one small query every 2 s for each silent read. A lost connection still delays its clients by 8 s, or by 20 s if the idle ones were lost with it.
-A backend that hangs in the middle of a statement looks like a slow one, so its readers wait until it goes on or is terminated. They used to try again after 120 s (`known_issue_…` in `silences.rs`). Earlier builds take an empty part as any other.
+A hung backend delays its clients by that minute. A read that is silent for longer than that is repeated, and takes up to three times its own length the first time. Earlier builds take an empty part as any other.
 
 ## Tests
 
@@ -25,7 +28,7 @@ A backend that hangs in the middle of a statement looks like a slow one, so its 
 
 ## Tests that changed
 
-The `postgres` crate's tests count only the parts of a fill that have rows, since on a slow machine there may now be empty ones.
+The `postgres` crate's tests count only the parts of a fill that have rows, since on a slow machine there may now be empty ones. The expected failure for a hung backend became a test that allows a read 3 s of silence.
 
 ## Second reading
 

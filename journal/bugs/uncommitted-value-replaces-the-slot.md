@@ -1,17 +1,22 @@
-# A value that never committed replaces the slot (open)
+# A value that never committed replaced the slot
 
 ## How it showed
 
-A transaction writes a value that Postgres cannot print, stays open, and is rolled back. Every client waits for as long as it is open, and then refetches.
+`source/uncommitted-value-replaces-the-slot`. A large transaction wrote a value that Postgres cannot print, stayed open, and was rolled back. Every client waited for as long as it was open, and then refetched.
 
 ## Cause
 
-Open transactions are streamed, so the engine meets the error before any commit, and drops its slot. The new slot waits for that very transaction. This is from reading the code.
+Open transactions are streamed, so the engine met the error before any commit, and dropped its slot. The new slot waited for that very transaction.
 
 ## Fix
 
-None has been tried yet.
+The error's context names the callback of `pgoutput` that failed. If that is one for open transactions, the failure is not held against the slot, and the next session has streaming off. Postgres then prints only what commits.
+That session ends once the transactions that were open at its start are behind the slot, so that streaming is on again. If the value does commit, the stream fails again, and the slot is replaced as before.
+
+## Cost
+
+Two reconnections. Between them, a large transaction is sent whole at its commit, which delays the commits behind it. Each ingester learns this for itself, so a standby that takes over fails once too.
 
 ## Tests
 
-Expected to fail: [`source/uncommitted-value-replaces-the-slot`](../../tests/known-issues/source/uncommitted-value-replaces-the-slot.mjs).
+`a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits` in `crates/postgres/tests/source/slot.rs`.

@@ -33,13 +33,14 @@ END $$;
 
 -- Takes a table that `lacks_identity` out of our publication, where Postgres would refuse its updates and deletes. It
 -- comes back at its next use. The event triggers deal with a followed table themselves, and prepare its new partitions.
+-- The same goes for a table whose changes would end the stream, by a name that Postgres cannot send.
 CREATE OR REPLACE FUNCTION @name@.withdraw_without_identity(root oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   version text;
 BEGIN
   IF @name@.event_trigger_versions() IS NOT NULL
     AND EXISTS (SELECT FROM @name@.followed WHERE member = withdraw_without_identity.root) THEN RETURN; END IF;
-  IF NOT @name@.lacks_identity(root) THEN RETURN; END IF;
+  IF NOT @name@.lacks_identity(root) AND @name@.has_printable_names(root) THEN RETURN; END IF;
   IF EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@' AND (puballtables OR NOT pg_has_role(pubowner, 'USAGE'))) THEN RETURN; END IF;
   version := @name@.publication_version(root);
   PERFORM @name@.require_inferred(ARRAY[root]);

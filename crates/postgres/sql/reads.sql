@@ -176,6 +176,15 @@ BEGIN
     'money_locale', current_setting('lc_monetary'));
 END $$;
 
+-- A reader's name comes from the table's name and not from its oid, so that the grants in a dump still find the role after
+-- a restore. Roles belong to the whole server, so the name also depends on who installed this: an installer in another
+-- database could not use a role that we had made. For the same reason, a reader with BYPASSRLS has a name of its own.
+CREATE OR REPLACE FUNCTION @name@.reader_name(root oid, bypasses bool) RETURNS name LANGUAGE sql STABLE AS $$
+  SELECT concat_ws('_', 'sharedview_reader',
+      left(md5(concat_ws(' ', current_user, root::regclass, CASE WHEN bypasses THEN 'bypassing' END)), 16), relname)::name
+    FROM pg_class WHERE oid = root
+$$;
+
 -- The statements that would make the role the table's reader, with SELECT on this table and on no other.
 CREATE OR REPLACE FUNCTION @name@.reader_preparations(root oid, reader name) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -197,21 +206,17 @@ BEGIN
       FROM (SELECT relnamespace FROM pg_class WHERE oid = root
         UNION SELECT typnamespace FROM pg_type WHERE oid = ANY (@name@.custom_types(root)) AND typtype = 'e') used(namespace)
       WHERE NOT has_schema_privilege(coalesce(role.rolname, 'public'), namespace, 'USAGE'))
-    -- Another table had this name before.
-    || ARRAY(SELECT DISTINCT format('REVOKE ALL ON %s FROM %I', objid::regclass, reader) FROM pg_shdepend
-      WHERE refclassid = 'pg_authid'::regclass AND refobjid = role.oid AND classid = 'pg_class'::regclass AND objid <> root
+    -- Another table had this name before, or this one had the other reader.
+    || ARRAY(SELECT DISTINCT format('REVOKE ALL ON %s FROM %I', objid::regclass, rolname) FROM pg_roles r JOIN pg_shdepend ON refobjid = r.oid
+      WHERE rolname IN (@name@.reader_name(root, false), @name@.reader_name(root, true)) AND (objid <> root OR rolname <> reader)
+        AND refclassid = 'pg_authid'::regclass AND classid = 'pg_class'::regclass
         AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database()));
 END $$;
 
--- Prepares the table's reader if need be, and returns its name. That comes from the table's name and not from its
--- oid, so that the grants in a dump still find the role after a restore. Roles belong to the whole server, so the name
--- also depends on who installed this: an installer in another database could not use a role that we had made.
--- A reader with BYPASSRLS has another name, since another database's table may need one without.
+-- Prepares the table's reader if need be, and returns its name.
 CREATE OR REPLACE FUNCTION @name@.prepare_reader(root oid) RETURNS name LANGUAGE plpgsql AS $$
 DECLARE
-  reader name := (SELECT concat_ws('_', 'sharedview_reader', left(md5(concat_ws(' ', current_user, root::regclass,
-      CASE WHEN relrowsecurity AND @name@.authors_bypass_policies(root) THEN 'bypassing' END)), 16), relname)
-    FROM pg_class WHERE oid = root);
+  reader name := @name@.reader_name(root, (SELECT relrowsecurity FROM pg_class WHERE oid = root) AND @name@.authors_bypass_policies(root));
   statement text;
 BEGIN
   IF EXISTS (SELECT FROM pg_roles r WHERE rolname = reader

@@ -315,6 +315,20 @@ BEGIN
   ) ORDER BY pubname);
 END $$;
 
+-- Whether Postgres can convert to UTF-8 the names that it sends with the table's changes. The stream fails if it cannot.
+CREATE OR REPLACE FUNCTION @name@.has_printable_names(root oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF getdatabaseencoding() = 'UTF8' THEN RETURN true; END IF;
+  PERFORM convert_to(concat_ws(' ', relname, nspname), 'UTF8') FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE c.oid IN (SELECT unnest(@name@.members(root)));
+  PERFORM convert_to(attname, 'UTF8') FROM pg_attribute WHERE attrelid = root;
+  PERFORM convert_to(concat_ws(' ', typname, nspname), 'UTF8') FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
+    WHERE t.oid IN (SELECT unnest(@name@.custom_types(root)));
+  RETURN true;
+EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character THEN
+  RETURN false;
+END $$;
+
 -- Why the table cannot be followed however it is prepared, with the fix. It is NULL if the table can be.
 CREATE OR REPLACE FUNCTION @name@.why_unsupported(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -322,6 +336,9 @@ DECLARE
   partial name := (array_remove(@name@.partial_publications(root), '@name@'))[1];
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_class WHERE oid = root) THEN RETURN 'the table was dropped'; END IF;
+  IF NOT @name@.has_printable_names(root) THEN
+    RETURN 'the table has a column, a type or a partition whose name cannot be converted to UTF-8';
+  END IF;
   RETURN (SELECT problem FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, format(CASE
       WHEN c.oid < 16384 OR nspname = 'information_schema' OR nspname LIKE 'pg\_%'
           OR nspname LIKE 'sharedview%' AND relname IN ('settings', 'followed', 'facts', 'lapses', 'judged', 'watched', 'inferred',

@@ -136,7 +136,8 @@ BEGIN
   -- If a partition's TRUNCATE trigger has changed, it may have been disabled, and so have missed a truncation.
   IF repartitioned IS NULL OR NOT @name@.is_intact(root) OR EXISTS (SELECT FROM unnest(novelties) subject WHERE subject LIKE 'trigger %') THEN
     -- Changing the publication keeps a lock on the whole table, so one that is harmless there stays.
-    IF repartitioned IS NULL OR @name@.lacks_identity(root) OR @name@.partial_publications(root) <> '{}'
+    IF repartitioned IS NULL AND EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = root AND mode = 'AccessExclusiveLock')
+        OR @name@.lacks_identity(root) OR NOT @name@.has_printable_names(root) OR @name@.partial_publications(root) <> '{}'
         OR @name@.publication_preparations(root) <> '{}' THEN
       PERFORM @name@.stop_following(root);
     ELSE

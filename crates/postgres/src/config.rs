@@ -7,6 +7,7 @@ use crate::client::{Address, Connection};
 use crate::error::{Error, Result};
 use crate::hosts::Hosts;
 use crate::restarts::Searched;
+use crate::silence::Patience;
 
 /// How to reach the source. It does not implement `Debug`, since the URL holds a password.
 #[derive(Clone)]
@@ -23,6 +24,8 @@ pub struct Config {
     pub move_connections: usize,
     /// How many of the read connections may scan a table at once.
     pub scan_connections: usize,
+    /// How long Postgres may at first work on a read by an index and send nothing, before the read is made again.
+    pub read_patience: Duration,
     /// The time between batches at full load. It is shorter in proportion at a lighter load.
     pub batch_interval: Duration,
     /// Where large transactions wait for their commits. It must exist.
@@ -39,6 +42,7 @@ impl Config {
             read_connections: 8,
             move_connections: 3,
             scan_connections: 2,
+            read_patience: Duration::from_secs(60),
             batch_interval: Duration::from_millis(25),
             spool_directory: std::env::temp_dir(),
             spool_bytes: 16 << 30,
@@ -68,7 +72,13 @@ impl Config {
             ));
         }
         let hosts = Hosts::new(Address::parse(&self.url)?, &name);
-        Ok(Target { hosts, name, batch_interval: self.batch_interval, searched: Searched::default() })
+        Ok(Target {
+            hosts,
+            name,
+            batch_interval: self.batch_interval,
+            patience: Patience::new(self.read_patience),
+            searched: Searched::default(),
+        })
     }
 }
 
@@ -77,6 +87,7 @@ pub struct Target {
     pub hosts: Hosts,
     pub name: String,
     pub batch_interval: Duration,
+    pub patience: Patience,
     pub searched: Searched,
 }
 

@@ -33,6 +33,14 @@ const OTHERS_OBJECTS: &str = include_str!("../sql/others_objects.sql");
 /// Every script that installs, upgrades or drops the schema begins with this.
 const LEAVE_OTHERS_ALONE: &str = include_str!("../sql/leave_others_alone.sql");
 const DROP_SCHEMA: &str = include_str!("../sql/drop_schema.sql");
+/// This commits first. A command would otherwise wait in a trigger for the schema's tables, and fail once they had gone.
+const DROP_EVENT_TRIGGERS: &str = "\
+DO $$ DECLARE ours name; BEGIN
+  FOR ours IN SELECT evtname FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid
+      WHERE pronamespace = to_regnamespace('@name@') AND starts_with(evtname, '@name@_') LOOP
+    EXECUTE format('DROP EVENT TRIGGER %I', ours);
+  END LOOP;
+END $$;\n";
 const REQUIRE_OWN_SCHEMA: &str = include_str!("../sql/require_own_schema.sql");
 
 pub const INSTALLATION: &str = "SELECT json_build_object('secret', secret, \
@@ -170,7 +178,8 @@ pub fn upgrade_script(server: &Server, target: &Target) -> String {
 
 /// The script that removes all that the engine has made, apart from the slot.
 pub fn uninstall_script(server: &Server, target: &Target) -> String {
-    as_one_statement(server, target, &[DROP_SCHEMA, include_str!("../sql/uninstall.sql")], "")
+    let first = as_one_statement(server, target, &[DROP_EVENT_TRIGGERS], "");
+    first + "\n" + &as_one_statement(server, target, &[DROP_SCHEMA, include_str!("../sql/uninstall.sql")], "")
 }
 
 /// psql can be set to go on after an error. A script is therefore one statement, so that nothing runs after a refusal.

@@ -67,8 +67,17 @@ pub async fn start(
     let keys = keys.into_iter().filter(can_match).collect();
     let queueing = session.locked.lock().allow_queueing(table.id, Instant::now());
     let (parts, mut receiver) = mpsc::channel(2);
-    let mut read =
-        Read { session: session.clone(), table, by, columns, keys, parts, queueing, has_sent_rows: false };
+    let mut read = Read {
+        session: session.clone(),
+        table,
+        by,
+        columns,
+        is_indexed,
+        keys,
+        parts,
+        queueing,
+        has_sent_rows: false,
+    };
     // The read has a task of its own, so that the connection is given back even if the fill is never polled.
     tokio::spawn(async move {
         let end = match session.during(read.run(lease)).await {
@@ -98,6 +107,7 @@ struct Read {
     by: KeySpec,
     /// The columns of the key.
     columns: Vec<Column>,
+    is_indexed: bool,
     keys: HashSet<Key>,
     /// Set if this is the one read that may wait for a lock.
     queueing: Option<OwnedSemaphorePermit>,
@@ -112,7 +122,8 @@ impl Read {
         // A copy is taken now, since the shared list may later lose commits that only a newer snapshot than ours
         // sees.
         let mut pending_commits = self.session.pending_commits.lock().clone();
-        let watch = Watch::of(&connection, self.keys.iter().map(|key| key.encoded().len()).sum());
+        let key_bytes = self.keys.iter().map(|key| key.encoded().len()).sum();
+        let watch = Watch::of(&connection, (self.table.id, self.is_indexed), key_bytes);
         let (session, parts) = (self.session.clone(), self.parts.clone());
         let receipt = tokio::select! {
             biased;

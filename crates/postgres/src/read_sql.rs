@@ -105,7 +105,7 @@ pub fn condition(parts: &[KeyPart], keys: &[&Key]) -> (String, Vec<String>) {
     let names = list((0..arrays.len()).map(|index| format!("k{index}")));
     let parameters = list((0..arrays.len()).map(|index| format!("${}::text[]", FIRST_KEY_PARAMETER + index)));
     let tests = format!(
-        "(SELECT string_agg(format({}, {names}), ' OR ') FROM unnest({parameters}) k({names}))",
+        "(SELECT string_agg(format({}, VARIADIC ARRAY[{names}]), ' OR ') FROM unnest({parameters}) k({names}))",
         literal(&template)
     );
     (computed(&tests), arrays)

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use sv_model::{Priority, Xid};
+use sv_model::Xid;
 
 use crate::client::array;
 use crate::error::{Error, Result};
@@ -36,7 +36,7 @@ impl Savepoints {
         }
         let ids = array(subtransactions.iter().map(Xid::to_string));
         let parameters = [&*ids, &session.acquired.slot, &session.acquired.walsender];
-        let answer = session.call::<Option<_>>(Priority::Move, WERE_ROLLED_BACK, &parameters).await;
+        let answer = session.call_for_stream::<Option<_>>(WERE_ROLLED_BACK, &parameters).await;
         // Whatever the failure, the next session gets past it, since a transaction that is sent whole needs no answer.
         self.is_rolled_back =
             answer.and_then(|answer| answer.ok_or(Error::WrongServer)).map_err(|error| {

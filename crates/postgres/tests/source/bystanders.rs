@@ -3,6 +3,7 @@
 use anyhow::Result;
 use sv_model::Catalog;
 use sv_testbed::{Postgres, PostgresOptions, connect};
+use sv_postgres::{Config, uninstall};
 
 use crate::follower::{Follower, name, start, until};
 
@@ -11,6 +12,7 @@ on_each_version!(
     commands_that_must_write_nothing_first_work_in_a_restored_copy,
     a_join_locks_one_partition_at_a_time,
     so_does_one_that_makes_the_schema_large,
+    a_command_succeeds_while_the_engine_is_uninstalled,
 );
 
 async fn serializable_commands_do_not_conflict_in_the_triggers(options: PostgresOptions) -> Result<()> {
@@ -127,4 +129,21 @@ async fn so_does_one_that_makes_the_schema_large(options: PostgresOptions) -> Re
     assert_eq!(follower.news().await?, ["> 49", "truncated"]);
     assert_eq!(follower.scan("t").await?.len(), 49);
     Ok(())
+}
+
+async fn a_command_succeeds_while_the_engine_is_uninstalled(options: PostgresOptions) -> Result<()> {
+    let (postgres, follower) = start(options, "CREATE TYPE mood AS ENUM ()").await?;
+    follower.stop(&postgres).await?;
+    let application = postgres.connect().await?;
+    // This holds the uninstall once it has dropped the schema, until the command has ended or is waiting for it.
+    let pause = "CREATE FUNCTION pause() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+          WHILE NOT EXISTS (TABLE pg_enum) AND NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted) LOOP
+            PERFORM pg_sleep(0.01); END LOOP; END $$;
+        CREATE EVENT TRIGGER z ON ddl_command_end WHEN TAG IN ('DROP SCHEMA') EXECUTE FUNCTION pause()";
+    application.batch_execute(pause).await?;
+    let migrate = async {
+        until(&postgres, "SELECT bool_or(wait_event = 'PgSleep') FROM pg_stat_activity").await?;
+        anyhow::Ok(application.batch_execute("ALTER TYPE mood ADD VALUE 'sad'").await?)
+    };
+    tokio::try_join!(migrate, async { Ok(uninstall(&Config::new(postgres.url())).await?) }).map(drop)
 }

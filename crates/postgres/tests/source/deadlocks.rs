@@ -53,7 +53,11 @@ async fn locks_the_table(options: PostgresOptions, command: &str) -> Result<bool
 }
 
 async fn a_command_on_one_partition_keeps_no_lock_on_its_table(options: PostgresOptions) -> Result<()> {
-    for command in ["ALTER TABLE t1 DISABLE TRIGGER ALL", "ALTER TABLE t1 REPLICA IDENTITY DEFAULT"] {
+    for command in [
+        "ALTER TABLE t1 DISABLE TRIGGER ALL",
+        "ALTER TABLE t1 REPLICA IDENTITY DEFAULT",
+        "ALTER TABLE t1 SET UNLOGGED; ALTER TABLE t1 SET LOGGED",
+    ] {
         assert!(!locks_the_table(options.clone(), command).await?, "{command}");
     }
     Ok(())

@@ -76,6 +76,8 @@ async fn reads_and_the_stream_print_alike(mut options: PostgresOptions) -> Resul
         ((12, KeyForm::JsonNames), "a", 1),
         ((12, field("a")), "1", 1),
         ((12, field("☃")), "1", 0),
+        // A function can have only 100 arguments.
+        ((12, KeyForm::JsonText(vec![JsonStep::Field("a".into()); 120])), "1", 0),
     ] {
         let keys = [key, "☃"].map(|key| Key::new([Some(key.as_bytes())]));
         assert_eq!(

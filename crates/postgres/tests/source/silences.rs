@@ -3,22 +3,25 @@
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::StreamExt;
 use sv_model::{Arrangement, Catalog, Key, KeyForm, KeySpec};
 use sv_ports::{Fill, FillPart, Priority};
-use sv_testbed::{Postgres, PostgresOptions};
+use sv_postgres::{Config, PostgresSource};
+use sv_testbed::{Postgres, PostgresOptions, eventually};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::follower::{Follower, LIMIT, start};
+use crate::follower::{Follower, LIMIT, start, until};
 
 on_each_version!(
     a_read_that_postgres_is_working_on_says_so,
     a_read_whose_connection_is_lost_fails,
+    a_transaction_with_savepoints_does_not_wait_for_a_reads_connection,
     a_read_whose_many_keys_are_slow_to_arrive_is_not_lost
 );
 
@@ -160,30 +163,84 @@ async fn idle_connections_that_were_lost_together_are_not_tried_in_turn() -> Res
     Ok(())
 }
 
-/// Each empty part restarts the deadlines of the fill's readers, so they never try another backend.
+async fn start_impatient() -> Result<(Postgres, Follower)> {
+    let postgres = Postgres::start().await?;
+    postgres.execute(&schema()).await?;
+    let config = Config { read_patience: Duration::from_secs(3), ..Config::new(postgres.url()) };
+    let mut follower = Follower::take(&PostgresSource::new(config)?, Catalog::default()).await?;
+    follower.join("t").await?;
+    Ok((postgres, follower))
+}
+
+/// Each empty part restarts the deadlines of the fill's readers, so only the read's failure makes them try another backend.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a frozen backend is said to be advancing")]
-async fn known_issue_a_backend_that_hangs_in_a_statement_looks_like_a_slow_one() {
-    let (postgres, mut follower) = start(PostgresOptions::default(), &schema()).await.unwrap();
-    follower.join("t").await.unwrap();
-    let client = postgres.connect().await.unwrap();
-    let sleep = format!("CREATE OR REPLACE {SLOW} 'BEGIN PERFORM pg_sleep(600); RETURN true; END'");
-    client.batch_execute(&sleep).await.unwrap();
-    let mut fill = begin_read(&mut follower).await.unwrap();
-    // It is frozen in its sleep, where it holds nothing that another backend needs.
-    let backend: i32 = loop {
-        assert!(matches!(timeout(LIMIT, fill.next()).await, Ok(Some(Ok(FillPart::Rows(_))))));
-        let sleeper = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
-        if let Some(row) = client.query_opt(sleeper, &[]).await.unwrap() {
-            break row.get(0);
+async fn a_read_whose_backend_hangs_is_given_up() -> Result<()> {
+    let (postgres, mut follower) = start_impatient().await?;
+    let client = postgres.connect().await?;
+    client
+        .batch_execute(&format!("CREATE OR REPLACE {SLOW} 'BEGIN PERFORM pg_sleep(600); RETURN true; END'"))
+        .await?;
+    let mut fill = begin_read(&mut follower).await?;
+    let mut parts = 0;
+    let hang = async {
+        // It is frozen in its sleep, where it holds nothing that another backend needs.
+        let sleeper =
+            "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query LIKE '%begin_read%'";
+        let find = async || Ok(client.query_one(sleeper, &[]).await?.get::<_, i32>(0));
+        let backend = eventually("a sleeping read", LIMIT, find).await?;
+        ensure!(Command::new("sh").args(["-c", &format!("kill -STOP {backend}")]).status()?.success());
+        std::future::pending::<Result<()>>().await
+    };
+    let count = async {
+        while parts < 5 && matches!(fill.next().await, Some(Ok(FillPart::Rows(_)))) {
+            parts += 1;
         }
     };
-    assert!(Command::new("sh").args(["-c", &format!("kill -STOP {backend}")]).status().unwrap().success());
-    // That is more than can have been on their way, and than the checks after which a lost connection is given up.
-    let mut parts = 0;
-    while parts < 5 && matches!(timeout(LIMIT, fill.next()).await, Ok(Some(Ok(FillPart::Rows(_))))) {
-        parts += 1;
+    tokio::select! {
+        failure = hang => failure?,
+        () = count => {}
     }
     postgres.resume();
     assert!(parts < 5, "a frozen backend is said to be advancing");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_read_that_is_only_slow_ends_at_a_later_attempt() -> Result<()> {
+    let (postgres, mut follower) = start_impatient().await?;
+    // The function is called at each planning, unlike one in an index.
+    let slow = format!(
+        "DROP INDEX t_id_idx; ALTER TABLE t ADD CHECK (slow());
+        CREATE OR REPLACE {SLOW} 'BEGIN PERFORM pg_sleep_until(now() + ''5 s''); RETURN true; END'"
+    );
+    postgres.execute(&slow).await?;
+    let attempts = async {
+        loop {
+            if let Ok(filled) = follower.read("t", &[0], &["1"]).await {
+                return filled.shown();
+            }
+        }
+    };
+    assert_eq!(timeout(LIMIT, attempts).await?, ["1"]);
+    Ok(())
+}
+
+async fn a_transaction_with_savepoints_does_not_wait_for_a_reads_connection(
+    options: PostgresOptions,
+) -> Result<()> {
+    let postgres = Postgres::start_with(options.set("logical_decoding_work_mem", "64kB")).await?;
+    postgres.execute(&format!("{}; CREATE TABLE other (id int PRIMARY KEY)", schema())).await?;
+    let config = Config { read_connections: 1, move_connections: 0, ..Config::new(postgres.url()) };
+    let mut follower = Follower::take(&PostgresSource::new(config)?, Catalog::default()).await?;
+    follower.join("t").await?;
+    follower.join("other").await?;
+    let holder = postgres.connect().await?;
+    holder.batch_execute(&slow_down()).await?;
+    let _fill = begin_read(&mut follower).await?;
+    until(&postgres, "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'PgSleep'").await?;
+    postgres.execute("BEGIN; SAVEPOINT s; INSERT INTO other SELECT generate_series(1, 5000); COMMIT").await?;
+    while follower.changes.len() < 5000 {
+        timeout(LIMIT, follower.step()).await??;
+    }
+    Ok(())
 }

@@ -22,6 +22,7 @@ on_each_version!(
     a_table_whose_definition_cannot_be_streamed_is_refused,
     a_migration_to_such_a_definition_costs_only_its_table,
     even_without_event_triggers,
+    a_name_that_cannot_be_streamed_takes_its_table_out_of_the_publication,
     a_slot_that_keeps_failing_at_one_place_is_replaced,
     a_restart_keeps_the_history_and_a_failover_without_the_slot_does_not,
     a_silent_connection_is_noticed,
@@ -243,6 +244,25 @@ async fn add_an_unprintable_label(options: PostgresOptions, is_superuser: bool) 
     owner.run(WITNESS).await?;
     assert_eq!(follower.news().await?, ["left", "> 7"]);
     assert!(refusal(follower.opened.session.join(name("s.t")).await).contains("UTF-8"));
+    Ok(())
+}
+
+async fn a_name_that_cannot_be_streamed_takes_its_table_out_of_the_publication(
+    options: PostgresOptions,
+) -> Result<()> {
+    let initdb_arguments = vec!["--encoding=SQL_ASCII".into(), "--locale=C".into()];
+    let schema =
+        "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE t1 PARTITION OF t DEFAULT;
+        CREATE TABLE unused (id int PRIMARY KEY, a int)";
+    let (postgres, mut follower) = start(PostgresOptions { initdb_arguments, ..options }, schema).await?;
+    follower.join("t").await?;
+    postgres.execute("ALTER PUBLICATION sharedview ADD TABLE unused").await?;
+    for (rename, table) in [("t1 RENAME", "t"), ("unused RENAME a", "unused")] {
+        let rename = format!(r"DO $$ BEGIN EXECUTE E'ALTER TABLE {rename} TO caf\351'; END $$");
+        postgres.execute(&format!("{rename}; INSERT INTO {table} VALUES (1)")).await?;
+        follower.news().await?;
+        assert!(refusal(follower.opened.session.join(name(table)).await).contains("UTF-8"));
+    }
     Ok(())
 }
 
