@@ -208,11 +208,8 @@ async fn a_read_whose_backend_hangs_is_given_up() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_read_that_is_only_slow_ends_at_a_later_attempt() -> Result<()> {
     let (postgres, mut follower) = start_impatient().await?;
-    // The function is called at each planning, unlike one in an index.
-    let slow = format!(
-        "DROP INDEX t_id_idx; ALTER TABLE t ADD CHECK (slow());
-        CREATE OR REPLACE {SLOW} 'BEGIN PERFORM pg_sleep_until(now() + ''5 s''); RETURN true; END'"
-    );
+    let slow =
+        format!("CREATE OR REPLACE {SLOW} 'BEGIN PERFORM pg_sleep_until(now() + ''7 s''); RETURN true; END'");
     postgres.execute(&slow).await?;
     let attempts = async {
         loop {

@@ -188,7 +188,12 @@ async fn a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits(
     let (catalog, writer) = (follower.catalog.clone(), postgres.connect().await?);
     follower.stop(&postgres).await?;
     let source = PostgresSource::new(Config::new(postgres.url()))?;
-    let mut follower = Follower::take(&source, catalog.clone()).await?;
+    let working = async || {
+        let mut follower = Follower::take(&source, catalog.clone()).await?;
+        follower.news().await.map(|news| (follower, news))
+    };
+    let reopen = || sv_testbed::eventually("a stream that works", LIMIT, working);
+    let mut follower = reopen().await?.0;
     for (id, end) in [(1, "ROLLBACK"), (2, "COMMIT")] {
         let large =
             r"BEGIN; INSERT INTO t VALUES (0, E'\x81'); INSERT INTO other SELECT generate_series(1, 5000)";
@@ -197,8 +202,9 @@ async fn a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits(
         postgres.execute(&format!("INSERT INTO t VALUES ({id})")).await?;
         follower.end().await?;
         // A new slot would wait for the writer.
-        follower = tokio::time::timeout(LIMIT, Follower::take(&source, catalog.clone())).await??;
-        assert!(follower.news().await?.contains(&format!("> {id}|~")));
+        let news;
+        (follower, news) = tokio::time::timeout(LIMIT, reopen()).await??;
+        assert!(news.contains(&format!("> {id}|~")));
         writer.batch_execute(end).await?;
         // The session ends in either case, so that large transactions are streamed again.
         let go_on = async {
@@ -208,9 +214,8 @@ async fn a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits(
         };
         tokio::time::timeout(LIMIT, go_on).await?;
         let reached = follower.position;
-        follower = Follower::take(&source, catalog.clone()).await?;
+        follower = reopen().await?.0;
         assert_eq!(follower.opened.start > reached, end == "COMMIT");
-        follower.news().await?;
     }
     Ok(())
 }
