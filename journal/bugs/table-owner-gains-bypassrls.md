@@ -12,7 +12,7 @@ The reader of a table with row-level security had `BYPASSRLS`, which applies to 
 
 An owner's code never runs with `BYPASSRLS`, unless that owner has it. A table with row-level security is read in the first of these ways that applies:
 
-- If the owners of the table, its partitions and its types all have `BYPASSRLS`, so does its reader.
+- If the owners of the table, its partitions and its types all have `BYPASSRLS`, so does its reader. That reader has another name, since roles are shared between databases.
 - If the engine's role has the owner's rights, and the policies do not apply to the owner, the read runs as the owner, who gains nothing by it.
 - Otherwise `lend_rows` makes a temporary view that the installer owns. Postgres applies policies to a view's owner, and runs functions as the plain reader. A lasting view would keep the application from altering or dropping its table,
   so this one is made and dropped in the read's own transaction. That transaction then has an id, so a write by the owner's code is found from a gap in the command ids.
@@ -29,7 +29,8 @@ Readers found three more ways in, through the temporary function that a read run
 
 ## Cost
 
-A read through the view writes about a dozen catalog rows, fires the application's event triggers, and makes the engine check the catalog. It holds a transaction id for as long as it lasts. The SQL is at version 28.
+A read through the view writes about a dozen catalog rows, fires the application's event triggers, and makes the engine check the catalog. It holds a transaction id for as long as it lasts.
+For one row, that took a median of 4.9 ms and 9 KB of WAL, against 1.0 ms and 0.2 KB, in 300 runs of the statement on Postgres 18 at a load average of 80. The SQL is at version 28.
 
 ## Tests
 

@@ -1,18 +1,36 @@
 -- Under REPLICA IDENTITY FULL, Postgres refuses every update and delete of a table if any publication of it leaves
 -- out a column. The engine chose that identity, so it gives the table up before the application's writes can fail.
 
+-- The members whose updates `partial_publications` would make fail: those under a column list, unless a column is generated.
+CREATE OR REPLACE FUNCTION @name@.partly_published(root oid) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  members oid[] := @name@.members(root);
+BEGIN
+  IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (members) AND attgenerated <> '') THEN RETURN members; END IF;
+  RETURN ARRAY(SELECT unnest(@name@.members(prrelid)) FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+    WHERE prrelid = ANY (members) AND prattrs IS NOT NULL AND (pubupdate OR pubdelete));
+END $$;
+
 -- Makes a table leave if it has `partial_publications`.
 -- If leaving our own publication is not enough, it gets the default identity again.
 CREATE OR REPLACE FUNCTION @name@.keep_writable(root oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
+  members oid[];
   statements text[];
 BEGIN
   IF @name@.partial_publications(root) = '{}' THEN RETURN; END IF;
+  members := @name@.partly_published(root);
+  -- A trigger keeps its locks, so for a command on some partitions it takes none on the others, or on their table.
+  -- That table stays in our publication, where the partitions' primary keys must serve as their identity.
+  IF @name@.event_trigger_versions() IS NULL
+      OR NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = root AND contype = 'p' AND NOT condeferrable) THEN
+    members := @name@.members(root);
+  END IF;
   statements := ARRAY(SELECT format('ALTER TABLE %s REPLICA IDENTITY DEFAULT', oid::regclass)
-    FROM pg_class WHERE oid = ANY (@name@.members(root)) AND relreplident = 'f' ORDER BY oid <> root, oid);
+    FROM pg_class WHERE oid = ANY (members) AND relreplident = 'f' ORDER BY oid <> root, oid);
   -- Without event triggers, leaving sooner would lose the evidence of a migration that the stream has not reached.
   IF @name@.event_trigger_versions() IS NULL THEN PERFORM @name@.require_inferred(ARRAY[root]); END IF;
-  PERFORM @name@.stop_following(root);
+  IF root = ANY (members) THEN PERFORM @name@.stop_following(root); ELSE PERFORM @name@.make_leave(root); END IF;
   IF statements = '{}' OR @name@.partial_publications(root) = '{}' THEN RETURN; END IF;
   PERFORM @name@.run_without_triggers(statements);
   RAISE WARNING '@name@ has stopped syncing %, and has set its replica identity to DEFAULT', root::regclass

@@ -45,6 +45,7 @@ async fn locks_the_table(options: PostgresOptions, command: &str) -> Result<bool
         return Ok(true);
     }
     client.batch_execute("INSERT INTO t VALUES (1, 0); UPDATE t SET n = 1; COMMIT").await?;
+    client.batch_execute("DROP PUBLICATION IF EXISTS other").await?;
     assert_eq!(follower.news().await?, ["left"]);
     follower.join("t").await?;
     postgres.execute("UPDATE t SET n = 2").await?;
@@ -57,16 +58,24 @@ async fn a_command_on_one_partition_keeps_no_lock_on_its_table(options: Postgres
         "ALTER TABLE t1 DISABLE TRIGGER ALL",
         "ALTER TABLE t1 REPLICA IDENTITY DEFAULT",
         "ALTER TABLE t1 SET UNLOGGED; ALTER TABLE t1 SET LOGGED",
+        "CREATE PUBLICATION other FOR TABLE t1 (id)",
     ] {
         assert!(!locks_the_table(options.clone(), command).await?, "{command}");
     }
     Ok(())
 }
 
-/// The trigger must change the table, or its updates would fail. Its locks can then close a cycle.
+/// The trigger must change the table's replica identity, or its updates would fail. That lock can then close a cycle.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "the trigger kept a lock")]
-async fn known_issue_a_column_list_for_one_partition_locks_its_table() {
-    let command = "CREATE PUBLICATION other FOR TABLE t1 (id)";
-    assert!(!locks_the_table(PostgresOptions::default(), command).await.unwrap(), "the trigger kept a lock");
+async fn known_issue_a_column_list_keeps_its_table_from_being_read() {
+    let (postgres, mut follower) =
+        start(PostgresOptions::default(), "CREATE TABLE t (id int PRIMARY KEY, n int)").await.unwrap();
+    follower.join("t").await.unwrap();
+    let client = postgres.connect().await.unwrap();
+    client.batch_execute("BEGIN; CREATE PUBLICATION other FOR TABLE t (id)").await.unwrap();
+    postgres
+        .execute("BEGIN; LOCK t IN ACCESS SHARE MODE NOWAIT; END")
+        .await
+        .expect("the trigger kept a lock");
 }
