@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use sv_model::Catalog;
-use sv_testbed::{Postgres, PostgresOptions, connect};
 use sv_postgres::{Config, uninstall};
+use sv_testbed::{Postgres, PostgresOptions, connect};
 
 use crate::follower::{Follower, name, start, until};
 
