@@ -1,6 +1,6 @@
 # A restore with RAM is missed if only a client remembers what it undid
 
-This bug is still open.
+This bug is partly fixed, and still open.
 
 ## How it showed
 
@@ -22,10 +22,17 @@ It still misses a restore that goes back less than a minute, and the positions t
 under a handle that already existed. In the other, the snapshot is restored, Postgres commits B at P, and another client receives that under the same handle. The two clients now send the same request to servers
 in the same state, and one must be refused while the other need not be. The servers can be right only by refusing both, which is to refuse every resume.
 
-A new incarnation for every new leader would cover an ingester that was paused, stopped or cut off. It would not cover the case above, and it would make every client reconnect at every failover.
+**Tried: a new incarnation for every new leader.** It needs no clock, and it made the expected failure pass, since that has an ingester that was paused. But it does nothing for the case above, where the leader is restored too.
+It makes every client reconnect at every failover and every restart, and a client that keeps its first handle then refetches: `a_client_may_keep_its_first_handle_through_kills` and two tests of `ingest` failed. So we took it out.
 
-**What is left to try** is to make the two requests differ. The position that clients are shown could carry a few digits of a hash of the last commit's id and time, since Electric's client sends back whatever number it was given.
-A node would then need that hash for any retained position, so the store would have to keep an index of every commit. That changes the protocol and the store's format.
+**Weighed, and not built: a hash of the last commit in the offset,** so that the two requests differ. A long poll's offset is opaque and could carry it, and a CDN only keys on it.
+But over SSE, Electric's client makes its offset from `global_last_seen_lsn` and nothing else, so the hash would have to be in that number.
+
+- While the number is [an LSN at which the client's rows are exact](../../docs/protocol.md), it must lie between the last commit and the next. On a busy database that leaves about a hundred values. There are more futures than that, so two of them share a number, and the argument above applies to those two.
+- Electric's client reads the number as a string or a `BigInt`, so by its source it would take a longer one. But the number would no longer be an LSN, which the stable protocol promises and which the checker compares with Postgres's.
+- Either way a node needs the hash at any retained position. At 25,000 commits a second that is an index of two billion commits a day, and a read of the store for each reconnect.
+
+So no exact fix exists within the protocol. One that gives up either SSE or the meaning of `lsn` is left to try.
 
 ## Cost
 
@@ -38,4 +45,4 @@ After a minute with no leader and no commit to a synced table, clients reconnect
 
 ## Second reading
 
-The proof holds for what it claims, since the two requests and the servers' states are equal. It does not cover an offset that says more than a position, so the bug has a fix left to try.
+The proof holds for what it claims, since the two requests and the servers' states are equal. It does not cover an offset that says more than a position, which is weighed above.

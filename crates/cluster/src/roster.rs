@@ -61,13 +61,22 @@ struct RosterEntry {
     /// list.
     heard: Duration,
     met: bool,
+    /// Whether it has been known at another address.
+    has_moved: bool,
     suspected: Option<Instant>,
     liveness: Liveness,
 }
 
 impl RosterEntry {
     fn unmet(member: MemberInfo, heard: Duration) -> RosterEntry {
-        RosterEntry { member, heard, met: false, suspected: None, liveness: Liveness::Quiet }
+        RosterEntry {
+            member,
+            heard,
+            met: false,
+            has_moved: false,
+            suspected: None,
+            liveness: Liveness::Quiet,
+        }
     }
 }
 
@@ -146,6 +155,8 @@ impl Roster {
             tracing::info!(node = %format_args!("{:016x}", member.id.0), member.address, "a node has joined");
         }
         let mut changed = node.member != member;
+        node.has_moved |= node.member.address != member.address;
+        let has_moved = node.has_moved;
         (node.member, node.heard, node.met) = (member.clone(), *clock, true);
         node.suspected.take_if(|since| now - *since >= PENALTY);
 
@@ -158,8 +169,10 @@ impl Roster {
                 _ => Liveness::Healthy,
             };
             // A node that comes back with an empty disk has a new id at the old address. The old id is then not worth
-            // waiting for.
-            let replaced = liveness >= Liveness::Quiet && node.member.address == member.address;
+            // waiting for. But addresses are also handed out again, to other stores and to nodes that are none.
+            let may_be_its_heir = node.member.shards.is_none() || member.shards.is_some() && !has_moved;
+            let replaced =
+                liveness >= Liveness::Quiet && node.member.address == member.address && may_be_its_heir;
             let gone = silence > self.patience || replaced;
             changed |= std::mem::replace(&mut node.liveness, liveness) != liveness || gone;
             if gone {

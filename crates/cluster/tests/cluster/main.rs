@@ -1,5 +1,6 @@
 //! The cluster's logic against a model store, and its network against real sockets.
 
+mod addresses;
 mod failed_disks;
 mod formats;
 mod fuzz;
