@@ -1,6 +1,6 @@
 # PGlite loses changes if it is told to retry a response that was cut short
 
-This is open. No answer to the retry alone can fix it without harming every other client. The package already prevents it.
+This is open. A fix was built, and was undone because it made a PGlite that is set up rightly lose rows. The package prevents it.
 
 ## How it showed
 
@@ -12,25 +12,29 @@ Its client, version 1.0.14, retries by forgetting its handle and offset, and tel
 
 ## Fix
 
-None on the server, for these reasons.
+None on the server.
 
-1. The retry is `log=full&offset=-1` with no handle, cursor or new `expired_handle`. That is the first request of every new client of every version, so any answer to it is the answer to all of them.
-2. PGlite holds rows that the answer must remove, and the node does not know their keys. The only message that removes unknown rows is `must-refetch`, in a 409 or in a 200.
-3. So every first sync would have to begin with `must-refetch`. Every application would see a refetch when it starts. TanStack DB would stop loading subsets in progressive mode, which it does only until its first refetch.
-4. Refusing the request refuses every new client, and the node cannot prevent the cut, which the network makes.
+1. The retry is `log=full&offset=-1` with no handle, cursor or new `expired_handle`. A new PGlite makes the same request, and goes on in the same way after every answer.
+2. PGlite holds rows that the answer must remove, and the node does not know their keys. The only message that removes unknown rows is `must-refetch`.
+3. So any fix sends `must-refetch` to every new PGlite, at least once. Newer clients must be spared it, since TanStack DB's progressive mode ends at the first refetch.
 
-The cure is to keep the error from the library. A channel's `fetchClient` does that, and so do the four lines in [the documentation](../../docs/compatibility.md#responses-that-are-cut-short), which are the script's control.
+**Tried: tell the old client from the new, and have it refetch first.** A first request with `log=full` got no rows, a marked handle and an empty `electric-offset`. Version 1.5 sends that back, and was given its first page.
+Version 1.0.14 ignores an empty header and asks for `-1` again, so it was given a 409. The script passed.
+
+**Why it was undone.** At a `must-refetch`, `pglite-sync` queues a transaction that empties its table and saves *whatever offset the stream has when that runs*. The rows are written only at `up-to-date`.
+If a page arrives first, the saved offset is past rows that it does not have. A PGlite with the recommended `fetchClient`, whose database was busy for 300 ms as it started, was closed during its first sync and opened again.
+It said that it was up to date with 1,331 of 2,000 rows, and without the fix it had them all. A node cannot see when that transaction has run, and a sync in one response has the same gap until its rows are written.
+By step 3 every fix has this fault, and would bring it to each first sync of each application, to save one that uses an `onError` that we warn against. It also cost every client a round trip, and relied on proxies passing an empty header.
+
+A refetch that is really needed has that fault too, with any server. [The documentation](../../docs/compatibility.md#responses-that-are-cut-short) says so.
+
+The cure is to keep the error from the library. A channel's `fetchClient` does that, and so do the four lines in the documentation, which are the script's control.
+The same `onError` loses changes after a refusal, such as a 401. The package has seen that refusal, so it answers the next first request for the shape with a 409.
 
 ## Cost
 
-None.
+With the package, a new stream refetches once if one of the same shape has been refused since it had rows.
 
 ## Tests
 
-`ecosystem.mjs` cuts a response of PGlite with that `fetchClient`.
-
-## Second reading
-
-Steps 2 to 4 hold, but step 1 has a hole: the retry keeps an *earlier* `expired_handle`, so a client that had been given one 409 beforehand could be recognised. And the old client can be told from the new one without a 409:
-after an empty `electric-cursor` it repeats its last cursor, where the new one sends the empty one. That was confirmed with both libraries and a scripted server.
-A fix on those lines was not built. It would cost every client an extra poll and a change of handle, make each PGlite sync twice and empty its table in between, and miss a cut during the first sync.
+`ecosystem.mjs` cuts a response of PGlite with that `fetchClient`. `package.mjs` has "a stream that starts again in silence after a refusal is told to refetch".

@@ -242,6 +242,19 @@ story("a stream that was refused before it had rows is forgotten", async (page) 
   await page.agrees(() => passTime(HOUR))
 })
 
+story("a stream that starts again in silence after a refusal is told to refetch", async (page) => {
+  const b = page.follow("b")
+  await page.agrees()
+  page.node.refuse("b", 403)
+  await until("a refusal", () => b.stream.error)
+  page.node.refuse("b", undefined)
+  // The client in `pglite-sync` makes the request of a new stream.
+  const controls = []
+  page.follow("b").stream.subscribe((messages) => messages.forEach(({ headers }) => controls.push(headers.control)))
+  await until("its rows", () => controls.includes("up-to-date"))
+  assert.equal(controls[0], "must-refetch")
+})
+
 story("a stream whose parameters change is still one stream", async (page) => {
   let key = 0
   page.follow("a")

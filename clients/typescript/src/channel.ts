@@ -182,6 +182,7 @@ export class Channel {
 
   /** Answers a stream that is not a member. */
   async #sync(stream: Stream, request: ShapeRequest): Promise<Response> {
+    if (this.#streams.mayBeRestart(request)) return refetchResponse("refused")
     const outcome = await this.#catchUp(request)
     if (outcome instanceof Response) return outcome
     request.init.signal?.throwIfAborted()

@@ -47,6 +47,8 @@ export class Stream {
   /** After this it is forgotten if it has no rows. Otherwise the app is warned. */
   expectedUntil = 0
   mayHaveRows = false
+  /** Whether its last request had a handle and was refused. */
+  mayStartAgain = false
   isPaused = false
   /** A stream that is paused and resumed while its listeners run has two loops of requests, which each count as one. */
   isExtraLoop = false
@@ -104,6 +106,7 @@ export class Streams {
     stream.mayHaveRows ||= request.place.handle !== undefined
     this.#all.add(stream)
     Object.assign(stream, { request, place: request.place, signals: [], mayHaveMoved: false, isPaused: false })
+    stream.mayStartAgain = false
     ;[stream.askedFrom, stream.credentials] = [request.place, request.credentials]
     stream.isLive ||= request.isLive
     stream.hasCursor = hasCursor
@@ -155,6 +158,16 @@ export class Streams {
     )
   }
 
+  /**
+   * Whether a first request may be that of a refused stream. The old client in `pglite-sync` tries again like that, and
+   * tells its listeners nothing, so they would keep its old rows.
+   */
+  mayBeRestart(request: ShapeRequest) {
+    const { shape, handle } = request.place
+    const isFirst = handle === undefined && request.parameter("log") === "full"
+    return isFirst && this.#away.some((it) => it.mayStartAgain && it.place.shape === shape)
+  }
+
   /** Notes what a request has come to. It has no response if it failed. */
   noteAnswer(stream: Stream, request: ShapeRequest, response?: Response) {
     if (stream.request !== request) return
@@ -163,6 +176,7 @@ export class Streams {
     stream.request = undefined
     if (response && (response.ok || status === 409)) stream.place = request.placeAfter(response)
     stream.mayHaveRows ||= response?.ok === true
+    stream.mayStartAgain = isRefused && request.place.handle !== undefined
     if (status === 409) [stream.readThrough, stream.hasCursor] = [0n, false]
     else if (response?.ok && stream.member) stream.hasCursor = true
     // A shape that the user may not have is soon forgotten, unless `onError` goes on asking for it.
