@@ -24,4 +24,4 @@ First syncs and resumes read their views on the connections for first syncs, or 
 
 ## Tests
 
-`crates/engine/tests/engine/bystanders.rs`. The first script passes. In the second the other team's move takes 0.2 s, but [the storm itself is late](storm-of-large-windows.md).
+`crates/engine/tests/engine/bystanders.rs`. Both scripts pass. The second also needed [a fix for the storm itself](storm-of-large-windows.md).

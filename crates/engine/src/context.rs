@@ -138,7 +138,7 @@ impl Context {
             self.loads.start(&mut self.views, plan, reach.missing, (asker, from), &self.limits);
         begun.into_iter().for_each(|(task, request)| self.read(task, request));
         for task in hastened {
-            if let Some(request) = self.reads.request_of(task).cloned() {
+            if let Some(request) = self.reads.of(task).map(|read| read.request.clone()) {
                 self.cancel_read(task);
                 self.read(task, ReadRequest { priority: Priority::Move, ..request });
             }

@@ -246,7 +246,7 @@ impl Engine {
         let context = &mut self.context;
         let Some(Subscription { plan, params, .. }) = context.subscriptions.remove(id) else { return };
         context.effects.push(Effect::Ended { subscription: id, ending });
-        self.pipelines.get_mut(plan).into_iter().for_each(|pipeline| pipeline.deliveries.forget(id));
+        self.pipelines.get_mut(plan).into_iter().for_each(|pipeline| pipeline.deliveries.forget(context, id));
         context.windows.take_margin(id);
         if context.plans.remove(&mut context.views, plan, id, &params) {
             self.pipelines.close(context, plan);

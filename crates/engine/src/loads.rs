@@ -18,6 +18,9 @@ use crate::scan::grown;
 use crate::scheduler::{Job, Task};
 use crate::views::{EarlierChange, Views};
 
+/// A read that meets a locked table is divided into this many, and so is each of those that meets it again.
+pub const PARTS: usize = 32;
+
 /// The task that needs some views, and how their reads are to be made.
 #[derive(Clone, Copy)]
 pub struct Asker {
@@ -216,21 +219,25 @@ impl Loads {
         (load.task(id), load.request(None))
     }
 
-    /// Halves a load of live delivery that has met a locked table, since the store may have the rows of some of its
+    /// Divides a load of live delivery that has met a locked table, since the store may have the rows of some of its
     /// views. Returns the reads that take the place of its own.
-    pub fn meet_lock(&mut self, id: LoadId) -> Option<[(Task, ReadRequest); 2]> {
+    pub fn meet_lock(&mut self, id: LoadId) -> Option<Vec<(Task, ReadRequest)>> {
         let load = &mut self.loads[id];
         load.has_met_lock = true;
         let is_live = load.waiters.iter().any(|task| task.job == Job::Locate);
         if !is_live || !load.is_of_rows() || load.has_page || load.groups.len() == 1 {
             return None;
         }
-        let half = load.groups.len() / 2;
-        let rest = (load.groups[half..].into(), load.views.split_off(half));
-        load.groups = load.groups[..half].into();
-        let (first, waiters) = ((load.task(id), load.request(None)), load.waiters.clone());
-        let second = Load { is_for_move: true, ..Load::new(load.asker, load.lack, rest, load.page_bytes) };
-        Some([first, self.begin(second, waiters)])
+        let (share, mut others) = (load.groups.len().div_ceil(PARTS), Vec::new());
+        for groups in load.groups[share..].rchunks(share) {
+            let views = load.views.split_off(load.views.len() - groups.len());
+            let part = Load::new(load.asker, load.lack, (groups.into(), views), load.page_bytes);
+            others.push(Load { is_for_move: true, ..part });
+        }
+        load.groups = load.groups[..share].into();
+        let (mut reads, waiters) = (vec![(load.task(id), load.request(None))], load.waiters.clone());
+        reads.extend(others.into_iter().map(|part| self.begin(part, waiters.iter().copied())));
+        Some(reads)
     }
 
     /// Makes a task wait for no load. Returns the loads that are then trying a locked table for nobody.

@@ -79,7 +79,7 @@ impl Pipelines {
     pub fn tick(&mut self, context: &mut Context) {
         self.0.retain(|_, pipeline| {
             pipeline.abandon_before(context, context.horizon.position, "too_slow");
-            pipeline.look_at_loads(context);
+            pipeline.look_for_stalls(context);
             pipeline.deliveries.tick(context);
             !pipeline.is_idle()
         });
@@ -92,9 +92,9 @@ impl Pipelines {
         match (task.job, self.get_mut(task.plan)) {
             (Job::Move(id), Some(pipeline)) => pipeline.meet_lock(context, id),
             (Job::Load(id), _) => {
-                let Some(halves) = context.loads.meet_lock(id) else { return false };
+                let Some(parts) = context.loads.meet_lock(id) else { return false };
                 context.cancel_read(task);
-                halves.into_iter().for_each(|(task, request)| context.read(task, request));
+                parts.into_iter().for_each(|(task, request)| context.read(task, request));
                 true
             }
             _ => false,

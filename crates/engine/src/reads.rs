@@ -47,10 +47,10 @@ impl Reads {
         matches!(self.by_task.get(&task), Some(Outstanding::Asked(_)))
     }
 
-    /// What the task has asked for, unless that has been answered.
-    pub fn request_of(&self, task: Task) -> Option<&ReadRequest> {
+    /// The task's read, unless it has been answered.
+    pub fn of(&self, task: Task) -> Option<&Read> {
         let Outstanding::Asked(id) = self.by_task.get(&task)? else { return None };
-        Some(&self.reads[*id].request)
+        self.get(*id)
     }
 
     pub fn start(&mut self, task: Task, request: ReadRequest, now: Duration) -> Effect {

@@ -41,6 +41,10 @@ impl Params {
         &self.constants[constant]
     }
 
+    pub(crate) fn all(&self) -> &[Box<[Key]>] {
+        &self.constants
+    }
+
     pub(crate) fn lists_in(&self, constants: Range<usize>) -> &[Box<[Key]>] {
         &self.constants[constants]
     }

@@ -11,6 +11,7 @@ use sv_model::{Position, Priority};
 
 use super::barriers::Barriers;
 use super::fence_index::{FenceIndex, Skipped};
+use super::twins::{Likeness, Stage, Twins};
 use crate::budget::Budget;
 use crate::bundle::Bundle;
 use crate::context::Context;
@@ -28,6 +29,8 @@ use crate::window::stage::WindowStage;
 
 /// A delivery that takes more work than this queues with the storms.
 const SMALL_DELIVERY: usize = 64;
+/// From this scale on, a window looks for [twins](super::twins).
+const STORM: Scale = Scale::Bulk(3);
 /// The work of looking for barriers, and of handing events over.
 const OVERHEAD: usize = 8;
 /// The memory of a routed bundle's place in [`Pending::routed`], with its share of the rest.
@@ -41,6 +44,8 @@ struct Pending {
     routed: SmallVec<[(Position, Arc<Bundle>); 1]>,
     /// An evaluation that has taken more than one turn, with the transactions that it covers.
     running: Option<Box<(Span, Work)>>,
+    /// What a running window has in common with its twins.
+    likeness: Option<Box<Likeness>>,
     /// Whether a client is waiting to hear that the subscription has advanced.
     is_awaited: bool,
 }
@@ -97,12 +102,13 @@ pub struct Deliveries {
     previous: Arc<[Event]>,
     /// It is empty unless the plan is a window's.
     fences: FenceIndex,
+    twins: Twins,
 }
 
 impl Deliveries {
     pub fn new(plan: PlanId) -> Deliveries {
-        let (pending, routed, barriers, blocked, previous, fences) = Default::default();
-        Deliveries { plan, pending, routed, barriers, blocked, previous, fences }
+        let (pending, routed, barriers, blocked, previous, fences, twins) = Default::default();
+        Deliveries { plan, pending, routed, barriers, blocked, previous, fences, twins }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -181,6 +187,7 @@ impl Deliveries {
     }
 
     pub fn tick(&mut self, context: &mut Context) {
+        self.twins.forget_finished();
         self.forget_skipped_if_current();
         let old = self.fences.tick(context.tick);
         self.post_skipped(context, old);
@@ -326,6 +333,9 @@ impl Deliveries {
                 let ready =
                     pending.routed.drain_filter(|(after, _)| *after < through).map(|(_, bundle)| bundle);
                 let span = Span { after, through: through.max(delivered) };
+                if scale >= STORM && reader.plan.plan.window.is_some() {
+                    pending.likeness = Likeness::of(reader, Span { after: after.max(delivered), ..span });
+                }
                 let work = match context.windows.take_margin(id) {
                     None => Work::Evaluation(Evaluation::new(Progress::Through(delivered), ready)),
                     margin => {
@@ -340,6 +350,17 @@ impl Deliveries {
                 (span, work)
             }
         };
+        if let (Some(likeness), Work::Window(stage)) = (&pending.likeness, &mut work) {
+            match self.twins.find(likeness, id, own) {
+                None => {}
+                Some(Stage::Running { .. }) => return pending.running = Some(Box::new((span, work))),
+                Some(Stage::Finished { events, margin }) => {
+                    budget.charge(events.len() / 4);
+                    context.counters.windows_copied += 1;
+                    stage.copy(events, margin);
+                }
+            }
+        }
         match work.run(context, id, budget) {
             Err(reason) => return self.fall_behind(context, id, reason.cause()),
             Ok(Turn::Finished) => {}
@@ -353,6 +374,9 @@ impl Deliveries {
         }
         let is_widened = matches!(&work, Work::Window(stage) if stage.has_read());
         let events = work.finish(context, id, &mut self.previous);
+        if let Some(likeness) = pending.likeness.take() {
+            self.twins.end(context, (*likeness, id), Some(&events));
+        }
         context.subscriptions.get_mut(id).expect("it was just read").delivered = Some(span.through);
         if std::mem::take(&mut pending.is_awaited) || !events.is_empty() {
             context.effects.push(Effect::Deliver { subscription: id, through: span.through, events });
@@ -372,7 +396,7 @@ impl Deliveries {
 
     /// Ends a subscription's live delivery. Its clients catch up, which makes it live again.
     pub fn fall_behind(&mut self, context: &mut Context, id: SubscriptionId, cause: &'static str) {
-        self.forget(id);
+        self.forget(context, id);
         context.windows.take_margin(id);
         if context.subscriptions.get_mut(id).is_some_and(|it| it.delivered.take().is_some()) {
             context.effects.push(Effect::FellBehind { subscription: id, cause });
@@ -387,7 +411,9 @@ impl Deliveries {
         old.into_iter().for_each(|id| self.fall_behind(context, id, cause));
     }
 
-    pub fn forget(&mut self, id: SubscriptionId) {
-        self.routed -= self.pending.remove(&id).map_or(0, |pending| pending.routed.len());
+    pub fn forget(&mut self, context: &mut Context, id: SubscriptionId) {
+        let Some(Pending { routed, likeness, .. }) = self.pending.remove(&id) else { return };
+        self.routed -= routed.len();
+        likeness.into_iter().for_each(|likeness| self.twins.end(context, (*likeness, id), None));
     }
 }

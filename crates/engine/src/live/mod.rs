@@ -15,9 +15,11 @@ mod barriers;
 mod deliveries;
 mod fence_index;
 mod stalls;
+mod twins;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use slotmap::SlotMap;
 use sv_model::{Batch, Position, Priority};
@@ -99,6 +101,8 @@ pub struct Pipeline {
     moves: SlotMap<MoveId, (Span, MovedRows)>,
     /// The moves that wait for a locked table. They cost the store little, so no other move waits for them to end.
     locked: Set<MoveId>,
+    /// When a move last met a lock.
+    lock_met: Option<Duration>,
     /// Whether the first unlocated span waits for one of the moves to end.
     awaits_move: bool,
     meter: Meter,
@@ -115,6 +119,7 @@ impl Pipeline {
             batches,
             moves,
             locked,
+            lock_met: None,
             awaits_move,
             meter,
             deliveries: Deliveries::new(plan),

@@ -1,8 +1,10 @@
 //! Keeps those who wait for something slow, such as a locked table, from holding up the rest of their plan.
 //!
 //! A plan's subscriptions share reads, share a bound on the reads under way, and are hydrated in one order. So a read
-//! that meets a lock is halved until only those who need the table wait for it. Where they would still be in the way,
+//! that meets a lock is divided until only those who need the table wait for it. Where they would still be in the way,
 //! they are left to catch up.
+
+use std::time::Duration;
 
 use sv_model::Position;
 
@@ -10,6 +12,7 @@ use super::{Pipeline, Unlocated};
 use crate::context::Context;
 use crate::ids::{MoveId, Set};
 use crate::interface::Effect;
+use crate::loads::PARTS;
 use crate::reach::ViewKey;
 use crate::scheduler::Job;
 
@@ -17,6 +20,9 @@ use crate::scheduler::Job;
 const LONGEST_LOAD: u64 = 6;
 /// This many moves may wait for a locked table. Each asks the store again several times a second.
 const LOCKED_MOVES: usize = 64;
+/// For this long after a read has met a lock, a move is also divided if its read takes longer than the second time.
+const LOCK_MEMORY: Duration = Duration::from_secs(3);
+const LONGEST_SHARED_READ: Duration = Duration::from_millis(300);
 
 impl Unlocated {
     /// Those who have been given everything up to this position need nothing from the span.
@@ -27,8 +33,18 @@ impl Unlocated {
 }
 
 impl Pipeline {
-    /// A span that waits for several loads is woken only by the last. At each tick it goes on from those that have ended.
-    pub fn look_at_loads(&self, context: &mut Context) {
+    /// It is called at each tick.
+    pub fn look_for_stalls(&mut self, context: &mut Context) {
+        // Now and then a read queues for the lock in Postgres, and takes seconds to fail.
+        if self.lock_met.is_some_and(|then| context.now - then < LOCK_MEMORY) {
+            for id in Vec::from_iter(self.moves.keys()) {
+                let read = context.reads.of(self.asker(Job::Move(id)).task);
+                if read.is_some_and(|read| context.now - read.began > LONGEST_SHARED_READ) {
+                    self.divide(context, id);
+                }
+            }
+        }
+        // A span that waits for several loads is woken only by the last, but can go on from those that have ended.
         let is_loading = self.unlocated.front().is_some_and(|first| first.loading_since.is_some());
         if is_loading && context.mark.is_whole() {
             context.scheduler.wake(self.asker(Job::Locate).task);
@@ -89,11 +105,8 @@ impl Pipeline {
 
     /// A move's read has failed on a locked table. Returns false if it is to be tried again as it is.
     pub fn meet_lock(&mut self, context: &mut Context, id: MoveId) -> bool {
-        let (span, rows) = &mut self.moves[id];
-        if let Some(half) = rows.split_off_half().map(|half| (*span, half)) {
-            context.cancel_read(self.asker(Job::Move(id)).task);
-            let halves = [id, self.moves.insert(half)];
-            halves.into_iter().for_each(|id| context.scheduler.wake(self.asker(Job::Move(id)).task));
+        self.lock_met = Some(context.now);
+        if self.divide(context, id) {
             return true;
         } else if self.locked.len() >= LOCKED_MOVES && !self.locked.contains(&id) {
             self.abandon_move(context, id, "read_failed");
@@ -103,5 +116,22 @@ impl Pipeline {
             context.scheduler.wake(self.asker(Job::Locate).task);
         }
         false
+    }
+
+    /// Divides a move whose read is under way, unless it is for the readers of the same views.
+    fn divide(&mut self, context: &mut Context, id: MoveId) -> bool {
+        let mut parts = vec![id];
+        for _ in 0..PARTS.ilog2() {
+            for id in parts.clone() {
+                let (span, rows) = &mut self.moves[id];
+                let half = rows.split_off_half().map(|half| (*span, half));
+                parts.extend(half.map(|half| self.moves.insert(half)));
+            }
+        }
+        if parts.len() > 1 {
+            context.cancel_read(self.asker(Job::Move(id)).task);
+            parts.iter().for_each(|id| context.scheduler.wake(self.asker(Job::Move(*id)).task));
+        }
+        parts.len() > 1
     }
 }

@@ -59,6 +59,7 @@ pub struct Inconsistent;
 /// Most filters do not bound the order, and their margins share this.
 static UNBOUNDED: LazyLock<Arc<Range<SortKey>>> = LazyLock::new(|| SortKey::all().into());
 
+#[derive(Clone)]
 pub struct Margin {
     /// The last transaction that was applied, or the position at which the margin began.
     pub since: Position,

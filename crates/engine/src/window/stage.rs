@@ -98,9 +98,18 @@ impl WindowStage {
         matches!(self.unsettled, Some((None, _)))
     }
 
-    /// Only a read can make the margin watch more keys.
+    /// Only a read, its own or a [copied](WindowStage::copy) one, can make the margin watch more keys.
     pub fn has_read(&self) -> bool {
         self.reads > 0
+    }
+
+    /// Takes the outcome of a window that has the same rows for the whole span. The stage must not have run.
+    pub fn copy(&mut self, events: &[Event], margin: &Margin) {
+        self.reads += u32::from(margin.watched().end > self.margin.watched().end);
+        let since = margin.since.max(self.margin.since);
+        *self.margin = margin.clone();
+        (self.margin.since, self.events, self.todo) =
+            (since, events.to_vec(), Todo::Decided(BTreeMap::new()));
     }
 
     /// The events, and the margin at the end of the span. The events are shared with `previous` if they are the same.

@@ -1,5 +1,7 @@
 //! Only those who need a thing wait for it.
 
+use std::time::Duration;
+
 use sv_engine::{Effect, Input, Limits, Progress, ReadFailure, ReadRequest, SubscriptionId};
 use sv_model::{Group, Priority, TableId, Want};
 
@@ -139,7 +141,7 @@ fn served_before_a_neighbour(storm: Vec<Write>, change: Vec<Write>) -> usize {
         (0..2000).map(|id| row(0, id, [id / 1000, id])).chain((0..100).map(|id| row(0, 5000 + id, [9, 0])));
     let members = (1..=200).map(|user| row(2, user, [1, user])).chain([row(2, 0, [2, 0])]);
     let node = &mut node_with(tasks.chain(members).chain([row(1, 0, [1, 0]), row(1, 1, [2, 9])]));
-    let window = |user| format!("{} ORDER BY assignee DESC, id LIMIT 300", visible(user));
+    let window = |user| format!("{} ORDER BY assignee DESC, id LIMIT {}", visible(user), 200 + user);
     let neighbour = Vec::from_iter((0..=200).map(|user| follow(node, &window(user))))[0];
     let step = |node: &mut Node| {
         while !node.reads.is_empty() {
@@ -193,4 +195,35 @@ fn an_overflow_drops_only_those_who_are_behind_and_they_catch_up_like_resumes() 
     node.step(Input::CatchUp { request, subscription: users[0], from: Progress::Through(from) });
     node.work_until_idle();
     assert_eq!(Vec::from_iter(node.reads.iter().map(|(_, it)| it.priority)), [Priority::Resume]);
+}
+
+#[test]
+fn a_shared_read_that_queues_for_a_lock_is_divided() {
+    let (mut node, _) = users(40);
+    commit(&mut node, [row(1, 99, [39, UNREAD])]);
+    run_under_lock(&mut node, 0, 1);
+    commit(&mut node, (0..32).map(|user| row(1, 100 + user, [user, UNREAD + 1 + user])));
+    assert!(node.reads.iter().any(|(_, read)| read.groups.len() > 1));
+    node.now += Duration::from_millis(400);
+    node.step(Input::Tick);
+    node.work_until_idle();
+    assert_eq!(Vec::from_iter(node.reads.iter().map(|(_, read)| read.groups.len())), [1; 33]);
+}
+
+#[test]
+#[should_panic(expected = "waits for the lock")]
+fn known_issue_a_resume_waits_for_a_lock_that_another_of_its_cohort_needs() {
+    let (mut node, users) = users(2);
+    let from = Progress::Through(node.engine.mark().frontier());
+    commit(&mut node, [row(1, 10, [0, UNREAD]), (1, 1, None)]);
+    let requests = users.iter().map(|&subscription| {
+        let request = node.new_request();
+        node.step(Input::CatchUp { request, subscription, from: from.clone() });
+        request
+    });
+    let second = Vec::from_iter(requests)[1];
+    run_under_lock(&mut node, 0, 20);
+    let is_answer =
+        |effect: &Effect| matches!(effect, Effect::CaughtUp { request, .. } if *request == second);
+    assert!(node.effects.iter().any(is_answer), "the second user waits for the lock");
 }

@@ -13,3 +13,4 @@ mod predicate;
 mod random;
 mod sharing;
 mod stories;
+mod twins;

@@ -1,12 +1,11 @@
-// One commit replaces 3,000 windows of 1,000 rows, which are all the same rows. Each window works out the same
-// difference by itself, so the last is seconds late, as docs/windows.md admits. But a user of another team waits too:
-// every move of a plan queues behind the storm, first come first served. Both break the promise of 2 s, although only
-// 19 clients are connected and no socket is the limit.
+// One commit replaces 3,000 windows of 1,000 rows. Each user is also in a team of their own, so no two windows can share
+// the work, and the last is seconds late. That breaks the promise of 2 s, although only 19 clients are connected and no
+// socket is the limit. A user of another team, and one of another table, show whether others suffer.
 import { Postgres, sleep, until } from '../lib.mjs';
 import { Engine, commit, every, follow, range, run, seconds, spareCores } from './timing.mjs';
 
 const WINDOWS = Number(process.env.WINDOWS ?? 3000);
-await run('storm-holds-up-other-teams', async () => {
+await run('storm-of-different-windows', async () => {
   const pg = new Postgres(),
     db = await pg.database(
       'app',
@@ -17,6 +16,7 @@ await run('storm-holds-up-other-teams', async () => {
     CREATE TABLE other (id int PRIMARY KEY, n int); INSERT INTO other VALUES (1, 0);
     INSERT INTO tasks SELECT i, i / 10000, i FROM generate_series(0, 19999) i; INSERT INTO tasks VALUES (-1, 9, 0);
     INSERT INTO team_projects VALUES (1, 0), (3, 1), (3, 9); INSERT INTO team_members SELECT generate_series(1, ${WINDOWS}), 1;
+    INSERT INTO team_members SELECT i, 10 + i FROM generate_series(1, ${WINDOWS}) i;
     INSERT INTO team_members VALUES (-2, 2), (-3, 3); ANALYZE`,
     );
   const user = (id) => ({
