@@ -15,7 +15,8 @@ That was not all. With it mended, the other client still waited 5.6 s on five co
 All three now use one `Listing`, which sorts about 16,000 groups in a turn, and then merges the runs over further turns. A view may change between turns, but not at the position that is listed, and each turn checks that it is still hydrated there.
 Windows that share a page share its listing. The store gives up its thread after each part of a large read.
 
-On five cores with none idle, the other client then waited 1.0 s.
+On five cores that other work shared, with less than one idle, the other client then waited at most 1.0, 1.8 and 2.0 s in three runs. Without the fix it waited 8.2 s there. It has not been timed with cores to spare.
+The windows' own first syncs took over 70 s on those cores, with the fix or without, since the store fills and sorts a million groups of one row.
 
 ## Cost
 
