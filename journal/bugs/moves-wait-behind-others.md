@@ -12,14 +12,15 @@ A reader joined any fill that had started and had its group, however much else t
 ## Fix
 
 - A reader waits 250 ms for a less urgent fill. It then asks for its own groups at its own priority too, and goes on when either fill ends. Readers of one priority share that second fill.
+- A move does the same if it joined another move's fill that was already under way, has eight times its groups, and has taken over 4 MB. The readers of one storm want the same groups, so they still share one fill.
 - Long reads keep their priority. Moves, resumes and first syncs each have four turns for them.
 
-A move still waits for another *move's* fill that has its group, and four long reads of other moves can take its turns. In a cluster, it waits up to 1 s more if it is the other copy that is filling the group.
+Moves of one arrangement that ask at the same moment, or while all the turns for fills are taken, still share a fill. Four long reads of other moves can take all of a move's turns. In a cluster, a move waits up to 1 s more if it is the other copy that is filling the group.
 
 ## Cost
 
-A group can be read from Postgres once for each priority, if its first fill takes over 250 ms. Up to 16 long reads run at once, where it was 6.
+A group can be read from Postgres again if its fill takes over 250 ms: once for each more urgent priority, and once for a move that is much smaller. Up to 16 long reads run at once, where it was 6.
 
 ## Tests
 
-`a_reader_does_not_wait_long_for_a_less_urgent_fill_that_has_its_group` in `bystanders.rs`, and `long_reads.rs`, both in `crates/store/tests/store`.
+`a_reader_does_not_wait_long_for_a_less_urgent_fill_that_has_its_group` and the test after it in `bystanders.rs`, and `long_reads.rs`, both in `crates/store/tests/store`.

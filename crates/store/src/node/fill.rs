@@ -56,10 +56,9 @@ async fn carry_out(
         .get(&fill.arrangement)
         .is_some_and(|(it, _)| it.by.is_plain());
     let parts = groups.chunks(if is_plain { groups.len() } else { FillRequest::MOST_DERIVED_KEYS });
-    let accepted_bytes = Arc::default();
     let request = |part| async {
         let mut intake = Intake::begin(&session.replica, fill.arrangement, part)?;
-        intake.accepted_bytes = Arc::clone(&accepted_bytes);
+        intake.accepted_bytes = fill.accepted_bytes.clone();
         fill_from_source(session, fill.priority, intake).await
     };
     stream::iter(Vec::from_iter(parts.map(<[Group]>::to_vec)))

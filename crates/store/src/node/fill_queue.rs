@@ -1,9 +1,10 @@
 //! The groups that are waiting to be filled, or are being filled. A group is filled once however many readers ask
 //! for it, and groups that are waiting for the same turn are filled together. Only a reader who would otherwise wait
-//! long for a less urgent fill has its groups read a second time.
+//! long for other people's rows has its groups read a second time.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
@@ -24,6 +25,10 @@ const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
 /// A less urgent fill may have any number of other people's rows to read, or be queueing at the source. A reader that
 /// has waited this long for one asks for its own groups at its own priority too.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// A move does the same if it joined another move's fill that has this many times its groups, and has taken this many
+/// bytes. The readers of one storm want the same groups, so they go on sharing one fill.
+const LARGE_FILL_RATIO: usize = 8;
+const LARGE_FILL_BYTES: u64 = 4 << 20;
 
 #[derive(Default)]
 pub struct FillQueue {
@@ -53,6 +58,8 @@ struct Refusal {
 pub struct SharedFill {
     pub priority: Priority,
     pub arrangement: ArrangementId,
+    /// See [`Intake::accepted_bytes`].
+    pub accepted_bytes: Arc<AtomicU64>,
     state: Mutex<FillState>,
     outcome: watch::Sender<Option<Result<(), StoreError>>>,
 }
@@ -73,10 +80,16 @@ impl SharedFill {
         }
     }
 
-    /// A patient reader joins a less urgent fill if that is already under way, and will not give up on the source.
-    fn can_serve(&self, priority: Priority, is_patient: bool) -> bool {
-        self.priority <= priority
-            || is_patient && self.priority != Priority::Background && self.state.lock().has_started
+    /// A reader joins a less urgent fill only if that is already under way, and will not give up on the source.
+    fn can_serve(&self, priority: Priority) -> bool {
+        self.priority <= priority || self.priority != Priority::Background && self.state.lock().has_started
+    }
+
+    /// Whether a reader of so many groups, who is joining now, may come to wait for rows that it does not need.
+    fn may_hold_up(&self, priority: Priority, groups: usize) -> bool {
+        let state = self.state.lock();
+        let is_wider = state.has_started && state.groups.len() >= LARGE_FILL_RATIO * groups;
+        self.priority > priority || priority == Priority::Move && is_wider
     }
 
     fn has_room_for(&self, group: &Group) -> bool {
@@ -105,28 +118,36 @@ impl FillQueue {
     /// Waits until the groups, which must be in ascending order, are worth looking for again. Their fills go on even
     /// if the caller gives up. With `alone`, the fills that it adds take no other reader's groups.
     pub async fn fill(&self, groups: &[Group], priority: Priority, alone: bool) -> Result<(), StoreError> {
-        let joined = self.add(groups, priority, alone, true).await?;
-        let is_held_up = |group: &&Group| self.state.lock().fills.contains_key(*group);
+        let joined = self.add(groups, priority, alone, &[]).await?;
+        let doubtful = Vec::from_iter(joined.iter().filter(|fill| fill.may_hold_up(priority, groups.len())));
+        let holds_up = |fill: &Arc<SharedFill>| {
+            fill.priority > priority || fill.accepted_bytes.load(Relaxed) > LARGE_FILL_BYTES
+        };
         let overtake = async {
-            sleep(PATIENCE).await;
-            let left = Vec::from_iter(groups.iter().filter(is_held_up).cloned());
-            wait_for_all(&self.add(&left, priority, alone, false).await?, groups).await
+            let mut shunned = Vec::new();
+            while shunned.is_empty() {
+                sleep(PATIENCE).await;
+                shunned.extend(doubtful.iter().copied().filter(|fill| holds_up(fill)).cloned());
+            }
+            let is_unfinished = |group: &&Group| self.state.lock().fills.contains_key(*group);
+            let left = Vec::from_iter(groups.iter().filter(is_unfinished).cloned());
+            wait_for_all(&self.add(&left, priority, alone, &shunned).await?, groups).await
         };
         tokio::select! {
             biased;
             outcome = wait_for_all(&joined, groups) => outcome,
-            outcome = overtake, if joined.iter().any(|fill| fill.priority > priority) => outcome,
+            outcome = overtake, if !doubtful.is_empty() => outcome,
         }
     }
 
-    /// Returns each fill that has some of the groups. Adding a million takes half a second, so it gives up the queue's
-    /// lock and its thread after each fill's worth.
+    /// Returns each fill that has some of the groups, and none is one of those that are `shunned`. Adding a million
+    /// takes half a second, so it gives up the queue's lock and its thread after each fill's worth.
     async fn add(
         &self,
         groups: &[Group],
         priority: Priority,
         alone: bool,
-        is_patient: bool,
+        shunned: &[Arc<SharedFill>],
     ) -> Result<Vec<Arc<SharedFill>>, StoreError> {
         self.check(groups)?;
         let mut joined = Vec::new();
@@ -134,7 +155,7 @@ impl FillQueue {
             if number > 0 {
                 yield_now().await;
             }
-            joined.extend(self.add_part(part, priority, alone, is_patient));
+            joined.extend(self.add_part(part, priority, alone, shunned));
         }
         Ok(joined)
     }
@@ -152,16 +173,17 @@ impl FillQueue {
         groups: &[Group],
         priority: Priority,
         alone: bool,
-        is_patient: bool,
+        shunned: &[Arc<SharedFill>],
     ) -> Vec<Arc<SharedFill>> {
         let queue = &mut *self.state.lock();
+        let is_shunned = |fill: &Arc<SharedFill>| shunned.iter().any(|other| Arc::ptr_eq(other, fill));
         let (mut joined, mut latest) = (Vec::new(), None::<Arc<SharedFill>>);
         for group in groups {
             let priority = priority.for_rows_of(group);
             let fill = queue
                 .fills
                 .get(group)
-                .filter(|fill| fill.can_serve(priority, is_patient))
+                .filter(|fill| fill.can_serve(priority) && !is_shunned(fill))
                 .cloned()
                 .unwrap_or_else(|| {
                     let fill = latest.take().filter(|fill| fill.has_room_for(group));
@@ -192,7 +214,8 @@ impl FillQueue {
             return fill.clone();
         }
         let (state, outcome) = (Mutex::default(), watch::Sender::new(None));
-        let fill = Arc::new(SharedFill { priority, arrangement, state, outcome });
+        let fill =
+            Arc::new(SharedFill { priority, arrangement, accepted_bytes: Arc::default(), state, outcome });
         if !alone {
             queue.open.insert((priority, arrangement), fill.clone());
         }

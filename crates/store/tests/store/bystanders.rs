@@ -42,6 +42,26 @@ async fn a_reader_does_not_wait_long_for_a_less_urgent_fill_that_has_its_group()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_small_move_does_not_wait_for_a_large_one_but_the_readers_of_a_storm_share_their_fill() {
+    let (cluster, _) = alone(Config::default()).await;
+    let wide = "x".repeat(1 << 20);
+    cluster.database.write((0..5).map(|id| ((TABLES[0], id), Some(row(id, 1, None, &wide)))));
+    cluster.database.state.lock().fill_delay = SECOND * 10;
+    let read = async |values| cluster.read(&[0], rows_of(&cluster, &by_a(values), Priority::Move)).await;
+    let storm = join_all((0..3).map(async |node| {
+        sleep(SECOND * node).await;
+        read(0..9).await.unwrap().len()
+    }));
+    let small = async {
+        sleep(SECOND * 4).await;
+        cluster.database.state.lock().fill_delay = Duration::ZERO;
+        timeout(SECOND, read(3..4)).await
+    };
+    assert_eq!(tokio::join!(storm, small), (vec![5; 3], Ok(Ok(Vec::new()))));
+    assert_eq!(cluster.source_reads(), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_falls_behind_sends_its_readers_to_the_other_copy() {
     let disks = [(); 2].map(|()| Arc::new(MemoryDisk::default()) as Arc<dyn Disk>);
     let cluster = Cluster::on(&disks, Config::default()).await;
