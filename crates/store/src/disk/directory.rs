@@ -133,7 +133,8 @@ impl Disk for DirectoryDisk {
             new_file: AtomicBool::new(false),
             suspect: self.suspect.clone(),
         };
-        // The tree may just have made its own directory.
+        // The tree may just have made its own directory, and that of its keyspace, and it syncs the parent of neither.
+        sync(&self.path.join("rows/keyspaces"))?;
         sync(&self.path)?;
         let next = 2 + (directory.nonce << (u64::BITS - 1 - NONCE_BITS));
         *directory.count.lock() = WriteCount { last: directory.recover_count()?, next };
@@ -377,6 +378,7 @@ mod tests {
         DirectoryDisk::new(&store).open().unwrap();
         let synced = SYNCED.take();
         assert!(store.ancestors().take(3).all(|path| synced.iter().any(|it| it == path)), "{synced:?}");
+        assert!(synced.contains(&store.join("rows/keyspaces")), "{synced:?}");
         assert_eq!(synced.last(), Some(&store), "the tree's directory is made last");
     }
 }

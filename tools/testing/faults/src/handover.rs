@@ -13,6 +13,7 @@ use sv_testbed::{Engine, EngineOptions, Postgres, eventually, libraries};
 use tokio::time::sleep;
 
 use crate::disk::Disk;
+use crate::power::empty_starts;
 use crate::role::Role;
 use crate::round::{CALM, Outcome, RECOVERY, ensure_current, judge_folder, take_starts};
 use crate::workload::Workload;
@@ -76,6 +77,8 @@ pub async fn run(
             pair.hand_over(handover, &mut random).await.with_context(|| format!("{handover:?}"))?;
             pair.recover(format!("Handover {handover:?} at {from}"), from).await?;
         }
+        let empty_starts = empty_starts([&pair.active, &pair.standby]);
+        ensure!(!cuts_power || empty_starts == 1, "the store has started empty {empty_starts} times");
         let (_paused, loaded_for) = (writers.pause().await, started.elapsed());
         let history = capture.finish(&pair.postgres.url()).await?;
         let end = history.end();

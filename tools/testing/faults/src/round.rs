@@ -144,6 +144,9 @@ impl Round {
         }
         self.health.conditions.is_calm.store(false, Relaxed);
         self.health.conditions.lacks_stores.store(episode.lacks_stores(), Relaxed);
+        let cuts_power = episode.faults.iter().any(|fault| matches!(fault, Fault::PowerCut(_)));
+        let empty_starts = cuts_power.then(|| self.world.empty_starts());
+        ensure!(empty_starts != Some(0), "no store has logged its first start");
         let (from, ended_before) = (now(), self.world.clients.streams_ended());
         for &fault in &episode.faults {
             self.world.inject(fault, episode.duration).await.with_context(|| format!("doing {fault:?}"))?;
@@ -173,7 +176,13 @@ impl Round {
         for fault in order {
             self.world.heal(fault).await.with_context(|| format!("healing {fault:?}"))?;
         }
-        Ok(self.recover(episode, from).await)
+        let recovered = self.recover(episode, from).await;
+        if empty_starts.is_some_and(|before| self.world.empty_starts() > before) {
+            self.world
+                .violations
+                .add(Kind::NoRecovery, format!("a store lost what it had saved in {episode:?}"));
+        }
+        Ok(recovered)
     }
 
     /// Waits for recovery, records the disturbance as lasting until then, and leaves a calm after it.
