@@ -13,23 +13,36 @@ A column's row counted as changed only if it said something unknown, or said the
 Any unannounced write to a column's row is now a migration, apart from those of a vacuum and of `REASSIGN OWNED`. So the triggers also announce a `GRANT` on a column, and a default that is dropped by `CASCADE`.
 A command takes a removed partition for its own only if it holds that partition's lock, and a change to the publication only if it is a command on a publication.
 
-**Two cases are still open.** Both need a superuser to switch the triggers off.
+Other signs are left by harmless commands too, so they could not be acted on while a mistake cost every client a refetch. Such a table is now *in doubt* (`doubts.sql`), and only it leaves, before any commit that has yet to be passed on.
+With notices that is where the stream has stopped. A leader that polls notes the end of each batch in the unlogged sequence `cleared`, in the same call as the poll, and the table leaves just after that. The record is kept
+in `inferred`, so every later leader puts it at the same place. If the sequence is not set, as after a crash, the history ends. A table is in doubt in these cases:
 
-- An announced command overlaps the migration and writes the same rows. Its first trigger does not know which table to lock, and by its last the earlier versions cannot be read. With notices, the table could leave at any unannounced
-  writer that overlapped an announced command. A session that polls does not learn of writers, so that needs notices everywhere.
-- A schema is renamed and renamed back. [The dead rows](migration-that-comes-and-goes.md) show that, but they also follow an announced rename, or many grants beside a dropped schema, and here a mistake costs every client a refetch.
-  The triggers would have to account for those rows, as they do for partitions.
+- An announced command writes or removes a row that another transaction has replaced since the command began. The trigger reads those rows with the command's own snapshot, in which each still has the other's `xmax`.
+- [Dead rows](migration-that-comes-and-goes.md) show that its schema may have been renamed and renamed back, or that a partition came and went.
+- The `pg_type` row of the table or of an enum has a version that no trigger saw, and two dead index entries. Privileges or a new owner used to hide that it was renamed and renamed back.
+- It [may have been unlogged](table-that-was-unlogged.md).
+
+The triggers look for these signs before they replace or drop a baseline, so a later command does not remove them.
+
+**One case is still open.** A superuser changes a column with the triggers off and changes it back, and before any check a `VACUUM FULL` writes the row of a column that was added with a default, or a new owner that of a column with
+privileges. The catalog is then exactly as after the harmless command alone, since the versions in between are heap-only and have no index entries to count. Taking every such write for a doubt would end it. It would also make a table's clients
+refetch at its first `VACUUM FULL` after a new column, which we promise not to do, so it has not been done.
+
+Nor is a new column seen if it is added unannounced while a command waits, that command then writes its row, and a third, announced one has written the table's `pg_class` row first. Clients then get the column at the waiting command's commit.
 
 ## Cost
 
 With the triggers off, a new default, `SET NOT NULL` or a `GRANT` on a column now makes every client refetch. So does a `GRANT` on a column from a snapshot that is older than the table's join. A join waits for an open `GRANT` on a column.
 
+A table's clients refetch needlessly if two announced commands overlap on one column, or if `ADD COLUMN` waits behind a `VACUUM FULL` or a `TRUNCATE`. All of a schema's tables do if it is renamed twice in a minute, or
+gets enough grants to fill two pages while another schema is made, renamed or dropped. A batch with a commit that is not visible yet takes a second call in a session that polls. None of this was timed.
+
 ## Tests
 
 In `crates/postgres/tests/source/covered_up.rs`: `a_harmless_change_or_a_privilege_does_not_hide_an_undoing` and `a_command_that_it_overlaps_does_not_hide_a_removal`.
-`known_issue_a_command_that_writes_the_same_rows_hides_it` and `known_issue_a_schema_that_is_renamed_and_renamed_back_is_missed` are expected to fail.
+For doubts: `a_command_that_writes_the_same_rows_does_not_hide_it`, `a_schema_that_is_renamed_and_renamed_back_costs_its_tables`, `nothing_that_comes_later_removes_a_doubt`,
+`every_leader_makes_a_table_in_doubt_leave_at_the_same_position` and `a_doubt_ends_the_history_if_it_is_not_known_what_was_passed_on`. `known_issue_a_vacuum_hides_a_change_to_a_column_that_was_undone` is expected to fail.
 
 ## Second reading
 
 The stricter rule for a column's row took four ordinary commands for migrations, which [are mended](ordinary-commands-begin-an-epoch.md). A `REASSIGN OWNED` that is undone at once still ends the history, as documented.
-The two open cases were read and not attempted. Neither idea is small, and a mistake in either costs every client a refetch.

@@ -15,16 +15,18 @@
 
 The triggers announce the grant and the child, and keep joins out for a composite, or a row type that a column uses. A table that gains a type is looked at again when its transaction commits, and leaves if a change to a type has overlapped.
 
+A table's owner had two more ways. A column whose type is temporary is dropped with no trigger when its session ends. So a table that depends on any temporary object, however indirectly, now leaves and is refused (`temporary.sql`).
+And a partition that a long transaction has rolled back looks like one that came and went, which ended the history in a session that polls. Such a session [can now make the one table leave](covered-up-migrations.md#fix).
+
 ## Cost
 
 That table's clients refetch, even if the open change is to another type. A change to a type that comes between that last look and the commit still costs every client a refetch.
 
 ## Tests
 
-All of `crates/postgres/tests/source/ordinary_commands.rs`. `known_issue_a_column_that_goes_with_a_temporary_type_ends_the_history` is expected to fail.
+All of `crates/postgres/tests/source/ordinary_commands.rs`.
 
 ## Second reading
 
 Four more commands ended the history, since any unannounced write to a column's row now counts: the engine's own `REVOKE` when a new table takes the name of one with column privileges, `DROP COLUMN … CASCADE` of another
-table's sequence, a `GRANT` inside `CREATE SCHEMA`, and the end of a session whose temporary sequence was a default. All four are mended. Still open: a column whose type is temporary is dropped with no trigger when its
-session ends, so a table's owner can make every client refetch. Refusing such a table would cure it.
+table's sequence, a `GRANT` inside `CREATE SCHEMA`, and the end of a session whose temporary sequence was a default. All four are mended.

@@ -196,7 +196,8 @@ pub struct Hints {
 impl Column {
     /// If the column can be neither synced nor filtered on, the reason to give the client.
     pub fn refusal(&self) -> Option<&str> {
-        let names = "it prints the names of other objects, which can change unseen";
+        let names =
+            "it prints the names of other objects, or by code that is not known, so it can change unseen";
         self.unavailable.as_deref().or((self.ty.kind == TypeKind::Reference).then_some(names))
     }
 }
@@ -229,7 +230,8 @@ pub enum TypeKind {
     Other,
     /// A composite. It can be synced but not filtered on at all, since even `IS NULL` looks at its fields.
     Composite,
-    /// `regclass` and the like, or a type made of one. Its text changes when another object is renamed.
+    /// A type whose text can change unseen, or one that is made of it. `regclass` and the like print another object's name,
+    /// and an unknown extension's type may print anything.
     Reference,
 }
 

@@ -164,12 +164,13 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.forget_departed() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   known tid[] := ARRAY(SELECT ctid FROM @name@.lapses
-    WHERE misled IS DISTINCT FROM (SELECT secret FROM @name@.settings) FOR UPDATE SKIP LOCKED);
+    WHERE misled IS DISTINCT FROM (SELECT secret FROM @name@.settings) AND doubted IS NULL FOR UPDATE SKIP LOCKED);
   departed oid;
 BEGIN
   IF known = '{}' THEN RETURN; END IF;
   FOR departed IN SELECT root FROM @name@.followed WHERE premises IS NOT NULL AND @name@.has_departed(root)
       FOR UPDATE SKIP LOCKED LOOP
+    PERFORM @name@.record_last_doubts(departed);
     UPDATE @name@.followed SET premises = NULL WHERE member = departed;
     -- The event is written again, since a join may have committed after the departure.
     PERFORM @name@.emit_event('Left', to_json(departed::int8));
@@ -205,7 +206,7 @@ BEGIN
     PERFORM @name@.begin_new_history();
     RETURN '{}';
   END IF;
-  RETURN inferred;
+  RETURN inferred || @name@.place_departures(@name@.find_doubts(roots), writer, after, has_position);
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.current_timeline() RETURNS text LANGUAGE sql AS $$
@@ -213,7 +214,8 @@ CREATE OR REPLACE FUNCTION @name@.current_timeline() RETURNS text LANGUAGE sql A
 $$;
 
 -- Returns `catalog_check::Outcome`. The stream has come to the position `after`, and has stopped at a transaction that
--- wrote to a catalog. `writer` is its id and then its subtransactions'. A session that polls knows neither.
+-- wrote to a catalog. `writer` is its id and then its subtransactions'. A session that polls knows no writer, and gives as
+-- `after` how far any leader has passed the stream on, or 0. That places only the departure of a table that is in doubt.
 --
 -- No leader with notices passes such a transaction, unless it is harmless, before the snapshot in `judged` sees it. So every
 -- such leader stops at the same one, and whatever is found happened in that transaction or a later one. That does not hold
@@ -291,9 +293,9 @@ BEGIN
       'digest', md5(concat((SELECT secret FROM @name@.settings), array_agg(made), ARRAY(SELECT xmin FROM @name@.lapses),
         -- A table that has just joined is not among the objects yet.
         ARRAY(SELECT xmin FROM @name@.followed WHERE member = root),
-        -- A link that was open at one poll may be dead at the next.
-        ARRAY(SELECT (counted, CASE WHEN links > (SELECT dead_links FROM @name@.followed WHERE member = parent)
-          THEN @name@.count_open_links(parent, false) ELSE 0 END) FROM @name@.tables_with_dead_links(ARRAY(SELECT oid FROM pg_class
+        -- A link that was open at one poll may be dead at the next, and a new one may have taken the place of an old one.
+        ARRAY(SELECT (counted, (SELECT (CASE WHEN links > dead_links THEN @name@.count_open_links(parent, false) ELSE 0 END,
+          CASE WHEN dead_links > 0 THEN @name@.compare_links(links_listing) END) FROM @name@.followed WHERE member = parent)) FROM @name@.tables_with_dead_links(ARRAY(SELECT oid FROM pg_class
           WHERE oid = ANY (objects) AND (relhassubclass OR relkind = 'p') AND NOT relispartition ORDER BY 1)) counted))),
       'changing', coalesce(array_agg(ended) FILTER (WHERE ended <> '0'::xid), '{}')::text[]::int8[],
       'has_parents', EXISTS (SELECT FROM pg_class WHERE oid = ANY (objects) AND (relhassubclass OR relkind = 'p')),
@@ -320,12 +322,18 @@ END $$;
 -- Returns `catalog_check::Beginning`. A leader calls it before it decodes anything. Whether dead links still count as
 -- accounted for depends on the transaction at which the stream first stops, so with any of those no check is due sooner.
 CREATE OR REPLACE FUNCTION @name@.begin_checks(is_earlier_build bool DEFAULT true) RETURNS json LANGUAGE plpgsql AS $$
+DECLARE
+  passed int8;
 BEGIN
   IF is_earlier_build THEN UPDATE @name@.settings SET ignores_messages = NULL WHERE ignores_messages; END IF;
   PERFORM FROM @name@.judged FOR SHARE;
+  -- See `note_cleared`. A value beyond the WAL's end was set by restoring another server's dump.
+  LOCK @name@.lives IN SHARE MODE;
+  passed := (SELECT last_value FROM @name@.cleared WHERE is_called AND last_value <= @name@.head());
   PERFORM set_config('@name@.probe', pg_current_xact_id()::text, false);
   PERFORM @name@.request_check(), @name@.write_watermark();
-  RETURN json_build_object('probe', pg_current_xact_id()::xid::text::int8,
+  PERFORM setval('@name@.cleared', 1, false);
+  RETURN json_build_object('probe', pg_current_xact_id()::xid::text::int8, 'cleared', passed, 'head', @name@.head(),
     'inferred', ARRAY(SELECT migration FROM @name@.inferred ORDER BY noted),
     'is_check_due', EXISTS (SELECT FROM @name@.judged WHERE timeline <> @name@.current_timeline())
       AND NOT EXISTS (SELECT FROM @name@.followed WHERE row_versions IS NOT NULL AND dead_links > 0));

@@ -25,6 +25,10 @@ CREATE OR REPLACE FUNCTION @name@.wal_end() RETURNS int8 LANGUAGE sql AS $$
   SELECT (pg_current_wal_insert_lsn() - '0/0')::int8
 $$;
 
+CREATE OR REPLACE FUNCTION @name@.own_slot(OUT restart_lsn pg_lsn, OUT catalog_xmin xid) RETURNS SETOF record LANGUAGE sql AS $$
+  SELECT restart_lsn, catalog_xmin FROM pg_replication_slots WHERE slot_name = '@name@_' || datoid AND database = current_database()
+$$;
+
 -- Raises an error unless the walsender has the slot, as on a server that is not the one being followed.
 CREATE OR REPLACE FUNCTION @name@.require_slot(slot text, walsender int) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

@@ -96,6 +96,12 @@ EXCEPTION WHEN OTHERS THEN
   RETURN NULL;
 END $$;
 
+-- Whether a rewrite can keep a table's changes out of the stream for a while, as it can a partition's.
+CREATE OR REPLACE FUNCTION @name@.can_stop_logging() RETURNS bool LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@' AND puballtables)
+    OR EXISTS (SELECT FROM pg_am WHERE amtype = 't' AND amname <> 'heap')
+$$;
+
 -- Records how those of the tables that joined without event triggers have changed, and returns the records. Each is an
 -- `inference::InferredMigration`. The other arguments are those of `check_catalog`, and its previous snapshot.
 CREATE OR REPLACE FUNCTION @name@.infer_migrations(roots oid[], writer xid[], checked pg_snapshot, after int8, slot text)
@@ -109,9 +115,7 @@ DECLARE
   noted int8;
   migration json;
   migrations json[] := '{}';
-  -- Whether a rewrite can keep a table's changes out of the stream for a while, as it can a partition's.
-  can_stop_logging bool := EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@' AND puballtables)
-    OR EXISTS (SELECT FROM pg_am WHERE amtype = 't' AND amname <> 'heap');
+  can_stop_logging bool := @name@.can_stop_logging();
 BEGIN
   -- The lock waits for a join that is under way.
   FOR table_root IN SELECT member FROM @name@.followed WHERE member = ANY (roots) AND row_versions IS NOT NULL ORDER BY 1 FOR UPDATE LOOP

@@ -34,7 +34,10 @@ ALTER TABLE @name@.followed ADD IF NOT EXISTS storage oid, ADD IF NOT EXISTS col
 -- A root that joins without event triggers gets `row_versions` instead, for inference.sql, and the id of its join.
 ALTER TABLE @name@.followed ADD IF NOT EXISTS row_versions jsonb, ADD IF NOT EXISTS joined_by xid8;
 -- What dead_rows.sql compares a root with.
-ALTER TABLE @name@.followed ADD IF NOT EXISTS dead_links int, ADD IF NOT EXISTS schema_versions jsonb;
+ALTER TABLE @name@.followed ADD IF NOT EXISTS dead_links int, ADD IF NOT EXISTS schema_versions jsonb,
+  ADD IF NOT EXISTS links_since xid8, ADD IF NOT EXISTS links_listing jsonb;
+-- The last few files that a member is known to have had, for doubts.sql.
+ALTER TABLE @name@.followed ADD IF NOT EXISTS files oid[];
 -- For `check_partitions`. `since` is how far the WAL had come when the root joined, or when a later partition was
 -- prepared. A root's `former_members` are the partitions whose removal the triggers saw. See `remove_members`.
 ALTER TABLE @name@.followed ADD IF NOT EXISTS since int8, ADD IF NOT EXISTS former_members jsonb;
@@ -44,6 +47,8 @@ CREATE INDEX IF NOT EXISTS followed_root ON @name@.followed (root);
 -- those `kept` have left, or the history whose secret is `misled` had an unannounced migration. The triggers only
 -- insert here, which waits for no lock and works from any snapshot, unlike an update of `followed`.
 CREATE TABLE IF NOT EXISTS @name@.lapses (leaving oid, kept oid[], misled text);
+-- Or it says that the table `doubted` is in doubt. See doubts.sql.
+ALTER TABLE @name@.lapses ADD IF NOT EXISTS doubted oid;
 
 -- This table has one row. Every transaction that the snapshot sees has been through catalog_check.sql, which last ran
 -- on `timeline`. That is NULL if it ran for a session that polls. `written_by` differs from the row's `xmin` in a copy.
@@ -150,12 +155,26 @@ BEGIN
   RETURN concat_ws(' ', @name@.publication_version(root), @name@.event_trigger_versions());
 END $$;
 
--- Whether values of the type hold the oid of a table, a role or the like, and print its name.
+-- Whether the output function's text depends only on the value and on the settings that the engine pins. Nothing in the
+-- catalog says so, so it must be the code of a built-in type, or of one of these libraries.
+CREATE OR REPLACE FUNCTION @name@.is_known_printer(printer oid) RETURNS bool LANGUAGE sql STABLE AS $$
+  SELECT CASE lanname
+      WHEN 'internal' THEN EXISTS (SELECT FROM pg_type t JOIN pg_proc builtin ON builtin.oid = typoutput
+        WHERE t.oid < 16384 AND typtype = 'b' AND typname !~ '^(reg|aclitem$)' AND builtin.prosrc = p.prosrc)
+      ELSE lanname = 'c' AND probin ~ '^([$]libdir/)?(hstore|ltree|cube|seg|_int|vector|postgis(_raster)?-[0-9.]+)$' END
+    FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid = printer
+$$;
+
+-- Whether the text of the type's values can change unseen: they hold the oid of a table, a role or the like and print its
+-- name, or they are printed by code that is not known.
 CREATE OR REPLACE FUNCTION @name@.is_reference(type_oid oid) RETURNS bool LANGUAGE plpgsql STABLE AS $$
 DECLARE
   t pg_type;
 BEGIN
   SELECT * INTO STRICT t FROM pg_type WHERE oid = type_oid;
+  IF t.typtype = 'b' AND t.oid >= 16384 AND t.typoutput <> 'array_out'::regproc THEN
+    RETURN @name@.is_known_printer(t.typoutput) IS NOT TRUE;
+  END IF;
   IF t.typtype IN ('b', 'e') AND t.typelem = 0 THEN RETURN t.oid < 16384 AND t.typname ~ '^(reg|aclitem$)'; END IF;
   RETURN EXISTS (SELECT FROM unnest(array_remove(ARRAY[t.typelem, t.typbasetype]
       || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0)
@@ -359,7 +378,12 @@ BEGIN
         THEN 'the primary key of %s has a generated column, and those are not streamed before Postgres 18'
       WHEN c.oid = root AND (SELECT bool_or(@name@.is_reference(atttypid)) FROM pg_constraint, pg_attribute
           WHERE conrelid = root AND contype = 'p' AND attrelid = root AND attnum = ANY (conkey))
-        THEN 'the primary key of %s prints the names of other objects, which can change unseen: make it text or oid'
+        THEN 'the primary key of %s prints the names of other objects, or by code that is not known, so it can change unseen: make it text or oid'
+      WHEN c.oid = root AND @name@.depends_on_a_session(root, members)
+        THEN '%s depends on a temporary type, function or collation, which Postgres will drop unannounced: use a permanent one'
+      WHEN c.oid = root AND @name@.cannot_prepare_partitions(root)
+        THEN '%s is partitioned and has a deferrable primary key, so without event triggers updates of a new partition would fail: '
+          'make the key NOT DEFERRABLE, or install the triggers'
       -- A read returns one column more than the table has, and a function's result can have no more than 1,600.
       WHEN c.oid = root AND relnatts = 1600 AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND attisdropped)
         THEN '%s has 1,600 columns, and at most 1,599 can be synced'

@@ -40,6 +40,7 @@ BEGIN
   PERFORM @name@.record_departure(leaving);
   BEGIN
     PERFORM @name@.claim_followed();
+    PERFORM @name@.record_last_doubts(leaving);
     DELETE FROM @name@.followed WHERE member IN (
       SELECT member FROM @name@.followed WHERE root = leaving FOR UPDATE SKIP LOCKED);
   EXCEPTION WHEN OTHERS THEN
@@ -152,7 +153,7 @@ BEGIN
     'repartitioned', repartitioned,
     -- A definition shows an enum's labels, but not what is inside a composite or a range.
     'rewritten', ARRAY(SELECT attnum - 1 FROM pg_attribute WHERE attrelid = root AND NOT attisdropped
-      AND CASE WHEN atttypid = ANY (types) THEN @name@.describe_type(atttypid, -1, 0) ->> 'kind' IN ('Other', 'Composite') END),
+      AND CASE WHEN atttypid = ANY (types) THEN @name@.describe_type(atttypid, -1, 0) ->> 'kind' IN ('Other', 'Composite', 'Reference') END),
     'defaulted', @name@.defaulted_slots(root))));
 EXCEPTION WHEN OTHERS THEN
   -- Changing the publication would wait for the same transaction again, and would keep a lock that it may want.
@@ -244,6 +245,7 @@ DECLARE
   types oid[];
   schemas oid[];
   publication bool;
+  replaced jsonb;
 BEGIN
   -- Outside the block below, so that a failure there does not undo it.
   IF TG_EVENT <> 'sql_drop' THEN
@@ -280,12 +282,15 @@ BEGIN
       END IF;
       -- A temporary table is not followed, but it can be the child of one that is.
       relations := relations || ARRAY(SELECT inhparent FROM pg_event_trigger_ddl_commands() JOIN pg_inherits ON inhrelid = objid
-        WHERE schema_name = 'pg_temp' AND object_type = 'table');
+        WHERE schema_name = 'pg_temp' AND object_type = 'table') || @name@.tables_tied_to_a_session();
     END IF;
     -- A trigger on a temporary table is not reported as temporary.
     relations := (SELECT array_agg(relation) FROM unnest(relations) relation WHERE relation IS NOT NULL
       AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND relpersistence = 't'));
     IF coalesce(relations, types, schemas) IS NULL AND publication IS NOT TRUE THEN RETURN; END IF;
+    -- This must stay a plain assignment.
+    replaced := @name@.rows_replaced_meanwhile(relations || types || schemas);
+    PERFORM @name@.doubt_overwritten_rows(replaced);
     PERFORM @name@.depart_tables_hidden_by_snapshot();
     PERFORM @name@.keep_all_writable(CASE WHEN publication THEN NULL ELSE coalesce(relations, '{}') END);
     PERFORM @name@.announce_affected_tables(coalesce(relations, '{}'), coalesce(types, '{}'), coalesce(schemas, '{}'), publication);

@@ -37,10 +37,17 @@ LANGUAGE sql STABLE AS $$
   FROM pg_class c
 $$;
 
+-- A member's `files` with the present one at the front. A new member has no list yet, and may have had the file `first`.
+CREATE OR REPLACE FUNCTION @name@.with_file(files oid[], first oid, present oid) RETURNS oid[] LANGUAGE sql IMMUTABLE AS $$
+  SELECT present || (array_remove(coalesce(files, array_remove(ARRAY[first], NULL)), present))[:15]
+$$;
+
 CREATE OR REPLACE FUNCTION @name@.remember_storage(joined oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  UPDATE @name@.followed f SET storage = now.storage, columns = now.columns FROM @name@.rewrite_signs() now
-    WHERE root = joined AND relation = member AND (f.storage, f.columns) IS DISTINCT FROM (now.storage, now.columns);
+  UPDATE @name@.followed f SET storage = now.storage, columns = now.columns,
+      files = @name@.with_file(files, CASE WHEN reltoastrelid = 0 THEN f.storage END, relfilenode)
+    FROM @name@.rewrite_signs() now JOIN pg_class c ON c.oid = relation
+    WHERE root = joined AND relation = member AND (f.storage, f.columns, files[1]) IS DISTINCT FROM (now.storage, now.columns, relfilenode);
 END $$;
 
 -- Whether a member has been rewritten with other values. That changes both signs: VACUUM FULL changes only the
@@ -154,6 +161,7 @@ BEGIN
   DELETE FROM @name@.watched;
   DELETE FROM @name@.inferred;
   DELETE FROM @name@.harmless_writers;
+  DELETE FROM @name@.lapses WHERE doubted IS NOT NULL;
   -- In a restored copy these hold another server's positions.
   DELETE FROM @name@.lives;
 END $$;
@@ -164,6 +172,7 @@ CREATE OR REPLACE FUNCTION @name@.record_unannounced_migration(roots oid[]) RETU
 BEGIN
   INSERT INTO @name@.lapses (misled) SELECT secret FROM @name@.settings
     WHERE @name@.has_unannounced_migration(roots) AND NOT @name@.is_unannounced_migration_recorded();
+  PERFORM @name@.record_doubts(roots);
 END $$;
 
 -- Replaces the baseline of a table, whose row the caller has locked, and returns the subjects that deviated. A

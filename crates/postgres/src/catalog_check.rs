@@ -90,10 +90,24 @@ pub struct Beginning {
     /// Whether the last check was on another timeline. Whatever the next one finds ends the history, so it should not
     /// wait until the stream comes to the probe.
     pub is_check_due: bool,
+    #[serde(flatten)]
+    pub passed: Passed,
+}
+
+/// How far earlier leaders may have passed the stream on.
+#[derive(Clone, Copy, Deserialize)]
+pub struct Passed {
+    /// It is known only if the last of them polled. Every commit up to here has been checked.
+    pub cleared: Option<Position>,
+    /// The end of the WAL when this leader began.
+    pub head: Position,
 }
 
 pub async fn begin(session: &SessionState) -> Result<Beginning> {
-    call(session, "SELECT @name@.begin_checks(false)", &[]).await
+    match session.acquired.detection {
+        Detection::Notices => call(session, "SELECT @name@.begin_checks(false)", &[]).await,
+        _ => call(session, "SELECT @name@.begin_polling()", &[]).await,
+    }
 }
 
 #[derive(Deserialize)]

@@ -62,12 +62,12 @@ async fn run(
             Urgency::Commits => rested.max(pace.due()),
             Urgency::Full => rested,
         };
-        let Decoded { events, bytes } = queue.take(due).await?;
+        let Decoded { mut events, bytes } = queue.take(due).await?;
         last_pass = Instant::now();
         pace.note_batch(last_pass, bytes.min(events.len() * MOST_BYTES_PER_EVENT));
         let pass = async {
             let interval = match &mut catalog {
-                Some(catalog) => catalog.poll(&events).await?,
+                Some(catalog) => catalog.poll(&mut events).await?,
                 None => raise_broadcast_limit(session).await.map(|()| Duration::ZERO)?,
             };
             let _ = checked.send(events).await;

@@ -24,6 +24,8 @@ const SCRIPTS: &[&str] = &[
     include_str!("../sql/triggers.sql"),
     include_str!("../sql/inference.sql"),
     include_str!("../sql/dead_rows.sql"),
+    include_str!("../sql/doubts.sql"),
+    include_str!("../sql/temporary.sql"),
     include_str!("../sql/reads.sql"),
     include_str!("../sql/repair.sql"),
 ];

@@ -1,6 +1,7 @@
 //! A session lasts from taking the replication slot until losing it. If its stream, gate or monitor fails, all of
 //! it ends.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -18,7 +19,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::catalog_check::{CHECK_IS_LONG, Detection};
+use crate::catalog_check::{CHECK_IS_LONG, Detection, Passed};
 use crate::client::{Connection, answered};
 use crate::config::Target;
 use crate::error::{Error, Result, code};
@@ -72,6 +73,11 @@ pub struct SessionState {
     pub catalog: watch::Sender<Option<Arc<Catalog>>>,
     /// The decoder starts from the first catalog, however soon another follows it. It comes with its position.
     pub first_catalog: OnceLock<(Arc<Catalog>, Position)>,
+    /// It is set before anything is decoded.
+    pub passed_before: OnceLock<Passed>,
+    /// The spans from a migration to the transaction that carries it, until the slot has passed them. See
+    /// [`Decoder::take_carried`](crate::decoder::Decoder::take_carried).
+    pub carried: Mutex<Vec<Range<Position>>>,
     pub acknowledged: AtomicU64,
     pub decoded: watch::Sender<Position>,
     pub pending_commits: Mutex<PendingCommits>,
@@ -99,6 +105,8 @@ impl SessionState {
             pool,
             catalog: watch::Sender::new(None),
             first_catalog: OnceLock::new(),
+            passed_before: OnceLock::new(),
+            carried: Mutex::default(),
             acknowledged: AtomicU64::new(acquired.start.0),
             decoded: watch::Sender::new(acquired.start),
             pending_commits: Mutex::new(PendingCommits::new(acquired.start)),

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
@@ -67,7 +66,6 @@ pub fn spawn(
             announced: HashMap::default(),
             decoded: Decoded::default(),
             commits: Vec::new(),
-            carried: Vec::new(),
             withheld: None,
         };
         let error = tokio::select! {
@@ -105,8 +103,6 @@ struct Stream<'a> {
     /// What has been decoded and not yet handed on, and the commits in it.
     decoded: Decoded,
     commits: Vec<(Position, Xid)>,
-    /// What [`Decoder::take_carried`] has returned, until the slot has passed it.
-    carried: Vec<Range<Position>>,
     /// A transaction that has had only messages so far, and that a leader which asks for none may not be sent.
     withheld: Option<Anchor>,
 }
@@ -129,8 +125,9 @@ impl Stream<'_> {
             EventTable { table: installation.catalog_events, history: installation.secret.clone() };
         let (catalog, catalog_at) = session.first_catalog.get().expect("it has been followed");
         let mut decoder = Decoder::new(event_table, catalog, *catalog_at, self.position);
-        let Beginning { probe, inferred, is_check_due } =
+        let Beginning { probe, inferred, is_check_due, passed } =
             self.checking(catalog_check::begin(session)).await?;
+        session.passed_before.get_or_init(|| passed);
         let mut notices = CatalogNotices::new(session, probe);
         decoder.expect(inferred);
         if is_check_due {
@@ -204,7 +201,7 @@ impl Stream<'_> {
         if !partition_writes.is_empty() {
             self.checking(catalog_check::check_partitions(session, &partition_writes)).await?;
         }
-        self.carried.extend(decoder.take_carried());
+        session.carried.lock().extend(decoder.take_carried());
         session.pending_commits.lock().advance(self.position, self.commits.drain(..));
         session.decoded.send_replace(self.position);
         if !self.decoded.events.is_empty() {
@@ -380,8 +377,11 @@ impl Stream<'_> {
     async fn send_status(&mut self) -> Result<()> {
         let acknowledged = Position(self.session.acknowledged.load(Ordering::Relaxed));
         let forgettable = acknowledged.min(self.session.pending_commits.lock().visible_through());
-        self.carried.retain(|span| forgettable < span.end);
-        let forgettable = self.carried.iter().map(|span| span.start).fold(forgettable, Position::min);
+        let forgettable = {
+            let mut carried = self.session.carried.lock();
+            carried.retain(|span| forgettable < span.end);
+            carried.iter().map(|span| span.start).fold(forgettable, Position::min)
+        };
         // Postgres expects the position of the first byte that is still wanted.
         let [written, flushed] = [self.position, forgettable].map(|position| (position.0 + 1).to_be_bytes());
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;

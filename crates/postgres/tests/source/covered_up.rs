@@ -4,8 +4,9 @@
 use anyhow::Result;
 use sv_model::Catalog;
 use sv_testbed::PostgresOptions;
+use tokio::time::timeout;
 
-use crate::follower::{Follower, until};
+use crate::follower::{Follower, LIMIT, name, until};
 use crate::switched_off::{WITNESS, World};
 
 on_each_version!(
@@ -16,6 +17,12 @@ on_each_version!(
     what_is_harmless_is_not_taken_for_either,
     a_harmless_change_or_a_privilege_does_not_hide_an_undoing,
     a_command_that_it_overlaps_does_not_hide_a_removal,
+    a_command_that_writes_the_same_rows_does_not_hide_it,
+    a_schema_that_is_renamed_and_renamed_back_costs_its_tables,
+    a_table_or_a_partition_that_was_unlogged_for_a_while_leaves,
+    every_leader_makes_a_table_in_doubt_leave_at_the_same_position,
+    a_doubt_ends_the_history_if_it_is_not_known_what_was_passed_on,
+    nothing_that_comes_later_removes_a_doubt,
 );
 
 const SWAP: &str = "ALTER TABLE t RENAME a TO x; ALTER TABLE t RENAME z TO a; ALTER TABLE t RENAME x TO z";
@@ -39,6 +46,19 @@ impl World {
 
     pub async fn resume(&self, catalog: Catalog) -> Result<Follower> {
         Follower::open(&self.postgres.url(), catalog).await
+    }
+
+    /// No change may be passed on before either the table leaves or the history ends.
+    pub async fn assert_gives_up(&self, catalog: Catalog, table: &str) -> Result<()> {
+        let mut follower = self.resume(catalog).await?;
+        while follower.catalog.table_named(&name(table)).is_some() {
+            assert_eq!(follower.changes, []);
+            if timeout(LIMIT, follower.step()).await?.is_err() {
+                return self.assert_starts_over(follower, table).await;
+            }
+        }
+        assert_eq!(follower.history[0].1, "left", "{:?}", follower.history);
+        Ok(())
     }
 
     /// `meanwhile` commits while `command` is under way.
@@ -127,7 +147,10 @@ async fn a_partition_that_was_not_prepared_gives_no_change(options: PostgresOpti
         "CREATE TABLE brief PARTITION OF parted DEFAULT; INSERT INTO parted VALUES (20); DROP TABLE brief";
     let catalog = world.follow_and_stop().await?;
     world.postgres.execute(&world.switched_off(sql)).await?;
-    world.assert_starts_over(world.resume(catalog).await?, sql).await
+    let mut follower = world.resume(catalog).await?;
+    let news = follower.news().await?;
+    assert!(news.contains(&"left".into()) && follower.changes.is_empty(), "{sql}: {news:?}");
+    Ok(())
 }
 
 async fn what_is_harmless_is_not_taken_for_either(options: PostgresOptions) -> Result<()> {
@@ -186,47 +209,158 @@ async fn a_command_that_it_overlaps_does_not_hide_a_removal(options: PostgresOpt
     Ok(())
 }
 
-/// Whether any change is passed on before every client is made to refetch.
-async fn passes_a_change_on(world: &World, catalog: Catalog) -> bool {
-    let mut follower = world.resume(catalog).await.unwrap();
-    _ = follower.news().await;
-    !follower.changes.is_empty()
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a state with swapped columns was passed on")]
-async fn known_issue_a_command_that_writes_the_same_rows_hides_it() {
-    let world = World::start(PostgresOptions::default()).await.unwrap();
-    world.postgres.execute(PAUSE).await.unwrap();
-    let catalog = world.follow_and_stop().await.unwrap();
-    let command = "ALTER TABLE s.t ALTER a SET STATISTICS 7, ALTER z SET STATISTICS 7";
-    world.overlap(command, &[&world.switched_off(SWAP), WITNESS]).await.unwrap();
-    assert!(!passes_a_change_on(&world, catalog).await, "a state with swapped columns was passed on");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a state with another schema was passed on")]
-async fn known_issue_a_schema_that_is_renamed_and_renamed_back_is_missed() {
-    let world = World::start(PostgresOptions::default()).await.unwrap();
-    let catalog = world.follow_and_stop().await.unwrap();
-    let [away, back] =
-        ["ALTER SCHEMA s RENAME TO old", "ALTER SCHEMA old RENAME TO s"].map(|sql| world.switched_off(sql));
-    for step in [&away, "INSERT INTO old.witness DEFAULT VALUES", &back] {
-        world.postgres.execute(step).await.unwrap();
+async fn a_command_that_writes_the_same_rows_does_not_hide_it(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    world.postgres.execute(PAUSE).await?;
+    let statistics = "ALTER TABLE s.t ALTER a SET STATISTICS 7, ALTER z SET STATISTICS 7";
+    for (sql, command) in [
+        (SWAP, statistics),
+        (SWAP, &*format!("DO $$ BEGIN {statistics}; END $$")),
+        (SWAP, "DROP TABLE s.t"),
+        ("ALTER TABLE t ADD b int DEFAULT 1", "ALTER TABLE s.t DROP b"),
+        ("ALTER TABLE t RENAME TO old", "ALTER TABLE s.old ADD b int"),
+        ("ALTER TYPE mood RENAME VALUE 'ok' TO 'fine'", "ALTER TYPE s.mood RENAME VALUE 'fine' TO 'ok'"),
+    ] {
+        let catalog = world.follow_and_stop().await?;
+        world.overlap(command, &[&world.switched_off(sql), WITNESS]).await?;
+        world.assert_gives_up(catalog, "s.t").await?;
     }
-    assert!(!passes_a_change_on(&world, catalog).await, "a state with another schema was passed on");
+    Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a state without the unlogged write was passed on")]
-async fn known_issue_a_narrow_table_that_was_unlogged_is_missed() {
-    let world = World::start(PostgresOptions { version: 15, ..Default::default() }).await.unwrap();
-    let publish = "CREATE PUBLICATION sharedview FOR ALL TABLES WITH (publish_via_partition_root)";
-    world.postgres.execute(publish).await.unwrap();
-    let catalog = world.follow_and_stop().await.unwrap();
-    let sql = "ALTER TABLE narrow SET UNLOGGED; UPDATE narrow SET a = 2; ALTER TABLE narrow SET LOGGED";
-    for step in [&world.switched_off(sql), WITNESS] {
-        world.postgres.execute(step).await.unwrap();
+async fn a_schema_that_is_renamed_and_renamed_back_costs_its_tables(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    for (away, back) in [
+        ("ALTER SCHEMA s RENAME TO old", "ALTER SCHEMA old RENAME TO s"),
+        ("ALTER SCHEMA s RENAME TO old; CREATE SCHEMA s", "DROP SCHEMA s; ALTER SCHEMA old RENAME TO s"),
+    ] {
+        let catalog = world.follow_and_stop().await?;
+        let (witness, grant) =
+            ("INSERT INTO old.witness DEFAULT VALUES", "GRANT USAGE ON SCHEMA s TO PUBLIC");
+        for step in [&world.switched_off(away), witness, &world.switched_off(back), grant] {
+            world.postgres.execute(step).await?;
+        }
+        world.assert_gives_up(catalog, "s.witness").await?;
     }
-    assert!(!passes_a_change_on(&world, catalog).await, "a state without the unlogged write was passed on");
+    Ok(())
+}
+
+fn unlogged(table: &str) -> String {
+    format!("ALTER TABLE {table} SET UNLOGGED; UPDATE {table} SET a = 2; ALTER TABLE {table} SET LOGGED")
+}
+
+/// No publication names a partition, so it needs none `FOR ALL TABLES`.
+async fn a_table_or_a_partition_that_was_unlogged_for_a_while_leaves(options: PostgresOptions) -> Result<()> {
+    let generated = if options.version >= 18 { ", publish_generated_columns = stored" } else { "" };
+    let all =
+        format!("CREATE PUBLICATION sharedview FOR ALL TABLES WITH (publish_via_partition_root{generated})");
+    for (publish, relation, table) in [(&*all, "narrow", "s.narrow"), ("", "leaf", "s.parted")] {
+        let world = World::start(options.clone()).await?;
+        world.postgres.execute(publish).await?;
+        let catalog = world.follow_and_stop().await?;
+        let truncate = &format!("TRUNCATE s.{relation}");
+        for step in [truncate, truncate, &format!("VACUUM FULL s.{relation}")] {
+            world.postgres.execute(step).await?;
+        }
+        assert_eq!(world.resume(catalog).await?.news().await?, ["truncated"; 2], "{relation}");
+
+        let catalog = world.follow_and_stop().await?;
+        for step in [&world.switched_off(&unlogged(relation)), WITNESS] {
+            world.postgres.execute(step).await?;
+        }
+        let mut follower = world.resume(catalog).await?;
+        assert_eq!(follower.news().await?[..2], ["left", "> 1"], "{relation}");
+        assert!(follower.catalog.table_named(&name(table)).is_none(), "{relation}");
+    }
+    Ok(())
+}
+
+async fn every_leader_makes_a_table_in_doubt_leave_at_the_same_position(
+    options: PostgresOptions,
+) -> Result<()> {
+    let world = World::start(options).await?;
+    let mut follower = world.follow().await?;
+    let catalog = follower.catalog.clone();
+    follower.acknowledge(&world.postgres, follower.position).await?;
+    follower.history.clear();
+    world.postgres.execute(WITNESS).await?;
+    assert_eq!(follower.news().await?, ["> 1"]);
+    let mut history = follower.history.clone();
+    follower.stop(&world.postgres).await?;
+    for step in [&world.switched_off(&unlogged("leaf")), WITNESS] {
+        world.postgres.execute(step).await?;
+    }
+    // The first of these finds it before it has caught up with its predecessor, and the second is told of it. Before
+    // Postgres 17 the other tables leave afterwards, since the triggers have been altered.
+    for _ in 0..2 {
+        let mut follower = world.resume(catalog.clone()).await?;
+        assert_eq!(follower.news().await?[..3], ["> 1", "left", "> 2"]);
+        assert!(follower.history.starts_with(&history), "{:?}", follower.history);
+        history = follower.history.clone();
+        follower.stop(&world.postgres).await?;
+    }
+    Ok(())
+}
+
+async fn a_doubt_ends_the_history_if_it_is_not_known_what_was_passed_on(
+    options: PostgresOptions,
+) -> Result<()> {
+    let mut world = World::start(options).await?;
+    let catalog = world.follow_and_stop().await?;
+    for step in [&world.switched_off(&unlogged("leaf")), WITNESS] {
+        world.postgres.execute(step).await?;
+    }
+    world.postgres.crash();
+    world.postgres.restart().await?;
+    world.assert_starts_over(world.resume(catalog).await?, "a crash").await
+}
+
+async fn nothing_that_comes_later_removes_a_doubt(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    world.postgres.execute("CREATE ROLE other").await?;
+    let client = world.postgres.connect().await?;
+    let passing =
+        ["ALTER TABLE parted ATTACH PARTITION loose DEFAULT", "ALTER TABLE parted DETACH PARTITION loose"];
+    let renamed = ["ALTER TABLE parted RENAME TO old", "ALTER TABLE old RENAME TO parted"];
+    for ([away, back], later) in [
+        (passing, "DROP TABLE s.parted"),
+        (passing, "BEGIN; ALTER TABLE s.parted ALTER a SET STATISTICS 7"),
+        (["ALTER TABLE leaf SET UNLOGGED", "ALTER TABLE leaf SET LOGGED"], "DROP TABLE s.parted"),
+        (renamed, "GRANT USAGE ON TYPE s.parted TO other"),
+        (
+            [renamed[0], &format!("{}; ALTER TABLE parted OWNER TO other", renamed[1])],
+            "ALTER TABLE s.parted ADD b int",
+        ),
+    ] {
+        let catalog = world.follow_and_stop().await?;
+        for step in [&world.switched_off(away), WITNESS, &world.switched_off(back)] {
+            world.postgres.execute(step).await?;
+        }
+        client.batch_execute(later).await?;
+        world.assert_gives_up(catalog, "s.parted").await?;
+        client.batch_execute("ROLLBACK").await?;
+    }
+    Ok(())
+}
+
+/// The vacuum writes the column's row too, and the versions in between have no index entries to be counted.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a state with another type was passed on")]
+async fn known_issue_a_vacuum_hides_a_change_to_a_column_that_was_undone() {
+    let news = async {
+        let world = World::start(PostgresOptions::default()).await?;
+        let mut follower = world.follow().await?;
+        world.postgres.execute("ALTER TABLE s.t ADD b timestamp DEFAULT '2000-01-01'").await?;
+        follower.news().await?;
+        follower.acknowledge(&world.postgres, follower.position).await?;
+        let catalog = follower.catalog.clone();
+        follower.stop(&world.postgres).await?;
+        let [away, back] = ["timestamptz", "timestamp"]
+            .map(|to| world.switched_off(&format!("SET timezone = UTC; ALTER TABLE t ALTER b TYPE {to}")));
+        for step in [&away, WITNESS, &back, "VACUUM FULL s.t"] {
+            world.postgres.execute(step).await?;
+        }
+        anyhow::Ok(world.resume(catalog).await?.news().await.unwrap_or_default())
+    };
+    assert_ne!(news.await.unwrap(), ["> 1"], "a state with another type was passed on");
 }

@@ -4,7 +4,7 @@ use anyhow::Result;
 use sv_model::Catalog;
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, start};
+use crate::follower::{Follower, name, refusal, start};
 
 on_each_version!(
     privileges_and_dropped_defaults_cost_nothing,
@@ -18,6 +18,8 @@ on_each_version!(
     partitions_that_were_rolled_back_cost_nothing,
     a_detach_that_has_not_committed_costs_nothing,
     a_partition_that_a_long_transaction_rolled_back_costs_at_most_its_table,
+    a_partition_that_a_long_transaction_rolled_back_costs_no_more_in_a_session_that_polls,
+    a_table_that_would_lose_something_with_a_session_is_refused,
 );
 
 const SCHEMA: &str = "CREATE ROLE editor; CREATE TYPE status AS ENUM ('open'); CREATE TYPE size AS (width int);
@@ -191,20 +193,43 @@ async fn a_partition_that_a_long_transaction_rolled_back_costs_at_most_its_table
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "every client must refetch")]
-async fn known_issue_a_partition_that_a_long_transaction_rolled_back_ends_a_history_that_is_polled() {
-    let options = PostgresOptions::default().set("autovacuum", "off");
-    let (postgres, mut follower) = start(options, &format!("{SCHEMA}; {PARTED}")).await.unwrap();
+async fn a_partition_that_a_long_transaction_rolled_back_costs_no_more_in_a_session_that_polls(
+    options: PostgresOptions,
+) -> Result<()> {
+    let (postgres, mut follower) =
+        start(options.set("autovacuum", "off"), &format!("{SCHEMA}; {PARTED}")).await?;
     for table in ["parted", "task"] {
-        follower.join(table).await.unwrap();
+        follower.join(table).await?;
     }
-    roll_a_partition_back(&postgres, &mut follower).await.unwrap();
+    assert_eq!(roll_a_partition_back(&postgres, &mut follower).await?, ["left", "> 1|1"]);
+    follower.join("parted").await?;
+    postgres.execute("INSERT INTO parted VALUES (0)").await?;
+    assert_eq!(follower.news().await?, ["> 0"]);
+    Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "every client must refetch")]
-async fn known_issue_a_column_that_goes_with_a_temporary_type_ends_the_history() {
-    let before = "CREATE TYPE pg_temp.brief AS ENUM ('a'); ALTER TABLE task ADD c pg_temp.brief";
-    costs_nothing(Default::default(), before, "DISCARD TEMP").await.unwrap();
+async fn a_table_that_would_lose_something_with_a_session_is_refused(options: PostgresOptions) -> Result<()> {
+    let more = "CREATE DOMAIN amount AS int; CREATE FUNCTION two() RETURNS int IMMUTABLE RETURN 2;
+        ALTER TABLE picture ADD amount amount, ADD n int DEFAULT two()";
+    let (postgres, mut follower) = start(options, &format!("{SCHEMA}; {more}")).await?;
+    let client = postgres.connect().await?;
+    let temporary = "CREATE TYPE pg_temp.brief AS ENUM ('a'); CREATE COLLATION pg_temp.brief FROM \"C\";
+        CREATE FUNCTION pg_temp.brief() RETURNS int IMMUTABLE RETURN 1";
+    follower.join("task").await?;
+    for sql in [
+        "ALTER TABLE picture ADD c pg_temp.brief[]",
+        "ALTER TABLE picture ADD c text COLLATE pg_temp.brief",
+        "ALTER TABLE picture ADD c int GENERATED ALWAYS AS (pg_temp.brief()) STORED",
+        "ALTER TYPE size ADD ATTRIBUTE c pg_temp.brief",
+        "ALTER DOMAIN amount SET DEFAULT pg_temp.brief()",
+        "CREATE OR REPLACE FUNCTION two() RETURNS int IMMUTABLE RETURN pg_temp.brief()",
+    ] {
+        follower.join("picture").await?;
+        client.batch_execute(&format!("{temporary}; {sql}")).await?;
+        assert_eq!(follower.news().await?, ["left"], "{sql}");
+        assert!(refusal(follower.opened.session.join(name("picture")).await).contains("temporary"), "{sql}");
+        client.batch_execute("DISCARD TEMP").await?;
+        assert_eq!(follower.news().await?, [""; 0], "{sql}");
+    }
+    Ok(())
 }

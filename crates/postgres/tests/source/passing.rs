@@ -2,11 +2,12 @@
 
 use anyhow::Result;
 use sv_postgres::{Config, PostgresSource};
-use sv_testbed::PostgresOptions;
+use sv_testbed::{Postgres, PostgresOptions};
+use tokio::time::timeout;
 
-use crate::follower::{Follower, start, until};
+use crate::follower::{Follower, LIMIT, start, until};
 use crate::inferred::{Owner, WITNESS};
-use crate::switched_off::World;
+use crate::switched_off::{self, World};
 
 on_each_version!(
     what_came_and_went_costs_its_table,
@@ -22,6 +23,9 @@ on_each_version!(
     a_partition_that_goes_during_the_check_is_noticed,
     a_poll_tells_a_dead_link_from_the_open_one_that_it_was,
     a_name_that_comes_back_during_the_check_is_noticed,
+    a_dead_row_that_has_just_been_removed_does_not_hide_a_partition,
+    a_dead_row_that_has_been_removed_does_not_hide_one_from_the_triggers,
+    migrations_beside_dead_rows_cost_nothing_more,
 );
 
 const ATTACH: &str = "ALTER TABLE parted ATTACH PARTITION loose DEFAULT";
@@ -162,7 +166,7 @@ async fn nothing_is_passed_on_of_a_partition_that_the_triggers_did_not_see(
         for step in [&world.switched_off(ATTACH), witness, &world.switched_off(DETACH), after] {
             world.postgres.execute(step).await?;
         }
-        world.assert_starts_over(world.resume(catalog).await?, after).await?;
+        world.assert_gives_up(catalog, "s.parted").await?;
     }
 
     let write = format!("{ATTACH}; INSERT INTO parted VALUES (11); {DETACH}");
@@ -173,7 +177,7 @@ async fn nothing_is_passed_on_of_a_partition_that_the_triggers_did_not_see(
         for step in [before, &world.switched_off(&write), after] {
             world.postgres.execute(&format!("SET search_path = s; {step}")).await?;
         }
-        world.assert_starts_over(world.resume(catalog).await?, before).await?;
+        world.assert_gives_up(catalog, "s.parted").await?;
     }
     Ok(())
 }
@@ -286,24 +290,83 @@ async fn an_open_transaction_does_not_hide_what_came_and_went(options: PostgresO
     Ok(())
 }
 
-/// The monitor would have lowered the count, had a second passed between the vacuum and the detach.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the partition came and went unnoticed")]
-async fn known_issue_a_dead_row_that_is_removed_in_the_same_second_hides_a_partition() {
-    let news = async {
-        let owner = Owner::start(PostgresOptions::default()).await?;
-        let mut follower = owner.follow().await?;
-        let holder = owner.postgres.connect().await?;
+/// Lets the slot pass the removal of every link so far, and waits until Postgres has forgotten those of `parted`.
+async fn remove_dead_links(postgres: &Postgres, follower: &mut Follower) -> Result<()> {
+    let client = postgres.connect().await?;
+    let are_gone = "SELECT sharedview.count_dead_links(ARRAY['s.parted'::regclass::oid]) = 0";
+    let removal = async {
+        while !client.query_one(are_gone, &[]).await?.get::<_, bool>(0) {
+            postgres.execute("CHECKPOINT").await?;
+            assert_eq!(follower.news().await?, [""; 0]);
+            follower.acknowledge(postgres, follower.position).await?;
+        }
+        Ok(())
+    };
+    timeout(LIMIT, removal).await?
+}
+
+/// This keeps the monitor from lowering the count, as if all that follows came within its second.
+const NO_RECOUNT: &str =
+    "CREATE OR REPLACE FUNCTION sharedview.lower_dead_links() RETURNS bool LANGUAGE sql AS 'SELECT false'";
+
+async fn a_dead_row_that_has_just_been_removed_does_not_hide_a_partition(
+    options: PostgresOptions,
+) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    let mut follower = owner.follow().await?;
+    let holder = owner.postgres.connect().await?;
+    owner.run(NO_RECOUNT).await?;
+    // In the second round, the old link and the new one are of the same child.
+    for earlier in ["DROP TABLE leaf", &format!("{ATTACH}; {DETACH}")] {
+        owner.renew(&mut follower).await?;
+        owner.run(earlier).await?;
+        assert_eq!(follower.news().await?, ["left"]);
+        follower.join("s.parted").await?;
+        remove_dead_links(&owner.postgres, &mut follower).await?;
         holder.batch_execute("BEGIN; SELECT FROM sharedview.judged FOR UPDATE").await?;
-        // This is as if one dead row had been accounted for, and has just been removed.
-        let removed = "UPDATE sharedview.followed SET dead_links = 1 WHERE member = 'parted'::regclass";
-        for step in [ATTACH, WITNESS, &format!("{DETACH}; {removed}")] {
+        for step in [ATTACH, WITNESS, DETACH] {
             owner.run(step).await?;
         }
         holder.batch_execute("COMMIT").await?;
-        follower.news().await
-    };
-    assert_eq!(news.await.unwrap(), ["left", "> 7"], "the partition came and went unnoticed");
+        assert_eq!(follower.news().await?, ["left", "> 7"], "{earlier}");
+    }
+    Ok(())
+}
+
+async fn a_dead_row_that_has_been_removed_does_not_hide_one_from_the_triggers(
+    options: PostgresOptions,
+) -> Result<()> {
+    let world = World::start(options).await?;
+    let mut follower = world.follow().await?;
+    world.postgres.execute("DROP TABLE s.leaf").await?;
+    follower.news().await?;
+    remove_dead_links(&world.postgres, &mut follower).await?;
+    let catalog = follower.catalog.clone();
+    follower.stop(&world.postgres).await?;
+    // This is as if the monitor had not run since the removal.
+    let recount = "UPDATE sharedview.followed SET dead_links = 1 WHERE member = 's.parted'::regclass";
+    for step in [recount, &world.switched_off(ATTACH), switched_off::WITNESS, &world.switched_off(DETACH)] {
+        world.postgres.execute(step).await?;
+    }
+    assert_eq!(world.resume(catalog).await?.news().await?[..2], ["left", "> 1"]);
+    Ok(())
+}
+
+async fn migrations_beside_dead_rows_cost_nothing_more(options: PostgresOptions) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    let mut follower = owner.follow().await?;
+    // The oids of `loose` and `witness` lie between those of the two partitions.
+    let again = "ALTER TABLE parted ATTACH PARTITION leaf FOR VALUES FROM (0) TO (10)";
+    let removals = "CREATE TABLE high PARTITION OF parted DEFAULT; DROP TABLE high;
+        ALTER TABLE parted DETACH PARTITION leaf";
+    owner.run(&format!("{removals}; {again}")).await?;
+    assert_eq!(follower.news().await?, ["left"]);
+    follower.join("s.parted").await?;
+    for sql in ["ALTER TABLE witness ADD b int", "DROP TABLE loose", "ALTER TABLE parted ADD b int", NESTED] {
+        owner.run(sql).await?;
+        assert!(!follower.news().await?.contains(&"left".into()), "{sql}");
+    }
+    Ok(())
 }
 
 async fn a_partition_that_goes_during_the_check_is_noticed(options: PostgresOptions) -> Result<()> {

@@ -4,13 +4,14 @@ use anyhow::Result;
 use sv_model::Catalog;
 use sv_testbed::PostgresOptions;
 
-use crate::follower::{Follower, start};
+use crate::follower::{Follower, name, refusal, start};
 use crate::inferred::Owner;
 use crate::switched_off::World;
 
 on_each_version!(
     a_new_output_function_or_version_rewrites_the_column,
     a_new_output_function_is_noticed_with_the_triggers_off,
+    a_column_is_refused_unless_the_code_that_prints_it_is_known,
 );
 
 /// The type is stored as an `int4`. It belongs to an extension that every server has.
@@ -58,17 +59,24 @@ async fn a_new_output_function_is_noticed_with_the_triggers_off(options: Postgre
     world.assert_starts_over(follower, REPLACE).await
 }
 
-/// This output function reads a table's name, as another might read a setting or be in a library that was replaced.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the text changed unnoticed")]
-async fn known_issue_an_output_function_can_change_its_mind() {
-    let schema =
-        SCHEMA.replace("int4in", "regclassin").replace("int4out", "regclassout").replace("-1", "named");
-    let schema = format!("CREATE TABLE named (); {schema}");
-    let (postgres, mut follower) = start(PostgresOptions::default(), &schema).await.unwrap();
-    follower.join("coded").await.unwrap();
-    let before = follower.scan("coded").await.unwrap();
-    postgres.execute("ALTER TABLE named RENAME TO renamed").await.unwrap();
-    let is_noticed = !follower.news().await.unwrap().is_empty();
-    assert!(is_noticed || follower.scan("coded").await.unwrap() == before, "the text changed unnoticed");
+/// This output function reads a table's name, as an unknown library's might read a setting.
+async fn a_column_is_refused_unless_the_code_that_prints_it_is_known(options: PostgresOptions) -> Result<()> {
+    let more =
+        "CREATE EXTENSION citext; CREATE EXTENSION ltree; CREATE EXTENSION isn; CREATE TYPE pair AS (x isbn);
+        ALTER TABLE coded ADD word citext, ADD path ltree, ADD book isbn, ADD pairs pair[];
+        CREATE TABLE keyed (id isbn PRIMARY KEY)";
+    let (postgres, mut follower) = start(options, &format!("{SCHEMA}; {more}")).await?;
+    let refused = |follower: &Follower| {
+        let table = follower.table("coded");
+        Vec::from_iter(table.columns.iter().filter(|it| it.refusal().is_some()).map(|it| it.name.clone()))
+    };
+    follower.join("coded").await?;
+    assert_eq!(refused(&follower), ["book", "pairs"]);
+    assert!(refusal(follower.opened.session.join(name("keyed")).await).contains("can change unseen"));
+
+    postgres.execute(&REPLACE.replace("oidout", "regclassout")).await?;
+    assert_eq!(follower.news().await?, ["Columns([1])"]);
+    assert_eq!(refused(&follower), ["codes", "book", "pairs"]);
+    assert_eq!(follower.scan("coded").await?, ["1|~|~|~|~|~|~"]);
+    Ok(())
 }
