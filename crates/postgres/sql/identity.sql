@@ -49,14 +49,8 @@ BEGIN
       AND CASE relreplident WHEN 'd' THEN indisprimary ELSE indisreplident END));
 END $$;
 
--- Whether a new partition would have no replica identity, with no event trigger to give it one in the same command.
-CREATE OR REPLACE FUNCTION @name@.cannot_prepare_partitions(root oid) RETURNS bool LANGUAGE sql STABLE AS $$
-  SELECT EXISTS (SELECT FROM pg_partitioned_table JOIN pg_constraint ON conrelid = partrelid
-    WHERE partrelid = root AND contype = 'p' AND condeferrable) AND @name@.event_trigger_versions() IS NULL
-$$;
-
--- Takes a table that `lacks_identity`, or may come to, out of our publication, where Postgres would refuse its updates and deletes.
--- It comes back at its next use. The event triggers deal with a followed table themselves, and prepare its new partitions.
+-- Takes a table that `lacks_identity` out of our publication, where Postgres would refuse its updates and deletes. It
+-- comes back at its next use. The event triggers deal with a followed table themselves, and prepare its new partitions.
 -- The same goes for a table whose changes would end the stream, by a name that Postgres cannot send.
 CREATE OR REPLACE FUNCTION @name@.withdraw_without_identity(root oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -64,7 +58,7 @@ DECLARE
 BEGIN
   IF @name@.event_trigger_versions() IS NOT NULL
     AND EXISTS (SELECT FROM @name@.followed WHERE member = withdraw_without_identity.root) THEN RETURN; END IF;
-  IF NOT @name@.lacks_identity(root) AND NOT @name@.cannot_prepare_partitions(root) AND @name@.has_printable_names(root) THEN RETURN; END IF;
+  IF NOT @name@.lacks_identity(root) AND @name@.has_printable_names(root) THEN RETURN; END IF;
   IF EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@' AND (puballtables OR NOT pg_has_role(pubowner, 'USAGE'))) THEN RETURN; END IF;
   version := @name@.publication_version(root);
   PERFORM @name@.require_inferred(ARRAY[root]);

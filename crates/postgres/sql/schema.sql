@@ -381,9 +381,6 @@ BEGIN
         THEN 'the primary key of %s prints the names of other objects, or by code that is not known, so it can change unseen: make it text or oid'
       WHEN c.oid = root AND @name@.depends_on_a_session(root, members)
         THEN '%s depends on a temporary type, function or collation, which Postgres will drop unannounced: use a permanent one'
-      WHEN c.oid = root AND @name@.cannot_prepare_partitions(root)
-        THEN '%s is partitioned and has a deferrable primary key, so without event triggers updates of a new partition would fail: '
-          'make the key NOT DEFERRABLE, or install the triggers'
       -- A read returns one column more than the table has, and a function's result can have no more than 1,600.
       WHEN c.oid = root AND relnatts = 1600 AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND attisdropped)
         THEN '%s has 1,600 columns, and at most 1,599 can be synced'

@@ -5,12 +5,11 @@ use anyhow::Result;
 use sv_model::Catalog;
 use sv_testbed::{Postgres, PostgresOptions, eventually};
 
-use crate::follower::{Follower, LIMIT, admit, name, refusal, url_as};
+use crate::follower::{Follower, LIMIT, admit, url_as};
 
 on_each_version!(
     the_doctors_sql_publishes_nothing_that_has_no_identity,
     without_event_triggers_a_table_whose_new_partition_has_no_identity_is_withdrawn,
-    without_event_triggers_a_partitioned_table_with_a_deferrable_key_is_refused,
 );
 
 const PLACES: &str = "CREATE TABLE places (id int PRIMARY KEY DEFERRABLE, n int) PARTITION BY LIST (id);
@@ -37,36 +36,29 @@ async fn the_doctors_sql_publishes_nothing_that_has_no_identity(options: Postgre
     assert_streams(&postgres, &mut Follower::open(&url, Catalog::default()).await?).await
 }
 
-async fn open_without_event_triggers(options: PostgresOptions, schema: &str) -> Result<(Postgres, Follower)> {
+async fn follow_without_event_triggers(options: PostgresOptions) -> Result<(Postgres, Follower)> {
     let postgres = Postgres::start_with(options).await?;
     let owner = "CREATE ROLE app LOGIN REPLICATION PASSWORD 'password'; ALTER DATABASE postgres OWNER TO app";
-    postgres.execute(&format!("{owner}; SET ROLE app; {schema}")).await?;
-    let follower = Follower::open(&url_as(&postgres, "app"), Catalog::default()).await?;
+    postgres.execute(&format!("{owner}; SET ROLE app; {PLACES}")).await?;
+    let mut follower = Follower::open(&url_as(&postgres, "app"), Catalog::default()).await?;
+    follower.join("places").await?;
     Ok((postgres, follower))
-}
-
-fn rekey(timing: &str) -> String {
-    format!("SET ROLE app; ALTER TABLE places DROP CONSTRAINT places_pkey, ADD PRIMARY KEY (id) {timing}")
 }
 
 async fn without_event_triggers_a_table_whose_new_partition_has_no_identity_is_withdrawn(
     options: PostgresOptions,
 ) -> Result<()> {
-    let (postgres, mut follower) =
-        open_without_event_triggers(options, &PLACES.replace("DEFERRABLE", "")).await?;
-    follower.join("places").await?;
-    postgres.execute(&format!("{}; {NEW_PARTITION}", rekey("DEFERRABLE"))).await?;
+    let (postgres, mut follower) = follow_without_event_triggers(options).await?;
+    postgres.execute(&format!("SET ROLE app; {NEW_PARTITION}")).await?;
     assert_eq!(follower.next_news().await?, ["left"]);
     eventually("an update", LIMIT, || postgres.execute("UPDATE places SET n = 1")).await?;
-    postgres.execute(&rekey("NOT DEFERRABLE")).await?;
     assert_streams(&postgres, &mut follower).await
 }
 
-/// Nothing of the engine's would run between the partition's creation and its update.
-async fn without_event_triggers_a_partitioned_table_with_a_deferrable_key_is_refused(
-    options: PostgresOptions,
-) -> Result<()> {
-    let (postgres, follower) = open_without_event_triggers(options, PLACES).await?;
-    assert!(refusal(follower.opened.session.join(name("places")).await).contains("NOT DEFERRABLE"));
-    postgres.execute(&format!("SET ROLE app; {NEW_PARTITION}; UPDATE places SET n = 1")).await
+/// Nothing of the engine's runs in the application's transaction, so the table is withdrawn only after that has ended.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "does not have a replica identity")]
+async fn known_issue_without_event_triggers_a_new_partition_cannot_be_updated_at_once() {
+    let (postgres, _follower) = follow_without_event_triggers(PostgresOptions::default()).await.unwrap();
+    postgres.execute(&format!("SET ROLE app; {NEW_PARTITION}; UPDATE places SET n = 1")).await.unwrap();
 }
