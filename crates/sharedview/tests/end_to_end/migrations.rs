@@ -201,3 +201,24 @@ async fn deleting_a_shape_refetches_its_readers_alone_and_only_where_allowed() -
     assert_eq!(scene.judge().await?.refetches, 2);
     Ok(())
 }
+
+/// Each attempt gives the long poll more time to arrive before the migration does.
+#[tokio::test]
+#[should_panic(expected = "a 503 though nothing has failed")]
+async fn known_issue_a_migration_refuses_the_requests_that_are_waiting() {
+    let schema = "CREATE TYPE status_0 AS ENUM ('open', 'done');
+        CREATE TABLE tickets (id int PRIMARY KEY, status status_0); INSERT INTO tickets VALUES (1, 'open')";
+    let (scene, query) = (Scene::start(schema).await.unwrap(), Query::new("tickets", "status = 'open'"));
+    for attempt in 0..10 {
+        let (handle, offset) = scene.place(&query).await.unwrap();
+        let live = [("handle", &*handle), ("offset", &offset), ("live", "true")];
+        let rename = async {
+            tokio::time::sleep(std::time::Duration::from_millis(300 + 500 * attempt)).await;
+            let next = attempt + 1;
+            let insert = format!("INSERT INTO tickets VALUES ({next} + 1, 'open')");
+            scene.commit(&format!("ALTER TYPE status_{attempt} RENAME TO status_{next}; {insert}")).await
+        };
+        let (response, _) = tokio::try_join!(scene.ask("GET", &query, &live), rename).unwrap();
+        assert!(response.status() != 503, "a 503 though nothing has failed: {:?}", response.text().await);
+    }
+}
