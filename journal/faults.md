@@ -3,6 +3,69 @@
 [Guarantees](../docs/guarantees.md) says what is done and what is checked. The first four campaigns ran on one shared
 32-core machine. That is good for shaking out races and poor for judging speed.
 
+## The checkers' excuses, removed
+
+[The list of promises](promises.md) names five excuses, E1 to E5. Someone who wrote none of the engine removed them. Each has cases that must fail, in [`answers.rs`](../tools/testing/checker/tests/answers.rs) or beside `Episode::allowance`.
+
+| excuse | the rule now | what it still allows |
+|---|---|---|
+| E1 | A backfill has 2 s, or 3 s if the engine's sessions are ended too. | |
+| E2 | A storm of migrations has 2 s. No migration or wave of reconnects makes a second failure of the fault that it overlaps. | Any delay during two failures at once. |
+| E3 | A node's answers must include what was committed before its process started. A client may not begin in an abandoned history, nor go back to one. | The last 100 commits before the start, since a commit has its time before it is flushed. A node that was running has 12 s to notice that its history was abandoned. |
+| E4 | The rows that subsets leave with a client are compared at its next `up-to-date`, and its stream may not begin later than any of them. Some clients begin with three subsets at once. | The states before that `up-to-date`, which [are not promised](../docs/subsets.md#what-the-rules-do-not-give). |
+| E5 | A 429 or 5xx needs a failure. A first sync or a subset has 10 s. | Refusals in the small rounds of `make test`, whose first syncs have 60 s. The end-to-end tests judge neither, since they cause refusals on purpose. |
+
+The campaign also gained [the awkward round](../docs/guarantees.md#the-awkward-round) and [power cuts](../docs/guarantees.md#power-cuts). Both are rounds of their own, so every old seed has the faults and the load that it had.
+The times of the cuts in the first test on virtual machines were not kept, only their order, the 315 s and the 15 s. They are now spaced evenly.
+
+**The two planted bugs that survived** need four windows on one key, on one node, with many more rows than they show. Random writes for a crowd of 16 such windows caught neither in six seeds, at seven times a seed's usual cost:
+every refill of a window makes the node index its fence again. So one seed in four now ends with a script, after all that it did before. Run by itself, the script caught each bug in 7 seeds of 10. In whole seeds, 2 catches `window-new-reader-unindexed` and 9 catches `window-old-skips-dropped`.
+The bugs were switched on in a single build, and not by `make planted`.
+
+### Runs with the new rules
+
+All were small, with 50 or 100 subscriptions, on four cores that were shared with other rounds and with compilers, at a load average of 50 to 110. **Their delays prove nothing either way.** None had a wrong state, a gap or a `Stale` answer.
+
+| round | outcome |
+|---|---|
+| The small rounds of `make test` | Seeds 1 to 3 were clean. **Seed 4 had 8 `Late`** by the old rule, of 15.3 s at most, beside two other jobs. It was clean on a later build, with the cores to itself. |
+| The awkward round, seed 11 | **627 `Late`**, of which 562 were in the rolling restarts. Nothing else, in 1.7 million states and 14,224 subsets. |
+| Its cut-off leader alone, seed 13, with `--any-load` | Clean. |
+| Migrations, storms of them and waves of reconnects, seed 14 | **84 `Refused`**, which is [a bug](bugs/migration-refuses-waiting-requests.md), and **497 `Late`**. One node called itself overloaded. |
+| The short power cuts, seed 8 | The first run had **14 `NeedlessRefetch`**, because the new round of a single process did not say that a restarted machine begins an incarnation, as the cluster's does. All were `restored`, at provisional offsets. Later runs were clean, but their logs showed that [every store had started empty](bugs/store-directory-not-synced.md). That now fails the round, and is fixed. |
+| The whole timetable of power cuts, seed 7, after that fix | **131 `Late`**, of which 116 followed the cut of the serve nodes, whose recovery took 25 s of the 15 that are excused. No other violation in 1.3 million states. |
+| Four power cuts of a single process, seed 7, with `--any-load` | Clean. |
+
+Neither the awkward round nor the power cuts have been run at the full load, or on idle cores. Nobody else has read the new rules.
+
+### The loosened checks, read again
+
+These are the changes that [the sixth campaign](#changes-to-tests-judged) called weaker or wider.
+
+| change | verdict |
+|---|---|
+| A client with a provisional offset may refetch when an incarnation begins | It hides [a bug](bugs/provisional-mark-dropped-early.md), whose file has the state of this rule. |
+| Kestrel's `latency` gate leaves out deliveries beside the backfill | **It hid a bug, and the limit of 2 s is back.** A delivery of 5 s passed if the bare reader took 4 s. The p99 of 250 ms is no promise, and stays out. Kestrel was not run again. |
+| The test of a join has 30 partitions, not 50 | **It left a path untested, and 50 are back** in `so_does_one_that_makes_the_schema_large`. That passes on Postgres 15 and 18, so it hid no bug. |
+| The guarantees exempt 1,000 replaced windows and a late first subset, and allow 5 s behind a million rows | These changed no test. Each is a bug, with a file in [`bugs`](bugs/README.md). |
+| Kestrel's long runs set `--resume-bytes 256MiB` | Left. The refetch that it avoids is explicit, and with the flag those runs must replay more history, not less. The campaign runs with the default. |
+| Tests without event triggers run with autovacuum off | Left. An `ANALYZE` can cost one table an explicit refetch, and never a wrong row. The campaign's owners run with autovacuum on. |
+| The simulation excuses `restored` at positions that an old primary committed | Left, though it is wider than it need be. It can hide only a needless refetch in those few positions, and the campaign allows none after such a promotion. |
+| The simulation excuses a refetch once a shard has no copy left, and one more epoch if JetStream loses its data beside an old primary | Right. History is lost in both. |
+| The upgrade test gives old builds `--resume-grace 1h`, and the demo has 120 s to start | Right. Neither concerns the present engine's promises. |
+| The campaign excuses every delay while a single process is replaced | Left, since no node is up. Its 60 s to recover still apply, and its first answers must now have caught up. |
+
+And these are the six corrections that had no second reader.
+
+| correction | verdict |
+|---|---|
+| Windows return the columns that order them | Right. The engine refuses the others with a 400, as documented. |
+| An event stream may spell a subset's offset as `<position>_0` | Right. The rule still requires the same position. It could not see a stream that forgets rows which were read ahead, but the new rule for E4 can. |
+| A hostile migration uses a table with a column of variable width | Right for the test, but **it steps round a documented cost:** on a table of fixed widths, that sequence makes every client refetch. The refetch is explicit, so no answer is wrong. |
+| The health probe counts only the writers of tasks | Right. The others' commits cannot reach the probe, and its bound of 500 commits assumes that one in 30 does. |
+| A shape that was left out of a channel is excused for all the channel's absences since | Right. Each is a time for which the channel chose not to read, and the list is cleared when no shape is waiting. |
+| The testbed can start a standby of a server that has taken over | It is set-up, and asks nothing less of the engine. |
+
 ## The sixth campaign
 
 Run by someone who wrote none of the engine, after it gained windows, subsets, channels, promotions without a refetch, omitted wide columns and a new way of noticing migrations.
@@ -82,7 +145,7 @@ Sorting the versions once costs about as much as one more query. It is compared 
 
 **Not judged:** compressed WebSockets, tokens and tickets on a channel, concurrent subsets of one client, prepared transactions, and upgrades. Each has only its authors' tests.
 
-**Mistakes in the new checks,** all found by a false alarm and mended before the last rounds. Nobody else has read these changes:
+**Mistakes in the new checks,** all found by a false alarm and mended before the last rounds. [They have since been read](#the-loosened-checks-read-again):
 
 - Windows were ordered by columns that they did not return, which the engine refuses.
 - An event stream that begins at a subset's offset spells the same position in the plain way. The rule that it must echo the offset now allows exactly that.
