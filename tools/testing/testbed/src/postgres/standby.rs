@@ -99,11 +99,9 @@ impl Postgres {
     pub async fn wait_for_slot_copy(&self, standby: &Postgres) -> Result<()> {
         let (primary, standby) = (self.connect().await?, standby.connect().await?);
         let is_copied = async || {
-            primary
-                .batch_execute(
-                    "SELECT pg_logical_emit_message(true, 'testbed', ''), pg_log_standby_snapshot()",
-                )
-                .await?;
+            primary.batch_execute("SELECT pg_logical_emit_message(true, 'testbed', '')").await?;
+            // Inside the message's transaction, this would not move the slot's `catalog_xmin`.
+            primary.batch_execute("SELECT pg_log_standby_snapshot()").await?;
             let copies =
                 standby.query("SELECT FROM pg_replication_slots WHERE synced AND NOT temporary", &[]).await?;
             ensure!(!copies.is_empty(), "there is none");
