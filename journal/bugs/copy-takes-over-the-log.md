@@ -47,17 +47,23 @@ A store or serve node has no database URL, so its `--name` is all that says whic
 
 Availability: to move a cluster to a new address **and** new data directories at once, while keeping NATS, the operator must now delete the stream `<name>_log`. The error says so.
 An ingester that starts just after a restart of Postgres listens for a second before it leads.
-A standby that was restarted after it last streamed, or whose WAL ended exactly with a segment, is treated like one on Postgres 16: the ingester must know it by its address.
+A standby that was restarted after it last streamed, whose WAL ended exactly with a segment, or that refuses that function, is treated like one on Postgres 16: the ingester must know it by its address.
 
 Format: a record's summary has the optional field `addresses`. A log without it accepts any address.
 
 ## Tests
 
 - `ingest`: the tests in `claims.rs`.
-- `postgres`: `a_copied_slot_shows_a_promotion_only_until_a_leader_has_used_it` and `a_promoted_snapshot_of_a_promoted_standby_is_not_its_successor`.
+- `postgres`: `a_copied_slot_shows_a_promotion_only_until_a_leader_has_used_it`, `a_promoted_snapshot_of_a_promoted_standby_is_not_its_successor` and `a_promoted_standby_that_will_not_say_whether_it_has_streamed_can_still_be_followed`.
 - `end_to_end`: `a_copy_of_the_database_is_refused_the_log`.
 
 ## Second reading
 
 It broke the first fix after a failover, with a snapshot of the promoted server's disk, and a third reader broke the second with such a snapshot that was promoted in turn. The two conditions above came from those.
 Reading found no false refusal for proxies, new disks or promotions before Postgres 17, beyond the cost above.
+
+A fourth reading found that a promoted standby which refused `pg_last_wal_receive_lsn()` could never have a leader, at any address. A refusal now counts as not having streamed.
+By reading alone: a failover behind one address, or among the hosts of one URL, does not depend on the copied slot, so a standby that was restarted and then promoted is followed there. A snapshot that streams for a moment is the first of the two mistakes above.
+
+The tests of promotions often waited 25 s for the slot's copy, and could wait longer. The testbed logged a snapshot inside its own transaction, which does not move the slot's `catalog_xmin`.
+That was left to Postgres's own snapshot every 15 s, while the standby doubled its pause between tries. The snapshot now has a statement of its own.

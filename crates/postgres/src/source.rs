@@ -333,7 +333,11 @@ impl Source for PostgresSource {
 /// What a snapshot lacks is in the server's memory: it has never streamed from a primary.
 async fn is_unused_copy(replication: &mut Connection, slot: Option<&Slot>, timeline: u32) -> Result<bool> {
     let Some(slot) = slot.filter(|slot| slot.is_copy) else { return Ok(false) };
-    if first_row(replication, HAS_STREAMED).await? != ["true"] {
+    let has_streamed = match first_row(replication, HAS_STREAMED).await {
+        Err(Error::Server { .. }) => false,
+        answer => answer? == ["true"],
+    };
+    if !has_streamed {
         return Ok(false);
     }
     match restarts::ended_timelines(replication, timeline).await {

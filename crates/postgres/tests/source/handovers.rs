@@ -127,3 +127,12 @@ async fn a_promoted_snapshot_of_a_promoted_standby_is_not_its_successor() -> Res
     }
     Ok(())
 }
+
+/// Some providers refuse the function that shows whether it has streamed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_promoted_standby_that_will_not_say_whether_it_has_streamed_can_still_be_followed() -> Result<()> {
+    let (standby, old) = promoted_standby().await?;
+    standby.execute("ALTER FUNCTION pg_last_wal_receive_lsn RENAME TO refused").await?;
+    assert_eq!(lead(&standby, old).await?.1, Kinship::Unknown);
+    Ok(())
+}
