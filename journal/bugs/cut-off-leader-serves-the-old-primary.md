@@ -47,3 +47,5 @@ Format: an envelope has the optional field `server`, and there is a new call, `C
 ## Second reading
 
 It survived a reading of the lease under an idle log, a paused leader and a full JetStream, each of which renews it. A later reading of [the seconds of the lease](#the-seconds-of-the-lease) found no wrong answer there. Nothing was changed.
+
+A third reading, which ran nothing, agrees. The table leaves out a subset that is read past the fork while the client's stream is still short of it. That rests on the rule that a subset which the stream has not yet answered costs a refetch in a new incarnation.

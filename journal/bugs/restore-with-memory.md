@@ -12,11 +12,12 @@ The client brings a handle and a position. Both were issued in a history that no
 
 ## Fix
 
-**The usual case is fixed.** A leader commits an anchor every 10 s, and a restore takes the commits of some stretch of time out of the log. Once Postgres's clock is right, the next commit is therefore long after the one before it.
+**The usual case is fixed.** A leader commits an anchor every 10 s, or every 30 s on a busy database, and a restore takes the commits of some stretch of time out of the log. Once Postgres's clock is right, the next commit is therefore long after the one before it.
 A leader that meets a gap of over a minute ends the incarnation before it (`Timekeeper` in `ingest/src/incarnations.rs`). The gap is in the log, so this works whether the ingester was paused, stopped, cut off or restored too, and no node's clock is involved.
 If nothing was undone, no client is past that end, so a wrong clock costs a new handle and no refetch.
+The new incarnation is named after all that the log then holds, so the further gaps in that stretch need none of their own.
 
-It still misses a restore that goes back less than a minute, and the positions that Postgres reuses before its clock is put right. Nor does it help if Postgres crashes before a leader has come.
+It still misses a restore that goes back less than a minute, and the positions that Postgres reuses before its clock is put right, or for unsynced tables before the next commit. Nor does it help if Postgres crashes before a leader has come.
 
 **No fix exists while an offset is a bare position and a handle is settled before the commits that it covers.** Take a snapshot of every machine, with its RAM, at some moment. In one future Postgres commits A, and a client receives it at position P
 under a handle that already existed. In the other, the snapshot is restored, Postgres commits B at P, and another client receives that under the same handle. The two clients now send the same request to servers
@@ -41,8 +42,34 @@ After a minute with no leader and no commit to a synced table, clients reconnect
 ## Tests
 
 - `ingest`: `a_restore_with_memory_is_noticed_by_the_time_that_it_undid` and `a_gap_in_the_commits_times_ends_the_incarnation_under_a_leader_and_for_the_next`.
-- `ingest`: `known_issue_a_restore_with_memory_is_missed_if_only_a_client_remembers_what_it_undid`, in which the clock stands still, is expected to fail.
+- `ingest`: `known_issue_a_restore_with_memory_is_missed_if_only_a_client_remembers_what_it_undid`, in which the clock stands still, is expected to fail. So is `known_issue_a_restore_with_memory_is_missed_for_positions_that_are_reused_before_the_next_commit`.
+- `ingest`: `the_gaps_of_one_long_outage_end_one_incarnation` and `a_busy_subscriber_that_is_behind_its_origin_has_no_gaps`.
 
 ## Second reading
 
 The proof holds for what it claims, since the two requests and the servers' states are equal. It does not cover an offset that says more than a position, which is weighed above.
+
+## Third reading
+
+It broke the gap in three ways, each shown by a test.
+
+- **A long outage made everybody refetch.** A quiet database has a gap between any two commits while nobody leads. Each began an incarnation, and 256 of them pushed out the one that clients held. This is mended.
+- **A busy subscriber had false gaps.** Its commits have the publisher's times and kept the leader from committing anchors. If it was over a minute behind, each rare commit of its own began an incarnation. The leader now commits every 30 s regardless.
+- **Progress has no time.** Writes to unsynced tables move the position on before the commit that shows the gap, and the old incarnation includes those positions. This is open.
+  Ending it at the last commit instead would make every client refetch after an idle minute without a leader. Left to try: hold progress back while the time in Postgres's keepalives is a minute past the last commit, which stops the position on a database that refuses commits.
+
+By reading alone: a fill ends at a commit, so none outlasts a gap unnoticed, and a leader that dies after beginning the incarnation leaves its row to the next.
+A clock that jumps ahead and comes back hides gaps until it has caught up, or the leader changes. A successor that missed the last unsaved progress ends the incarnation too early, which costs those clients a refetch.
+
+The argument against a hash holds for SSE. These other ways were weighed, and none is exact:
+
+| idea | why it fails |
+|---|---|
+| Refuse an offset that is not a commit or a batch's end in this history. | Both futures start from one WAL position, so two first commits of equal size get the same LSN. Batches also end elsewhere after any change of leader. |
+| Put a check value in the offset's second part. | An SSE client always sends `_0` there. |
+| Give each response a handle or cursor of its own. | The proof needs only one client. Its stream is open at the snapshot, and in both futures the server writes a commit at P to it. Whether the client got A or B, it comes back with the same request, and no server can know which it got. |
+| Begin an incarnation every few seconds. | The one in force at the snapshot goes on in both futures. It only shortens the window, and makes everybody reconnect. |
+| Let a client that is ahead of the WAL end the incarnation for all. | It must come before the WAL has caught up, and any client could then make the rest refetch. |
+
+Long polls and channels could be made exact without an index of all commits. The offset would name the client's own last transaction, by position, id and time, and a resume would read from just before it and compare.
+That needs a new offset, the ids and times in the store's answers, and another rule for a shape whose last change is past retention. It leaves SSE as it is, so it was not built.

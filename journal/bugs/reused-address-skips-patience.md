@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `cluster`: `only_a_new_store_at_its_address_shows_that_a_node_has_lost_its_disk`.
+
+## Second reading
+
+The test fails without the fix. The fix only ever waits longer, and never beyond `--peer-patience`, so reading found no new way to a wrong answer or a stall.

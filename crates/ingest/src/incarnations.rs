@@ -15,7 +15,7 @@ use sv_model::{Checkpoint, Epoch, Position};
 use sv_ports::{Anchor, IncarnationStart, IngestError, RestartRecord, SavedLog, SourceSession};
 
 /// This many of an idle leader's anchors must be missing before the log counts as having a gap.
-const MISSING_ANCHORS: u32 = 6;
+pub const MISSING_ANCHORS: u32 = 6;
 
 /// Finds the gaps in the commits' times, which a leader's anchors would have filled. Each ends the incarnation. If it
 /// was only that no leader was at work, no client is past the end, so a wrong clock costs no more than a new handle.
@@ -24,6 +24,9 @@ pub struct Timekeeper {
     latest: Anchor,
     /// How far earlier leaders had broadcast.
     broadcast: Position,
+    /// How far the source had come before the last gap's incarnation was named. No other history with that name can
+    /// differ up to here, so the many gaps of one long outage need only one incarnation.
+    pub settled: Position,
     longest_gap: Duration,
 }
 
@@ -32,6 +35,7 @@ impl Timekeeper {
         Timekeeper {
             latest: saved.anchor,
             broadcast: saved.broadcast,
+            settled: Position::default(),
             longest_gap: MISSING_ANCHORS * anchor_interval,
         }
     }
@@ -43,7 +47,8 @@ impl Timekeeper {
         }
         let passed = next.committed_at.saturating_sub(self.latest.committed_at);
         self.latest = Anchor { committed_at: next.committed_at.max(self.latest.committed_at), ..next };
-        (passed > self.longest_gap.as_micros() as i64).then(|| frontier.max(self.broadcast))
+        let is_gap = passed > self.longest_gap.as_micros() as i64 && next.position > self.settled;
+        is_gap.then(|| frontier.max(self.broadcast))
     }
 }
 

@@ -230,6 +230,7 @@ impl Leader {
         if let Some(after) = gap.filter(|_| self.starts.is_empty()) {
             tracing::info!(%after, "the commits' times have a gap, which a restore could explain");
             let Leadership { session, epoch, .. } = &*self.leadership;
+            self.timekeeper.settled = session.head().await?;
             self.starts.push(incarnations::begin(&**session, *epoch, after).await?);
             // This also waits until the standbys know of the incarnation.
             session.record_broadcast_limit().await?;

@@ -26,6 +26,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Config;
 use crate::catalog_events::earliest_start;
 use crate::fills::Fills;
+use crate::incarnations::MISSING_ANCHORS;
 use crate::omissions::Omissions;
 use crate::published::Published;
 
@@ -328,9 +329,13 @@ impl Leadership {
     /// Commits an empty transaction whenever the source has been idle for a while. The slot is kept behind the
     /// newest transaction, so it could not advance otherwise. With `idle`, it commits one at once, so that the
     /// stream goes far enough to complete a proof of continuity.
+    ///
+    /// A busy source gets one now and then too. Its commits may all have the times of the publisher that it follows,
+    /// and the next of its own would then seem to come after a gap.
     pub async fn commit_anchors(self: Arc<Self>, mut idle: bool) {
-        loop {
-            if idle && let Err(error) = self.session.emit(None).await {
+        for round in (1..=MISSING_ANCHORS / 2).cycle() {
+            let is_due = idle || round == MISSING_ANCHORS / 2;
+            if is_due && let Err(error) = self.session.emit(None).await {
                 tracing::warn!(%error, "cannot commit an anchor, so the slot cannot move on");
             }
             sleep(self.config.anchor_interval / 2).await;

@@ -329,6 +329,19 @@ async fn known_issue_a_restore_with_memory_is_missed_if_only_a_client_remembers_
     assert!(!is_missed, "a client that saw the lost commit may resume");
 }
 
+/// Writes to tables that are not synced move the position on, and carry no time. Here the leader was restored too.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a client that saw the lost commit may resume")]
+async fn known_issue_a_restore_with_memory_is_missed_for_positions_that_are_reused_before_the_next_commit() {
+    let (world, _leader, reader) = World::running(config()).await;
+    let (first, lost) =
+        (reader.seen().catalog.lineage.current(), Position(world.database.state().head.0 + 10));
+    world.database.set(|state| (state.clock, state.head.0) = (seconds(3600), state.head.0 + 100));
+    reader.reach(lost).await;
+    let lineage = reader.transaction(world.database.commit([])).await.catalog.unwrap().lineage.clone();
+    assert!(!lineage.includes(first, lost), "a client that saw the lost commit may resume");
+}
+
 /// That is all that a leader sees if it was restored with its memory too.
 #[tokio::test(start_paused = true)]
 async fn a_gap_in_the_commits_times_ends_the_incarnation_under_a_leader_and_for_the_next() {
@@ -355,4 +368,37 @@ async fn a_gap_in_the_commits_times_ends_the_incarnation_under_a_leader_and_for_
     let behind = world.reader();
     behind.reach(world.database.commit([])).await;
     assert_eq!((&behind.seen().catalog.lineage, reader.epochs()), (&lineage, 1));
+}
+
+/// Only 256 are remembered, so one for each gap would make everybody refetch.
+#[tokio::test(start_paused = true)]
+async fn the_gaps_of_one_long_outage_end_one_incarnation() {
+    let (world, _leader, reader) = World::running(config()).await;
+    let (first, kept) = (reader.seen().catalog.lineage.current(), reader.seen().place.unwrap().1.frontier());
+    let after_a_gap = || {
+        world.database.set(|state| state.clock += seconds(120));
+        world.database.commit([])
+    };
+    reader.reach((0..300).map(|_| after_a_gap()).max().unwrap()).await;
+    assert!(reader.seen().catalog.lineage.includes(first, kept), "every client refetches");
+    assert_eq!(world.database.state().starts.len(), 1);
+
+    let (second, later) = (reader.seen().catalog.lineage.current(), after_a_gap());
+    reader.reach(later).await;
+    assert!(!reader.seen().catalog.lineage.includes(second, later), "a later gap must count");
+}
+
+/// What a subscriber applies has its origin's times, so those commits cannot stand in for the leader's own.
+#[tokio::test(start_paused = true)]
+async fn a_busy_subscriber_that_is_behind_its_origin_has_no_gaps() {
+    let (world, _leader, reader) = World::running(config()).await;
+    let first = reader.seen().catalog.lineage.current();
+    for second in 1..=120 {
+        world.database.set(|state| state.clock = Duration::ZERO);
+        world.database.commit([]);
+        world.database.set(|state| state.clock = seconds(second));
+        sleep(seconds(1)).await;
+    }
+    reader.reach(world.database.commit([])).await;
+    assert_eq!(reader.seen().catalog.lineage.current(), first);
 }
