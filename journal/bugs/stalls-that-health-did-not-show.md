@@ -30,3 +30,10 @@ Format: a role's health has the optional field `lasted`, which an earlier build 
 - `serve`: the tests in `stalls.rs`.
 - `ingest`: `an_outage_for_a_standby_is_as_old_as_the_last_delivery`.
 - `sharedview`: `an_outage_counts_from_when_the_role_says_that_it_began`.
+
+## Second reading
+
+It was read, and not measured. A sweep copies the subscriptions' ids once, and then asks the engine for one position for each, spread over 30 ticks.
+In a storm each such question searches the subscription's own views or the plan's barriers, whichever are fewer. A client's heartbeat asks the same, so the sweep costs as much as one heartbeat for each subscription in 3 s.
+If that ever shows in a profile, skip the search while no barrier or pending delivery is 5 s old.
+A standby that lags while the leader advances does not age the outage, since that counts from the last delivery at the earliest. Nothing was changed.
