@@ -228,8 +228,9 @@ BEGIN
       -- The listing is made again once a link has been removed, or the triggers have accounted for one that it lacks.
       CONTINUE suspects WHEN links <= known
         AND (account.dead_links = 0 OR compared.has_all_old AND NOT account.links_listing ? 'lacks_links');
-      EXIT WHEN attempt = 6 OR attempt > 1 AND links <= known;
-      IF listing IS NULL THEN listing := @name@.list_unseen_links(); END IF;
+      EXIT WHEN attempt = 6 OR listing IS NOT NULL AND links <= known;
+      -- Open transactions usually explain a first excess.
+      IF listing IS NULL AND (attempt > 1 OR links <= known) THEN listing := @name@.list_unseen_links(); END IF;
       links := @name@.count_dead_links(ARRAY[suspect]);
       unseen := links;
       open_links := @name@.count_open_links(suspect, account.is_inferred);

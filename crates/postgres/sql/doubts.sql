@@ -111,7 +111,8 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.record_doubts(roots oid[]) RETURNS void LANGUAGE plpgsql
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 DECLARE
-  objects oid[] := ARRAY(SELECT DISTINCT object FROM @name@.watched WHERE root = ANY (roots));
+  objects oid[] := ARRAY(SELECT DISTINCT object FROM @name@.watched w JOIN @name@.followed ON member = w.root
+    WHERE w.root = ANY (roots) AND premises IS NOT NULL);
 BEGIN
   IF objects = '{}' THEN RETURN; END IF;
   INSERT INTO @name@.lapses (doubted) SELECT unnest(@name@.tables_in_doubt((SELECT jsonb_agg(w) FROM @name@.watched w
