@@ -255,6 +255,48 @@ story("a stream that starts again in silence after a refusal is told to refetch"
   assert.equal(controls[0], "must-refetch")
 })
 
+story("such a stream keeps the lift of its handle", async (page) => {
+  const b = page.follow("b.lift7000", { handle: "b.lift7000", offset: "7000_0" })
+  await page.agrees()
+  page.node.refuse("b.lift7000", 401)
+  await until("a refusal", () => b.stream.error)
+  page.node.refuse("b.lift7000", undefined)
+  page.follow("b.lift7000")
+  const firstSync = () => page.node.requests.find((url) => url.includes("offset=-1"))
+  await until("its first sync", firstSync)
+  const query = new URL(firstSync()).searchParams
+  assert.deepEqual([query.get("handle"), query.has("expired_handle")], ["b.lift7000", true])
+})
+
+story("a stream that starts again and is refused again has no rows, and is forgotten", async (page) => {
+  const warn = mock.method(console, "warn", () => {})
+  page.follow("a")
+  const b = page.follow("b")
+  await page.agrees()
+  page.node.refuse("b", 403)
+  await until("a refusal", () => b.stream.error)
+  for (let tries = 0; tries < 3; tries++) {
+    const { stream } = page.follow("b")
+    await until("another refusal", () => stream.error)
+  }
+  await page.misses("b")
+  passTime(HOUR)
+  await page.misses("b")
+  warn.mock.restore()
+  assert.equal(warn.mock.calls.filter((call) => call.arguments[0].includes("b holds up")).length, 1)
+})
+
+story("a stream that asks for events with a marked handle is still one stream", async (page) => {
+  const stop = new AbortController()
+  const url = "http://node/v1/shape?table=hanging&handle=b.ahead&offset=1_0&cursor=1&live=true"
+  page.follow("a")
+  await page.channel.fetchClient(`${url}&live_sse=true`)
+  page.channel.fetchClient(url, { signal: stop.signal })
+  await page.misses("hanging")
+  stop.abort()
+  await page.agrees()
+})
+
 story("a stream whose parameters change is still one stream", async (page) => {
   let key = 0
   page.follow("a")

@@ -182,7 +182,8 @@ export class Channel {
 
   /** Answers a stream that is not a member. */
   async #sync(stream: Stream, request: ShapeRequest): Promise<Response> {
-    if (this.#streams.mayBeRestart(request)) return refetchResponse("refused")
+    const former = this.#streams.placeBeforeRestart(request)
+    if (former) return this.#orderRefetch(request.from(former.handle!, former.position ? `${former.position}_0` : "-1"))
     const outcome = await this.#catchUp(request)
     if (outcome instanceof Response) return outcome
     request.init.signal?.throwIfAborted()
@@ -196,6 +197,14 @@ export class Channel {
     this.#connection.send({ type: "add", ...member.entry() })
     this.#scheduleRenewal(member)
     return response
+  }
+
+  /** Asks from where a stream last was, since only that tells a node whether its next handle needs a lift. */
+  async #orderRefetch({ url, init }: ShapeRequest): Promise<Response> {
+    const response = await this.#fetch(url.href, init)
+    if (!response.ok) return response
+    response.body?.cancel().catch(() => {})
+    return refetchResponse(response.headers.get("electric-handle") ?? "")
   }
 
   /** Returns the response to pass on, unless the stream is up to date with it. */

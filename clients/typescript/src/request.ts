@@ -39,8 +39,10 @@ export class ShapeRequest {
       const isOther = LIVE_PARAMETERS.includes(name) || PLACE_PARAMETERS.includes(name) || name.startsWith("subset__")
       if (isOther) shape.searchParams.delete(name)
     }
-    const handle = this.parameter("handle")?.replace(/\.ahead$/, "")
-    this.place = { shape: shape.href, handle, position: positionOf(this.parameter("offset")) }
+    const [handle, offset] = [this.parameter("handle"), this.parameter("offset")]
+    this.place = placeOf(shape.href, handle, offset)
+    // A node lifts a first sync only if it names an expired handle. A stream that had forgotten its own has none.
+    if (offset === "-1" && liftOf(handle) && !this.parameter("expired_handle")) url.searchParams.set("expired_handle", "none")
     const [headers, claims] = [new Headers(init.headers), claimsOf(this.bearerToken)]
     headers.delete("accept")
     if (claims) headers.delete("authorization")
@@ -53,7 +55,7 @@ export class ShapeRequest {
   /** The place to which a success or a 409 takes the stream. */
   placeAfter({ headers }: Response): Place {
     const [handle, offset] = [headers.get("electric-handle") ?? undefined, headers.get("electric-offset") ?? undefined]
-    return { shape: this.place.shape, handle, position: positionOf(offset) }
+    return placeOf(this.place.shape, handle, offset)
   }
 
   parameter(name: string) {
@@ -108,8 +110,8 @@ export class ShapeRequest {
   }
 }
 
-function positionOf(offset: string | undefined) {
-  return offset?.match(/^(\d+)_[0s]/)?.[1]
+function placeOf(shape: string, handle: string | undefined, offset: string | undefined): Place {
+  return { shape, handle: handle?.replace(/\.ahead$/, ""), position: offset?.match(/^(\d+)_[0s]/)?.[1] }
 }
 
 /** After a restore, a handle can have a number by which its stream is shown positions of its own. See `lift.rs`. */
@@ -161,8 +163,8 @@ export function emptyEvents(request: ShapeRequest): Response {
   return new Response("", { headers: { ...Object.fromEntries(place), "content-type": "text/event-stream" } })
 }
 
-/** A node takes a first sync with a handle that it did not issue for one with none, and gives it a new one. */
+/** A node takes a first sync with a handle that it did not issue for one with none, and gives it a new one. A lift is kept. */
 export function refetchResponse(handle: string): Response {
-  const headers = { "electric-handle": `${handle}-next` }
+  const headers = { "electric-handle": liftOf(handle) ? handle : `${handle}-next` }
   return Response.json([{ headers: { control: "must-refetch" } }], { status: 409, headers })
 }

@@ -159,13 +159,13 @@ export class Streams {
   }
 
   /**
-   * Whether a first request may be that of a refused stream. The old client in `pglite-sync` tries again like that, and
-   * tells its listeners nothing, so they would keep its old rows.
+   * The place of a refused stream whose first request this may be. The old client in `pglite-sync` tries again like that,
+   * and tells its listeners nothing, so they would keep its old rows.
    */
-  mayBeRestart(request: ShapeRequest) {
+  placeBeforeRestart(request: ShapeRequest) {
     const { shape, handle } = request.place
     const isFirst = handle === undefined && request.parameter("log") === "full"
-    return isFirst && this.#away.some((it) => it.mayStartAgain && it.place.shape === shape)
+    return this.#away.filter((it) => isFirst && it.mayStartAgain && it.place.shape === shape).at(-1)?.place
   }
 
   /** Notes what a request has come to. It has no response if it failed. */

@@ -8,7 +8,9 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sv_model::{Position, SourceHistory};
-use sv_serve::Received;
+use sv_serve::{Handle, Received};
+
+use crate::handle;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Offset {
@@ -42,6 +44,9 @@ pub struct SubsetOffset {
     /// Each subset interrupts the client's stream. A client that has asked from the same offset five times in half a
     /// second blames a cache, and silently starts again from `now`. So no two replies spell their offset alike.
     pub nonce: u32,
+    /// A hash of the handle that the rows were read under, if the reply did not repeat it. A 409 may have given the client
+    /// another meanwhile.
+    read_under: Option<u64>,
 }
 
 /// Where a subset's rows were read, which can be ahead of the client's offset.
@@ -53,17 +58,38 @@ pub struct ReadAhead {
 }
 
 impl SubsetOffset {
+    pub fn new(through: Position, ahead: Option<ReadAhead>, nonce: u32) -> SubsetOffset {
+        SubsetOffset { through, ahead, nonce, read_under: None }
+    }
+
+    pub fn only_under(self, handle: Handle) -> SubsetOffset {
+        SubsetOffset { read_under: Some(hash(handle)), ..self }
+    }
+
+    pub fn goes_with(&self, handle: Option<Handle>) -> bool {
+        self.read_under.is_none() || self.read_under == handle.map(hash)
+    }
+
     pub fn parse(text: &str) -> Option<SubsetOffset> {
         let (position, token) = text.split_once('_')?;
         let through = Position(number(position)?);
-        let (ahead, nonce) = read_token(through, token.strip_prefix('s')?)?;
-        Some(SubsetOffset { through, ahead, nonce })
+        let token = token.strip_prefix('s')?;
+        // An earlier build writes only the first two fields, and reads no further.
+        let (ahead, nonce, read_under) = read_token(through, token)
+            .or_else(|| read_token(through, token).map(|(ahead, nonce)| (ahead, nonce, None)))?;
+        Some(SubsetOffset { through, ahead, nonce, read_under })
     }
+}
+
+fn hash(handle: Handle) -> u64 {
+    let hash = blake3::hash(handle::text(handle).as_bytes());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"))
 }
 
 impl fmt::Display for SubsetOffset {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}_s{}", self.through, write_token(self.through, &(self.ahead, self.nonce)))
+        let token = write_token(self.through, &(self.ahead, self.nonce, self.read_under));
+        write!(f, "{}_s{token}", self.through)
     }
 }
 

@@ -134,7 +134,7 @@ impl Reply {
     fn offset_header(&self, continuation: &Continuation) -> HeaderValue {
         match (continuation.mode, &self.offset, continuation.ahead.as_deref()) {
             (Mode::Events, &Offset::Through(through), Some(&ahead)) => {
-                value(SubsetOffset { through, ahead: Some(ahead), nonce: continuation.nonce })
+                value(SubsetOffset::new(through, Some(ahead), continuation.nonce))
             }
             _ => value(shown(&self.offset, continuation)),
         }

@@ -284,6 +284,10 @@ impl<'a> Parameters<'a> {
         let of_subset = self.offset.as_deref().and_then(SubsetOffset::parse);
         let given = self.handle.as_deref().unwrap_or_default();
         let handle = handle::parse(given);
+        let (offset, handle) = match of_subset.as_ref().is_none_or(|it| it.goes_with(handle)) {
+            true => (offset, handle),
+            false => (Offset::Foreign, None),
+        };
         // The offset of a reply that was read ahead may have been replaced by that of one that was not.
         let marked = handle.filter(|_| handle::is_provisional(given)).zip(offset.received().position());
         let overtaken = marked.map(|(handle, position)| ReadAhead { history: handle.history(), position });

@@ -117,7 +117,7 @@ impl SubsetAnswer<'_> {
             if step == Some(Step::ReadLate) {
                 return self.read(subscription, reader, head, [UNCHANGED; 2]).await;
             }
-            let offset = SubsetOffset { through: Position::default(), ahead: None, nonce: rand::random() };
+            let offset = SubsetOffset::new(Position::default(), None, rand::random());
             return self.read(subscription, reader, head, [value(NO_START), value(offset)]).await;
         };
         self.shapes.check_offset(&subscription, after, ahead, self.grant).await?;
@@ -132,12 +132,12 @@ impl SubsetAnswer<'_> {
             && (step, ahead, at) == (None, None, after)
             && given.takes_upserts == self.takes_upserts()
         {
-            let offset = SubsetOffset { through: after, ahead: None, nonce: rand::random() };
+            let offset = SubsetOffset::new(after, None, rand::random()).only_under(given);
             return self.read(subscription, reader, at, [UNCHANGED, value(offset)]).await;
         }
         // Another reply to the same request may have been read at any time since the handle was issued.
         let ahead = Some(ReadAhead { history: given.history(), position: at });
-        let offset = SubsetOffset { through: after, ahead, nonce: rand::random() };
+        let offset = SubsetOffset::new(after, ahead, rand::random());
         self.read(subscription, reader, at, [self.handle_to_adopt(given), value(offset)]).await
     }
 
@@ -170,7 +170,7 @@ impl SubsetAnswer<'_> {
                 let history = history.unwrap_or(subscription.history());
                 let position = ahead.map_or(head, |ahead| ahead.position.max(head));
                 let ahead = Some(ReadAhead { history, position });
-                value(SubsetOffset { through, ahead, nonce: rand::random() })
+                value(SubsetOffset::new(through, ahead, rand::random()))
             }
             // The read at the head was refused, so there is nothing else to try.
             Received::Nothing => return Err(Problem::Unavailable("the shape is changing")),

@@ -76,6 +76,30 @@ async fn a_restart_causes_a_refetch_only_after_a_subset_that_was_read_ahead() {
     assert_eq!((refetch.status, refetch.header("sharedview-refetch-reason")), (409, "restored"));
 }
 
+/// A stream that runs two loops can be given a 409 while a subset's reply is on its way. It then has the new handle, and
+/// that reply's rows and offset. Here the 409 is for another query, as when another user has signed in.
+#[tokio::test]
+async fn the_offset_of_a_reply_with_no_handle_is_refused_under_any_other() {
+    let world = World::new(TASKS, &[]).await;
+    let [ours, theirs] = [1, 2].map(|owner| format!("{CHANGES}&where=owner={owner}&expired_handle=any"));
+    let go_live = async |shape: &str| {
+        let mut page = world.shape(&format!("{shape}&offset=now")).await;
+        for subset in ["&subset__where=true", ""] {
+            page = world.shape(&format!("{shape}&{}{subset}", page.place())).await;
+        }
+        page
+    };
+    let (next, former) = (go_live(&ours).await, go_live(&theirs).await);
+    let late = world.shape(&format!("{theirs}&{}&subset__where=true", former.place())).await;
+    assert_eq!((late.column("owner"), late.header("electric-handle")), (vec!["2".into()], ""));
+
+    let (handle, offset) = (next.header("electric-handle"), late.header("electric-offset"));
+    let place = format!("handle={handle}&offset={offset}");
+    assert_eq!(world.shape(&format!("{ours}&{place}")).await.status, 409);
+    let another = world.shape(&format!("{ours}&{place}&subset__where=true")).await;
+    assert_eq!(world.shape(&format!("{ours}&{}", another.place())).await.status, 409);
+}
+
 /// Such a client may not know to keep its handle when a reply has none, so every reply must mark it.
 #[tokio::test]
 #[should_panic(expected = "a subset that was read at the offset made it provisional")]
