@@ -35,3 +35,4 @@ A snapshot from just before a crash was believed once the new WAL had passed its
 A write after over 512 unsynced transactions was not claimed for half a second. A first sync now waits up to a second for a new snapshot in that case. Both have tests in `serve/snapshots.rs`.
 The replaced unit test is stricter than the old one, which asserted the guess.
 A third reader found the timeout for such a write that commits during that wait. Its test is `such_a_write_is_left_to_the_stream_if_it_commits_while_the_first_sync_waits`.
+A fourth read that mend, and ran no new case. Its test is as strict as the known issue was: a write in the rows must be claimed, and now one that is not in them must not be.

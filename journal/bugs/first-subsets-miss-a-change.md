@@ -57,3 +57,9 @@ In `protocol/subsets.rs`: `without_one_it_is_read_at_the_head_and_the_stream_sta
 This was of the two 409s, before late offers were given one too. `Step::of` was read against the client's source, with a late 409 after an adopted offset, a `TRUNCATE` or a restore in between, and a proxy that drops `expired_handle`. Nothing broke.
 By reading, another stream can also *clear* the shared `expired_handle`, when it suspects a broken cache. That is the case that is left, but without the ten seconds, and it needs a first reply that is still in flight.
 The replaced tests are as strict: every old race still runs against the engine, and the old design is now a stand-in that must lose.
+
+## Third reading
+
+The proof holds, also now that a reply can set only the handle or only the offset: both replies have the same form, so the last replaces all that the other left. The first request of B has no time in it, so no node can refuse it for its age.
+The client also drops the parameter when 250 other shapes have had a 409 since. That is the same case as clearing it.
+The known issue's test is narrower because the fix is wider, and every case that it left is now required to pass. The model has no replies, so the order of a late reply and a confirmed one was only read.

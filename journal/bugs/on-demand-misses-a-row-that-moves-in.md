@@ -38,3 +38,4 @@ Such a client is sent whole rows, and no longer sees the operation `update`. Its
 
 Upserts on a channel work, and now have a test. By reading, TanStack DB turns an insert of a key that it has synced into an update, and so does its persistence for rows that it has loaded from disk.
 A client of your own that loads subsets must accept an insert of a key that it holds. It had to before, after a subset that was read ahead. The checker still compares each whole row, and refuses an insert that no commit caused.
+A third reader checked the proof against TanStack DB's source, and found no way round it.

@@ -58,3 +58,11 @@ A stream that is paused and resumed asks at once, while its listener still runs,
 And streams that all waited over 34 s in `onError`, as for one sign-in, were forgotten once the first came back.
 In Electric's client 1.5.28 nothing that the package can see follows the end of `onError`, and the stream keeps its error either way, so garbage collection tells nothing.
 A third reader found the silences of a lifted stream and of two loops. Those mends, and the end of the timeout, came later. A stream that is wrongly taken for a new one leaves the old one absent, which silences the listener and tears nothing.
+
+## Reading of the end of the timeout
+
+Real streams ran on channels of a real node, with random subsets, pauses, slow listeners, slow headers and refetches. None of them ever stopped, yet 6 of 56 pages ended with a stream absent for good. Five had two streams of one shape, and the other had a second loop that began during a refetch.
+A loop that a pause has ended then makes the same calls as another stream that is still paused, so this stays open, with a `known_issue_`. It tears nothing, and `forget` ends it. A `pglite-sync` that retries a refusal leaves such a stream too.
+One more way is mended: a stream that asked for events with a marked handle was taken for a new one at its next request.
+A real PGlite with a lifted handle kept up on a channel through a restart of the node, a `TRUNCATE`, new credentials and being opened again.
+The changed stories are as strict. The hanging stream is now aborted with a reason of the app's own, which takes the same path as none.

@@ -29,12 +29,22 @@ By step 3 every fix has this fault, and would bring it to each first sync of eac
 A refetch that is really needed has that fault too, with any server. [The documentation](../../docs/compatibility.md#responses-that-are-cut-short) says so.
 
 The cure is to keep the error from the library. A channel's `fetchClient` does that, and so do the four lines in the documentation, which are the script's control.
-The same `onError` loses changes after a refusal, such as a 401. The package has seen that refusal, so it answers the next first request for the shape with a 409.
+The same `onError` loses changes after a refusal, such as a 401. The package has seen that refusal, so it answers the next first request for the shape with a 409. It first asks a node from where the refused stream was, so that the new handle has any [lift](pglite-ignores-a-restore.md) that it needs.
 
 ## Cost
 
-With the package, a new stream refetches once if one of the same shape has been refused since it had rows.
+With the package, a new stream makes one more request and refetches once if one of the same shape has been refused since it had rows. The refused one stays absent from checkpoints until the app calls `forget`.
 
 ## Tests
 
 `ecosystem.mjs` cuts a response of PGlite with that `fetchClient`. `package.mjs` has "a stream that starts again in silence after a refusal is told to refetch".
+`operations/pglite-loses-rows-if-closed-during-a-refetch` is the expected failure for the other fault: PGlite is up to date with 8,959 of 10,000 rows.
+
+## Second reading
+
+**Tried: no 409, but one response with `must-refetch`, every row and `up-to-date`.** PGlite handles that in one transaction, so with one shape it has no gap, which step 3 had overlooked.
+It fails with `syncShapesToTables`, whose requests are the same. While another shape has yet to answer, the `must-refetch` saves this shape's offset and none of its rows. Both were run against a stand-in for a node. So the conclusion holds for a first sync.
+For a refetch that is really needed the same response would close the gap, since the other shapes have positions by then. It was not built: a live request does not show which client sent it, the rows could not be paged, and the client would keep its old schema.
+
+**The package's 409 lost the lift, which is mended.** A PGlite that had been lifted after a restore, and then retried a 401, ignored every later change. It now keeps up, also if the 401 comes at its first request after the restore.
+Each retry that was refused again also left one more absent stream, for good. Both have stories in `package.mjs`.

@@ -19,7 +19,7 @@ A subset whose own arrangement begins after that position is found among the sha
 A subset that is sent before the first page has arrived has `offset=-1` and no handle. Two such subsets, or one and the first page, would have to agree on a position.
 
 1. Each request is exactly that of a client which asks for nothing else, and such a client must be given current rows. Two of them that come on either side of an update must differ.
-2. A 409 cannot make them agree. It replaces the stream's handle, and the retry sees only that one, so a request that is held back until the other has been read again runs as if alone. The stream's own `offset=-1` is in flight meanwhile, and no 409 reaches it.
+2. A 409 cannot make them agree. It replaces the stream's handle, and a second one also replaces `expired_handle`. A request can be held back just before its last 409 until the other has been read, and that 409 then removes every trace of the other. The stream's own `offset=-1` is in flight meanwhile, and no 409 reaches it.
 3. Refusing the subset until it has an offset fails for `fetchSnapshot` on a stream that is never started, which Electric's own tests do. Electric's client also gives up after five 409s, and repeats the same URL after a 503, so it cannot be made to wait for the first page.
 4. TanStack DB refuses the second row only if it differs, and nothing in a reply makes it an update. Leaving the row out would be a wrong answer.
 
@@ -32,3 +32,8 @@ The same holds while the stream catches up after its last page, if that takes se
 ## Tests
 
 `during_a_first_sync_it_is_read_where_that_is`, in `protocol/subsets.rs`. In `protocol/provisional.rs`: `a_subset_that_would_need_a_new_arrangement_agrees_with_the_first_sync`, and `known_issue_subsets_before_the_first_page_disagree` for what is left.
+
+## Second reading
+
+The proof had left out `expired_handle`, in which [two 409s](first-subsets-miss-a-change.md) can leave a position for a late request to read at. That is enough for a start that is no later than any rows, but not for one position, as step 2 now says.
+This was by reading. The test that became an ordinary one is unchanged.

@@ -45,3 +45,13 @@ The restart may still be at any time since the stream last answered. The checker
 The first response still ended too early if the overtaken reply came from a node that was ahead, or was a first subset that needed no new arrangement. It now passes the end of Postgres's log (`the_next_response_has_all_that_any_node_may_have_read`).
 The checker's test also shows that its excuse ends when the stream answers, and that it does not cover a restart before the last answer.
 A third reader followed the wait for the source's head through the code, and ran no new case. The leader shares one query among all who ask, and commits an empty transaction if an idle stream stops short of the head.
+
+## Reading of the empty handles
+
+**It broke one case, which is mended.** A stream that was paused and resumed during a listener runs two loops, and a subset pauses only one. The other can be given a 409 while the reply is on its way.
+Electric's client then had the new handle with that reply's rows and offset, and a node went on from there. It kept another user's rows, or those that a restore undid. A reply used to put the old handle back, which caused another refetch.
+Such an offset now has a hash of its handle, and is refused with any other (`the_offset_of_a_reply_with_no_handle_is_refused_under_any_other`). An earlier build reads the offset and ignores the hash.
+
+Electric's client read subsets by GET and POST through the test bed's HAProxy and nginx, with long polls, events and a channel. Both proxies passed the empty headers on, and no client refetched or had a wrong row.
+Mixed builds were only read. A node from between the addition of `.upserts` and this mark drops both from a marked handle, so its client can miss a row that moves in, until its next subset. No such build was released.
+The changed tests are as strict, and the checker's excuse is narrower. It takes a reply for read ahead by its position, so it would report the needless refetch of a client that names no expired handle.

@@ -440,10 +440,12 @@ story("a lifted stream is at every checkpoint, and is shown positions of its own
   assert.equal(page.node.requests.length, 2)
 }, { patience: HOUR })
 
-story("a stream that has come to run two loops is one again after its next pause", async (page) => {
+/** Has a stream run two loops, and then pauses it, which ends one of them. */
+async function loseLoop(page, others) {
   let setVisibility
   const runtimeVisibility = { subscribe: (listener) => ((setVisibility = listener), () => {}) }
   page.follow("a")
+  others.forEach((table) => page.follow(table))
   const b = page.follow("b", { runtimeVisibility })
   await page.agrees()
   const gate = b.stall()
@@ -456,13 +458,18 @@ story("a stream that has come to run two loops is one again after its next pause
   await page.settle()
   gate.open()
   // Electric's client now runs two loops. The next pause ends both, and only one is begun again.
-  await until("two loops", () => (page.node.commit(), page.last.shapes.length === 3))
+  await until("two loops", () => (page.node.commit(), page.last.shapes.length === 3 + others.length))
   setVisibility("hidden")
   const { version } = page.node
   await until("both end", () => (page.node.commit(), page.last.position >= version + 3))
   setVisibility("visible")
   await assertPresent(page, b, "a stream that was paused is still absent")
-})
+}
+
+story("a stream that has come to run two loops is one again after its next pause", (page) => loseLoop(page, []))
+
+// The loop that has ended makes the same calls as another stream of the shape that is still paused.
+story("known issue: a second loop stays absent if the shape has another stream", (page) => loseLoop(page, ["b"]))
 
 // It makes the same calls as a stream that is still paused, and will come back.
 story("known issue: a stream that is aborted while it is paused stays absent", async (page) => {

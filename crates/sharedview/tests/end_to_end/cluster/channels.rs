@@ -84,6 +84,12 @@ fn known_issue_a_stream_that_is_aborted_while_it_is_paused_silences_the_default_
     tell_known_issue("a stream that is aborted");
 }
 
+#[test]
+#[should_panic(expected = "a stream that was paused is still absent")]
+fn known_issue_a_second_loop_beside_another_stream_of_the_shape_silences_the_default_listener() {
+    tell_known_issue("a second loop");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_library_is_at_one_position_at_each_checkpoint() -> Result<()> {
     run("channel.mjs", None).await
