@@ -27,3 +27,6 @@ Such a plan has one more view and tests each row. If the subquery is correlated 
 
 I ran fifteen filters over 400 random histories each, with negations, nested subqueries and windows, and compared a live client, one that resumes and a new one. Their rows never differed, and no new client was refused without a duplicate.
 While a duplicate exists, a scalar subquery inside another subquery can fail for one of them and not for another, if no row of the result depends on it. Nothing was changed.
+
+A third reader found that the view for each key made the work quadratic: the search for a second row walked all those views for each row of the shape. A first sync took 37 turns for a team of 250, and 1,005 for one of 2,000.
+It now looks only in the views that have the value, as `IN` does (`the_search_for_a_second_row_does_not_walk_the_whole_team_for_each_task`). Each such subquery now counts as three of a plan's 32, not two.

@@ -271,11 +271,6 @@ impl<'a> Probe<'a> {
         })
     }
 
-    fn view_contains(&self, path: PathId, key: &Key, value: &Key) -> Result<bool, EvalError> {
-        let supports = self.view(path, key)?.values.get(value.encoded());
-        supports.map_or(Ok(false), |supports| self.is_supported(self.reader.plan.select_of(path), supports))
-    }
-
     fn reaches(&self, keys: Keys, key: &Key) -> Result<bool, EvalError> {
         self.step();
         match keys {
@@ -287,8 +282,8 @@ impl<'a> Probe<'a> {
     /// Whether two of the subquery's rows have the value. One row may be in several views.
     fn has_two_rows(&self, select: SelectId, value: &Key) -> Result<bool, EvalError> {
         let mut first: Option<Row> = None;
-        self.any_view(select, &mut |view| {
-            any(view.values.get(value.encoded()).into_iter().flat_map(Supports::iter), |(rest, versions)| {
+        self.any_supports(select, value, &mut |supports| {
+            any(supports.iter(), |(rest, versions)| {
                 self.step();
                 let row = rest.as_deref().expect("the select is not keyed");
                 Ok(versions.present_at(self.position)
@@ -298,20 +293,35 @@ impl<'a> Probe<'a> {
         })
     }
 
-    /// Works from the smaller side: the views that this subscription reaches, or those that have the value.
-    fn path_contains(&self, path: PathId, value: &Key) -> Result<bool, EvalError> {
+    /// Whether the rows behind a value pass the test in any of the subquery's views. One may be tested twice.
+    fn any_supports(
+        &self,
+        select: SelectId,
+        value: &Key,
+        test: Test<'_, Supports>,
+    ) -> Result<bool, EvalError> {
+        any(self.reader.plan.paths_of(select), |path| {
+            self.any_holder(path, value, &mut |key| {
+                self.view(path, key)?.values.get(value.encoded()).map_or(Ok(false), &mut *test)
+            })
+        })
+    }
+
+    /// Whether the key of any view that may have the value passes the test. It works from the smaller side: the views
+    /// that this subscription reaches, or those that have the value.
+    fn any_holder(&self, path: PathId, value: &Key, test: Test<'_, Key>) -> Result<bool, EvalError> {
         let Reader { views, plan, params } = self.reader;
         let keys = plan.path(path).keys;
         if let Keys::Constant(constant) = keys
             && params.keys(constant).len() <= FEW
         {
-            return any(params.keys(constant), |key| self.view_contains(path, key, value));
+            return any(params.keys(constant), test);
         }
         let holders = views.holders(plan.family(path)).get(value.encoded());
         if holders.size_hint().0 > FEW {
             let (give_up_at, mut found) = (self.steps.get() + 2 * holders.size_hint().0, false);
             let stopped = self.any_key(keys, &mut |key| {
-                found = self.view_contains(path, key, value)?;
+                found = test(key)?;
                 Ok(found || self.steps.get() > give_up_at)
             })?;
             if found || !stopped {
@@ -325,7 +335,7 @@ impl<'a> Probe<'a> {
                 || !view.is_hydrated_at(self.position)
         };
         any(holders.filter_map(|id| views.get(id)).filter(may_have), |view| {
-            Ok(self.reaches(keys, &view.key)? && self.view_contains(path, &view.key, value)?)
+            Ok(self.reaches(keys, &view.key)? && test(&view.key)?)
         })
     }
 }
@@ -350,7 +360,7 @@ impl Subqueries for Probe<'_> {
         let began = self.steps.get();
         let answer = match self.reader.plan.plan.selects[select].needs_two_rows {
             true => self.has_two_rows(select, value),
-            false => any(self.reader.plan.paths_of(select), |path| self.path_contains(path, value)),
+            false => self.any_supports(select, value, &mut |supports| self.is_supported(select, supports)),
         };
         if self.steps.get() - began > FEW {
             let mut answers = self.answers.take();

@@ -156,3 +156,26 @@ fn known_issue_it_is_refused_if_all_those_rows_are_behind_one_value_and_none_pas
     let owned = "project IN (SELECT team FROM members WHERE team = 0 AND settings->>'role' = 'owner')";
     assert_eq!(tasks_under_large_settings(owned), Ok(0), "a team's settings are too much work");
 }
+
+/// Returns the turns that it takes to sync a task for each member of a team, who are found by a scalar subquery.
+fn turns_to_look_for_second_rows(members: i64) -> usize {
+    let mut database = Database::new(&TABLES);
+    let table = Arc::make_mut(&mut database.catalog).tables.get_mut(&TableId(2)).unwrap();
+    Arc::make_mut(table).columns[2].hints.unique_keys = vec![vec![2]];
+    let mut node = Node::new(database, LIMITS);
+    node.log.extend(node.database.commit(pairs(0, 1, members).chain(pairs(2, 1, members)), usize::MAX));
+    node.follow_all();
+    let subscription =
+        node.subscribe("tasks", "(SELECT team FROM members WHERE member = tasks.assignee) = 0");
+    let (request, at) = (node.new_request(), node.engine.mark().frontier());
+    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.settle();
+    assert!(matches!(node.effects.pop(), Some(Effect::Synced { rows, .. }) if rows.len() as i64 == members));
+    node.turns
+}
+
+#[test]
+fn the_search_for_a_second_row_does_not_walk_the_whole_team_for_each_task() {
+    let [few, many] = [250, 2000].map(turns_to_look_for_second_rows);
+    assert!(many <= 12 * few, "{few} turns for 250 members, and {many} for 2,000");
+}
