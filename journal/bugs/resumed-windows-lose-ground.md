@@ -28,7 +28,7 @@ The store could also keep each group's first key for a span of positions, which 
 ## Cost
 
 Such a client can wait that long behind a slow cohort of its own plan. An ordered read behind a long history now writes an undo to disk.
-A window that opens before its own position can meet a row that fails its filter there, and then refetches.
+A window that opens before its own position can meet a row that fails its filter there, and is then read again from its own.
 
 ## Tests
 
@@ -38,3 +38,5 @@ A window that opens before its own position can meet a row that fails its filter
 
 The shared undo was read against retention, lost shards, migrations and shared rows, and the margins against pages that pass a request over or are tried again. Nothing broke.
 The store's model, whose smallest chunks put undos on disk, passed 250 seeds in each of its modes. Both tests in `old_positions.rs` fail if an undo serves only its own position. The forty windows were not timed again.
+A third reader found that a window which opened at its cohort's start had to refetch for a failing row that had gone before its own position. It now tries once more from that position
+(`a_window_is_not_refused_for_a_row_that_had_gone_before_its_own_position`).

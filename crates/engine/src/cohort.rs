@@ -60,6 +60,8 @@ pub struct Member {
     pub from: Progress,
     /// A window's margin from the end of the client's last page. It waits here for however long the request does.
     pub margin: Option<Box<Margin>>,
+    /// Whether its filter has failed in a cohort that may have opened its window before `from`.
+    pub opens_alone: bool,
 }
 
 pub struct Cohort {
@@ -158,7 +160,8 @@ impl Cohort {
     /// Where a member's changes are worked out from. Reading a large view's first rows at an old position looks in the
     /// history of all its groups. So windows that have no margin all open at the cohort's start, and share that read.
     fn start_of(&self, member: &Member) -> Position {
-        if self.opens_together && member.margin.is_none() { &self.start } else { &member.from }.complete()
+        let is_shared = self.opens_together && member.margin.is_none() && !member.opens_alone;
+        if is_shared { &self.start } else { &member.from }.complete()
     }
 
     fn asker(&self) -> Asker {
@@ -463,11 +466,14 @@ impl Cohort {
     }
 
     fn refuse(&mut self, context: &mut Context, id: SubscriptionId, reason: Reason) {
-        self.members
-            .remove(&id)
-            .into_iter()
-            .flatten()
-            .for_each(|member| context.refuse(member.request, reason));
+        for member in self.members.remove(&id).into_iter().flatten() {
+            // The row that failed may have gone by the member's own position.
+            if matches!(reason, Reason::FilterFailed(_)) && self.start_of(&member) < member.from.complete() {
+                self.passed_over.push(Member { opens_alone: true, ..member });
+            } else {
+                context.refuse(member.request, reason);
+            }
+        }
     }
 }
 

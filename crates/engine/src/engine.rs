@@ -79,14 +79,16 @@ impl Engine {
                     }
                 }
             }
-            Input::CatchUp { request, subscription, from } => {
-                self.catch_ups.request(context, Member { request, subscription, from, margin: None }, None)
-            }
+            Input::CatchUp { request, subscription, from } => self.catch_ups.request(
+                context,
+                Member { request, subscription, from, margin: None, opens_alone: false },
+                None,
+            ),
             Input::Hydrate { request, subscription } => {
                 let from = Progress::Through(context.frontier());
                 self.catch_ups.request(
                     context,
-                    Member { request, subscription, from, margin: None },
+                    Member { request, subscription, from, margin: None, opens_alone: false },
                     Some(subscription),
                 )
             }

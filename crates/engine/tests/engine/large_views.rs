@@ -97,3 +97,28 @@ fn windows_that_resume_together_from_different_positions_share_one_read_of_a_lar
     let reads = node.effects.iter().filter(is_of_team).count();
     assert!(reads <= 6, "the team's groups were read {reads} times");
 }
+
+#[test]
+fn a_window_is_not_refused_for_a_row_that_had_gone_before_its_own_position() {
+    let node = &mut Node::new(Database::new(&TABLES), LIMITS);
+    let filter = |user: i64| {
+        format!(
+            "{} AND 10 / (assignee - {user}) > -99 ORDER BY id LIMIT 3",
+            VISIBLE.replace('?', &user.to_string())
+        )
+    };
+    node.arrange("tasks", &filter(0));
+    commit(node, (0..2000).flat_map(|id| [put(0, id + 1, id, 100), put(1, id, 0, id)]));
+    commit(node, [put(2, 0, 0, 0), put(2, 1, 0, 1), put(0, 0, 0, 1)]);
+    let first = node.engine.mark().frontier();
+    commit(node, [(0, 0, None)]);
+    let second = node.engine.mark().frontier();
+    commit(node, [(0, 1, None)]);
+    for (user, from) in [(0, first), (1, second)] {
+        let (subscription, request) = (node.subscribe("tasks", &filter(user)), node.new_request());
+        node.step(Input::CatchUp { request, subscription, from: Progress::Through(from) });
+    }
+    node.settle();
+    let answered = node.effects.iter().filter(|it| matches!(it, Effect::CaughtUp { .. }));
+    assert_eq!(answered.count(), 2);
+}
