@@ -39,3 +39,10 @@ By reading, `unreadable` replaces only a 400, and a client that starts again at 
 A row that a query never reaches made its clients refetch, because the search for flips tests every changed value. A failure there now counts as a possible flip, and is reported only if deciding a row meets it again.
 With every value forced to count so, `random` showed that this is unsafe for the key of another view, which may not be hydrated. A failure there has all the subscription's rows decided instead, and `random` then passed.
 A third reader read that mend for a hidden error. A failure only adds values or groups to those whose rows are decided again, so it can lose no move. No new case was run.
+
+A fourth read the search for other paths. A node remembered for good that the best paths were usable, so once their group had grown it moved a window from its other paths to those, and gave it a 400.
+A refused read now ends that memory, and a client whose move fails in that way goes on where it was (`it_stays_there_on_a_node_that_once_found_the_best_paths_usable`).
+By reading only: a subset is read after admission, so it is never tried on the shape's other paths.
+
+Still open: a window that is already on the best paths gets a 400 when their group grows too large, although a new client would be served on others (`known_issue_…` in `unreadable.rs`).
+A refetch would do, but only if the client's next first request is sure to meet the same refusal. Otherwise it would refetch without end. That was not tried.

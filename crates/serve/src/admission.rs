@@ -134,22 +134,30 @@ pub async fn admit<T, Response: Future<Output = Result<T, Refusal>>>(
     respond: impl Fn(Subscription, Handle) -> Response,
 ) -> Result<T, Rejection> {
     // The rare paths are boxed, because an idle long poll keeps this future in memory.
-    let mut detour: Option<Box<Detour>> = None;
+    let (mut detour, mut has_moved_back) = (None::<Box<Detour>>, false);
     let refusal = loop {
         let (subscription, handle) = match Box::pin(judge(serve, shape, client, detour.as_deref())).await {
             Ok(admitted) => admitted,
             Err(refusal) => break refusal,
         };
         let incarnation = subscription.incarnation();
-        let first = (client.received == Received::Nothing).then(|| subscription.0.shared.clone());
+        let is_new = client.received == Received::Nothing;
+        let is_moved = !has_moved_back && client.handle.is_some_and(|given| given.paths != handle.paths);
+        let untried = (is_new || is_moved).then(|| subscription.0.shared.clone());
         match respond(subscription, handle).await {
             Ok(response) => return Ok(response),
             Err(refusal @ Refusal::Invalid(_))
-                if let Some(failed) = first.filter(|it| it.has_unreadable_group.load(Relaxed)) =>
+                if let Some(failed) =
+                    untried.as_ref().filter(|it| is_new && it.has_unreadable_group.load(Relaxed)) =>
             {
-                _ = failed.is_usable.set(false);
                 let detour = detour.get_or_insert_with(|| Detour { refusal, unreadable: Vec::new() }.into());
                 detour.unreadable.push(failed.paths);
+            }
+            // The best paths were usable when this node tried them. The client can still go on where it was.
+            Err(Refusal::Invalid(_) | Refusal::Refetch("unreadable"))
+                if !is_new && untried.as_ref().is_some_and(|it| it.has_unreadable_group.load(Relaxed)) =>
+            {
+                has_moved_back = true
             }
             Err(Refusal::Unavailable(_)) if incarnation != serve.catalog().lineage.current() => {}
             Err(refusal) => break refusal,

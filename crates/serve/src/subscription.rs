@@ -148,10 +148,12 @@ impl Subscription {
     }
 
     /// Whether clients may be moved here from former paths. Statistics are of averages, so they can choose a key whose
-    /// group is too large to read. The answer is kept, since finding that out again would read as much again.
+    /// group is too large to read. The answer is kept until a read is refused, since finding it out takes a read.
     pub(crate) async fn is_usable(&self) -> Result<bool, Refusal> {
         let known = &self.0.shared.is_usable;
-        if let Some(is_usable) = known.get() {
+        if self.0.shared.has_unreadable_group.load(Ordering::Relaxed) {
+            return Ok(false);
+        } else if let Some(is_usable) = known.get() {
             return Ok(*is_usable);
         }
         match self.0.try_start().await {

@@ -169,6 +169,50 @@ async fn a_new_client_is_served_on_other_paths_and_any_node_goes_on_with_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn it_stays_there_on_a_node_that_once_found_the_best_paths_usable() {
+    let (world, filter) = (kestrel(), "project = 7 AND assignee = 0 ORDER BY id LIMIT 3");
+    let serve = world.serve(Config::default()).await;
+    revise(&world, 1, |it| it.distinct = Some(10_000)).await;
+    revise(&world, 2, |it| it.distinct = Some(2)).await;
+    let (early, _) = poll(&serve, filter, None).await;
+    revise(&world, 2, |it| it.distinct = Some(100_000_000)).await;
+    let nodes = [world.serve(Config::default()).await, world.serve(Config::default()).await];
+    for node in &nodes {
+        let (caught_up, _) = poll(node, filter, Some(early)).await;
+        assert_ne!(poll(node, filter, Some(caught_up)).await.0.0.paths, early.0.paths);
+    }
+    // The window is read again when its rows leave, and its group is too large by then.
+    world.commit((0..1000).map(|id| put(TASKS, id, if id < 900 { 7 } else { id }, 0)));
+    world.0.lock().most_group_rows = Some(10);
+    world.commit((0..900).map(|id| (TASKS, id, None)));
+    sleep(Duration::from_millis(10)).await;
+    let (place, _) = poll(&nodes[0], filter, None).await;
+    // The first has been refused a read on the best paths by now, and the second has not.
+    for node in &nodes {
+        assert_eq!(poll(node, filter, Some(place)).await.0.0, place.0);
+    }
+    goes_on(&world, &nodes[1], filter, place).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the group is too large")]
+async fn known_issue_a_window_whose_group_grows_too_large_is_refused_though_a_new_client_is_served() {
+    let (world, filter) = (kestrel(), "project = 7 AND assignee = 0 ORDER BY id LIMIT 3");
+    let serve = world.serve(Config::default()).await;
+    revise(&world, 1, |it| it.distinct = Some(10_000)).await;
+    revise(&world, 2, |it| it.distinct = Some(100_000_000)).await;
+    let ((handle, at), _) = poll(&serve, filter, None).await;
+    world.commit((0..20).map(|id| put(TASKS, id, id, 0)));
+    world.0.lock().most_group_rows = Some(10);
+    let client = Resumption { received: Received::Through(at), handle: Some(handle), expired_handle: None };
+    let respond = |it: Subscription, _| async move { it.follow(at).next().await.map(drop) };
+    let other = world.serve(Config::default()).await;
+    if let Err(rejection) = admit(&other, &shape("tasks", filter), &client, respond).await {
+        assert!(rejection.next_handle.is_some(), "{}", rejection.refusal);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn it_is_refused_only_if_every_key_has_such_a_group() {
     let (world, shape) = (kestrel(), shape("tasks", "project = 7 AND assignee = 0"));
     let serve = world.serve(Config::default()).await;
