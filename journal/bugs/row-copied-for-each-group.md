@@ -56,5 +56,6 @@ Random array and jsonb filters, for 22 members each, were compared with Postgres
 [a window that missed a large moved row](window-misses-a-large-moved-row.md), which is mended. `members @> ARRAY[$1]` took 20 s to reach 2,000 members; with one element `@>` and `?&` now count as proved by the key, and it takes 0.4 s.
 Both tests of the 256-byte rule fail without it. The change to the reference database, and the two planted bugs that moved, are as strict as before.
 A second condition on the array took 20 s for 2,000 members, and 1,000 members who resumed across the row took 17 s. Both are mended, as above. With 40,000 elements and two small columns selected, they now take 0.14 s and 0.38 s on five busy cores.
-17 s, in 111 MB, and while 6,000 came 1,000 at a time, one waited over 100 s (`known_issue_members_who_resume_together_across_a_row_each_have_it_read`).
 A third reader compared `@>` and `?&` with Postgres on three stores: with one element, a repeated one, a NULL, none, two dimensions and numerics of several scales, and in subqueries. Nothing broke.
+A fourth compared answers with a `RowMemo` and without, for six types, equal values in other spellings, NULLs and two dimensions (`row_memos.rs` in `sv-query`). They never differed.
+But a memo lives as long as the change's events, and its sorted items, several times the size of the row, were not counted among the tails' bytes. They now are.

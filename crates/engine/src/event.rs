@@ -64,7 +64,9 @@ impl Event {
         let candidate = &*self.candidate;
         let of_spread =
             candidate.spread.as_ref().map_or(0, |it| once(&it.is_charged, candidate.contents_bytes()));
-        size_of::<Event>() + once(&candidate.is_charged, candidate.bytes()) + of_spread
+        let memos = candidate.spread.iter().flat_map(|it| &it.memos);
+        let of_memos: usize = memos.map(RowMemo::take_new_bytes).sum();
+        size_of::<Event>() + once(&candidate.is_charged, candidate.bytes()) + of_spread + of_memos
     }
 
     /// The protocol encodes the event once for all its clients, and keeps the result here.

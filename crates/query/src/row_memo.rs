@@ -4,6 +4,8 @@
 //! the team's size.
 
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use sv_model::{Key, Row};
 
@@ -18,7 +20,10 @@ const RESULTS: usize = 32;
 
 /// It must be used with one row, and one plan.
 #[derive(Debug, Default)]
-pub struct RowMemo([OnceLock<Box<Known>>; RESULTS]);
+pub struct RowMemo {
+    results: [OnceLock<Box<Known>>; RESULTS],
+    new_bytes: AtomicUsize,
+}
 
 #[derive(Debug)]
 struct Known {
@@ -30,6 +35,11 @@ struct Known {
 }
 
 impl RowMemo {
+    /// The memory of what it has kept since this was last called. An array's items take many times as much as its text.
+    pub fn take_new_bytes(&self) -> usize {
+        self.new_bytes.swap(0, Relaxed)
+    }
+
     /// Whether an expression reads a long value, and depends on nothing but the row and constants.
     pub(crate) fn suits(expr: &Expr, row: &Row) -> bool {
         let is_long = |slot| row.cell(slot).is_some_and(|cell| cell.len() > LONG_VALUE_BYTES);
@@ -39,12 +49,12 @@ impl RowMemo {
 
     pub(crate) fn get(&self, expr: &Expr, params: &Params) -> Option<&Value<'static>> {
         let is_same = |(number, keys): &(usize, Box<[Key]>)| params.list(*number) == &**keys;
-        let mut all = self.0.iter().map_while(OnceLock::get);
+        let mut all = self.results.iter().map_while(OnceLock::get);
         all.find(|it| it.expr == address(expr) && it.constants.iter().all(is_same)).map(|it| &it.value)
     }
 
     pub(crate) fn has_room(&self) -> bool {
-        self.0[RESULTS - 1].get().is_none()
+        self.results[RESULTS - 1].get().is_none()
     }
 
     pub(crate) fn keep(&self, expr: &Expr, params: &Params, value: Value<'_>) {
@@ -54,9 +64,12 @@ impl RowMemo {
             }
             expr.arguments.iter().for_each(|argument| gather(argument, params, constants));
         }
-        if let Some(free) = self.0.iter().find(|it| it.get().is_none()) {
+        if let Some(free) = self.results.iter().find(|it| it.get().is_none()) {
             let mut constants = Vec::new();
             gather(expr, params, &mut constants);
+            let keys = constants.iter().flat_map(|(_, keys)| keys);
+            let key_bytes: usize = keys.map(|key| size_of::<Key>() + key.encoded().len()).sum();
+            self.new_bytes.fetch_add(size_of::<Known>() + key_bytes + bytes(&value), Relaxed);
             _ = free.set(Known { expr: address(expr), constants, value: value.owned() }.into());
         }
     }
@@ -79,6 +92,14 @@ impl RowMemo {
             Some(Value::Array(array)) => Some(&array.items),
             _ => None,
         })
+    }
+}
+
+fn bytes(value: &Value<'_>) -> usize {
+    match value {
+        Value::Text(text) | Value::Numeric(text) => text.len(),
+        Value::Array(array) => array.items.iter().map(|item| size_of_val(item) + bytes(item)).sum(),
+        _ => 0,
     }
 }
 

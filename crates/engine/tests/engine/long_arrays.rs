@@ -315,3 +315,20 @@ fn members_who_share_what_they_read_of_long_arrays_are_each_given_their_own_answ
         assert_eq!(resume(node, &members, before).0, all, "{condition}");
     }
 }
+
+#[test]
+fn what_members_have_worked_out_from_a_row_counts_among_the_bytes_of_their_events() {
+    let [plain, searched] = ["status = 1", "'50000?' <> ALL (members)"].map(|second| {
+        let node = &mut node(LIMITS);
+        for member in 0..100 {
+            follow(node, &format!("'?' = ANY (members) AND {second}").replace('?', &member.to_string()));
+        }
+        change(node, None, Some(&Team { owner: 0, status: 1, members: (0..5000).collect() }));
+        let charges = node.effects.iter().filter_map(|effect| match effect {
+            Effect::Deliver { events, .. } => Some(events.first()?.charge()),
+            _ => None,
+        });
+        charges.sum::<usize>()
+    });
+    assert!((16 * 5000..100 * 5000).contains(&(searched - plain)), "{plain} bytes, and then {searched}");
+}

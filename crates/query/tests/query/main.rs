@@ -11,6 +11,7 @@ mod model;
 mod orders;
 mod plans;
 mod refusals;
+mod row_memos;
 mod samples;
 mod schema;
 mod seeks;
