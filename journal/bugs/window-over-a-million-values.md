@@ -27,3 +27,12 @@ A move that reaches all of a subscription's groups, and the walk through nested 
 
 `large_views.rs` in the engine's tests counts the turns while the view changes, and a test in the store's `fill_queue.rs` counts the groups that one step adds.
 The engine's `random` tests were also run with every view split, one group to a turn, and no value tested while it is listed. They found a shared page that outlived its readers' holds, which is now refused as too slow.
+
+## Second reading
+
+The original script passed twice on five busy cores, at 0.7 and 1.5 s, where the build before the fix gave 6.6 s. It stops before any window has finished, so it was also run until all eight had: 0.7 s.
+The `random` tests of the engine (1,500 seeds) and against Postgres passed with every view split, two groups to a turn, values listed untested, every cohort's windows opened together, every row given a memo, and no value read by a filter's fixed part.
+The store's two yields, and a view that is dropped while it is listed, were only read.
+
+**Still open:** the move that lists in one step stops the node as the first syncs did. When a guard opened for the same eight windows, the other client waited 25 s (`late/guard-over-a-large-subquery-stops-the-node`).
+By reading, `Locator::for_class` puts all the groups in one set, before the commit and at it, and cannot pause. No fix was tried. It would have to pause as `Listing` does, or cut a window without naming its groups. The walk through nested subqueries was not timed.
