@@ -36,3 +36,4 @@ Two things broke. A read whose keys took over 8 s to reach Postgres was called l
 And when all the pool's connections had been dropped, the question was asked on each in turn, for 12 s each. A question or a read that times out now replaces the idle connections, if Postgres allows a new one.
 Both have tests in `silences.rs`. The changed count of parts is as strict, since an empty part was never sent before.
 A third reader read both mends, and ran no new case. The longer wait is bounded by the 300 s of an unexplained silence, and replacing the idle connections touches no leased one.
+A fourth read the limit on silence. Its test counts parts, and a busy machine gives fewer and not more, so it does not race the 3 s.

@@ -39,3 +39,15 @@ For one row, that took a median of 4.9 ms and 9 KB of WAL, against 1.0 ms and 0.
 ## Tests that changed
 
 Two tests in `row_security.rs` expected the refusal in some of their cases. They now expect the rows in all, and the first still checks that nothing leaks.
+
+## Reading the view's fix
+
+Two things broke, and each has a test in `row_security.rs`.
+
+- Postgres reads a foreign table with the user mapping of the view's owner. An owner who may use a foreign server could attach a foreign child or partition, and a read that began before the table had left connected as the installer.
+  The view now reads `ONLY` a plain table. A partitioned one must have a valid primary key, which rules out foreign partitions, so one whose key is still being built a partition at a time is refused.
+- The read saw what the application's event triggers wrote when the view was made, and that commits after the watermark. A synced log of commands then had a row before its commit. A read through the view now writes a second watermark, which costs one more round trip and commit.
+
+On Postgres 15 and 18, the rows were right under a restrictive policy that hides all, and with `TEMP` or the row type's `USAGE` revoked from `PUBLIC`. Eight readers on three busy cores made 150 to 190 reads a second for 12 s, with and without our event triggers, against 300 to 360 as the owner.
+Nothing left or refetched, the slowest read took 0.3 s, and `pg_rewrite` grew by under 2 KB a read, which is left to autovacuum. The application's event triggers run as the installer, with only `pg_catalog` in their path, so one that names a table without its schema fails the read.
+Only by reading: no write can avoid the gap in the command ids, and finding that gap takes longer with each thousand rows, which may tell on a read of a hundred million.

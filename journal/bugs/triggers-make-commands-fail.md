@@ -22,8 +22,9 @@ A reader left a table in the publication in this way, and then took away its key
 
 ## What is open
 
-**A column list locks the relation that it names** until the commit, which can close a cycle. No trigger can avoid that. Postgres refuses the transaction's next update of that relation unless its identity is no longer `FULL`,
+**A column list locks the relation that it names** until the commit, which can close a cycle. No command that Postgres supports avoids that. Postgres refuses the transaction's next update of that relation unless its identity is no longer `FULL`,
 and changing the identity takes an `ACCESS EXCLUSIVE` lock that lasts until the commit. Putting the change off until the commit would fail that update instead.
+A superuser's trigger could write `pg_class.relreplident` by hand: in psql on Postgres 15 that took no further lock, and the update then succeeded. It has not been tried in the trigger, since Postgres does not support it and providers refuse it.
 
 **The 40001,** and so the script still fails. Postgres tracks every read and write of an ordinary table, so the only cure is that `SERIALIZABLE` triggers never write to `followed`. We tried that, and the script's case then passed. But it was worse in two ways.
 Every such migration, however harmless, made its table's clients refetch. And until the engine had noticed, the next triggers had to read `lapses` to learn that the table had left, so two migrations with no conflict of their own got a 40001.

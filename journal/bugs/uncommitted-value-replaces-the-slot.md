@@ -23,3 +23,7 @@ Two reconnections. Between them, a large transaction is sent whole at its commit
 ## Tests
 
 `a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits` in `crates/postgres/tests/source/slot.rs`. Expected to fail: a test in `one_tables_trouble.rs`.
+
+## Second reading
+
+Only by reading, since no case was run with a crash during a detour: the slot is acknowledged as in any other session, and a detour keeps nothing but options in memory, so a crash or a new leader costs one more failed session, and loses or repeats no change.

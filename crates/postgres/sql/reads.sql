@@ -84,18 +84,29 @@ END $$;
 -- Makes a view of the table's rows. Postgres applies the policies to a view's owner, who is the installer, and runs
 -- functions as whoever reads it. A view keeps its table from being dropped or altered, so `end_read` drops this one,
 -- and no other transaction ever sees it. Its one column is the whole row, which makes the fewest catalog rows.
+--
+-- A foreign table would be read with the installer's user mapping, and the owner can attach one at any moment. So the view
+-- leaves out a plain table's children, and a partitioned table must have a valid primary key, which rules out foreign partitions.
 CREATE OR REPLACE FUNCTION @name@.lend_rows(root oid) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  is_partitioned bool := EXISTS (SELECT FROM pg_class WHERE oid = root AND relkind = 'p');
 BEGIN
   PERFORM @name@.entitled_caller(root);
   PERFORM @name@.run_without_triggers(ARRAY[
-    format('CREATE TEMP VIEW @name@_lent AS SELECT t.*::%1$s AS whole FROM %1$s t', root::regclass),
+    format('CREATE TEMP VIEW @name@_lent AS SELECT t.*::%1$s AS whole FROM %2$s %1$s t', root::regclass,
+      CASE WHEN NOT is_partitioned THEN 'ONLY' END),
     'GRANT SELECT ON pg_temp.@name@_lent TO PUBLIC']);
   -- The name may have passed to another table meanwhile.
   IF NOT EXISTS (SELECT FROM pg_attribute, pg_class c WHERE attrelid = to_regclass('pg_temp.@name@_lent') AND c.oid = root AND atttypid = reltype)
     OR NOT EXISTS (SELECT FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
       WHERE ev_class = to_regclass('pg_temp.@name@_lent') AND refclassid = 'pg_class'::regclass AND refobjid = root) THEN
     RAISE undefined_table;
+  END IF;
+  -- The view has locked the table, so the key cannot be dropped any more.
+  IF is_partitioned AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = root AND indisprimary AND indisvalid) THEN
+    RAISE USING ERRCODE = 'SV002', MESSAGE = format(
+      '%s has no valid primary key. Fix: add one, and attach to it an index of each partition', root::regclass);
   END IF;
   -- For `has_others_writes`. The row is never committed.
   INSERT INTO @name@.harmless_writers VALUES (pg_current_xact_id());
@@ -164,15 +175,18 @@ END $$;
 -- the watermark is written, so it saw no later commit.
 CREATE OR REPLACE FUNCTION @name@.end_read(receipt jsonb, slot text) RETURNS jsonb LANGUAGE plpgsql STRICT
 SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  is_lent bool := pg_current_xact_id_if_assigned() IS NOT NULL;
 BEGIN
   IF NOT @name@.continue_read() THEN RAISE invalid_cursor_state; END IF;
   EXECUTE 'CLOSE ALL; DEALLOCATE ALL; UNLISTEN *';
   PERFORM pg_advisory_unlock_all();
-  IF pg_current_xact_id_if_assigned() IS NOT NULL THEN PERFORM @name@.take_back_rows(); END IF;
+  IF is_lent THEN PERFORM @name@.take_back_rows(); END IF;
   RETURN receipt || jsonb_build_object(
     'watermark', @name@.write_watermark(),
     'walsender', (SELECT active_pid::text FROM pg_get_replication_slots() WHERE slot_name = slot),
     'has_unknown_member', @name@.has_unknown_member((receipt ->> 'table')::oid),
+    'is_lent', is_lent,
     'money_locale', current_setting('lc_monetary'));
 END $$;
 

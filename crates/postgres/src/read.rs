@@ -38,6 +38,10 @@ struct Receipt {
     table: u32,
     columns: Vec<String>,
     has_unknown_member: bool,
+    /// Whether the rows came through a view. Making it fires the application's event triggers, and the rows include what
+    /// those wrote, which commits only after the watermark.
+    #[serde(default)]
+    is_lent: bool,
 }
 
 pub async fn start(
@@ -269,9 +273,15 @@ impl Read {
                 sent.map_err(|_| Error::Abandoned)?;
             }
             if !more {
-                return receipt.ok_or_else(|| Error::Protocol("a read without its receipt".into()));
+                break;
             }
         }
+        let mut receipt = receipt.ok_or_else(|| Error::Protocol("a read without its receipt".into()))?;
+        if receipt.is_lent {
+            let later = self.session.target.sql("SELECT to_json(@name@.write_watermark())");
+            receipt.watermark = connection.json(&later, &[]).await?;
+        }
+        Ok(receipt)
     }
 
     async fn next_part(

@@ -1,7 +1,7 @@
 //! A read must get past its table's policies, and the table's owner can run code in it. That must get past no others.
 
 use anyhow::Result;
-use sv_model::Catalog;
+use sv_model::{Catalog, Key, KeySpec};
 use sv_postgres::{Config, PostgresSource};
 use sv_testbed::{Postgres, PostgresOptions};
 
@@ -14,6 +14,8 @@ on_each_version!(
     no_grant_or_policy_on_another_table_stops_a_read,
     a_grant_to_public_during_a_read_exposes_nothing,
     a_read_through_a_view_uses_indexes_and_leaves_nothing_behind,
+    a_read_through_a_view_lends_no_user_mapping,
+    what_an_event_trigger_writes_during_a_read_is_behind_its_watermark,
 );
 
 const SCHEMA: &str = "CREATE ROLE tenant; CREATE SCHEMA own AUTHORIZATION tenant;
@@ -188,4 +190,63 @@ async fn a_read_through_a_view_uses_indexes_and_leaves_nothing_behind(
     follower.stop(&postgres).await?;
     until(&postgres, "SELECT idx_scan > 0 FROM pg_stat_user_indexes WHERE indexrelname = 't1_pkey'").await?;
     until(&postgres, "SELECT NOT EXISTS (TABLE own.loot)").await
+}
+
+/// Postgres connects to a foreign table's server with the user mapping of a view's owner.
+async fn a_read_through_a_view_lends_no_user_mapping(options: PostgresOptions) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let schema = "CREATE ROLE tenant; CREATE SCHEMA own AUTHORIZATION tenant; CREATE EXTENSION postgres_fdw;
+        CREATE SERVER remote FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '/nowhere');
+        CREATE USER MAPPING FOR postgres SERVER remote; GRANT USAGE ON FOREIGN SERVER remote TO tenant;
+        SET ROLE tenant; CREATE TABLE own.plain (id int PRIMARY KEY);
+        CREATE TABLE own.parted (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        ALTER TABLE own.plain ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        ALTER TABLE own.parted ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY";
+    postgres.execute(schema).await?;
+    let mut follower = Follower::open(&postgres.url(), Catalog::default()).await?;
+    for (name, sql) in [
+        ("own.plain", "CREATE FOREIGN TABLE own.child () INHERITS (own.plain) SERVER remote"),
+        (
+            "own.parted",
+            "ALTER TABLE own.parted DROP CONSTRAINT parted_pkey;
+            CREATE FOREIGN TABLE own.part PARTITION OF own.parted DEFAULT SERVER remote",
+        ),
+    ] {
+        follower.join(name).await?;
+        // The table leaves, but a read can begin before the engine knows.
+        let table = follower.table(name);
+        postgres.execute(&format!("SET ROLE tenant; {sql}")).await?;
+        let read = follower.read_keys(table, KeySpec(Vec::new()), vec![Key::new([])]).await;
+        assert!(
+            !postgres.log().contains("could not connect to server"),
+            "{name} used the installer's mapping"
+        );
+        assert!(read.is_err(), "{name}");
+    }
+    Ok(())
+}
+
+/// The view fires the application's event triggers, and the read sees what they write before it is committed.
+async fn what_an_event_trigger_writes_during_a_read_is_behind_its_watermark(
+    options: PostgresOptions,
+) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let mut follower = follow_notes_as_a_role_that_owns_nothing(&postgres).await?;
+    // The deferred trigger stands for other sessions, which write to the log before the read commits.
+    let audit = "CREATE FUNCTION noise() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM pg_logical_emit_message(false, 'noise', ''); RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER noise AFTER INSERT ON own.notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION noise();
+        CREATE FUNCTION audit() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO own.notes VALUES (2); END';
+        CREATE EVENT TRIGGER audit ON ddl_command_end WHEN TAG IN ('CREATE VIEW') EXECUTE FUNCTION audit()";
+    postgres.execute(audit).await?;
+    follower.news().await?;
+    let filled = follower.read("own.notes", &[], &[""]).await?;
+    assert_eq!(filled.shown(), ["1", "2"]);
+    assert_eq!(follower.news().await?, ["> 2"]);
+    let committed = follower.changes[0].0.position;
+    assert!(
+        filled.visible_through < committed && committed <= filled.watermark,
+        "a row came before its commit"
+    );
+    Ok(())
 }
