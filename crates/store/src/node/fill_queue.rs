@@ -85,11 +85,16 @@ impl SharedFill {
         self.priority <= priority || self.priority != Priority::Background && self.state.lock().has_started
     }
 
+    /// Whether the reader would get a more urgent fill by asking again. That of a whole table is a scan whoever asks.
+    fn is_less_urgent_than(&self, priority: Priority) -> bool {
+        self.state.lock().groups.first().is_some_and(|group| self.priority > priority.for_rows_of(group))
+    }
+
     /// Whether a reader of so many groups, who is joining now, may come to wait for rows that it does not need.
     fn may_hold_up(&self, priority: Priority, groups: usize) -> bool {
-        let state = self.state.lock();
-        let is_wider = state.has_started && state.groups.len() >= LARGE_FILL_RATIO * groups;
-        self.priority > priority || priority == Priority::Move && is_wider
+        let is_wider =
+            |state: &FillState| state.has_started && state.groups.len() >= LARGE_FILL_RATIO * groups;
+        self.is_less_urgent_than(priority) || priority == Priority::Move && is_wider(&self.state.lock())
     }
 
     fn has_room_for(&self, group: &Group) -> bool {
@@ -121,7 +126,7 @@ impl FillQueue {
         let joined = self.add(groups, priority, alone, &[]).await?;
         let doubtful = Vec::from_iter(joined.iter().filter(|fill| fill.may_hold_up(priority, groups.len())));
         let holds_up = |fill: &Arc<SharedFill>| {
-            fill.priority > priority || fill.accepted_bytes.load(Relaxed) > LARGE_FILL_BYTES
+            fill.is_less_urgent_than(priority) || fill.accepted_bytes.load(Relaxed) > LARGE_FILL_BYTES
         };
         let overtake = async {
             let mut shunned = Vec::new();

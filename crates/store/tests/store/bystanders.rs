@@ -62,6 +62,21 @@ async fn a_small_move_does_not_wait_for_a_large_one_but_the_readers_of_a_storm_s
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_whole_table_is_read_once_however_many_come_to_wait_for_it() {
+    for priority in [Priority::Move, Priority::Resume, Priority::FirstSync] {
+        let (cluster, _) = alone(Config::default()).await;
+        cluster.database.put(0..10, 3);
+        cluster.database.state.lock().fill_delay = SECOND * 10;
+        let table = [group(&arrangement(0, &[]), &[])];
+        let readers = join_all((0..8).map(async |number| {
+            sleep(SECOND * number).await;
+            cluster.read(&[0], rows_of(&cluster, &table, priority)).await.unwrap().len()
+        }));
+        assert_eq!((readers.await, cluster.source_reads()), (vec![10; 8], 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_falls_behind_sends_its_readers_to_the_other_copy() {
     let disks = [(); 2].map(|()| Arc::new(MemoryDisk::default()) as Arc<dyn Disk>);
     let cluster = Cluster::on(&disks, Config::default()).await;
