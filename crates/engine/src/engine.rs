@@ -159,11 +159,16 @@ impl Engine {
             empty_group_bytes: self.context.empty.bytes(),
             is_nearly_full: subscriptions.count() > limits.max_subscriptions / 10 * 9
                 || views.bytes().max(2 * subscriptions.constant_bytes()) > limits.view_bytes / 10 * 9,
-            buffered_bytes: self.pipelines.bytes(),
+            buffered_bytes: self.buffered_bytes(),
             window_bytes: self.context.windows.bytes(),
             catching_up: self.catch_ups.count(),
             counters: self.context.counters,
         }
+    }
+
+    /// The memory of the rows that live delivery has in hand.
+    pub fn buffered_bytes(&self) -> usize {
+        self.pipelines.bytes()
     }
 
     fn start(&mut self, Checkpoint { epoch, position, catalog }: Checkpoint) {

@@ -22,6 +22,10 @@ const SLICE_TIME: Duration = Duration::from_millis(2);
 /// This bounds a slice where time stands still, as it does in the simulation.
 const SLICE_TURNS: usize = 256;
 const BACKLOG_SLICE: Duration = Duration::from_millis(20);
+/// Wide rows take no time to hear, and much memory until they are delivered. So the log waits once one part in this
+/// many of the buffer has been filled in one go, and for at most this many slices of work.
+const BACKLOG_SHARE: usize = 8;
+const SLICES_TO_MAKE_ROOM: usize = 16;
 
 pub(crate) async fn run(node: Arc<Node>) -> Infallible {
     let (mut events, mut reads) = (node.log.follow(None), Reads::new(node.store.clone()));
@@ -34,20 +38,25 @@ pub(crate) async fn run(node: Arc<Node>) -> Infallible {
     });
     let (mut upkeep, mut ticks) = (Upkeep::new(node.clone()), interval(TICK));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut is_busy = false;
+    let (mut is_busy, mut slices_owed) = (false, 0_usize);
     loop {
         let mut is_behind = false;
         tokio::select! {
             biased;
             _ = ticks.tick() => upkeep.tick(),
-            Some(event) = log.next() => {
+            Some(event) = log.next(), if slices_owed == 0 => {
+                let buffered = || node.state.read().engine.buffered_bytes();
+                let enough = buffered() + node.config.buffer_bytes / BACKLOG_SHARE;
                 hear(&node, event);
                 // A node that is behind takes its backlog in one go, so that each client is written to once
                 // for all of it. The busier the node is, the less each change costs.
                 let heard = Instant::now();
-                while !is_behind && let Some(Some(event)) = log.next().now_or_never() {
+                while !is_behind && buffered() <= enough && let Some(Some(event)) = log.next().now_or_never() {
                     hear(&node, event);
                     is_behind = heard.elapsed() > BACKLOG_SLICE;
+                }
+                if buffered() > enough {
+                    (is_behind, slices_owed) = (true, SLICES_TO_MAKE_ROOM);
                 }
             }
             finished = reads.next() => take_answer(&node, finished),
@@ -58,6 +67,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Infallible {
             take_answer(&node, finished);
         }
         is_busy = work(&node, &mut reads);
+        slices_owed = if is_busy { slices_owed.saturating_sub(1) } else { 0 };
         // Otherwise it is about to wait anyway, and a yield on an idle runtime wakes another thread for nothing.
         if is_busy || is_behind {
             tokio::task::yield_now().await;

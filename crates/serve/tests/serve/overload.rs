@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::join_all;
 use sv_serve::{Config, Feed, Overload, Refusal, Serve};
 use tokio::time::{advance, sleep};
 
@@ -123,4 +124,25 @@ async fn scans_that_wait_for_the_store_are_not_refused() {
     for feed in &mut feeds {
         assert_eq!(feed.next().await.unwrap().events.len(), 1);
     }
+}
+
+/// Each plan is charged for the rows that it has in hand, so a backlog can take many times its own size.
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_the_log_is_delivered_live_though_all_of_it_would_not_fit_in_the_buffer() {
+    let world = kestrel();
+    let serve = world.serve(Config { buffer_bytes: 1 << 20, ..Config::default() }).await;
+    let mut feeds = Vec::new();
+    for filter in ["project = 1", "assignee = 1", "project = 1 AND assignee = 1"] {
+        feeds.push(live(&serve, filter).await);
+    }
+    let reads = world.0.lock().reads;
+    let readers = join_all(feeds.iter_mut().map(async |feed| {
+        let mut events = 0;
+        while events < 4000 {
+            events += feed.next().await.unwrap().events.len();
+        }
+    }));
+    (0..200).for_each(|part| _ = world.commit((part * 20..part * 20 + 20).map(|id| put(TASKS, id, 1, 1))));
+    readers.await;
+    assert_eq!(world.0.lock().reads, reads, "somebody had to catch up from the store");
 }
