@@ -24,3 +24,8 @@ While reads wait, a node asks each peer for its inventory up to ten times a seco
 ## Tests
 
 `a_node_that_falls_behind_sends_its_readers_to_the_other_copy` in `crates/store/tests/store/bystanders.rs`, and the test in `crates/store/src/node/supervise.rs`.
+
+## Second reading
+
+Only read. With three nodes that lag by different amounts, a read is sent on only towards a copy that is ahead, and the foremost copy of a shard keeps it. Shards for which no copy says that it is complete are kept and still read.
+A resume or a first sync that is sent on can still wait for the lagging node, if that has claimed the group. Only a move gives up on a claim after 1 s.

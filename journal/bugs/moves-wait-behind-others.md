@@ -24,3 +24,10 @@ A group can be read from Postgres again if its fill takes over 250 ms: once for 
 ## Tests
 
 `a_reader_does_not_wait_long_for_a_less_urgent_fill_that_has_its_group` and the test after it in `bystanders.rs`, and `long_reads.rs`, both in `crates/store/tests/store`.
+
+## Second reading
+
+It broke for whole tables. Their fill is a scan whoever asks, so it always seemed less urgent than its reader, even the one that had begun it. Each reader then began another scan after 250 ms, up to four at once, and the slower Postgres was the more it was asked.
+A reader now asks again only if that would give it a more urgent fill. The test is `a_whole_table_is_read_once_however_many_come_to_wait_for_it`.
+
+Two fills of one group that land in either order were only read. Each has its own space, has the history written over it, and checks the table's version under the writer's lock, and the later one is discarded if the group is resident. No way to a wrong row was found.

@@ -25,3 +25,8 @@ Those clients refetch. Nodes hold several copies of such a row while they pass i
 ## Second reading
 
 It survived a reading for a loop of 409s: the rows of a subquery give a 503 and not a refetch.
+
+## Third reading
+
+Only read. Requests are still limited to 512 MiB, and only a node that has the peers' secret can send a larger reply. Nothing bounds the sum of the replies that a node is receiving,
+so many first syncs of one huge row each hold copies of it. That was already so, for rows a third of the size.

@@ -33,3 +33,7 @@ History files that an earlier build wrote keep their low numbers until retention
 
 A node under heavy writes was killed 95 times, some of them during its start, and never took its own disk for damaged. A power cut was not tried on a real disk. Nothing broke.
 A flipped digit in the `format` marker read as another build's format, so the node refused to start. The marker's copy was added for that, and a directory gains it at its first opening.
+
+## Third reading
+
+Only read. A copy that is missing or torn after a power cut is written again at the next opening, and an earlier build ignores it.

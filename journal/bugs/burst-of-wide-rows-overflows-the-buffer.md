@@ -1,0 +1,28 @@
+# A burst of wide rows made its readers catch up from the store
+
+## How it showed
+
+`faults run --seed 7301 --faults 12 --only Store,Disk --any-load --subscriptions 300 --commits 300 --handovers 0` gave six to nine late clients, of up to 7 s, while a store was rebuilding its disk.
+The disk had nothing to do with it. The late clients read a range of `articles`, and the workload's burst of twelve updates of that whole table falls in that episode. No read of the store was slow.
+
+## Cause
+
+Each update is 5 MB of the log, but every plan is charged for the rows that it has in hand, which came to about 85 MB. The driver heard the log for up to 20 ms and then delivered for 2 ms, and wide rows take almost no time to hear.
+So a second update arrived before the first was delivered, and the node passed `--buffer-bytes`. `sharedview_pulls_forced_total` showed 32 subscriptions with `out_of_memory`. They read the burst from the store, a page at a time.
+
+## Fix
+
+The driver stops hearing the log once it has filled an eighth of the buffer in one go. It then works until it has nothing left to do, or for 16 slices.
+
+With the same command no subscription ran out of memory, and no reader of `articles` was late. The round still failed, on a machine with three times as much work as cores: three windows that resumed after 20 to 80 s were 3.3 to 4 s late.
+Slow resumes are in the README's known issues.
+
+Plans are still charged separately for rows that they share, so one transaction can pass the bound with far less than that much memory. Its readers then catch up, as after any transaction that is too large.
+
+## Cost
+
+The log waits for up to 16 slices, which is about 32 ms of work, for each eighth of the buffer that it fills in one go.
+
+## Tests
+
+`a_backlog_of_the_log_is_delivered_live_though_all_of_it_would_not_fit_in_the_buffer` in `crates/serve/tests/serve/overload.rs`.
