@@ -17,6 +17,8 @@ A plan's subscriptions share three things in live delivery (`engine/src/live/mod
 The serve role tells the engine when a read has failed on a lock. `engine/src/live/stalls.rs` has the rest.
 
 - A move or a load that meets a lock is divided into 32, and those again, until only those who need the table are in it. One read in every 4 s or more queues for the lock in Postgres for 2 s, so while a lock is known a move is also divided after 0.3 s.
+- A cohort of catch-ups that meets a lock is divided likewise (`engine/src/catch_up.rs`). Those that meet it alone gather again in cohorts that are not divided, and that have 128 pages of their own for each priority.
+- No load is divided while 256 parts of loads are under way.
 - Moves that wait for a lock do not count among the 128. A plan may have 64 of them, and the readers of any more catch up.
 - If views have been loading for six ticks, for whatever reason, and somebody who does not read them is waiting, their readers catch up and the others go on. At most two spans are ahead of a change, so a bystander waits at most 1.2 s.
 
@@ -24,13 +26,20 @@ We did not give each span a hydration of its own. A subscription that waits for 
 
 ## Cost
 
-Those who need the locked table may get their rows by catching up, which takes more reads.
+Those who need the locked table may get their rows by catching up, which takes more reads. Each such client is read for once by itself before it waits with the others, and again after each refusal. While a table is locked, catch-up can take twice its usual memory.
 
 ## What remains
 
-A client of the same plan that catches up on that node during the lock can share a cohort with one that needs the table, and then waits too. Dividing cohorts in the same way would give each waiting client one of the node's 128 pages for catch-up, and so hold up every plan. We did not try it.
+One read in every 4 s or more queues for the lock in Postgres for 2 s. If it is a cohort's, the cohort is divided only when it has failed. We did not divide cohorts after 0.3 s, as moves are: their pages can take seconds with no lock, and a wave of resumes would lose its shared reads.
 
 ## Tests
 
 `crates/engine/tests/engine/bystanders.rs`, and `every_state_is_right_if_reads_meet_locked_tables` in `random.rs`. Both scripts pass.
-Expected to fail: `known_issue_a_resume_waits_for_a_lock_that_another_of_its_cohort_needs`.
+Expected to fail: `known_issue_a_resume_waits_while_its_cohort_s_read_queues_for_a_lock`.
+
+## Second reading
+
+- **Broken and mended:** loads were divided without a bound. One user who joined 2,000 unread teams left 2,000 reads, each trying the locked table four times a second.
+- **Added:** the division of cohorts. Nobody else has read it.
+- **Held:** 3,300 seeds of a variant of the random test, with 30 or more subscriptions of one plan, and locks in half of the seeds. All states were exact.
+- **Only read:** `go_on_without` together with `to_hydrate`, a division in the middle of a scan, and that dropping the older half always frees something.

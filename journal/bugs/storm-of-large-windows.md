@@ -24,3 +24,10 @@ A window that is first of its kind copies its margin, which is kept for one tick
 
 `crates/engine/tests/engine/twins.rs`. The script passes. With the threshold taken away, 2,500 seeds of the random test of windows made 15,200 copies, and all states were exact.
 Expected to fail: [`late/storm-of-different-windows`](../../tests/known-issues/late/storm-of-different-windows.mjs).
+
+## Second reading
+
+It held. A keyed subquery's result is the union of its views, since those keep nothing of a row but its value. A subquery's constants are used nowhere outside it, the limit is among the other constants, and the columns are the plan's.
+With the threshold taken away, 3,300 seeds of a variant of the random test made 181,000 copies, and all states were exact. It gave 30 or more subscriptions of one random plan nearly the same constants.
+
+From reading only: `Likeness::of` is not charged to the turn's budget, and it walks every value of an inner subquery that is not keyed.

@@ -15,6 +15,7 @@ use crate::cohort::{Cohort, Member, pages_for};
 use crate::context::Context;
 use crate::ids::{CohortId, PlanId, SubscriptionId};
 use crate::interface::Reason;
+use crate::loads::PARTS;
 use crate::pipelines::Pipelines;
 use crate::scheduler::{Job, Task};
 
@@ -38,6 +39,14 @@ struct Class {
     lag: u32,
     /// Set if the cohort must be of one subscription.
     only: Option<SubscriptionId>,
+    /// Whether each member has met a locked table by itself. Those wait apart, and have pages of their own.
+    needs_lock: bool,
+}
+
+impl Class {
+    fn queue(self) -> (bool, Priority) {
+        (self.needs_lock, self.priority)
+    }
 }
 
 #[derive(Default)]
@@ -75,7 +84,7 @@ struct Queue {
 #[derive(Default)]
 pub struct CatchUps {
     waiting: BTreeMap<Class, Waiting>,
-    queues: BTreeMap<Priority, Queue>,
+    queues: BTreeMap<(bool, Priority), Queue>,
     running: SlotMap<CohortId, (Class, Cohort)>,
     /// How many members there are in `waiting`.
     waiting_count: usize,
@@ -105,10 +114,14 @@ impl CatchUps {
         let from = member.from.complete();
         member.margin = context.windows.take_between_pages(member.subscription, from);
         let lag = ((context.frontier().0 - from.0) / SHORT_LAG + 1).ilog2();
-        let class = Class { priority: context.priority_of(member.subscription, from), plan, lag, only };
+        let priority = context.priority_of(member.subscription, from);
+        context.counters.catch_ups += 1;
+        self.gather(context, Class { priority, plan, lag, only, needs_lock: false }, member);
+    }
+
+    fn gather(&mut self, context: &mut Context, class: Class, member: Member) {
         self.waiting.entry(class).or_default().gathered.push_back(member);
         self.waiting_count += 1;
-        context.counters.catch_ups += 1;
         self.queue_if_due(context, class);
     }
 
@@ -122,7 +135,7 @@ impl CatchUps {
         let Some(waiting) = self.waiting.get_mut(&class).filter(|it| !it.is_queued) else { return };
         if waiting.is_due(class, context.now) {
             waiting.is_queued = true;
-            self.queues.entry(class.priority).or_default().classes.push_back(class);
+            self.queues.entry(class.queue()).or_default().classes.push_back(class);
             context.scheduler.wake(Task { plan: class.plan, job: Job::FormCohorts });
         } else if waiting.gathered.is_empty() && waiting.newest.is_none() {
             self.waiting.remove(&class);
@@ -179,6 +192,53 @@ impl CatchUps {
         });
     }
 
+    /// Keeps a read that has met a locked table from holding up those who need nothing from it. Returns false if the
+    /// read is to be tried again as it is.
+    pub fn meet_lock(&mut self, context: &mut Context, pipelines: &mut Pipelines, task: Task) -> bool {
+        let waiters = match task.job {
+            Job::CatchUp(id) => return self.divide(context, id),
+            Job::Load(id) if let Some(load) = context.loads.get_mut(id) => load.waiters.clone(),
+            _ => Default::default(),
+        };
+        let is_divided = pipelines.meet_lock(context, task);
+        for waiter in waiters {
+            match waiter.job {
+                // It finds out which of the parts it needs.
+                Job::CatchUp(_) if is_divided => {
+                    context.loads.leave(waiter);
+                    context.scheduler.wake(waiter);
+                }
+                Job::CatchUp(id) => _ = self.divide(context, id),
+                _ => {}
+            }
+        }
+        is_divided
+    }
+
+    /// Divides a cohort that has met a locked table, since some of its members may not need it. One of a single
+    /// subscription does, and joins the others that do. Returns false if the cohort is to go on waiting.
+    fn divide(&mut self, context: &mut Context, id: CohortId) -> bool {
+        let Some(&(class, _)) = self.running.get(id).filter(|(it, _)| !it.needs_lock) else { return false };
+        let mut alone = Vec::new();
+        self.end(context, id, |_, members| {
+            let mut by_subscription = BTreeMap::<_, Vec<_>>::new();
+            members.into_iter().for_each(|it| by_subscription.entry(it.subscription).or_default().push(it));
+            if by_subscription.len() == 1 {
+                alone.extend(by_subscription.into_values().flatten());
+                return Vec::new();
+            }
+            let mut parts = Vec::from_iter((0..PARTS).map(|_| Vec::new()));
+            for (number, members) in by_subscription.into_values().enumerate() {
+                parts[number % PARTS].extend(members);
+            }
+            parts
+        });
+        alone
+            .into_iter()
+            .for_each(|member| self.gather(context, Class { needs_lock: true, ..class }, member));
+        true
+    }
+
     /// `regroup` is given the members that have had no answer, and returns the cohorts in which they try again.
     fn end(
         &mut self,
@@ -188,7 +248,7 @@ impl CatchUps {
     ) {
         let Some((class, cohort)) = self.running.remove(id) else { return };
         context.cancel_read(cohort.task());
-        self.queues.get_mut(&class.priority).expect("the cohort came from it").pages -= cohort.pages();
+        self.queues.get_mut(&class.queue()).expect("the cohort came from it").pages -= cohort.pages();
         let waiting = self.waiting.entry(class).or_default();
         waiting.newest.take_if(|(newest, _)| *newest == id);
         for members in regroup(context, cohort.into_unanswered()).into_iter().filter(|it| !it.is_empty()) {

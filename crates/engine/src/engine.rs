@@ -355,7 +355,9 @@ impl Engine {
         let Some((task, began)) = self.context.reads.get(id).map(|read| (read.task, read.began)) else {
             return;
         };
-        if failure == ReadFailure::Locked && self.pipelines.meet_lock(&mut self.context, task) {
+        if failure == ReadFailure::Locked
+            && self.catch_ups.meet_lock(&mut self.context, &mut self.pipelines, task)
+        {
             return;
         }
         let Context { loads, windows, .. } = &mut self.context;

@@ -20,6 +20,8 @@ use crate::views::{EarlierChange, Views};
 
 /// A read that meets a locked table is divided into this many, and so is each of those that meets it again.
 pub const PARTS: usize = 32;
+/// No load is divided while this many parts are under way. Each asks the store again several times a second.
+const MOST_PARTS: usize = 256;
 
 /// The task that needs some views, and how their reads are to be made.
 #[derive(Clone, Copy)]
@@ -49,6 +51,8 @@ pub struct Load {
     is_for_move: bool,
     has_page: bool,
     has_met_lock: bool,
+    /// Whether it was divided from a load that met a lock.
+    is_part: bool,
     /// History is added to the views only when all of it has been read.
     history: Map<ViewId, Vec<EarlierChange>>,
     history_bytes: usize,
@@ -72,6 +76,7 @@ impl Load {
             page_bytes,
             has_page,
             has_met_lock,
+            is_part: false,
             history,
             history_bytes,
         }
@@ -219,20 +224,21 @@ impl Loads {
         (load.task(id), load.request(None))
     }
 
-    /// Divides a load of live delivery that has met a locked table, since the store may have the rows of some of its
-    /// views. Returns the reads that take the place of its own.
+    /// Divides a load of live delivery or catch-up that has met a locked table, since the store may have the rows
+    /// of some of its views. Returns the reads that take the place of its own.
     pub fn meet_lock(&mut self, id: LoadId) -> Option<Vec<(Task, ReadRequest)>> {
+        let has_room = self.loads.values().filter(|load| load.is_part).count() < MOST_PARTS;
         let load = &mut self.loads[id];
         load.has_met_lock = true;
-        let is_live = load.waiters.iter().any(|task| task.job == Job::Locate);
-        if !is_live || !load.is_of_rows() || load.has_page || load.groups.len() == 1 {
+        let is_shared = load.waiters.iter().any(|task| matches!(task.job, Job::Locate | Job::CatchUp(_)));
+        if !has_room || !is_shared || !load.is_of_rows() || load.has_page || load.groups.len() == 1 {
             return None;
         }
         let (share, mut others) = (load.groups.len().div_ceil(PARTS), Vec::new());
         for groups in load.groups[share..].rchunks(share) {
             let views = load.views.split_off(load.views.len() - groups.len());
             let part = Load::new(load.asker, load.lack, (groups.into(), views), load.page_bytes);
-            others.push(Load { is_for_move: true, ..part });
+            others.push(Load { is_for_move: load.is_for_move, is_part: true, ..part });
         }
         load.groups = load.groups[..share].into();
         let (mut reads, waiters) = (vec![(load.task(id), load.request(None))], load.waiters.clone());

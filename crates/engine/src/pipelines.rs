@@ -86,8 +86,7 @@ impl Pipelines {
         self.fit_in_memory(context);
     }
 
-    /// Keeps a read that has met a locked table from holding up those who need nothing from it. Returns false if the
-    /// read is to be tried again as it is.
+    /// Divides a move or a load that has met a locked table. Returns false if its read is to be tried again as it is.
     pub fn meet_lock(&mut self, context: &mut Context, task: Task) -> bool {
         match (task.job, self.get_mut(task.plan)) {
             (Job::Move(id), Some(pipeline)) => pipeline.meet_lock(context, id),

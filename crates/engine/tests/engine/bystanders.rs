@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use sv_engine::{Effect, Input, Limits, Progress, ReadFailure, ReadRequest, SubscriptionId};
-use sv_model::{Group, Priority, TableId, Want};
+use sv_engine::{Effect, Input, Limits, Progress, ReadFailure, ReadRequest, RequestId, SubscriptionId};
+use sv_model::{Group, Position, Priority, TableId, Want};
 
 use crate::database::{Database, Write};
 use crate::moves::{follow, node_with, row};
@@ -31,6 +31,10 @@ fn commit(node: &mut Node, writes: impl IntoIterator<Item = Write>) {
     node.follow_all();
 }
 
+fn key_of(group: &Group) -> i64 {
+    str::from_utf8(group.key.cells().next().unwrap().unwrap()).unwrap().parse().unwrap()
+}
+
 /// Plays a store that cannot fill a table's groups, for some ticks.
 fn run_under_lock(node: &mut Node, table: u32, ticks: usize) {
     for _ in 0..ticks {
@@ -41,9 +45,8 @@ fn run_under_lock(node: &mut Node, table: u32, ticks: usize) {
             let is_new = |(id, request): &(_, ReadRequest)| !failed.contains(&(*id, request.groups.len()));
             let Some(index) = node.reads.iter().position(is_new) else { break };
             let is_locked = |group: &Group| {
-                let key = str::from_utf8(group.key.cells().next().unwrap().unwrap()).unwrap();
                 node.database.catalog.arrangements[&group.arrangement].0.table == TableId(table)
-                    && key.parse::<i64>().unwrap() >= UNREAD
+                    && key_of(group) >= UNREAD
             };
             let ReadRequest { groups, want, .. } = &node.reads[index].1;
             if !matches!(want, Want::Changes { .. }) && groups.iter().any(is_locked) {
@@ -211,19 +214,90 @@ fn a_shared_read_that_queues_for_a_lock_is_divided() {
 }
 
 #[test]
-#[should_panic(expected = "waits for the lock")]
-fn known_issue_a_resume_waits_for_a_lock_that_another_of_its_cohort_needs() {
-    let (mut node, users) = users(2);
-    let from = Progress::Through(node.engine.mark().frontier());
-    commit(&mut node, [row(1, 10, [0, UNREAD]), (1, 1, None)]);
-    let requests = users.iter().map(|&subscription| {
+fn a_load_of_many_locked_views_becomes_a_bounded_number_of_reads() {
+    let (mut node, _) = users(1);
+    commit(&mut node, (0..2000).map(|team| row(2, 10 + team, [UNREAD + team, 0])));
+    run_under_lock(&mut node, 1, 3);
+    assert!(node.reads.len() < 300, "{} reads keep trying the table", node.reads.len());
+}
+
+fn resume_all(node: &mut Node, users: &[SubscriptionId], from: Position) -> Vec<RequestId> {
+    let resume = |&subscription| {
         let request = node.new_request();
-        node.step(Input::CatchUp { request, subscription, from: from.clone() });
+        node.step(Input::CatchUp { request, subscription, from: Progress::Through(from) });
         request
-    });
-    let second = Vec::from_iter(requests)[1];
-    run_under_lock(&mut node, 0, 20);
-    let is_answer =
-        |effect: &Effect| matches!(effect, Effect::CaughtUp { request, .. } if *request == second);
-    assert!(node.effects.iter().any(is_answer), "the second user waits for the lock");
+    };
+    users.iter().map(resume).collect()
+}
+
+/// How many events the request was answered with.
+fn answer_to(node: &Node, id: RequestId) -> Option<usize> {
+    node.effects.iter().find_map(|effect| match effect {
+        Effect::CaughtUp { request, events, .. } if *request == id => Some(events.len()),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_resume_does_not_wait_for_a_lock_that_others_of_its_cohort_need() {
+    for locked in [0, 1] {
+        let (mut node, _) = users(50);
+        let from = node.engine.mark().frontier();
+        let team = |user: i64| if user % 2 == 0 { 500 + user } else { UNREAD + user };
+        let write = |user| match locked {
+            0 => row(1, 100 + user, [user, team(user)]),
+            _ => row(2, 100 + user, [team(user), user]),
+        };
+        commit(&mut node, (0..50).map(write));
+        // They come to a node that has never seen them.
+        node.step(Input::Start(node.database.checkpoint()));
+        node.reads.clear();
+        let users = Vec::from_iter((0..50).map(|user| node.subscribe("tasks", &visible(user))));
+        let requests = resume_all(&mut node, &users, from);
+        run_under_lock(&mut node, locked, 7);
+        let answers = |node: &Node| Vec::from_iter(requests.iter().map(|id| answer_to(node, *id)));
+        let expected = Vec::from_iter((0..50).map(|user| (user % 2 == 0).then_some(1)));
+        assert_eq!(answers(&node), expected, "table {locked} is locked");
+        node.settle();
+        assert_eq!(answers(&node), [Some(1); 50]);
+    }
+}
+
+#[test]
+fn resumes_that_wait_for_a_lock_leave_pages_for_others() {
+    let (mut node, users) = users(2);
+    let from = node.engine.mark().frontier();
+    commit(&mut node, [row(1, 10, [0, UNREAD]), (1, 1, None)]);
+    for _ in 0..150 {
+        resume_all(&mut node, &users[..1], from);
+        node.now += Duration::from_millis(60);
+        run_under_lock(&mut node, 0, 1);
+    }
+    let requests = resume_all(&mut node, &users[1..], from);
+    node.now += Duration::from_millis(60);
+    run_under_lock(&mut node, 0, 2);
+    assert_eq!(answer_to(&node, requests[0]), Some(1));
+}
+
+#[test]
+#[should_panic(expected = "waits for the lock")]
+fn known_issue_a_resume_waits_while_its_cohort_s_read_queues_for_a_lock() {
+    let (mut node, users) = users(2);
+    let from = node.engine.mark().frontier();
+    commit(&mut node, [row(1, 10, [0, UNREAD]), (1, 1, None)]);
+    let requests = resume_all(&mut node, &users, from);
+    // The store neither answers nor fails a read of the locked group.
+    let is_free = |(_, read): &(_, ReadRequest)| {
+        matches!(read.want, Want::Changes { .. }) || !read.groups.iter().any(|it| key_of(it) >= UNREAD)
+    };
+    for _ in 0..20 {
+        node.now += Duration::from_millis(100);
+        node.step(Input::Tick);
+        node.work_until_idle();
+        while let Some(index) = node.reads.iter().position(is_free) {
+            node.answer(index);
+            node.work_until_idle();
+        }
+    }
+    assert!(answer_to(&node, requests[1]).is_some(), "the second user waits for the lock");
 }
