@@ -28,3 +28,8 @@ One very large transaction can also get a table's scans refused for some seconds
 
 `scans_that_cannot_be_served_in_time_are_refused_until_there_is_time_for_them` and `scans_that_wait_for_the_store_are_not_refused`, in `crates/serve/tests/serve/overload.rs`.
 Expected to fail: [`late/many-scans-fall-behind`](../../tests/known-issues/late/many-scans-fall-behind.mjs).
+
+## Second reading
+
+We looked for false refusals on a machine with a load average of about 90 on 32 cores. `deep` and the four short rounds of faults passed on five shared cores, and the end-to-end tests `random` and `filters` passed on one.
+From reading only: a refusal ends only its own shape in a channel. And one busy tick starts the count of calm ones again, so on a node that scans keep half busy, a limit can take minutes to double.
