@@ -28,21 +28,28 @@ The triggers look for these signs before they replace or drop a baseline, so a l
 privileges. The catalog is then exactly as after the harmless command alone, since the versions in between are heap-only and have no index entries to count. Taking every such write for a doubt would end it. It would also make a table's clients
 refetch at its first `VACUUM FULL` after a new column, which we promise not to do, so it has not been done.
 
-Nor is a new column seen if it is added unannounced while a command waits, that command then writes its row, and a third, announced one has written the table's `pg_class` row first. Clients then get the column at the waiting command's commit.
-
 ## Cost
 
 With the triggers off, a new default, `SET NOT NULL` or a `GRANT` on a column now makes every client refetch. So does a `GRANT` on a column from a snapshot that is older than the table's join. A join waits for an open `GRANT` on a column.
 
-A table's clients refetch needlessly if two announced commands overlap on one column, or if `ADD COLUMN` waits behind a `VACUUM FULL` or a `TRUNCATE`. All of a schema's tables do if it is renamed twice in a minute, or
+A table's clients refetch needlessly if two announced commands overlap on one column, or if `ADD COLUMN` waits behind a command that writes the table's `pg_class` row, such as a `VACUUM FULL`, a `TRUNCATE` or another `ADD COLUMN`. All of a schema's tables do if it is renamed twice in a minute, or
 gets enough grants to fill two pages while another schema is made, renamed or dropped. A batch with a commit that is not visible yet takes a second call in a session that polls. None of this was timed.
 
 ## Tests
 
 In `crates/postgres/tests/source/covered_up.rs`: `a_harmless_change_or_a_privilege_does_not_hide_an_undoing` and `a_command_that_it_overlaps_does_not_hide_a_removal`.
-For doubts: `a_command_that_writes_the_same_rows_does_not_hide_it`, `a_schema_that_is_renamed_and_renamed_back_costs_its_tables`, `nothing_that_comes_later_removes_a_doubt`,
+For doubts: `a_command_that_writes_the_same_rows_does_not_hide_it`, `an_announced_command_before_it_does_not_hide_a_new_column`, `a_schema_that_is_renamed_and_renamed_back_costs_its_tables`, `nothing_that_comes_later_removes_a_doubt`,
 `every_leader_makes_a_table_in_doubt_leave_at_the_same_position` and `a_doubt_ends_the_history_if_it_is_not_known_what_was_passed_on`. `known_issue_a_vacuum_hides_a_change_to_a_column_that_was_undone` is expected to fail.
 
 ## Second reading
 
 The stricter rule for a column's row took four ordinary commands for migrations, which [are mended](ordinary-commands-begin-an-epoch.md). A `REASSIGN OWNED` that is undone at once still ends the history, as documented.
+
+## Third reading
+
+A column that was added unannounced while a command waited was missed if an announced command had added one first, since the trigger looked only at the first number that its own snapshot lacked. It now looks at the first that has not
+been announced. It cannot tell that column from one that the waiting command adds, hence the cost above.
+
+Two overlapping calls of `begin_polling` and `begin_checks` could lose `cleared`, or put back a value that a leader with notices had unset. They now exclude each other. That was found by reading, and has no test. `Departures` was only read.
+
+The tests of overlaps were run with autovacuum every second and backends frozen at random. They passed with pauses of up to 2 s. With up to 20 s, two runs failed because the engine gave up on a silent walsender or on a locked table, as it should.

@@ -67,3 +67,13 @@ Four misses were reproduced and mended: an open transaction's other partitions, 
 and an open concurrent detach each ended the history, and no longer do. Three sessions of random partition commands ended a polled history once an index page filled. That now costs only the table.
 The changed tests are as strict: none lets a change through.
 A third reader read the new order of the check and the count of open links, found nothing, and ran no new case.
+
+## Fourth reading
+
+`what_has_not_committed_or_was_seen_to_go_costs_nothing` once saw its table leave at the commit of a new partition. There are two ways for that to happen without event triggers, and both are mended.
+
+- A partition that committed between a check's adoption of partitions and its comparison was a difference. So making several in a row, as maintenance does, could cost a refetch. The check now repeats both steps, up to 20 times.
+  `a_partition_that_is_made_during_the_check_costs_nothing` forces it.
+- Adoption waited only 50 ms for the lock, which the partition's maker keeps for a moment after its commit is visible. It now waits up to 5 s or so for a transaction that has ended. No SQL can hold a backend there, so this has no test.
+
+The failure itself did not come back in 1,700 random rounds, so it is not known which of the two it was.

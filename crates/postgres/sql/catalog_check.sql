@@ -327,8 +327,9 @@ DECLARE
 BEGIN
   IF is_earlier_build THEN UPDATE @name@.settings SET ignores_messages = NULL WHERE ignores_messages; END IF;
   PERFORM FROM @name@.judged FOR SHARE;
-  -- See `note_cleared`. A value beyond the WAL's end was set by restoring another server's dump.
-  LOCK @name@.lives IN SHARE MODE;
+  -- See `note_cleared`. The lock also keeps out a former leader's late call, which could put back a value that is unset below.
+  LOCK @name@.lives IN SHARE ROW EXCLUSIVE MODE;
+  -- A value beyond the WAL's end was set by restoring another server's dump.
   passed := (SELECT last_value FROM @name@.cleared WHERE is_called AND last_value <= @name@.head());
   PERFORM set_config('@name@.probe', pg_current_xact_id()::text, false);
   PERFORM @name@.request_check(), @name@.write_watermark();

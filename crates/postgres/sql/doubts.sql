@@ -143,6 +143,12 @@ RETURNS SETOF record LANGUAGE sql STABLE AS $$
   UNION ALL SELECT oid, 'schema', xmin, xmax FROM pg_namespace WHERE oid = ANY (objects)
 $$;
 
+-- The `part` that follows the relation's `known` columns and those announced since. Being volatile, it takes a new snapshot.
+CREATE OR REPLACE FUNCTION @name@.first_unannounced_column(relation oid, known int) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN 'column ' || greatest(known, (SELECT cardinality(columns) FROM @name@.followed WHERE member = relation)) + 1;
+END $$;
+
 -- Those of the rows that another transaction has replaced since the running command began. A trigger's other queries cannot
 -- see that, once the command has written the row too. PL/pgSQL takes no new snapshot to assign the result of an IMMUTABLE
 -- function to a variable, so a trigger that does just that has this run with the command's own snapshot.
@@ -151,8 +157,8 @@ BEGIN
   RETURN (SELECT jsonb_agg(replaced) FROM (
     SELECT object, part, true AS existed FROM @name@.baseline_rows(objects) WHERE CASE WHEN ended <> '0' THEN @name@.is_replaced(ended) END
     -- A transaction that no trigger saw may have added a column.
-    UNION SELECT oid, 'column ' || relnatts + 1, false FROM pg_class c WHERE oid = ANY (objects) AND CASE WHEN c.xmax <> '0'
-      THEN @name@.is_replaced(c.xmax) AND NOT EXISTS (SELECT FROM @name@.followed f WHERE member = c.oid AND f.xmax = c.xmax) END) replaced);
+    UNION SELECT oid, @name@.first_unannounced_column(oid, relnatts), false FROM pg_class
+      WHERE oid = ANY (objects) AND CASE WHEN xmax <> '0' THEN @name@.is_replaced(xmax) END) replaced);
 END $$;
 
 -- Puts a table in doubt if this transaction has written or removed one of those rows, and so hidden what it said meanwhile.

@@ -69,12 +69,28 @@ CREATE OR REPLACE FUNCTION @name@.are_unused_partitions(partitions oid[]) RETURN
     FROM pg_class WHERE oid = ANY (partitions)
 $$;
 
+-- Waits for a transaction that has ended to release its locks on these relations, which can be slow on a busy server. One
+-- that has such a lock and is still running has an id too.
+CREATE OR REPLACE FUNCTION @name@.await_release(relations oid[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  FOR attempt IN 1..5000 LOOP
+    EXIT WHEN NOT EXISTS (SELECT FROM pg_locks WHERE granted
+        AND (database IS NULL OR database = (SELECT oid FROM pg_database WHERE datname = current_database()))
+      GROUP BY virtualtransaction HAVING CASE WHEN bool_or(relation = ANY (relations) AND mode = 'AccessExclusiveLock')
+        THEN @name@.transaction_status((array_agg(transactionid ORDER BY age(transactionid) DESC)
+          FILTER (WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock'))[1]) IS DISTINCT FROM 'in progress' END);
+    PERFORM pg_sleep(0.001);
+  END LOOP;
+END $$;
+
 -- Prepares the table's new partitions and adds them to what is known of it, if they have never had a row. Otherwise, or
 -- if they cannot be locked at once, they remain a difference.
 CREATE OR REPLACE FUNCTION @name@.adopt_partitions(parent oid) RETURNS void LANGUAGE plpgsql SET lock_timeout = '50ms' AS $$
 DECLARE
   added oid[] := ARRAY(SELECT unnest(@name@.members(parent)) EXCEPT SELECT member FROM @name@.followed WHERE root = parent);
 BEGIN
+  IF added = '{}' THEN RETURN; END IF;
+  PERFORM @name@.await_release(added);
   IF @name@.are_unused_partitions(added) IS NOT TRUE THEN RETURN; END IF;
   PERFORM @name@.run_without_triggers(ARRAY(SELECT format('LOCK ONLY %s', relation::regclass) FROM unnest(added) relation)
     || ARRAY(SELECT statement FROM @name@.relation_preparations(added)));
@@ -108,6 +124,8 @@ CREATE OR REPLACE FUNCTION @name@.infer_migrations(roots oid[], writer xid[], ch
 RETURNS json[] LANGUAGE plpgsql AS $$
 DECLARE
   table_root oid;
+  offered oid[];
+  is_overtaken bool;
   differences json;
   definition json;
   defaulted int[];
@@ -119,26 +137,32 @@ DECLARE
 BEGIN
   -- The lock waits for a join that is under way.
   FOR table_root IN SELECT member FROM @name@.followed WHERE member = ANY (roots) AND row_versions IS NOT NULL ORDER BY 1 FOR UPDATE LOOP
-    PERFORM @name@.adopt_partitions(table_root);
-    PERFORM @name@.find_passing_schema_names(table_root, writer);
-    -- This is one statement, so that the definition and the new versions are of the very snapshot that was compared.
-    WITH now AS MATERIALIZED (SELECT *, jsonb_build_array(kind, part.slot, content, version) AS entry FROM @name@.catalog_parts(table_root) part),
-      compared AS (
-        SELECT json_agg(json_build_object(
-            'kind', CASE WHEN kind = 'Storage' AND can_stop_logging THEN 'PartitionStorage' ELSE coalesce(kind, old ->> 0) END,
-            'slot', coalesce(now.slot, (old ->> 1)::int),
-            'change', CASE WHEN old IS NULL THEN 'Added' WHEN entry IS NULL THEN 'Removed'
-              WHEN old ->> 2 = content THEN 'Reverted' ELSE 'Changed' END,
-            -- A column's new type can be older than the column.
-            'is_by_others', made IS NOT NULL AND made <> ALL (writer) AND (age(made) > age(pg_snapshot_xmin(checked)::xid)) IS NOT TRUE)) AS listed
-          FROM now FULL JOIN jsonb_each((SELECT row_versions FROM @name@.followed WHERE member = table_root)) earlier(subject, old) USING (subject)
-          -- A table that gains a TOAST table has not been rewritten.
-          WHERE old IS DISTINCT FROM entry AND (kind LIKE '%Storage' AND old ->> 3 = version) IS NOT TRUE
-      ), current AS (SELECT jsonb_object_agg(subject, entry) AS versions FROM now)
-    UPDATE @name@.followed SET row_versions = versions FROM compared, current
-      WHERE member = table_root AND row_versions IS DISTINCT FROM versions
-      RETURNING listed, @name@.describe_unless_locked(member), @name@.defaulted_slots(member), pg_visible_in_snapshot(joined_by, checked)
-      INTO differences, definition, defaulted, is_join_checked;
+    -- A partition that is made between the adoption and the comparison would be a difference, so both are then repeated.
+    FOR attempt IN 1..20 LOOP
+      offered := @name@.members(table_root);
+      PERFORM @name@.adopt_partitions(table_root);
+      PERFORM @name@.find_passing_schema_names(table_root, writer);
+      -- This is one statement, so that the definition and the new versions are of the very snapshot that was compared.
+      WITH now AS MATERIALIZED (SELECT *, jsonb_build_array(kind, part.slot, content, version) AS entry FROM @name@.catalog_parts(table_root) part),
+        compared AS (
+          SELECT json_agg(json_build_object(
+              'kind', CASE WHEN kind = 'Storage' AND can_stop_logging THEN 'PartitionStorage' ELSE coalesce(kind, old ->> 0) END,
+              'slot', coalesce(now.slot, (old ->> 1)::int),
+              'change', CASE WHEN old IS NULL THEN 'Added' WHEN entry IS NULL THEN 'Removed'
+                WHEN old ->> 2 = content THEN 'Reverted' ELSE 'Changed' END,
+              -- A column's new type can be older than the column.
+              'is_by_others', made IS NOT NULL AND made <> ALL (writer) AND (age(made) > age(pg_snapshot_xmin(checked)::xid)) IS NOT TRUE)) AS listed
+            FROM now FULL JOIN jsonb_each((SELECT row_versions FROM @name@.followed WHERE member = table_root)) earlier(subject, old) USING (subject)
+            -- A table that gains a TOAST table has not been rewritten.
+            WHERE old IS DISTINCT FROM entry AND (kind LIKE '%Storage' AND old ->> 3 = version) IS NOT TRUE
+        ), current AS (SELECT jsonb_object_agg(subject, entry) AS versions FROM now
+        ), retry AS (SELECT attempt < 20 AND EXISTS (SELECT unnest(@name@.members(table_root)) EXCEPT SELECT unnest(offered)) AS is_due
+        ), updated AS (UPDATE @name@.followed SET row_versions = versions FROM compared, current, retry
+          WHERE member = table_root AND row_versions IS DISTINCT FROM versions AND NOT is_due
+          RETURNING listed, @name@.describe_unless_locked(member), @name@.defaulted_slots(member), pg_visible_in_snapshot(joined_by, checked))
+      SELECT updated.*, is_due INTO differences, definition, defaulted, is_join_checked, is_overtaken FROM retry LEFT JOIN updated ON true;
+      EXIT WHEN NOT is_overtaken;
+    END LOOP;
     CONTINUE WHEN differences IS NULL;
     noted := @name@.wal_end();
     migration := json_build_object('id', table_root::int8, 'after', after, 'noted', noted, 'writer', writer[1]::text::int8,

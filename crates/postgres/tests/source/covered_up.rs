@@ -18,6 +18,7 @@ on_each_version!(
     a_harmless_change_or_a_privilege_does_not_hide_an_undoing,
     a_command_that_it_overlaps_does_not_hide_a_removal,
     a_command_that_writes_the_same_rows_does_not_hide_it,
+    an_announced_command_before_it_does_not_hide_a_new_column,
     a_schema_that_is_renamed_and_renamed_back_costs_its_tables,
     a_table_or_a_partition_that_was_unlogged_for_a_while_leaves,
     every_leader_makes_a_table_in_doubt_leave_at_the_same_position,
@@ -224,6 +225,23 @@ async fn a_command_that_writes_the_same_rows_does_not_hide_it(options: PostgresO
         let catalog = world.follow_and_stop().await?;
         world.overlap(command, &[&world.switched_off(sql), WITNESS]).await?;
         world.assert_gives_up(catalog, "s.t").await?;
+    }
+    Ok(())
+}
+
+async fn an_announced_command_before_it_does_not_hide_a_new_column(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    world.postgres.execute(PAUSE).await?;
+    for (announced, command) in [
+        ("ALTER TABLE s.t SET (fillfactor = 90)", "ALTER TABLE s.t DROP b"),
+        ("ALTER TABLE s.t ADD c int", "ALTER TABLE s.t ALTER b SET STATISTICS 7, ADD d int"),
+    ] {
+        let catalog = world.follow_and_stop().await?;
+        let hidden = world.switched_off("ALTER TABLE t ADD b int DEFAULT 1");
+        world.overlap(command, &[announced, &hidden, WITNESS]).await?;
+        let news = world.resume(catalog).await?.news().await?;
+        let mut before = news.iter().take_while(|it| *it != "> 1");
+        assert!(before.any(|it| it == "left"), "{command}: {news:?}");
     }
     Ok(())
 }

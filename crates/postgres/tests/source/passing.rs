@@ -21,6 +21,7 @@ on_each_version!(
     a_table_that_is_unfit_for_a_moment_during_a_command_leaves,
     an_open_transaction_does_not_hide_what_came_and_went,
     a_partition_that_goes_during_the_check_is_noticed,
+    a_partition_that_is_made_during_the_check_costs_nothing,
     a_poll_tells_a_dead_link_from_the_open_one_that_it_was,
     a_name_that_comes_back_during_the_check_is_noticed,
     a_dead_row_that_has_just_been_removed_does_not_hide_a_partition,
@@ -384,6 +385,26 @@ async fn a_partition_that_goes_during_the_check_is_noticed(options: PostgresOpti
     }
     holder.batch_execute("SELECT pg_advisory_unlock(1)").await?;
     assert_eq!(follower.news().await?, ["left", "> 7"]);
+    Ok(())
+}
+
+async fn a_partition_that_is_made_during_the_check_costs_nothing(options: PostgresOptions) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    let mut follower = owner.follow().await?;
+    let holder = owner.postgres.connect().await?;
+    holder.batch_execute("SELECT pg_advisory_lock(1)").await?;
+    // This holds the check between adopting the first partition and comparing the table.
+    let held = "ALTER FUNCTION sharedview.adopt_partitions RENAME TO adopt;
+        CREATE FUNCTION sharedview.adopt_partitions(oid) RETURNS void
+        LANGUAGE sql SET lock_timeout = 0 AS $$ SELECT sharedview.adopt($1);
+        SELECT pg_advisory_xact_lock(1) FROM pg_class WHERE oid = $1 AND relname = 'parted' $$";
+    owner.run(&format!("{held}; CREATE TABLE low PARTITION OF parted FOR VALUES FROM (-9) TO (0)")).await?;
+    until(&owner.postgres, "SELECT bool_or(wait_event = 'advisory') IS TRUE FROM pg_stat_activity").await?;
+    owner.run("CREATE TABLE high (LIKE parted); ALTER TABLE parted ATTACH PARTITION high DEFAULT").await?;
+    holder.batch_execute("SELECT pg_advisory_unlock(1)").await?;
+    assert_eq!(follower.news().await?, [""; 0]);
+    owner.run("INSERT INTO parted VALUES (20)").await?;
+    assert_eq!(follower.news().await?, ["> 20|~"]);
     Ok(())
 }
 
