@@ -1,6 +1,6 @@
 # A migration makes waiting requests get a 503
 
-This bug is open. It gives no wrong answer and no refetch, since every client asks again.
+This is fixed, except for a shape in a channel whose changes await a checkpoint. It gave no wrong answer and no refetch, since every client asks again.
 
 ## How it showed
 
@@ -9,17 +9,30 @@ had 84 such clients: 80 in a storm of migrations, three when an enum was renamed
 
 ## Cause
 
-A node uses the 503 to have a request planned again. It ends a subscription with `Ending::NameMayHaveChanged` when a name that the query may use has changed, and a read with `Outage::Stale` when the schema changed under it. Both reach the client.
-Three of the refused requests were for `tasks`, which the storm does not migrate. Those were not traced.
+A node used the 503 to have a request planned again. It did so when a name that the query may use had changed, when an arrangement was dropped, when the catalog changed during planning or admission, and when the ingester or a store answered `Outage::Stale`.
+A store gives that answer to any reader that has not heard of its newest migration, whichever table it reads.
 
 ## Fix
 
-None has been tried. The node could admit such a request again by itself, a bounded number of times, as long as it has sent nothing of the response.
+All these refusals are now one, `Refusal::overtaken`. `Serve::replanning` repeats a request, a subset or a shape's admission to a channel that ends with it. Each attempt begins with what the client sent, and nothing has been sent back,
+so it is exactly the client's own retry and can give no answer that that could not.
+
+It repeats only once the node has another catalog, for which it waits up to 2 s, and it makes at most 16 attempts. A node that is too far behind therefore still answers 503, and its client tries another.
+
+After the fix, seed 14 had no 503 at all. It still failed, with 52 `Late` where there had been 497, all in its second storm, and the slowest took 10.5 s. That was a debug build on four cores at a load average of 100.
+The three that it printed were scans of `articles`. The delays were not traced, and the round has yet to be run on idle cores.
+
+**What is left.** A shape in a channel that has sent changes which no checkpoint has followed cannot be admitted again: under another handle those changes might have had another order. Only an `ended` frame makes the client discard them, and a 409
+there would be a needless refetch if the shape has not changed. So it still gets a 503. Not tried: judging its handle first, to give the 409 at once where one is due.
+
+A first sync that finds its table locked for over 3 s gets a 503 too, as [documented](../../docs/postgres.md).
 
 ## Cost
 
-A client waits for its back-off, which is up to a second at first in Electric's client. A round of `make faults` that has such a migration can fail with `Refused`.
+A long poll that is repeated starts its wait again. A node that is behind a migration takes longer to answer 503: 2 s more if its catalog does not move, and up to 16 attempts if it keeps moving and never catches up.
+The refusals have lost their separate texts.
 
 ## Tests
 
-`known_issue_a_migration_refuses_the_requests_that_are_waiting` in `end_to_end/migrations.rs`.
+`a_migration_refuses_no_request_that_is_waiting` in `end_to_end/migrations.rs`, which fails without the fix, and `crates/serve/tests/serve/replanning.rs`.
+What is left has `known_issue_a_migration_refuses_a_shape_whose_changes_await_a_checkpoint` in `crates/serve/tests/serve/channels.rs`. Nobody else has read the fix.

@@ -205,11 +205,11 @@ impl Api {
         let ShapeRequest { shape, continuation, subset, preferences, grant, .. } = request;
         let (shapes, grant) = (&self.serving()?.0, grant.as_ref());
         if let Some(request) = subset {
-            let reply =
-                Box::pin(SubsetAnswer { shapes, shape, request, continuation, grant }.reply()).await?;
+            let answer = || SubsetAnswer { shapes, shape, request, continuation, grant }.reply();
+            let reply = Box::pin(shapes.serve.replanning(answer)).await?;
             return Ok(reply.into_response(preferences, &self.config));
         }
-        let reply = shapes.answer(shape, continuation, grant).await?;
+        let reply = shapes.serve.replanning(|| shapes.answer(shape, continuation, grant)).await?;
         Ok(reply.into_response(continuation, preferences, &self.config))
     }
 

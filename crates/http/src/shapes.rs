@@ -123,7 +123,7 @@ impl Shapes {
                     start: Start::OfStream(it.head()),
                 }
             }
-            _ => Problem::Unavailable("the shape is changing"),
+            _ => Refusal::overtaken().into(),
         }
     }
 

@@ -60,7 +60,7 @@ impl SubsetAnswer<'_> {
         check_expiry(self.grant)?;
         match outcome {
             Ok(Ok(reply)) => Ok(SubsetReply { body: reply.body.until(deadline), ..reply }),
-            Ok(Err(Problem::Refetch(..))) => Err(Problem::Unavailable("the shape is changing")),
+            Ok(Err(Problem::Refetch(..))) => Err(Refusal::overtaken().into()),
             Ok(Err(problem)) => Err(problem),
             Err(_) => Err(Problem::Unavailable("the subset took too long to read")),
         }
@@ -173,7 +173,7 @@ impl SubsetAnswer<'_> {
                 value(SubsetOffset::new(through, ahead, rand::random()))
             }
             // The read at the head was refused, so there is nothing else to try.
-            Received::Nothing => return Err(Problem::Unavailable("the shape is changing")),
+            Received::Nothing => return Err(Refusal::overtaken().into()),
             _ => self.request.offset.clone(),
         };
         let handle = client.handle.map(|given| self.handle_to_adopt(given));

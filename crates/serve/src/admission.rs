@@ -252,7 +252,7 @@ async fn choose_paths(
         && let Some(former) = serve.subscribe_on(former, shape).await?
     {
         if (former.identity(), former.incarnation()) != (best.identity(), best.incarnation()) {
-            return Err(Refusal::Unavailable("the shape is changing"));
+            return Err(Refusal::overtaken());
         }
         count(if matches!(received, Received::Pages { .. }) { "paging" } else { "behind" });
         return Ok(former);
@@ -299,7 +299,7 @@ async fn with_next_handle(serve: &Serve, shape: &Shape, client: &Resumption, ref
             let next = Handle::of(&subscription).after([client.handle, client.expired_handle]);
             Rejection { refusal: refetch, next_handle: Some(next) }
         }
-        Err(Refusal::Refetch(_)) => Refusal::Unavailable("the shape is changing").into(),
+        Err(Refusal::Refetch(_)) => Refusal::overtaken().into(),
         Err(refusal) => refusal.into(),
     }
 }

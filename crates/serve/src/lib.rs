@@ -32,6 +32,7 @@ mod planner;
 mod reads;
 mod recent;
 mod refusal;
+mod replanning;
 mod resume;
 mod scan_limit;
 mod scans;

@@ -81,7 +81,7 @@ async fn prepare(serve: Serve, current: Subscription) -> Result<Subscription, Re
     let best = serve.subscribe(&shape).await?;
     best.keep_shape(&shape);
     if (best.identity(), best.incarnation()) != (current.identity(), current.incarnation()) {
-        return Err(Refusal::Unavailable("the shape is changing"));
+        return Err(Refusal::overtaken());
     }
     if best.paths() != current.paths() && !best.is_usable().await? {
         return Err(Refusal::invalid("where", "the best access paths cannot be read"));

@@ -34,7 +34,6 @@ const MAX_EARLIER_PLANS: usize = 32;
 const MOST_ARRANGEMENTS_FOR_ANY_KEY: usize = 32;
 /// Bounds the work that one request can cause the source by naming collations.
 const MAX_NEW_COLLATIONS: usize = 8;
-const KEEPS_CHANGING: Refusal = Refusal::Unavailable("the catalog keeps changing");
 const SHUTTING_DOWN: Refusal = Refusal::Unavailable("this node is shutting down");
 
 /// The ways to plan one query, from the best on. All but the first are for a table that is short of arrangements, or
@@ -109,7 +108,7 @@ impl Planner {
                 return Ok(shared);
             }
         }
-        Err(KEEPS_CHANGING)
+        Err(Refusal::overtaken())
     }
 
     /// Subscribes on the access paths with this hash, if earlier statistics chose them and they are still usable.
@@ -138,7 +137,7 @@ impl Planner {
                 return state.subscribe(name, parsed.query.hash(), plan, params).map(Some);
             }
         }
-        Err(KEEPS_CHANGING)
+        Err(Refusal::overtaken())
     }
 
     /// Plans a subset of the client's shape, and chooses between the shape's access paths and the subset's own.
@@ -192,7 +191,7 @@ impl Planner {
                 return Ok(plan);
             }
         }
-        Err(KEEPS_CHANGING)
+        Err(Refusal::overtaken())
     }
 
     /// Whether the columns are in the log as of this catalog, and will stay there. Otherwise it is worth planning again.

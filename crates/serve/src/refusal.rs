@@ -23,6 +23,11 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    /// The catalog that the request was planned against is no longer the current one. `Serve::replanning` answers it again.
+    pub fn overtaken() -> Refusal {
+        Refusal::Unavailable(Outage::Stale.summary())
+    }
+
     pub(crate) fn invalid(parameter: &'static str, message: impl Into<String>) -> Refusal {
         Refusal::Invalid(QueryError { parameter, message: message.into() })
     }
@@ -104,10 +109,7 @@ impl From<Ending> for Refusal {
             Ending::Restarted => Refusal::Unavailable("this node is starting again from the log"),
             Ending::ViewsOutgrewMemory => Refusal::Unavailable("this node's views outgrew their memory"),
             Ending::NewIncarnation => Refusal::Unavailable("the database or the engine has restarted"),
-            Ending::NameMayHaveChanged => {
-                Refusal::Unavailable("a migration may have changed what a name means")
-            }
-            Ending::ArrangementDropped => Refusal::Unavailable("an arrangement was dropped"),
+            Ending::NameMayHaveChanged | Ending::ArrangementDropped => Refusal::overtaken(),
         }
     }
 }

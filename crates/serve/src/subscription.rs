@@ -62,7 +62,7 @@ impl Subscription {
             if let Some(position) = self.position_ago(age) {
                 return Ok(position);
             }
-            self.0.shared.is_open().map_err(|_| Refusal::unavailable("the shape is changing"))?;
+            self.0.shared.is_open().map_err(|_| Refusal::overtaken())?;
             sleep(TICK).await;
         }
     }

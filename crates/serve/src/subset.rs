@@ -42,7 +42,7 @@ impl SubsetReader {
             self.client.first_sync(at, after, Some(SubsetRead { plan: self.plan.clone(), wanted })).await?;
         // The subscription ends if a column of its own is migrated, but a subset can name others.
         if !self.plan.holds_in(self.client.node.state.read().engine.catalog()) {
-            return Err(Refusal::unavailable("a column that the subset reads has been migrated"));
+            return Err(Refusal::overtaken());
         }
         Ok(page)
     }

@@ -134,8 +134,8 @@ impl ChannelShape for Member {
                 Some(checkpoint) => checkpoint.reach(&shapes.serve).await?,
                 None => Position::default(),
             };
-            let admitted = shapes.admit_to_channel(&shape, client, subsets, lift, grant.as_deref()).await?;
-            Ok(admitted.joining_from(earliest))
+            let admit = || shapes.admit_to_channel(&shape, client, subsets, lift, grant.as_deref());
+            Ok(shapes.serve.replanning(admit).await?.joining_from(earliest))
         })
     }
 }

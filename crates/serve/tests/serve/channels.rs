@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use sv_model::Position;
+use sv_model::{Position, TableId};
 use sv_query::Shape;
 use sv_serve::{
-    Admitted, Channel, ChannelShape, Checkpoint, Config, Received, Rejection, Resumption, Serve, Update,
-    admit,
+    Admitted, Channel, ChannelShape, Checkpoint, Config, Received, Refusal, Rejection, Resumption, Serve,
+    Update, admit,
 };
 use tokio::time::{sleep, timeout};
 
@@ -105,4 +105,23 @@ async fn clients_that_are_not_polled_keep_no_other_from_planning_a_long_filter()
     let mut parked: Vec<_> = shapes.iter().map(|shape| Box::pin(serve.subscribe(shape))).collect();
     parked.iter_mut().for_each(|subscribe| _ = subscribe.now_or_never());
     serve.subscribe(&long(5)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a 503 though nothing has failed")]
+async fn known_issue_a_migration_refuses_a_shape_whose_changes_await_a_checkpoint() {
+    let world = kestrel();
+    let serve = world.serve(Config { page_bytes: 1000, ..Config::default() }).await;
+    let mut channel = Channel::open(&serve).unwrap();
+    let client = synced(&serve, "project = 1").await;
+    world.commit_in_parts((1000..2000).map(|id| put(TASKS, id, 1, 1)), 100);
+    pass_time(&world, 1).await;
+    channel.resume(0, tasks(&serve, "project = 1"), client);
+    // It has only a part of the transaction.
+    while !matches!(next(&mut channel).await, Update::Changes(_, None)) {}
+    world.0.lock().set_omitted((TableId(TASKS), 2), true);
+    pass_time(&world, 1).await;
+    if let Update::Ended(_, Rejection { refusal, .. }) = next(&mut channel).await {
+        assert!(matches!(refusal, Refusal::Refetch(_)), "a 503 though nothing has failed");
+    }
 }

@@ -8,6 +8,7 @@ mod path_changes;
 mod predicate;
 mod random;
 mod readiness;
+mod replanning;
 mod resumes;
 mod snapshots;
 mod stalls;

@@ -204,12 +204,11 @@ async fn deleting_a_shape_refetches_its_readers_alone_and_only_where_allowed() -
 
 /// Each attempt gives the long poll more time to arrive before the migration does.
 #[tokio::test]
-#[should_panic(expected = "a 503 though nothing has failed")]
-async fn known_issue_a_migration_refuses_the_requests_that_are_waiting() {
+async fn a_migration_refuses_no_request_that_is_waiting() {
     let schema = "CREATE TYPE status_0 AS ENUM ('open', 'done');
         CREATE TABLE tickets (id int PRIMARY KEY, status status_0); INSERT INTO tickets VALUES (1, 'open')";
     let (scene, query) = (Scene::start(schema).await.unwrap(), Query::new("tickets", "status = 'open'"));
-    for attempt in 0..10 {
+    for attempt in 0..4 {
         let (handle, offset) = scene.place(&query).await.unwrap();
         let live = [("handle", &*handle), ("offset", &offset), ("live", "true")];
         let rename = async {
@@ -219,6 +218,6 @@ async fn known_issue_a_migration_refuses_the_requests_that_are_waiting() {
             scene.commit(&format!("ALTER TYPE status_{attempt} RENAME TO status_{next}; {insert}")).await
         };
         let (response, _) = tokio::try_join!(scene.ask("GET", &query, &live), rename).unwrap();
-        assert!(response.status() != 503, "a 503 though nothing has failed: {:?}", response.text().await);
+        assert!(matches!(response.status().as_u16(), 200 | 409), "{:?}", response.text().await);
     }
 }

@@ -204,7 +204,6 @@ CREATE INDEX CONCURRENTLY documents_author ON documents (tenant, author)
 CREATE INDEX documents_due ON documents (due); CREATE INDEX documents_tags ON documents USING gin (tags);
   ALTER TABLE documents ALTER tenant RESET (n_distinct); ANALYZE documents
 
--- docs/guarantees.md allows 17 s behind a million rows, and these are two transactions of a tenth of that.
 == backfill
 \backfill
 
