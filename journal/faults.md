@@ -36,7 +36,30 @@ All were small, with 50 or 100 subscriptions, on four cores that were shared wit
 | The whole timetable of power cuts, seed 7, after that fix | **131 `Late`**, of which 116 followed the cut of the serve nodes, whose recovery took 25 s of the 15 that are excused. No other violation in 1.3 million states. |
 | Four power cuts of a single process, seed 7, with `--any-load` | Clean. |
 
-Neither the awkward round nor the power cuts have been run at the full load, or on idle cores. Nobody else has read the new rules.
+Neither the awkward round nor the power cuts have been run at the full load, or on idle cores.
+
+### The new rules, read by someone else
+
+Nothing that was checked before is looser, and no old seed draws other faults. No false alarm was found, by reading or by running.
+
+| change | verdict |
+|---|---|
+| E1 and E2 | Stricter. No draw depends on an allowance: the three operations whose delay changed have steps that are not SQL, so no storm chose them before or does now. |
+| E3 | Sound. No writer commits asynchronously, so 100 unflushed commits is enough, and a node stops answering after 6 s without Postgres. It misses a node that starts fewer than 100 commits behind. The rule for starts covers neither live requests nor channels. |
+| E4 | Sound. It compares nothing if the client refetches or leaves before its next `up-to-date`. A reply's empty offset is now accepted, which follows [the protocol](../docs/subsets.md#replies-with-no-handle). |
+| E5, and 60 s for a first sync in the small rounds | Both are new, so neither loosens anything. `make test` cannot see a needless refusal. |
+| Provisional offsets may refetch at a single process's power cut | Right. It is the cluster's rule, it holds only in the new round, and it needs the reason `restored`. It hides the same bug as there. |
+| The first small round leaves out `Awkward` | Right. That keeps it what it was, and no other small round's words match an awkward episode. So `make test` has no awkward round, and no client with concurrent first subsets in a round. |
+| The disk that loses writes | A kill at any point leaves its record whole. It errs only by keeping too much: a write that races a sync, or one through a mapping. |
+| The simulation's crowd | It is drawn after everything else in a seed, so the earlier part is unchanged. Only read. |
+| Kestrel's 2 s, and the join of 50 partitions | Stricter. The join waits for events and not for a clock. Only read. |
+| The sync of `rows/keyspaces` | Right. The short power cuts pass with it. |
+
+The four small rounds and the short power cuts were each run once, in a debug build on four shared cores at a load average of 100 to 190, and all were clean. The slowest timed delivery took 13.2 s of the 15, in seed 1, while three copies of `deep` had the same cores.
+Seed 14 had no `Refused` after [its fix](bugs/migration-refuses-waiting-requests.md), and **failed with 52 `Late`**.
+
+**`deep` failed once,** in seed 1, beside a small round and two other tests on those four cores. Its message was not kept. With five copies of that seed on the four cores, **two were `Late`**, at 16.0 and 16.8 s, and had no other violation.
+With three copies the slowest took 12.9 s, and alone 3.8 s. That is the old limit of 15 s, and none of the new rules. It needs about a core to itself to pass.
 
 ### The loosened checks, read again
 
