@@ -51,3 +51,4 @@ Two things broke, and each has a test in `row_security.rs`.
 On Postgres 15 and 18, the rows were right under a restrictive policy that hides all, and with `TEMP` or the row type's `USAGE` revoked from `PUBLIC`. Eight readers on three busy cores made 150 to 190 reads a second for 12 s, with and without our event triggers, against 300 to 360 as the owner.
 Nothing left or refetched, the slowest read took 0.3 s, and `pg_rewrite` grew by under 2 KB a read, which is left to autovacuum. The application's event triggers run as the installer, with only `pg_catalog` in their path, so one that names a table without its schema fails the read.
 Only by reading: no write can avoid the gap in the command ids, and finding that gap takes longer with each thousand rows, which may tell on a read of a hundred million.
+On a very busy machine, `a_fill_is_one_statement_on_an_index` once counted two statements. It counted every connection's but for a list of exceptions, and did not print the second. It now counts all those of the read's own connection, and prints them.

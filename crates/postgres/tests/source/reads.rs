@@ -110,8 +110,11 @@ async fn a_fill_is_one_statement_on_an_index(options: PostgresOptions) -> Result
     assert_eq!(follower.read("big", &[0], &["1", "2"]).await?.rows.len(), 2);
     let log = postgres.log().split_off(before);
     let statements = log.lines().filter(|line| line.contains("execute <") || line.contains("statement:"));
-    let others = ["monitor", "recheck", "sharedview.poll_catalog(", "sharedview.check_catalog("];
-    assert_eq!(statements.filter(|line| !others.iter().any(|other| line.contains(other))).count(), 1);
+    // Other connections check the catalog meanwhile, and on a busy machine ask what a silent backend is doing.
+    let read = statements.clone().find(|line| line.contains("begin_read")).expect("the read is logged");
+    let backend = read.split_whitespace().find(|word| word.starts_with('[')).expect("a process id");
+    let statements = Vec::from_iter(statements.filter(|line| line.contains(backend)));
+    assert_eq!(statements, [read]);
     follower.read("big", &[2], &["1", "2"]).await?;
     follower.read("big", &[3], &["ok"]).await?;
     follower.read("big", &[0, 1], &["1|1", "2|2"]).await?;
