@@ -33,4 +33,4 @@ From reading: a subscription has one pending delivery, whichever queue its task 
 Kestrel's `smoke` with the rough mix and the seed 7, on busy cores, failed over 810 clients in 1.16 s, and in 1.07 s before these changes. Those are single runs, and too small to fill the connections to Postgres.
 Its `stalled` gate saw 1 of 15 readers disconnected, and none before, so a failure of that gate in `smoke` is not new.
 
-**Not settled:** with 4,000 subscriptions and 10,000 clients, 5,000 of them failed over in 5.2 s and 6.1 s, which fails the gate, against 2.6 s and 3.2 s for a release build from before this and many other changes. The newer build had no link-time optimisation, and the load average was over 100 on 32 cores. It sent no more queries to Postgres. Compare two release builds on a quiet machine.
+**Not settled:** with 4,000 subscriptions and 10,000 clients, 5,000 of them failed over in 5.2 s and 6.1 s, which fails the gate, against 2.6, 3.2 and 4.3 s for a release build from before this and many other changes. The newer build had no link-time optimisation, and the load average was over 100 on 32 cores. It sent no more queries to Postgres. A third run of it was stopped unfinished after 110 s. Compare two release builds on a quiet machine.
