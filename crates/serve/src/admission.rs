@@ -143,21 +143,27 @@ pub async fn admit<T, Response: Future<Output = Result<T, Refusal>>>(
         let incarnation = subscription.incarnation();
         let is_new = client.received == Received::Nothing;
         let is_moved = !has_moved_back && client.handle.is_some_and(|given| given.paths != handle.paths);
-        let untried = (is_new || is_moved).then(|| subscription.0.shared.clone());
+        let tried = subscription.0.shared.clone();
         match respond(subscription, handle).await {
             Ok(response) => return Ok(response),
-            Err(refusal @ Refusal::Invalid(_))
-                if let Some(failed) =
-                    untried.as_ref().filter(|it| is_new && it.has_unreadable_group.load(Relaxed)) =>
-            {
+            Err(refusal @ Refusal::Invalid(_)) if is_new && tried.has_unreadable_group.load(Relaxed) => {
                 let detour = detour.get_or_insert_with(|| Detour { refusal, unreadable: Vec::new() }.into());
-                detour.unreadable.push(failed.paths);
+                detour.unreadable.push(tried.paths);
             }
             // The best paths were usable when this node tried them. The client can still go on where it was.
             Err(Refusal::Invalid(_) | Refusal::Refetch("unreadable"))
-                if !is_new && untried.as_ref().is_some_and(|it| it.has_unreadable_group.load(Relaxed)) =>
+                if !is_new && is_moved && tried.has_unreadable_group.load(Relaxed) =>
             {
                 has_moved_back = true
+            }
+            // A 400 would stop it for good, with the rows that it has.
+            Err(refusal @ Refusal::Invalid(_))
+                if client.received.position().is_some() && tried.has_unreadable_group.load(Relaxed) =>
+            {
+                match Box::pin(Detour { refusal, unreadable: vec![tried.paths] }.find(serve, shape)).await {
+                    Ok(other) => return Err(refetch_on(&other, client, Refusal::Refetch("unreadable"))),
+                    Err(refusal) => break refusal,
+                }
             }
             Err(Refusal::Unavailable(_)) if incarnation != serve.catalog().lineage.current() => {}
             Err(refusal) => break refusal,
@@ -169,10 +175,10 @@ pub async fn admit<T, Response: Future<Output = Result<T, Refusal>>>(
     }
 }
 
-/// A new client's search for access paths that can be read. Statistics are of averages, so they can choose a key whose
+/// The search for access paths that can be read. Statistics are of averages, so they can choose a key whose
 /// group is too large where another's is not.
 struct Detour {
-    /// What the best paths gave, which is the answer if no others do better.
+    /// What the first paths gave, which is the answer if no others do better.
     refusal: Refusal,
     unreadable: Vec<u64>,
 }
@@ -185,6 +191,19 @@ impl Detour {
         match serve.subscribe_except(&self.unreadable, shape).await {
             Err(Refusal::Invalid(_)) => Err(self.refusal.clone()),
             outcome => outcome,
+        }
+    }
+
+    /// The first paths on which a client could begin at the head.
+    async fn find(mut self, serve: &Serve, shape: &Shape) -> Result<Subscription, Refusal> {
+        loop {
+            let subscription = self.subscribe(serve, shape).await?;
+            match subscription.0.try_start().await {
+                Err(Refusal::Invalid(_)) if subscription.0.shared.has_unreadable_group.load(Relaxed) => {
+                    self.unreadable.push(subscription.paths())
+                }
+                outcome => return outcome.map(|()| subscription),
+            }
         }
     }
 }
@@ -280,7 +299,7 @@ async fn start_afresh(
     }
     let subscription = match detour {
         Some(detour) => detour.subscribe(serve, shape).await?,
-        None => serve.subscribe(shape).await?,
+        None => subscribe_as_given(serve, shape, client.handle).await?,
     };
     let (current, expired) = (Handle::of(&subscription), client.expired_handle);
     let handle = match client.handle {
@@ -292,13 +311,30 @@ async fn start_afresh(
     Ok((subscription, handle))
 }
 
+/// A refetch can name other paths than the best, whose group is too large. A client that asks only for changes reads
+/// nothing when it starts again, so it would otherwise be put back on those, and refetch without end.
+async fn subscribe_as_given(
+    serve: &Serve,
+    shape: &Shape,
+    given: Option<Handle>,
+) -> Result<Subscription, Refusal> {
+    let best = serve.subscribe(shape).await?;
+    let Some(given) = given.filter(|it| it.identity == best.identity() && it.paths != best.paths()) else {
+        return Ok(best);
+    };
+    let named = serve.subscribe_on(given.paths, shape).await?;
+    Ok(named.filter(|it| it.has_history_from(it.head())).unwrap_or(best))
+}
+
+fn refetch_on(subscription: &Subscription, client: &Resumption, refetch: Refusal) -> Rejection {
+    let next = Handle::of(subscription).after([client.handle, client.expired_handle]);
+    Rejection { refusal: refetch, next_handle: Some(next) }
+}
+
 /// The shape is looked up again, since it may have changed while the request waited.
 async fn with_next_handle(serve: &Serve, shape: &Shape, client: &Resumption, refetch: Refusal) -> Rejection {
     match serve.subscribe(shape).await {
-        Ok(subscription) => {
-            let next = Handle::of(&subscription).after([client.handle, client.expired_handle]);
-            Rejection { refusal: refetch, next_handle: Some(next) }
-        }
+        Ok(subscription) => refetch_on(&subscription, client, refetch),
         Err(Refusal::Refetch(_)) => Refusal::overtaken().into(),
         Err(refusal) => refusal.into(),
     }

@@ -195,21 +195,36 @@ async fn it_stays_there_on_a_node_that_once_found_the_best_paths_usable() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the group is too large")]
-async fn known_issue_a_window_whose_group_grows_too_large_is_refused_though_a_new_client_is_served() {
+async fn a_window_whose_group_grows_too_large_refetches_once_if_other_paths_can_be_read() {
     let (world, filter) = (kestrel(), "project = 7 AND assignee = 0 ORDER BY id LIMIT 3");
-    let serve = world.serve(Config::default()).await;
+    let (serve, shape) = (world.serve(Config::default()).await, shape("tasks", filter));
     revise(&world, 1, |it| it.distinct = Some(10_000)).await;
     revise(&world, 2, |it| it.distinct = Some(100_000_000)).await;
-    let ((handle, at), _) = poll(&serve, filter, None).await;
+    let (place, _) = poll(&serve, filter, None).await;
     world.commit((0..20).map(|id| put(TASKS, id, id, 0)));
     world.0.lock().most_group_rows = Some(10);
-    let client = Resumption { received: Received::Through(at), handle: Some(handle), expired_handle: None };
-    let respond = |it: Subscription, _| async move { it.follow(at).next().await.map(drop) };
-    let other = world.serve(Config::default()).await;
-    if let Err(rejection) = admit(&other, &shape("tasks", filter), &client, respond).await {
-        assert!(rejection.next_handle.is_some(), "{}", rejection.refusal);
-    }
+    let rejection = async |(handle, at)| {
+        let client =
+            Resumption { received: Received::Through(at), handle: Some(handle), expired_handle: None };
+        let respond = |it: Subscription, _| async move { it.follow(at).next().await.map(drop) };
+        admit(&world.serve(Config::default()).await, &shape, &client, respond).await.unwrap_err()
+    };
+    let refetch = rejection(place).await;
+    assert_eq!(refetch.refusal, Refusal::Refetch("unreadable"));
+
+    // It asks only for changes, so its first request reads nothing. No node has met the large group before.
+    let client = Resumption {
+        received: Received::Nothing,
+        handle: refetch.next_handle,
+        expired_handle: Some(place.0),
+    };
+    let from_now = |it: Subscription, handle| async move { Ok((handle, it.head())) };
+    let place = admit(&world.serve(Config::default()).await, &shape, &client, from_now).await.unwrap();
+    goes_on(&world, &world.serve(Config::default()).await, filter, place).await;
+
+    world.commit((0..20).map(|id| put(TASKS, id, 7, 0)));
+    let refusal = rejection(place).await.refusal;
+    assert!(refusal.to_string().contains("the group is too large"), "{refusal}");
 }
 
 #[tokio::test(start_paused = true)]
