@@ -25,7 +25,7 @@ use crate::listing::Listing;
 use crate::loads::Asker;
 use crate::margins::margin::Margin;
 use crate::moved_rows::{MovedRows, Writes};
-use crate::moves::Locator;
+use crate::moves::{Failures, Locator, Unlisted};
 use crate::pipelines::Pipelines;
 use crate::progress::{Progress, Span};
 use crate::reach::Reach;
@@ -98,6 +98,7 @@ enum Stage {
         changes: Vec<Arc<Candidate>>,
         moved: Box<MovedRows>,
         sifting: Sifting,
+        unlisted: Unlisted,
     },
     Deciding {
         routed: BTreeMap<SubscriptionId, Vec<Arc<Bundle>>>,
@@ -259,7 +260,7 @@ impl Cohort {
             changes.retain(|change| reading.end.includes(change.order()));
             reading.stage = self.locate(context, reading, changes, budget);
         }
-        if let Stage::MovedRows { changes, moved, sifting } = &mut reading.stage {
+        if let Stage::MovedRows { changes, moved, sifting, .. } = &mut reading.stage {
             if let Some(Answer { asked, page }) = answer {
                 moved.take_page(
                     router(context, self.task, &reading.subscribers, &reading.reach),
@@ -339,7 +340,8 @@ impl Cohort {
         let in_order = self.start.cursor().is_some();
         let locator =
             Locator { router, empty: &context.empty, sizes: &context.sizes, span, params: &params, in_order };
-        let (located, failed) = locator.locate(reading.reach.changed_in(&context.views, span), budget);
+        let (located, Failures { of_filters, mut unlisted }) =
+            locator.locate(reading.reach.changed_in(&context.views, span), budget);
         budget.charge(4 * changes.len());
         let writes = Writes::of(if located.is_empty() { &[] } else { &changes });
         let limit = FEWEST_CANDIDATE_BYTES.max(CANDIDATE_OVERHEAD * reading.page_bytes);
@@ -350,16 +352,22 @@ impl Cohort {
             (&changes, writes),
             limit,
         );
-        failed.into_iter().for_each(|(id, error)| self.refuse(context, id, Reason::of_filter(error)));
+        of_filters.into_iter().for_each(|(id, error)| self.refuse(context, id, Reason::of_filter(error)));
+        for (id, position) in unlisted.take_refetches(&context.plans.get(self.task.plan).plan) {
+            let past =
+                self.members.entry(id).or_default().extract_if(.., |it| it.from.complete() >= position);
+            self.passed_over.extend(past);
+            self.refuse(context, id, Reason::TooFarBehind);
+        }
         let params = Vec::from_iter(
             self.members.keys().filter_map(|id| Some(&context.subscriptions.get(*id)?.params)),
         );
         let sifting = Sifting::new(CommonConditions::of(context.plans.get(self.task.plan).outer(), &params));
-        Stage::MovedRows { changes, moved: Box::new(moved), sifting }
+        Stage::MovedRows { changes, moved: Box::new(moved), sifting, unlisted }
     }
 
     fn route(&mut self, context: &mut Context, reading: &mut Reading, budget: &mut Budget) {
-        let Stage::MovedRows { changes, moved, sifting } =
+        let Stage::MovedRows { changes, moved, sifting, unlisted } =
             std::mem::replace(&mut reading.stage, Stage::ChangedRows(ChangedRows::default()))
         else {
             unreachable!("the moved rows have just been read")
@@ -381,9 +389,8 @@ impl Cohort {
         let (router, meter) =
             (router(context, self.task, &reading.subscribers, &reading.reach), Meter::default());
         let mut routed = BTreeMap::<_, Vec<_>>::new();
-        for (id, bundle) in
-            router.route(&changes, None, &meter).into_iter().chain(moved.route(router, &meter))
-        {
+        let posts = router.route(&changes, None, &meter).into_iter().chain(moved.route(router, &meter));
+        for (id, bundle) in posts.chain(unlisted.into_cuts(reading.end.begun())) {
             budget.charge(2);
             routed.entry(id).or_default().push(bundle);
         }

@@ -8,14 +8,19 @@
 //!   [cost less](crate::group_sizes) than the groups of the values that flipped. Each row is then traced back to the positions at which it moved.
 //! - **By subquery.** Sometimes a value does not name the rows that it affects: under `NOT IN` a NULL affects them
 //!   all. The [exact flips](crate::flips) are then worked out once for each distinct set of the subqueries' constants.
+//!
+//! The third way may need all of a subscription's groups. If they are too many to list in one step, the move is left
+//! [`Unlisted`].
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use smallvec::SmallVec;
-use sv_model::{Group, Key, Position, Row, Xid};
+use sv_model::{Group, Key, Position, Row, SortKey, Xid};
 use sv_query::{EvalError, Params, Plan, SelectId};
 
 use crate::budget::{Budget, cheaper_of};
+use crate::bundle::{Bundle, Cut};
 use crate::empty_groups::EmptyGroups;
 use crate::flips::{Flips, Moved, or_perhaps};
 use crate::group_sizes::GroupSizes;
@@ -23,7 +28,7 @@ use crate::ids::{Map, PathId, Set, SubscriptionId};
 use crate::probe::{Listed, Memo, Reader};
 use crate::progress::Span;
 use crate::reach::{ViewKey, constants};
-use crate::routing::Router;
+use crate::routing::{Posts, Router};
 use crate::views::{Delta, View};
 
 /// Finding a subscription and its constants costs about as much as reading this many rows.
@@ -31,6 +36,10 @@ const READER_COST: usize = 8;
 /// Up to this many readers are asked whether a value really flipped for them before its group is read. Asking
 /// more would cost as much as the read that it might save.
 const READERS_ASKED: usize = 16;
+/// All of a window's groups are listed for a move only if its views have no more values than this.
+const MOST_VALUES_OF_A_WINDOW: usize = 1 << 15;
+/// The same for any other subscription. It is higher, since the alternative is a refetch.
+const MOST_VALUES: usize = 1 << 18;
 
 /// A group that must be read.
 #[derive(PartialEq, Eq, Hash)]
@@ -73,8 +82,36 @@ pub struct Locator<'a> {
     pub in_order: bool,
 }
 
-/// Subscriptions whose filters failed.
-pub type Failures = Vec<(SubscriptionId, EvalError)>;
+/// The subscriptions whose moves were not located.
+#[derive(Default)]
+pub struct Failures {
+    pub of_filters: Vec<(SubscriptionId, EvalError)>,
+    pub unlisted: Unlisted,
+}
+
+/// Transactions that may have moved any row of a subscription with very many groups. A window is cut before its first
+/// row, and the clients of any other must refetch. Both then read afresh, which lists the groups over many turns.
+#[derive(Default)]
+pub struct Unlisted(BTreeMap<SubscriptionId, Vec<(Position, Xid)>>);
+
+impl Unlisted {
+    /// Takes them all, unless they are windows. Each subscription comes with the last of its transactions.
+    pub fn take_refetches(&mut self, plan: &Plan) -> Vec<(SubscriptionId, Position)> {
+        let taken = self.0.extract_if(.., |_, _| plan.window.is_none());
+        taken.filter_map(|(id, all)| Some((id, all.last()?.0))).collect()
+    }
+
+    /// The cuts for the transactions up to a position.
+    pub fn into_cuts(self, through: Position) -> Posts {
+        let cuts = |(id, all): (SubscriptionId, Vec<(Position, Xid)>)| {
+            let all = all.into_iter().filter(|(position, _)| *position <= through);
+            let cuts = all.map(|(position, xid)| Cut { position, xid, key: SortKey::all().start });
+            (id, Arc::new(Bundle::Cuts(cuts.collect())))
+        };
+        self.0.into_iter().map(cuts).collect()
+    }
+}
+
 /// A changed view, and those of its deltas that name no rows by themselves.
 type Unnamed<'a> = (ViewKey, Vec<&'a Delta>);
 
@@ -109,7 +146,7 @@ impl<'a> Locator<'a> {
                 by_flips.entry((path, flips, own)).or_insert((view, Vec::new())).1.push((path, key));
             }
         }
-        let (mut memos, mut failures) = (Map::default(), Failures::new());
+        let (mut memos, mut failures) = (Map::default(), Failures::default());
         // Users who join a team one commit at a time flip the same value, each at a position of their own.
         let (mut by_values, mut located) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for ((path, flips, own), same) in by_flips {
@@ -291,11 +328,10 @@ impl<'a> Locator<'a> {
                 }
             }
             let (needs, memo) = (needs.entry(views).or_default(), memos.entry(class[0]).or_default());
-            if let Err(error) = transactions
-                .iter()
-                .try_for_each(|(by, deltas)| self.for_class(&class, *by, deltas, memo, needs))
-            {
-                failures.extend(class.iter().map(|id| (*id, error)));
+            if let Err(error) = transactions.iter().try_for_each(|(by, deltas)| {
+                self.for_class(&class, *by, deltas, memo, needs, &mut failures.unlisted)
+            }) {
+                failures.of_filters.extend(class.iter().map(|id| (*id, error)));
             }
         }
         needs
@@ -314,10 +350,13 @@ impl<'a> Locator<'a> {
         deltas: &[(SelectId, &Key)],
         memo: &mut Memo,
         Needs { all: needs, listed }: &mut Needs,
+        unlisted: &mut Unlisted,
     ) -> Result<(), EvalError> {
-        let (plan, mut readers) =
-            (self.router.plan, class.iter().filter_map(|id| self.reader(*id, position)).peekable());
-        let Some(first) = readers.peek() else { return Ok(()) };
+        let (plan, mut readers) = (
+            self.router.plan,
+            class.iter().filter_map(|id| Some((*id, self.reader(*id, position)?))).peekable(),
+        );
+        let Some((_, first)) = readers.peek() else { return Ok(()) };
         let term_indexes = plan.children(Plan::OUTER).filter_map(|child| plan.term(child).index.as_ref());
         let value_cost = term_indexes.map(|index| self.sizes.cost(index.arrangement)).max().unwrap_or(1);
         let limit =
@@ -337,8 +376,17 @@ impl<'a> Locator<'a> {
             }
             _ => vec![None],
         };
-        for null_side in among_all_rows {
-            for reader in readers.clone() {
+        if among_all_rows.is_empty() {
+            return Ok(());
+        }
+        let most = if plan.plan.window.is_some() { MOST_VALUES_OF_A_WINDOW } else { MOST_VALUES };
+        for (id, reader) in readers {
+            let probe = reader.at(position, memo);
+            if probe.before().has_more_values_than(most)? || probe.has_more_values_than(most)? {
+                unlisted.0.entry(id).or_default().push((position, xid));
+                continue;
+            }
+            for &null_side in &among_all_rows {
                 let (probe, listed) =
                     (reader.at(position, memo), listed.entry((position, null_side)).or_default());
                 [probe.before(), probe].iter().try_for_each(|probe| {

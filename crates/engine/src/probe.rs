@@ -189,6 +189,19 @@ impl<'a> Probe<'a> {
         Ok(())
     }
 
+    /// Whether listing the subscription's groups would visit more than so many views and values. It visits no values
+    /// of the views that name the groups.
+    pub fn has_more_values_than(&self, most: usize) -> Result<bool, EvalError> {
+        let mut count = 0;
+        any(&self.reader.plan.outer().paths, |path| match path.keys {
+            Keys::Constant(_) => Ok(false),
+            Keys::Values(child) => self.listing().any_view(child, &mut |view| {
+                count += 1 + view.values.len();
+                Ok(count > most)
+            }),
+        })
+    }
+
     /// Visits the keys of one access path, some perhaps more than once. It [may visit others](Probe::listing).
     pub fn each_key(&self, keys: Keys, mut visit: impl FnMut(&Key)) -> Result<(), EvalError> {
         let mut visit = |key: &Key| {

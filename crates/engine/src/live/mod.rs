@@ -32,7 +32,7 @@ use crate::event::Candidate;
 use crate::ids::{MoveId, PlanId, Set};
 use crate::loads::Asker;
 use crate::moved_rows::{MovedRows, Writes};
-use crate::moves::Locator;
+use crate::moves::{Failures, Locator};
 use crate::progress::{Progress, Span};
 use crate::reach::{Reach, ViewKey};
 use crate::reads::Answer;
@@ -335,7 +335,8 @@ impl Pipeline {
             in_order: false,
         };
         let mut spent = Budget::new(0);
-        let (mut located, failed) = locator.locate(views.iter().cloned(), &mut spent);
+        let (mut located, Failures { of_filters, mut unlisted }) =
+            locator.locate(views.iter().cloned(), &mut spent);
         budget.charge(spent.used_of(0));
         // Moves of a like size share a read, and so do those that want the same groups.
         located.sort_by_cached_key(|it| {
@@ -353,7 +354,11 @@ impl Pipeline {
         }
         context.counters.locating_work += spent.used_of(0) as u64;
         context.counters.moves_read += started.len() as u64;
-        failed.into_iter().for_each(|(id, _)| self.deliveries.fall_behind(context, id, "filter_failed"));
+        of_filters.into_iter().for_each(|(id, _)| self.deliveries.fall_behind(context, id, "filter_failed"));
+        for (id, _) in unlisted.take_refetches(&context.plans.get(self.plan).plan) {
+            self.deliveries.fall_behind(context, id, "too_many_groups");
+        }
+        self.deliveries.post(context, span, unlisted.into_cuts(span.through), true);
         started.into_iter().for_each(|id| self.run_move(context, id, budget));
     }
 

@@ -1,7 +1,7 @@
 //! The groups of a very large subquery are listed over many turns, while the log goes on.
 
-use sv_engine::{Effect, Input, Progress};
-use sv_model::TableId;
+use sv_engine::{Effect, Input, Progress, Reason, SubscriptionId};
+use sv_model::{Position, TableId};
 
 use crate::database::{Database, Write};
 use crate::node::{LIMITS, Node};
@@ -121,4 +121,56 @@ fn a_window_is_not_refused_for_a_row_that_had_gone_before_its_own_position() {
     node.settle();
     let answered = node.effects.iter().filter(|it| matches!(it, Effect::CaughtUp { .. }));
     assert_eq!(answered.count(), 2);
+}
+
+/// Opens a guard over a team of so many projects, for a live client. Returns the node, the subscription, and the
+/// positions before and at the opening.
+fn open_guard(projects: i64, order: &str) -> (Node, SubscriptionId, [Position; 2]) {
+    let mut node = Node::new(Database::new(&TABLES), LIMITS);
+    commit(&mut node, (0..projects).map(|id| put(1, id, 0, id)).chain((0..9).map(|id| put(0, id, id, 0))));
+    let team = "project IN (SELECT project FROM team_projects WHERE team = 0)";
+    let guard = "EXISTS (SELECT 1 FROM members WHERE member = 7)";
+    let subscription = node.subscribe("tasks", &format!("{team} AND {guard}{order}"));
+    let (request, before) = (node.new_request(), node.engine.mark().frontier());
+    node.step(Input::CatchUp { request, subscription, from: Progress::Through(before) });
+    node.settle();
+    node.effects.clear();
+    commit(&mut node, [put(2, 0, 0, 7)]);
+    node.settle();
+    let opened = node.engine.mark().frontier();
+    (node, subscription, [before, opened])
+}
+
+#[test]
+fn a_window_is_read_afresh_if_a_guard_opens_over_too_many_groups_to_list_in_one_step() {
+    let (mut node, subscription, [before, _]) = open_guard(40_000, " ORDER BY id LIMIT 5");
+    let request = node.new_request();
+    node.step(Input::CatchUp { request, subscription, from: Progress::Through(before) });
+    node.settle();
+    let counts = node.effects.iter().filter_map(|effect| match effect {
+        Effect::Deliver { events, .. } | Effect::CaughtUp { events, .. } => Some(events.len()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(counts), [5, 5]);
+    let work = node.engine.statistics().counters.locating_work;
+    assert!(work < 1000, "locating the move took {work} steps");
+}
+
+#[test]
+fn any_other_client_refetches_unless_it_has_passed_the_opening() {
+    let (mut node, subscription, positions) = open_guard(270_000, "");
+    assert!(node.effects.iter().any(|it| matches!(it, Effect::FellBehind { .. })));
+    commit(&mut node, [put(0, 0, 0, 1)]);
+    let requests = positions.map(|position| {
+        let request = node.new_request();
+        node.step(Input::CatchUp { request, subscription, from: Progress::Through(position) });
+        request
+    });
+    node.settle();
+    let outcomes = node.effects.iter().filter_map(|effect| match effect {
+        Effect::Refused { request, reason } => Some((*request, Err(*reason))),
+        Effect::CaughtUp { request, events, .. } => Some((*request, Ok(events.len()))),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(outcomes), [(requests[0], Err(Reason::TooFarBehind)), (requests[1], Ok(1))]);
 }
