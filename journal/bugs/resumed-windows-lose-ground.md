@@ -40,3 +40,5 @@ The shared undo was read against retention, lost shards, migrations and shared r
 The store's model, whose smallest chunks put undos on disk, passed 250 seeds in each of its modes. Both tests in `old_positions.rs` fail if an undo serves only its own position. The forty windows were not timed again.
 A third reader found that a window which opened at its cohort's start had to refetch for a failing row that had gone before its own position. It now tries once more from that position
 (`a_window_is_not_refused_for_a_row_that_had_gone_before_its_own_position`).
+A fourth read that mend. A member is tried again at most once, and from its own position, so it can neither loop nor miss a change. By reading, two clients of the very same window still open it at the earlier of their positions,
+so the later can have a needless refetch. No new case was run.

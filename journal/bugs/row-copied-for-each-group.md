@@ -59,3 +59,4 @@ A second condition on the array took 20 s for 2,000 members, and 1,000 members w
 A third reader compared `@>` and `?&` with Postgres on three stores: with one element, a repeated one, a NULL, none, two dimensions and numerics of several scales, and in subqueries. Nothing broke.
 A fourth compared answers with a `RowMemo` and without, for six types, equal values in other spellings, NULLs and two dimensions (`row_memos.rs` in `sv-query`). They never differed.
 But a memo lives as long as the change's events, and its sorted items, several times the size of the row, were not counted among the tails' bytes. They now are.
+A fifth read that count against every kind of value, and found none missing. What is worked out after the row's last event has been charged is not counted, which is at most 32 results for each side of the row. No new case was run.

@@ -30,3 +30,4 @@ While a duplicate exists, a scalar subquery inside another subquery can fail for
 
 A third reader found that the view for each key made the work quadratic: the search for a second row walked all those views for each row of the shape. A first sync took 37 turns for a team of 250, and 1,005 for one of 2,000.
 It now looks only in the views that have the value, as `IN` does (`the_search_for_a_second_row_does_not_walk_the_whole_team_for_each_task`). Each such subquery now counts as three of a plan's 32, not two.
+A fourth read that mend for a view that is tested twice, a row in two views, and a holder that is not hydrated. Rows are compared by value, so none counts as two. Nothing broke, and no new case was run.

@@ -43,6 +43,13 @@ A third reader read that mend for a hidden error. A failure only adds values or 
 A fourth read the search for other paths. A node remembered for good that the best paths were usable, so once their group had grown it moved a window from its other paths to those, and gave it a 400.
 A refused read now ends that memory, and a client whose move fails in that way goes on where it was (`it_stays_there_on_a_node_that_once_found_the_best_paths_usable`).
 By reading only: a subset is read after admission, so it is never tried on the shape's other paths.
+A fifth reader read that mend, and found no wrong answer. A subset that is refused a group of its own also marks the shape's paths, which only keeps clients from being moved to them.
 
-Still open: a window that is already on the best paths gets a 400 when their group grows too large, although a new client would be served on others (`known_issue_…` in `unreadable.rs`).
-A refetch would do, but only if the client's next first request is sure to meet the same refusal. Otherwise it would refetch without end. That was not tried.
+## A group that grows
+
+A window that was already on the best paths got a 400 when their group grew too large, although a new client was served on others. Admission now makes the new client's search for it,
+and if a client could begin on other paths, it gives a 409 whose handle names those. A first request keeps the paths that its handle names. Without that, a client that asks only for changes
+would be put back on the best paths, and refetch without end. The test is `a_window_whose_group_grows_too_large_refetches_once_if_other_paths_can_be_read`.
+
+It costs a refetch, and up to two more arrangements and long reads before a 400. A later page of a first sync is left alone: the search reads no such page, so the client could go from one set of paths to the other for ever.
+Subsets are not covered. One is read on the paths of the client's handle, and gets a 400 if their group is too large. Other paths may have no history at the position at which it must be read.

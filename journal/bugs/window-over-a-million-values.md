@@ -21,7 +21,7 @@ The windows' own first syncs took over 70 s on those cores, with the fix or with
 ## Cost
 
 Merging takes longer than one sort. A view is listed in parts only once it has 100,000 values, so a step can still list that many.
-A move that reaches all of a subscription's groups, and the walk through nested subqueries, still list in one step.
+The walk through nested subqueries still lists in one step, and so does a move that follows them, as when a user joins a team. Neither was timed at this size.
 
 ## Tests
 
@@ -34,5 +34,13 @@ The original script passed twice on five busy cores, at 0.7 and 1.5 s, where the
 The `random` tests of the engine (1,500 seeds) and against Postgres passed with every view split, two groups to a turn, values listed untested, every cohort's windows opened together, every row given a memo, and no value read by a filter's fixed part.
 The store's two yields, and a view that is dropped while it is listed, were only read.
 
-**Still open:** the move that lists in one step stops the node as the first syncs did. When a guard opened for the same eight windows, the other client waited 25 s (`late/guard-over-a-large-subquery-stops-the-node`).
-By reading, `Locator::for_class` puts all the groups in one set, before the commit and at it, and cannot pause. No fix was tried. It would have to pause as `Listing` does, or cut a window without naming its groups. The walk through nested subqueries was not timed.
+## A guard that opens
+
+When a guard opened for the same eight windows, the other client waited 25 s (`late/guard-over-a-large-subquery-stops-the-node`). `Locator::for_class` put all the groups in one set, before the commit and at it, and could not pause.
+
+It now adds up the sizes of the views first, and does not list the move if they are large. A window with over 32,768 values is cut before its first row, so it reads its rows afresh through `Listing`.
+Any other shape with over 262,144 gets a 409 (`too_far_behind`), unless its client has passed that commit. Pausing would not have been enough for those, since each page of the move lists, sorts and filters all its groups again.
+
+The cost is that refetch, at every commit that may move any of such a shape's rows. Below the bounds a move is still listed in one step.
+
+Two tests in `large_views.rs` fail without the bounds. The engine's `random` tests passed with the windows' bound at 0 and at 3, and with bounds of 2 and 3 once their clients were made to refetch. So did 300 seeds of the simulation, with the windows' bound at 0.
