@@ -52,4 +52,6 @@ and if a client could begin on other paths, it gives a 409 whose handle names th
 would be put back on the best paths, and refetch without end. The test is `a_window_whose_group_grows_too_large_refetches_once_if_other_paths_can_be_read`.
 
 It costs a refetch, and up to two more arrangements and long reads before a 400. A later page of a first sync is left alone: the search reads no such page, so the client could go from one set of paths to the other for ever.
-Subsets are not covered. One is read on the paths of the client's handle, and gets a 400 if their group is too large. Other paths may have no history at the position at which it must be read.
+
+**Still open:** subsets are not covered (`known_issue_…` in `unreadable.rs`). One is read on the paths of the client's handle, and gets a 400 if their group is too large. Other paths may have no history at the position at which it must be read.
+By reading, a metered request also loads its views on the best paths before admission, and gets their 400. Letting it pass would leave the reads on other paths outside the user's budget. Neither fix was tried.
