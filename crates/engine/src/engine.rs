@@ -207,12 +207,12 @@ impl Engine {
     /// Ends the subscriptions that a new catalog makes wrong, and disturbs no others.
     fn migrate(&mut self, catalog: Arc<Catalog>) {
         let before = std::mem::replace(&mut self.context.catalog, catalog);
-        let Context { epoch, catalog, plans, subscriptions, empty, sizes, .. } = &mut self.context;
+        let Context { epoch, catalog, mark, plans, subscriptions, empty, sizes, .. } = &mut self.context;
         empty.migrate(&before, catalog);
         sizes.forget_abandoned(catalog);
         let endings: Map<_, _> = plans
             .iter()
-            .filter_map(|(id, it)| Some((id, plan_ending(&it.plan, &before, catalog)?)))
+            .filter_map(|(id, it)| Some((id, plan_ending(&it.plan, &before, catalog, mark.position)?)))
             .collect();
         let has_deletions = catalog.tables.values().any(|table| {
             before.tables.get(&table.id).is_some_and(|before| before.deleted_shapes != table.deleted_shapes)

@@ -36,6 +36,7 @@ pub struct Collations {
     known: KnownCollations,
     missing: OnceCell<CollationChoice>,
     met_unproven_order: Cell<bool>,
+    used_report: Cell<bool>,
 }
 
 impl Collations {
@@ -53,6 +54,11 @@ impl Collations {
         self.met_unproven_order.get()
     }
 
+    /// Whether binding has relied on anything that the source reported.
+    pub(crate) fn used_report(&self) -> bool {
+        self.used_report.get()
+    }
+
     /// Runs a part of binding that has something else to use if its order is refused.
     pub(crate) fn optionally<T>(&self, bind: impl FnOnce() -> Checked<T>) -> Option<T> {
         let before = self.met_unproven_order.get();
@@ -60,6 +66,7 @@ impl Collations {
     }
 
     pub(crate) fn get(&self, choice: &CollationChoice) -> Checked<&KnownCollation> {
+        self.used_report.set(self.used_report.get() || *choice != CollationChoice::Unicode);
         self.known.get(choice).ok_or_else(|| {
             self.missing.get_or_init(|| choice.clone());
             "the collation is not known".into()

@@ -42,6 +42,8 @@ pub struct Plan {
     pub selects: Vec<Select>,
     /// The table of each select, as it was when planned.
     pub tables: Vec<Arc<Table>>,
+    /// Whether it relies on the source's report of a collation, which holds for only one incarnation.
+    pub uses_collation_report: bool,
     pub(crate) dependencies: Dependencies,
 }
 
@@ -59,11 +61,12 @@ impl Plan {
             window,
             replica,
             selects,
+            uses_collation_report,
             table: _,
             tables: _,
             dependencies: _,
         } = self;
-        (digest, version, since, columns, window, replica, selects)
+        (digest, version, since, columns, window, replica, selects, uses_collation_report)
             == (
                 &other.digest,
                 &other.version,
@@ -72,6 +75,7 @@ impl Plan {
                 &other.window,
                 &other.replica,
                 &other.selects,
+                &other.uses_collation_report,
             )
     }
 

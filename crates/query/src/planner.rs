@@ -31,6 +31,7 @@ pub fn plan(
     (columns, window): (Vec<Slot>, Option<Order>),
     filter: Expr,
     dependencies: Dependencies,
+    uses_collation_report: bool,
     allowance: &Allowance,
 ) -> Checked<(Plan, Params)> {
     let (selects, tables, constants, nodes) = Default::default();
@@ -106,7 +107,19 @@ pub fn plan(
         (digest, version) = (crate::digest(&(digest, &selects)), crate::digest(&version));
     }
     Ok((
-        Plan { digest, version, since, table, columns, window, replica, selects, tables, dependencies },
+        Plan {
+            digest,
+            version,
+            since,
+            table,
+            columns,
+            window,
+            replica,
+            selects,
+            tables,
+            uses_collation_report,
+            dependencies,
+        },
         params,
     ))
 }

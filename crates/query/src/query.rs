@@ -269,7 +269,8 @@ impl Query {
             Rc::new(Allowance::new(PLANNING_STEPS + PLANNING_STEPS_PER_BYTE * self.0.filter_bytes));
         bind::filter(&self.0.filter, &tables, collations, &mut dependencies, allowance.clone())
             .and_then(|filter| {
-                planner::plan(self, tables[0].clone(), (columns, order), filter, dependencies, &allowance)
+                let (table, used_report) = (tables[0].clone(), collations.used_report());
+                planner::plan(self, table, (columns, order), filter, dependencies, used_report, &allowance)
             })
             .map_err(QueryError::about("where"))
     }

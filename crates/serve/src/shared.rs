@@ -8,7 +8,7 @@ use std::task::Context;
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
-use sv_engine::{Identity, SubscriptionId};
+use sv_engine::{Ending, Identity, SubscriptionId};
 use sv_model::{Catalog, Lineage, Position};
 use sv_query::Plan;
 use tokio::sync::Notify;
@@ -20,7 +20,7 @@ use crate::tail::Tail;
 pub(crate) struct Shared {
     pub id: SubscriptionId,
     pub identity: Identity,
-    /// A subscription ends with the source's incarnation, so all that it gives is part of this history.
+    /// For its clients it ends with the source's incarnation, so all that it gives is part of this history.
     pub lineage: Arc<Lineage>,
     pub plan: Arc<Plan>,
     /// [`Plan::paths_hash`].
@@ -101,6 +101,17 @@ impl Shared {
             shape: OnceLock::new(),
             changes_weight: Mutex::default(),
         }
+    }
+
+    /// Sends the clients away for a new handle, and returns what they will find when they come back. The engine's
+    /// subscription goes on, and so does the tail, which then has all that they have missed.
+    pub fn hand_over(&self, lineage: Arc<Lineage>) -> Arc<Shared> {
+        self.ended.get_or_init(|| Box::new(Ending::NewIncarnation.into()));
+        let mut next = Shared::new(self.id, self.identity, lineage, self.plan.clone(), self.paths);
+        *next.tail.get_mut() = std::mem::take(&mut self.tail.lock());
+        *next.chosen_at.get_mut() = self.chosen_at.load(Relaxed);
+        self.wake_clients();
+        Arc::new(next)
     }
 
     /// Whether the statistics have been revised since these paths were chosen, so that others may be better.

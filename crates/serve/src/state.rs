@@ -163,7 +163,14 @@ impl State {
             }
         }
         self.delays.arrived(&batch);
-        self.step(Input::Batch(batch));
+        let (now, former) = (Instant::now(), self.engine.catalog().lineage.current());
+        let effects = self.engine.step(now - self.started, Input::Batch(batch));
+        let lineage = &self.engine.catalog().lineage;
+        // This comes before the effects, so that no client is given a new incarnation's change under its old handle.
+        if lineage.current() != former {
+            self.subscriptions.values_mut().for_each(|it| it.shared = it.shared.hand_over(lineage.clone()));
+        }
+        effects.into_iter().for_each(|effect| self.carry_out(effect, now, None));
     }
 
     pub fn take_page(&mut self, read: ReadId, asker: Option<SubscriptionId>, page: Page) {
@@ -258,6 +265,7 @@ impl State {
 
     /// It is `None` if the subscription is live already.
     pub fn hydrate(&mut self, shared: &Arc<Shared>) -> Result<Option<Receiver<CaughtUp>>, Refusal> {
+        shared.is_open()?;
         if self.engine.position_of(shared.id).is_some() {
             return Ok(None);
         }
@@ -307,11 +315,11 @@ impl State {
             Effect::Read { read, request, delay } => self.orders.push(Order::Start { read, request, delay }),
             Effect::CancelRead(read) => self.orders.push(Order::Cancel(read)),
             Effect::Synced { request, rows, more } => {
-                let (_, Reply::FirstSync(reply)) = self.take_request(request) else {
+                let (shared, Reply::FirstSync(reply)) = self.take_request(request) else {
                     unreachable!("it asked for rows")
                 };
                 self.woken += rows.len();
-                _ = reply.send(Ok(SyncPage { rows, more }));
+                _ = reply.send(shared.is_open().map(|()| SyncPage { rows, more }));
             }
             Effect::CaughtUp { request, events, reached } => {
                 let (shared, Reply::CatchUp(reply, from, _)) = self.take_request(request) else {
@@ -322,7 +330,7 @@ impl State {
                     kept.into_iter().for_each(|events| self.count_in_tail(shared.id, events, now));
                 }
                 self.woken += WRITE_COST + events.len();
-                _ = reply.send(Ok((events, reached)));
+                _ = reply.send(shared.is_open().map(|()| (events, reached)));
             }
             Effect::Refused { request, reason } => {
                 let (shared, reply) = self.take_request(request);

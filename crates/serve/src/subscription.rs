@@ -164,7 +164,8 @@ impl Subscription {
     }
 
     pub(crate) fn is_live(&self) -> bool {
-        self.0.node.state.read().engine.position_of(self.0.shared.id).is_some()
+        let state = self.0.node.state.read();
+        self.0.shared.is_open().is_ok() && state.engine.position_of(self.0.shared.id).is_some()
     }
 
     /// Makes a feed of the same shape go on from this subscription, if its tail has all that the feed lacks. The feed

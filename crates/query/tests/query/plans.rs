@@ -317,3 +317,13 @@ fn a_correlated_scalar_subquery_on_a_unique_index_is_not_a_scan() {
     assert_eq!(scans("id"), 0);
     assert_eq!(scans("user_id"), 0, "the subquery's table is scanned");
 }
+
+#[test]
+fn a_plan_knows_whether_it_relies_on_how_the_source_sorts() {
+    let mut tasks = schema::table(1, "tasks", &["id int8", "title text"]);
+    tasks.columns[1].collation.order = "en_US.UTF-8".into();
+    let english = schema::catalog([tasks]);
+    let relies = |filter| plan(&english, filter).0.uses_collation_report;
+    assert!(relies("title < 'm'") && relies("id IN (SELECT id FROM tasks WHERE title < 'm')"));
+    assert!(!relies("title = 'm'") && !relies("title COLLATE \"C\" < 'm'"));
+}

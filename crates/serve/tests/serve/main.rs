@@ -1,4 +1,5 @@
 mod channels;
+mod incarnations;
 mod omissions;
 mod outages;
 mod overload;

@@ -91,8 +91,12 @@ impl Inner {
     }
 
     pub fn begin_incarnation(&mut self, next: Incarnation) {
+        self.begin_incarnation_after(self.database.position, next);
+    }
+
+    pub fn begin_incarnation_after(&mut self, last: Position, next: Incarnation) {
         self.publish(|database| {
-            let lineage = database.catalog.lineage.followed_by(database.position, next);
+            let lineage = database.catalog.lineage.followed_by(last, next);
             Arc::make_mut(&mut database.catalog).lineage = lineage.into();
             database.publish(Vec::new(), Some(database.catalog.clone()), 1)
         });

@@ -1,0 +1,77 @@
+//! A new incarnation sends every client back for a new handle, which must cost the store nothing.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::poll;
+use sv_model::Incarnation;
+use sv_serve::{Config, Refusal};
+use tokio::time::sleep;
+
+use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, live, put, visible_to};
+use crate::world::shape;
+
+const SECOND: Duration = Duration::from_secs(1);
+const NEXT: Incarnation = Incarnation(1);
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_come_back_after_a_promotion_need_no_reads() {
+    let world = kestrel();
+    world.commit((0..20).map(|user| put(MEMBERS, user, 1, user)).chain([put(TEAM_PROJECTS, 1, 1, 7)]));
+    let serve = world.serve(Config::default()).await;
+    let window = |user| format!("{} ORDER BY id LIMIT 5", visible_to(user));
+    let mut clients = Vec::new();
+    for filter in (0..20).flat_map(|user| [visible_to(user), window(user), format!("id <> {user}")]) {
+        clients.push((live(&serve, &filter).await, filter));
+    }
+    let left_at = world.commit([]);
+    world.commit([put(TASKS, 70, 7, 0)]);
+    sleep(SECOND).await;
+
+    world.0.lock().reads = 0;
+    world.0.lock().begin_incarnation(NEXT);
+    world.commit([put(TASKS, 71, 7, 0)]);
+    sleep(SECOND).await;
+    for (mut former, filter) in clients {
+        assert!(matches!(former.next().await, Err(Refusal::Unavailable(_))));
+        let subscription = serve.subscribe(&shape("tasks", &filter)).await.unwrap();
+        assert_eq!(subscription.incarnation(), NEXT);
+        let chunk = subscription.follow(left_at).next().await.unwrap();
+        assert_eq!((chunk.events.len(), chunk.current), (2, true));
+    }
+    assert_eq!(world.0.lock().reads, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_answered_under_the_former_handle() {
+    let world = kestrel();
+    let left_at = world.commit([]);
+    world.commit([put(TASKS, 70, 7, 1)]);
+    let serve = world.serve(Config::default()).await;
+    let former = serve.subscribe(&shape("tasks", "assignee = 1")).await.unwrap();
+    former.hydrate().await.unwrap();
+    world.0.lock().delay = Some(Box::new(|| SECOND));
+    let mut feed = former.follow(left_at);
+    let (mut changes, mut rows) = (pin!(feed.next()), pin!(former.first_sync(former.head(), None)));
+    assert!(poll!(&mut changes).is_pending() && poll!(&mut rows).is_pending());
+    sleep(SECOND / 2).await;
+
+    world.0.lock().begin_incarnation(NEXT);
+    world.commit([put(TASKS, 71, 7, 1)]);
+    assert!(matches!(changes.await, Err(Refusal::Unavailable(_))));
+    assert!(matches!(rows.await, Err(Refusal::Unavailable(_))));
+    assert!(former.hydrate().await.is_err() && former.follow(former.head()).now().await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_past_the_end_of_the_incarnation_keeps_nothing() {
+    let world = kestrel();
+    let serve = world.serve(Config::default()).await;
+    let _feed = live(&serve, &visible_to(1)).await;
+    let last = world.commit([]);
+    world.commit([]);
+    sleep(SECOND).await;
+    world.0.lock().begin_incarnation_after(last, NEXT);
+    sleep(SECOND).await;
+    assert_eq!(serve.status().subscriptions, 0);
+}
