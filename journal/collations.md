@@ -38,7 +38,7 @@ That is why the released binary is not static.
 
 ## When the order changes
 
-Postgres changes its libraries only by restarting, and a restart begins an incarnation, which ends every subscription anyway. So the source is asked once for each collation and incarnation, and nothing has to watch for a change.
+Postgres changes its libraries only by restarting, and a restart begins an incarnation, which ends every plan that relied on a report. So the source is asked once for each collation and incarnation, and nothing has to watch for a change.
 An order's identity, which includes the version and a hash of the sorted sample, is part of a plan's digest and so of the handle. After an upgrade of the source's library, exactly the clients that order text refetch.
 The order of bytes adds nothing to the digest, so that all other handles survived this change.
 

@@ -70,6 +70,6 @@ The profile is flat: its largest entry is the allocator, at 6%.
 | option | why it was not built |
 |---|---|
 | Give an open stream its new handle in a comment, as after a change of access paths | Electric's client ignores comments. That is harmless for access paths, where either handle resumes. Here it would come back with the old incarnation and an offset past that incarnation's end, which is exactly how a client of a lost history looks. It would have to refetch. |
-| End the responses, but keep the subscriptions, views and windows | This is the one to try. It would save the stores' reads, though not the requests. But a subscription's handle, its cached collations and its reads all rely on its ending with the incarnation, so each needs a new argument and a planted bug. It could save at most 0.5 s of round B's 1.2 s. |
+| End the responses, but keep the subscriptions, views and windows | It has [since been built](bugs/resumes-after-a-promotion.md). It would save the stores' reads, though not the requests. But a subscription's handle, its cached collations and its reads all rely on its ending with the incarnation, so each needs a new argument and a planted bug. It could save at most 0.5 s of round B's 1.2 s. |
 
 **So the 2 s holds only for a cluster with processor time to spare**, and was measured only at this size. A cluster that is already behind may not recover while the load lasts, as round E shows.

@@ -67,3 +67,5 @@ By reading alone: a failover behind one address, or among the hosts of one URL, 
 
 The tests of promotions often waited 25 s for the slot's copy, and could wait longer. The testbed logged a snapshot inside its own transaction, which does not move the slot's `catalog_xmin`.
 That was left to Postgres's own snapshot every 15 s, while the standby doubled its pause between tries. The snapshot now has a statement of its own.
+
+A fifth reading, which ran nothing, found that both changes hold. A refusal can only turn a claim to be the successor into no claim. The testbed waits for the same copy of the slot as before, so it is as strict.

@@ -73,3 +73,8 @@ The argument against a hash holds for SSE. These other ways were weighed, and no
 
 Long polls and channels could be made exact without an index of all commits. The offset would name the client's own last transaction, by position, id and time, and a resume would read from just before it and compare.
 That needs a new offset, the ids and times in the store's answers, and another rule for a shape whose last change is past retention. It leaves SSE as it is, so it was not built.
+
+## Fourth reading
+
+It read the two mends, ran nothing, and broke neither. `settled` is read before the incarnation's row commits, so every history that has the name agrees up to there. It is not saved, so each leader that takes over inside a backlog may begin one more incarnation.
+The commit every 30 s leaves half of the minute for a slow one. A subscriber whose publisher's clock is over a minute ahead hides gaps of that length, like a clock that jumps ahead.

@@ -1,4 +1,4 @@
-# After a promotion, changes are late while everybody resumes (open)
+# After a promotion, changes are late while everybody resumes (partly fixed)
 
 ## How it showed
 
@@ -6,15 +6,36 @@ Seeds 9101 and 9102 of the campaign had changes up to 7 s late after a promotion
 
 ## Cause
 
-This is from reading the code. The late clients do not wait behind others: each waits for its own resume. A promotion begins an incarnation, which ends every subscription (`plan_ending`). That closes every plan, and with it the views, the margins of
-windows and the list of empty groups. Each client is then planned again, has its views loaded and its window read, and catches up in a cohort at the priority of a resume. [No one step is slow](../promotions.md#the-resumes-that-follow-a-promotion),
-and the delay follows the processor time that is free.
+The late clients do not wait behind others: each waits for its own resume. A promotion begins an incarnation, which ended every subscription (`plan_ending`). That closed every plan, and with it the views and the margins of
+windows. Each client was then planned again, had its views loaded and its window read, and caught up in a cohort at the priority of a resume. [No one step is slow](../promotions.md#the-resumes-that-follow-a-promotion),
+and the delay follows the processor time that is free. In the test below, 60 clients that came back one after another cost 106 reads of the store.
 
 ## Fix
 
-None has been tried. When the new incarnation continues the old one up to the node's frontier, the views are still right, and could be kept for the plans that come back. That needs a proof that no collation or arrangement has changed with the server,
-and a mistake in it would give wrong answers.
+The engine keeps a plan if the new incarnation includes all that the node has applied. Its views and windows are then as right as the rows that its clients keep, and for the same reason.
+A read that is under way names a position which both incarnations have, so its answer holds too.
+
+Clients still need a new handle. So the serve role ends the part of each subscription that clients hold, and gives its tail to a new one (`Shared::hand_over`), before it carries out any effect of that batch.
+An answer to a request of the former part is refused. A client that comes back to the same node finds its subscription live, and what it missed in the tail. Those 60 clients now cost no read.
+
+**What is left.** A plan that relied on the source's report of a collation still ends, since the new server may sort in another way. Every client still reconnects, and one that comes to a node which lacks its subscription resumes as usual.
+Left to try: keep such a plan out of reach until the source has given the same report again. That needs a proof that no other plan shares a view with it meanwhile.
+
+Both seeds were run with the fix at a smaller size, with everything on 4 cores of a machine whose load average was 90 to 200. Neither passed, and neither has been run with it at full size, or without it at this size.
+Both had `--overlap 1 --handovers 0 --only Promote --without Behind --any-load`.
+
+| run | verdict |
+|---|---|
+| `--seed 9101 --faults 6 --subscriptions 1500 --commits 200` | The sixth promotion did not count as recovered within a minute, and the run was stopped before it had given the reason or judged the record. The record shows no client that was stuck. |
+| `--seed 9102 --faults 4 --subscriptions 600 --commits 50` | No wrong answer and no refetch in 371,385 states, but 24 deliveries were late, and the slowest took 5.9 s. The three that the verdict prints are of windows that order text. |
+
+## Cost
+
+None is known. A subscription whose clients do not come back stays until it has been idle for the usual time.
 
 ## Tests
 
-The two seeds, which are too long for CI.
+- `serve`: the tests in `incarnations.rs`, of which `known_issue_a_shape_that_orders_text_is_rebuilt_after_a_promotion` is expected to fail.
+- `query`: `a_plan_knows_whether_it_relies_on_how_the_source_sorts`.
+- `end_to_end`: `nodes_with_different_libraries_never_give_one_handle_different_answers` restarts Postgres with another library.
+- The two seeds, which are too long for CI.

@@ -125,8 +125,8 @@ impl From<Refusal> for Rejection {
 }
 
 /// Finds the client's subscription and the handle under which it may continue, and has `respond` answer
-/// from them. A subscription ends with the source's incarnation. If that happens while `respond` waits, the
-/// client is admitted again, since it usually needs nothing but a new handle.
+/// from them. For its clients, a subscription ends with the source's incarnation. If that happens while `respond`
+/// waits, the client is admitted again, since it usually needs nothing but a new handle.
 pub async fn admit<T, Response: Future<Output = Result<T, Refusal>>>(
     serve: &Serve,
     shape: &Shape,

@@ -75,3 +75,18 @@ async fn a_node_that_is_past_the_end_of_the_incarnation_keeps_nothing() {
     sleep(SECOND).await;
     assert_eq!(serve.status().subscriptions, 0);
 }
+
+/// The source may sort in another way now, and the node does not wait to be told that it does not.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "its views were loaded again")]
+async fn known_issue_a_shape_that_orders_text_is_rebuilt_after_a_promotion() {
+    let world = kestrel();
+    let serve = world.serve(Config::default()).await;
+    let filter = format!("{} AND 'a' COLLATE \"ucs_basic\" < 'b'", visible_to(1));
+    let _feed = live(&serve, &filter).await;
+    world.0.lock().reads = 0;
+    world.0.lock().begin_incarnation(NEXT);
+    sleep(SECOND).await;
+    live(&serve, &filter).await;
+    assert_eq!(world.0.lock().reads, 0, "its views were loaded again");
+}

@@ -11,6 +11,7 @@ use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
+use sv_model::collation::{CollationId, CollationReport};
 use sv_model::*;
 use sv_ports::Outage;
 use sv_ports::*;
@@ -233,6 +234,11 @@ impl Ingest for World {
 
     async fn delete_shape(&self, table: TableId, query: Option<u64>) -> Result<Position, IngestError> {
         Ok(self.0.lock().publish(|database| database.delete_shape(table, query)))
+    }
+
+    async fn collation(&self, _: SourceHistory, _: CollationId) -> Result<CollationReport, IngestError> {
+        let (rules, version, sample_order) = Default::default();
+        Ok(CollationReport { collation: Collation::libc("C"), rules, version, sample_order })
     }
 
     async fn head(&self) -> Result<Position, IngestError> {
