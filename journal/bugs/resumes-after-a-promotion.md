@@ -21,13 +21,14 @@ An answer to a request of the former part is refused. A client that comes back t
 **What is left.** A plan that relied on the source's report of a collation still ends, since the new server may sort in another way. Every client still reconnects, and one that comes to a node which lacks its subscription resumes as usual.
 Left to try: keep such a plan out of reach until the source has given the same report again. That needs a proof that no other plan shares a view with it meanwhile.
 
-Both seeds were run with the fix at a smaller size, with everything on 4 cores of a machine whose load average was 90 to 200. Neither passed, and neither has been run with it at full size, or without it at this size.
+Both seeds were run with the fix at a smaller size, with everything on 4 cores of a machine whose load average was 90 to 200. Neither passed, and neither has been run with it at full size.
 Both had `--overlap 1 --handovers 0 --only Promote --without Behind --any-load`.
 
 | run | verdict |
 |---|---|
 | `--seed 9101 --faults 6 --subscriptions 1500 --commits 200` | The sixth promotion did not count as recovered within a minute, and the run was stopped before it had given the reason or judged the record. The record shows no client that was stuck. |
-| `--seed 9102 --faults 4 --subscriptions 600 --commits 50` | No wrong answer and no refetch in 371,385 states, but 24 deliveries were late, and the slowest took 5.9 s. The three that the verdict prints are of windows that order text. |
+| `--seed 9102 --faults 4 --subscriptions 600 --commits 50` | No wrong answer and no refetch in 371,385 states, but 24 deliveries were late, by up to 5.9 s. The three that the verdict prints are of windows that order text. The slowest were of a few shapes of `articles`, just after a node had warned that one such was already 5 s late. |
+| The same, with an earlier build | Its first promotion did not count as recovered within a minute. Other tests took the same cores for the last 17 s of that, so it is no measurement. |
 
 ## Cost
 
