@@ -22,7 +22,7 @@ A handle's size in memory for each event stream and each shape of a channel.
 
 ## Second reading
 
-After a refetch that left the shape as it was, a subset's `.upserts` made the new handle equal to the expired one. The next handle now gets a new salt whatever that ending was
+After a refetch that left the shape as it was, a subset's `-upserts` made the new handle equal to the expired one. The next handle now gets a new salt whatever that ending was
 (`after_a_refetch_a_subset_does_not_give_back_the_expired_handle`).
 
 ## Tests that changed

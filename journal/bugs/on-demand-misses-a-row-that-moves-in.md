@@ -10,7 +10,7 @@ The update had only the changed columns, and the client had never loaded the row
 
 ## Fix
 
-A subset's reply adds `.upserts` to the handle of a client with `log=changes_only` and the default replica. Every update is then sent to it as an insert of the whole row, over HTTP and on a channel.
+A subset's reply adds `-upserts` to the handle of a client with `log=changes_only` and the default replica. Every update is then sent to it as an insert of the whole row, over HTTP and on a channel.
 A refusal would have stopped every such application, including those that work. A client that follows changes and loads no subset is not affected.
 
 **No stream can both do that and never insert a key that the client holds.** Take two clients at one offset, each of which has loaded the subset `project = 7`. One has also loaded `project = 6`. A task moves from 6 to 7.
@@ -23,11 +23,11 @@ An application that needs updates to stay updates sets `replica: 'full'`.
 
 ## Cost
 
-Such a client is sent whole rows, and no longer sees the operation `update`. Its handle changes at its first subset, so its shape joins its channel again. An older node drops the ending, until the next subset.
+Such a client is sent whole rows, and no longer sees the operation `update`. Its handle changes at its first subset, so its shape joins its channel again. An older node cannot read such a handle, so the client refetches whenever it passes from a new node to an old one.
 
 ## Tests
 
-`after_a_subset_an_update_comes_as_the_whole_row`, in `protocol/subsets.rs`.
+`after_a_subset_an_update_comes_as_the_whole_row`, in `protocol/subsets.rs`, and `a_node_that_knows_no_upserts_cannot_read_a_handle_that_takes_them`, in `handle.rs`.
 
 ### Tests that changed
 
@@ -39,3 +39,8 @@ Such a client is sent whole rows, and no longer sees the operation `update`. Its
 Upserts on a channel work, and now have a test. By reading, TanStack DB turns an insert of a key that it has synced into an update, and so does its persistence for rows that it has loaded from disk.
 A client of your own that loads subsets must accept an insert of a key that it holds. It had to before, after a subset that was read ahead. The checker still compares each whole row, and refuses an insert that no commit caused.
 A third reader checked the proof against TanStack DB's source, and found no way round it.
+
+## Mixed builds
+
+The ending was first the note `.upserts`. By reading, `6a90f99` ignores all after a dot and answers with the plain handle. After one request to such a node, even new nodes sent the client partial updates, until its next subset.
+That was a wrong answer, so the ending no longer has a dot. The old build fails to decode it, and gives a 409. The test repeats that build's decoding, and no old binary was run.

@@ -18,8 +18,9 @@ const BYTES: usize = 61;
 /// A handle can be followed by this character and a note, such as a [`Start`](crate::start::Start).
 const NOTE_SEPARATOR: char = '.';
 
-/// The note for [`Handle::takes_upserts`]. Such a handle needs no other note.
-const UPSERTS: &str = "upserts";
+/// The ending for [`Handle::takes_upserts`]. It is no note, since a node that knows no upserts ignores those, and would
+/// send updates of rows that the client lacks. It cannot read this handle, and so orders a refetch.
+const UPSERTS: &str = "-upserts";
 
 /// It ends the handle of a client that may have rows from beyond its offset, after any note.
 const PROVISIONAL: &str = ".ahead";
@@ -46,9 +47,10 @@ pub fn note(text: &str) -> Option<&str> {
 }
 
 pub fn parse(text: &str) -> Option<Handle> {
-    let takes_upserts = note(text) == Some(UPSERTS);
     let format = if Lift::in_handle(text).is_none() { FORMAT } else { LIFTED_FORMAT };
     let text = text.split_once(NOTE_SEPARATOR).map_or(text, |(handle, _)| handle);
+    // A plain handle's last character has only two bits, so it never ends like this.
+    let (text, takes_upserts) = text.strip_suffix(UPSERTS).map_or((text, false), |text| (text, true));
     let mut bytes = [0; BYTES];
     let length = BASE64_URL_SAFE_NO_PAD.decode_slice(text, &mut bytes).ok()?;
     let mut bytes = &bytes[..];
@@ -67,7 +69,7 @@ pub fn parse(text: &str) -> Option<Handle> {
 }
 
 pub fn text(handle: Handle) -> String {
-    if handle.takes_upserts { text_with_note(handle, UPSERTS) } else { encode(FORMAT, handle) }
+    encode(FORMAT, handle) + if handle.takes_upserts { UPSERTS } else { "" }
 }
 
 fn encode(format: u8, handle: Handle) -> String {
@@ -82,4 +84,20 @@ fn encode(format: u8, handle: Handle) -> String {
     bytes.put_u32(handle.salt);
     bytes.put_u64(handle.paths);
     BASE64_URL_SAFE_NO_PAD.encode(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An earlier build decodes all that comes before the first note, and wants exactly a handle's bytes.
+    #[test]
+    fn a_node_that_knows_no_upserts_cannot_read_a_handle_that_takes_them() {
+        let handle = Handle { takes_upserts: true, ..parse(&format!("Aw{}", "A".repeat(80))).unwrap() };
+        for text in [text(handle), provisional_text(handle)] {
+            assert_eq!(parse(&text), Some(handle));
+            let decoded = BASE64_URL_SAFE_NO_PAD.decode(text.split(NOTE_SEPARATOR).next().unwrap());
+            assert_ne!(decoded.map(|bytes| bytes.len()), Ok(BYTES));
+        }
+    }
 }
