@@ -20,6 +20,8 @@ Streams are counted one by one where their requests come in and are answered, so
 - While a stream runs its listeners or backs off, an abort reaches the signal of its last request. An abort ends it at once, even if its request never settles. **No clock ends a stream that may have rows.**
 - A stream whose subset was read at another position leaves, and joins again over HTTP, where a node checks its provisional offset. It is at no checkpoint before that position.
 - A stream that is paused and resumed while its listener runs has two loops, and both must ask. The second is known by its `cursor`, and is dropped at the next request that is not live.
+- Each `cursor` that the package gives names its stream, and Electric's client sends it back. So a stream's loops are told from other streams of its shape. After a 409, the old loop is known by its `cache-buster`.
+- A loop that outlasts a pause can ask in the new loop's name. So after a pause that ended no request, a live request is first given an empty response, once for each such loop and once after each later delivery of changes. The client handles that after all earlier ones.
 - A stream with a `.lift` handle joins the channel like any other. The node lifts its changes, and the package lifts each checkpoint's position.
 
 ## What no fix can tell apart
@@ -41,6 +43,7 @@ Only a stream that has never had rows is forgotten, since it shows nothing at an
 - After a stream with rows has stopped in one of those states, or has failed in its own code, the default `onCheckpoint` is silent until the app calls `forget`. A first sync that is refused costs 3 s, or 34 s after a 401.
 - An entry on a channel has a new field, `lifts`. An older node tells such a shape to refetch.
 - A stream with `liveSse` holds up the channel for up to 0.6 s after each first sync, and Electric's client prints a warning. A client that never falls back to long polls gets a 400.
+- Once a stream has been paused between two requests, its listeners are given one more `up-to-date` after each delivery of changes.
 - A subset that is read ahead costs one more request.
 
 ## Tests
@@ -62,7 +65,18 @@ A third reader found the silences of a lifted stream and of two loops. Those men
 ## Reading of the end of the timeout
 
 Real streams ran on channels of a real node, with random subsets, pauses, slow listeners, slow headers and refetches. None of them ever stopped, yet 6 of 56 pages ended with a stream absent for good. Five had two streams of one shape, and the other had a second loop that began during a refetch.
-A loop that a pause has ended then makes the same calls as another stream that is still paused, so this stays open, with a `known_issue_`. It tears nothing, and `forget` ends it. A `pglite-sync` that retries a refusal leaves such a stream too.
+A loop that a pause has ended then makes the same calls as another stream that is still paused, until the cursor named its stream. A `pglite-sync` that retries a refusal leaves such a stream too.
 One more way is mended: a stream that asked for events with a marked handle was taken for a new one at its next request.
 A real PGlite with a lifted handle kept up on a channel through a restart of the node, a `TRUNCATE`, new credentials and being opened again.
 The changed stories are as strict. The hanging stream is now aborted with a reason of the app's own, which takes the same path as none.
+
+## Naming the stream in the cursor
+
+Real streams ran against the stand-in for a node, with random pauses, subsets, slow listeners, slow headers, a refetch and two streams of one shape. Before, 67 of 320 pages ended silent and 4 were torn.
+With the name, 3 of 320 ended silent, and 1 was torn by a loop that had outlasted a pause. With the empty responses too, 3 of 1,120 ended silent, all with two streams and a refetch, and none was torn. In 3 others a stream ended with an error, which was not looked into. The stories are in `package-restarts.mjs`.
+
+What is left:
+
+- **A `pglite-sync` that retries a refusal** forgets its handle, offset and cursor. It makes the calls of a new stream beside one whose `onError` is still running, with old rows. To forget the refused one would tear that page's checkpoints, so it stays absent. This is the `known_issue_`.
+- **A client sends no cursor until it is up to date.** A second loop that begins between two pages is taken for a new stream, and so can one be in a refetch of a shape with two streams. That can silence the listener, and `forget` ends it.
+- By reading, one empty response covers one stray loop whose headers take longer than a checkpoint. Two of them that ask within one later delivery could still tear it. No run has shown that.

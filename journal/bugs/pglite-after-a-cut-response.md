@@ -29,11 +29,11 @@ By step 3 every fix has this fault, and would bring it to each first sync of eac
 A refetch that is really needed has that fault too, with any server. [The documentation](../../docs/compatibility.md#responses-that-are-cut-short) says so.
 
 The cure is to keep the error from the library. A channel's `fetchClient` does that, and so do the four lines in the documentation, which are the script's control.
-The same `onError` loses changes after a refusal, such as a 401. The package has seen that refusal, so it answers the next first request for the shape with a 409. It first asks a node from where the refused stream was, so that the new handle has any [lift](pglite-ignores-a-restore.md) that it needs.
+The same `onError` loses changes after a refusal, such as a 401. The package has seen that refusal, so it answers the next first request for that table with a 409, since `onError` may have changed the other parameters. It first asks a node from where the refused stream was, so that the new handle has any [lift](pglite-ignores-a-restore.md) that it needs.
 
 ## Cost
 
-With the package, a new stream makes one more request and refetches once if one of the same shape has been refused since it had rows. The refused one stays absent from checkpoints until the app calls `forget`.
+With the package, a new stream makes one more request and refetches once if one of the same table has been refused since it had rows. The refused one stays absent from checkpoints until the app calls `forget`.
 
 ## Tests
 
@@ -48,3 +48,19 @@ For a refetch that is really needed the same response would close the gap, since
 
 **The package's 409 lost the lift, which is mended.** A PGlite that had been lifted after a restore, and then retried a 401, ignored every later change. It now keeps up, also if the 401 comes at its first request after the restore.
 Each retry that was refused again also left one more absent stream, for good. Both have stories in `package.mjs`.
+
+## Closed between two transactions
+
+**In the package, a new stream that begins at a page's offset is now given a 409.** The package sees every request, so it can tell that stream from one that has had the earlier pages. A node cannot, since their requests are the same.
+With it, the script that lost rows ends with all 10,000. `package-restarts.mjs` has the story.
+
+**The one response with `must-refetch` and every row was designed, and rejected after reading `pglite-sync`.** A 409 with an empty body would do it, since only the old client passes that body on, and it resets its schema too.
+But with `syncShapesToTables`, the early `must-refetch` is what stops the commits. Without it, each change of another shape commits up to the refetching shape's old position, and saves that other shape's newer offset. The gap would last for the whole refetch, with no busy database.
+
+**The rest is not about refetches.** Every transaction of `pglite-sync` saves the offset that the stream has when it runs. If two are waiting, the first saves the second's offset, and closing between them loses what the second had.
+That is so for two ordinary changes (`operations/pglite-loses-a-change-if-closed-while-busy`), and for a `must-refetch` and the last page. The library asks for more without waiting for its transaction, so its requests are those of one that has written everything.
+Only a refetch at every opening would be safe, and the request at an opening is that of any client which resumes.
+
+## Third reading
+
+The package's 409 was read against a failed first try, two refused streams and a lifted handle, and held. It missed a retry whose `onError` returns new parameters, such as a token. That is mended, with a story.

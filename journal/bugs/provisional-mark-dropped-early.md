@@ -27,7 +27,7 @@ One whose stream began first, and that has never had a 409, still refetches. Giv
 ## Cost
 
 A client refetches if it reads a subset ahead, or its first one, with a handle from before a restart of Postgres. The response after such a subset can be longer than a page.
-It waits for one shared query on Postgres, and is a 503 while Postgres or all ingesters are down. A proxy that drops an empty header makes Electric's client fail a subset that it sends by POST. An older node ignores the mark on a handle, and `.upserts` before it.
+It waits for one shared query on Postgres, and is a 503 while Postgres or all ingesters are down. A proxy that drops an empty header makes Electric's client fail a subset that it sends by POST. An older node ignores the mark on a handle, and gives a 409 for one that takes upserts.
 
 ## Tests
 
@@ -53,5 +53,12 @@ Electric's client then had the new handle with that reply's rows and offset, and
 Such an offset now has a hash of its handle, and is refused with any other (`the_offset_of_a_reply_with_no_handle_is_refused_under_any_other`). An earlier build reads the offset and ignores the hash.
 
 Electric's client read subsets by GET and POST through the test bed's HAProxy and nginx, with long polls, events and a channel. Both proxies passed the empty headers on, and no client refetched or had a wrong row.
-Mixed builds were only read. A node from between the addition of `.upserts` and this mark drops both from a marked handle, so its client can miss a row that moves in, until its next subset. No such build was released.
+Mixed builds were only read. An older node dropped the ending for upserts, which is [mended](on-demand-misses-a-row-that-moves-in.md#mixed-builds).
 The changed tests are as strict, and the checker's excuse is narrower. It takes a reply for read ahead by its position, so it would report the needless refetch of a client that names no expired handle.
+
+## Reading of the hash
+
+By reading, the hash holds for a marked handle, an event stream, a stale subset that gives its offset back, and an offset of an earlier build.
+**It helps only if the stream sends that offset, and usually it does not.** A 409 ends the subset's pause, so the stream is waiting for a response when the reply comes, and that response replaces the offset. The reply's rows stay.
+The stream then makes exactly the requests of one that never had the reply, and the reply was right when it was read. So no node can mend this, and a handle in the reply would be replaced in the same way.
+The package sees both, and now fails such a subset with a 400. Without it this is a known issue. Both have stories in `package-restarts.mjs`, against a stand-in for a node.

@@ -4,37 +4,17 @@
 //   node package.mjs SETTING_JSON
 
 import assert from "node:assert/strict"
-import { after, mock, test } from "node:test"
+import { mock } from "node:test"
 import { setImmediate as nextTask } from "node:timers/promises"
 import { setFlagsFromString } from "node:v8"
 import { runInNewContext } from "node:vm"
-import { Gate, Page, passTime, token } from "./package-page.mjs"
+import { Gate, passTime, token } from "./package-page.mjs"
+import "./package-restarts.mjs"
+import { HOUR, assertPresent, exitAtEnd, story } from "./package-story.mjs"
 import { until } from "./until.mjs"
-
-const setting = JSON.parse(process.argv[2])
-const { createChannel } = await import(setting.package)
-const HOUR = 3_600_000
-let failures = 0
 
 setFlagsFromString("--expose-gc")
 const collectGarbage = runInNewContext("gc")
-
-/** Whatever else a test shows, the default listener must never see two streams at different versions. */
-function story(name, tell, options) {
-  if (setting.knownIssue ? !name.startsWith(`known issue: ${setting.knownIssue}`) : name.startsWith("known issue")) return
-  test(name, async () => {
-    const page = new Page(createChannel, options)
-    try {
-      await tell(page)
-      assert.deepEqual(page.torn, [], "a checkpoint was torn")
-    } catch (error) {
-      failures++
-      throw error
-    } finally {
-      page.close()
-    }
-  })
-}
 
 for (const transport of ["websocket", "sse"]) {
   story(`another user's token is given none of the old user's changes, over ${transport}`, async (page) => {
@@ -414,18 +394,6 @@ story("a stream is absent for as long as its onError takes", async (page) => {
   await page.agrees()
 })
 
-/** Fails if the default listener hears of none of many checkpoints, although the stream has their rows and asks for more. */
-async function assertPresent(page, followed, message) {
-  for (let commits = 0; commits < 20; commits++) {
-    page.node.commit()
-    const { version } = page.node
-    await until("its rows", () => followed.version === `${version}` && page.last?.position >= version)
-    await page.settle()
-    if (page.agreed >= version) return
-  }
-  assert.fail(message)
-}
-
 story("a lifted stream is at every checkpoint, and is shown positions of its own", async (page) => {
   page.node.version = 8
   page.follow("a")
@@ -440,37 +408,6 @@ story("a lifted stream is at every checkpoint, and is shown positions of its own
   assert.equal(page.node.requests.length, 2)
 }, { patience: HOUR })
 
-/** Has a stream run two loops, and then pauses it, which ends one of them. */
-async function loseLoop(page, others) {
-  let setVisibility
-  const runtimeVisibility = { subscribe: (listener) => ((setVisibility = listener), () => {}) }
-  page.follow("a")
-  others.forEach((table) => page.follow(table))
-  const b = page.follow("b", { runtimeVisibility })
-  await page.agrees()
-  const gate = b.stall()
-  page.node.commit()
-  await gate.reached
-  page.node.commit()
-  await page.settle()
-  setVisibility("hidden")
-  setVisibility("visible")
-  await page.settle()
-  gate.open()
-  // Electric's client now runs two loops. The next pause ends both, and only one is begun again.
-  await until("two loops", () => (page.node.commit(), page.last.shapes.length === 3 + others.length))
-  setVisibility("hidden")
-  const { version } = page.node
-  await until("both end", () => (page.node.commit(), page.last.position >= version + 3))
-  setVisibility("visible")
-  await assertPresent(page, b, "a stream that was paused is still absent")
-}
-
-story("a stream that has come to run two loops is one again after its next pause", (page) => loseLoop(page, []))
-
-// The loop that has ended makes the same calls as another stream of the shape that is still paused.
-story("known issue: a second loop stays absent if the shape has another stream", (page) => loseLoop(page, ["b"]))
-
 // It makes the same calls as a stream that is still paused, and will come back.
 story("known issue: a stream that is aborted while it is paused stays absent", async (page) => {
   let setVisibility
@@ -484,5 +421,4 @@ story("known issue: a stream that is aborted while it is paused stays absent", a
   await assertPresent(page, a, "an aborted stream is still absent")
 })
 
-// Electric's client leaves timers running.
-after(() => setTimeout(() => process.exit(failures > 0 ? 1 : 0), 100))
+exitAtEnd()

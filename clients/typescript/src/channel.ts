@@ -172,6 +172,8 @@ export class Channel {
     const read = request.fetchWhole(this.#fetch)
     const streams = await this.#streams.duringSubset(request, read)
     const { response, readAt } = await read
+    // Its rows would be kept, since the stream's next response replaces the offset by which a node would know them.
+    if (this.#streams.overtaken.has(request)) return failure("the shape was refetched while this subset was read: ask again")
     for (const stream of readAt === undefined ? [] : streams) {
       if (BigInt(readAt!) > stream.readThrough) stream.readThrough = BigInt(readAt!)
       // It has rows from another position than its own. Over HTTP it learns when that has been reached, or undone.
@@ -182,6 +184,8 @@ export class Channel {
 
   /** Answers a stream that is not a member. */
   async #sync(stream: Stream, request: ShapeRequest): Promise<Response> {
+    // During a refetch, `pglite-sync` can save a page's offset without the rows before it.
+    if (stream.mayLackPages) return this.#orderRefetch(request)
     const former = this.#streams.placeBeforeRestart(request)
     if (former) return this.#orderRefetch(request.from(former.handle!, former.position ? `${former.position}_0` : "-1"))
     const outcome = await this.#catchUp(request)
@@ -244,6 +248,10 @@ export class Channel {
       this.#connection.start()
     }
     if (member.wantsToken) this.#sendToken(member)
+    if (request.isLive && member.stream.checks > 0) {
+      member.stream.checks--
+      member.prompt()
+    }
     // A request that is not live asks where the shape is now.
     if (!request.isLive && this.#isDelivered && this.#connection.isSettled) this.#deliver(member)
     this.#advance()

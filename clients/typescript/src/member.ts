@@ -127,20 +127,22 @@ export class Member {
   /** Gives the waiting stream all that is confirmed, which takes it to the position. If it throws, it has given nothing. */
   deliver(position: string) {
     const given = { handle: this.handle, position: shownTo(this.handle, position) }
-    const response = this.#responseAt(given, this.#confirmed.flat())
+    const changes = this.#confirmed.flat()
+    const response = this.#responseAt(given, changes)
+    if (changes.length > 0 && this.stream.mayHaveStrayLoop) this.stream.checks ||= 1
     ;[this.#given, this.#confirmed] = [given, []]
     this.#respond(response)
   }
 
-  /** Has the stream make another request, which is the only way to be given its latest token. */
+  /** Has the stream make another request, which brings its latest token, and shows that its listeners have finished. */
   prompt() {
     if (this.#answer && this.#given) this.#respond(this.#responseAt(this.#given, []))
   }
 
   #responseAt({ handle, position }: { handle: string; position: string }, changes: Message[]) {
     const headers: Record<string, string> = { "electric-handle": handle, "electric-offset": `${position}_0` }
-    if (this.request.isLive) headers["electric-cursor"] = position
-    else headers["electric-schema"] = this.#start.schema
+    headers["electric-cursor"] = `${position}.${this.stream.owner}`
+    if (!this.request.isLive) headers["electric-schema"] = this.#start.schema
     return messagesResponse([...changes, upToDate(position)], headers)
   }
 

@@ -66,6 +66,15 @@ export class ShapeRequest {
     return this.parameter("live") === "true"
   }
 
+  /** The stream's name in the `cursor` that a member was given. */
+  get owner() {
+    return this.parameter("cursor")?.split(".")[1]
+  }
+
+  get isBetweenPages() {
+    return /^\d+_p/.test(this.parameter("offset") ?? "")
+  }
+
   get wantsEvents() {
     return this.isLive && (this.parameter("live_sse") ?? this.parameter("experimental_live_sse")) === "true"
   }

@@ -52,6 +52,19 @@ export class Stream {
   isPaused = false
   /** A stream that is paused and resumed while its listeners run has two loops of requests, which each count as one. */
   isExtraLoop = false
+  /** Whether its last abort is sure to have left no loop behind, since it ended a request or was no pause. */
+  leftNoLoop = false
+  /**
+   * A loop that was not asking at a pause may go on, and ask in this one's name while the listeners have yet to finish. So
+   * this many live requests are first given an empty response, which Electric's client handles after all earlier ones.
+   */
+  checks = 0
+  /** Such a loop can take any time to make its headers, so from then on every delivery of changes is checked once. */
+  mayHaveStrayLoop = false
+  /** It is put in each `cursor`, which Electric's client sends back. So loops with one owner are sure to be of one stream. */
+  owner = ""
+  /** Whether it began between two pages of a sync, and has yet to be told to refetch. */
+  mayLackPages = false
 
   constructor(place: Place) {
     this.place = this.askedFrom = place
@@ -79,6 +92,11 @@ export class Stream {
     return isSamePlace(this.askedFrom, request.place) && (wasPaused || request.parameter("cache-buster") !== undefined)
   }
 
+  expectStrayLoops(count: number) {
+    this.checks += count
+    this.mayHaveStrayLoop = true
+  }
+
   has(signal: AbortSignal) {
     return this.signals.some((it) => it.deref() === signal)
   }
@@ -89,6 +107,8 @@ export class Streams {
   readonly #onAbort: (stream: Stream, hasEnded: boolean) => void
   readonly #all = new Set<Stream>()
   readonly #subsets = new Set<ShapeRequest>()
+  /** The subsets during which their stream may have refetched, by a loop that they did not pause. */
+  readonly overtaken = new WeakSet<ShapeRequest>()
   /** A request that is tried again has the same signal, and must not count as two streams when that is aborted. */
   readonly #watched = new WeakMap<AbortSignal, Place>()
 
@@ -102,11 +122,15 @@ export class Streams {
     const known = this.#identify(request)
     const stream = known ?? new Stream(request.place)
     const hasCursor = request.parameter("cursor") !== undefined
-    stream.isExtraLoop ||= !known && hasCursor
+    // A stream's first request has neither.
+    stream.isExtraLoop ||= !known && (hasCursor || request.parameter("cache-buster") !== undefined)
+    stream.mayLackPages ||= !known && request.isBetweenPages
+    stream.owner = request.owner ?? Math.random().toString(36).slice(2)
     stream.mayHaveRows ||= request.place.handle !== undefined
+    if (!request.isLive && (hasCursor || stream.isPaused) && !stream.leftNoLoop) stream.expectStrayLoops(1)
     this.#all.add(stream)
     Object.assign(stream, { request, place: request.place, signals: [], mayHaveMoved: false, isPaused: false })
-    stream.mayStartAgain = false
+    stream.mayStartAgain = stream.leftNoLoop = false
     ;[stream.askedFrom, stream.credentials] = [request.place, request.credentials]
     stream.isLive ||= request.isLive
     stream.hasCursor = hasCursor
@@ -120,21 +144,21 @@ export class Streams {
     return stream
   }
 
-  /**
-   * A pause ends all of a stream's loops, and one is begun again. If another is in fact running the listeners, they
-   * will have finished before this one makes a live request.
-   */
+  /** A pause ends those of a stream's loops that notice it, and one is begun again. That one answers for them all. */
   #dropOtherLoops(stream: Stream) {
-    const loops = [...this.#all].filter((it) => it.place.shape === stream.place.shape)
-    if (loops.filter((it) => !it.isExtraLoop).length > 1) return
-    for (const loop of loops) {
-      loop.isExtraLoop = loop !== stream
-      if (!loop.request) this.#end(loop)
+    const loops = this.#loopsOf(stream.place.shape)
+    const isAlone = countStreams(loops) <= 1
+    for (const loop of loops.filter((it) => !it.request && (isAlone || it.owner === stream.owner))) {
+      stream.expectStrayLoops(loop.checks + 1)
+      this.#end(loop)
     }
   }
 
   #end(stream: Stream) {
     this.#all.delete(stream)
+    // Which loops of a shape are the extra ones is not known, so its streams are never counted as too few.
+    const heir = this.#loopsOf(stream.place.shape).find((it) => it.isExtraLoop)
+    if (heir && !stream.isExtraLoop) heir.isExtraLoop = false
     this.#onAbort(stream, true)
   }
 
@@ -143,8 +167,19 @@ export class Streams {
   }
 
   #identify(request: ShapeRequest) {
+    const { owner } = request
+    if (owner === undefined) return this.#findAmong(this.#away, request)
+    const own = this.#away.filter((it) => it.owner === owner)
+    if (own.length > 0) return this.#findAmong(own, request) ?? own[0]
+    // A refetch gives each of a stream's loops an owner, and the stream keeps one of them. Any other is another stream's.
+    const loops = this.#loopsOf(request.place.shape)
+    const owners = new Set([owner, ...loops.map((it) => it.owner)])
+    return owners.size > countStreams(loops) ? this.#findAmong(loops.filter((it) => !it.request), request) : undefined
+  }
+
+  #findAmong(away: Stream[], request: ShapeRequest) {
     const [{ place, credentials }, { signal }] = [request, request.init]
-    const [away, hasHandle] = [this.#away, place.handle !== undefined]
+    const hasHandle = place.handle !== undefined
     const ofShape = away.filter((it) => it.place.shape === place.shape)
     const fits = (it: Stream) => !it.hasCursor || request.isLive || request.parameter("cursor") !== undefined
     const here = ofShape.filter((it) => fits(it) && isSamePlace(it.place, place))
@@ -160,12 +195,14 @@ export class Streams {
 
   /**
    * The place of a refused stream whose first request this may be. The old client in `pglite-sync` tries again like that,
-   * and tells its listeners nothing, so they would keep its old rows.
+   * and tells its listeners nothing, so they would keep its old rows. Its `onError` may have changed its parameters.
    */
   placeBeforeRestart(request: ShapeRequest) {
     const { shape, handle } = request.place
     const isFirst = handle === undefined && request.parameter("log") === "full"
-    return this.#away.filter((it) => isFirst && it.mayStartAgain && it.place.shape === shape).at(-1)?.place
+    const places = this.#away.filter((it) => isFirst && it.mayStartAgain).map((it) => it.place)
+    const ofTable = places.filter((it) => tableOf(it.shape) === tableOf(shape))
+    return ofTable.filter((it) => it.shape === shape).at(-1) ?? ofTable.at(-1)
   }
 
   /** Notes what a request has come to. It has no response if it failed. */
@@ -177,7 +214,8 @@ export class Streams {
     if (response && (response.ok || status === 409)) stream.place = request.placeAfter(response)
     stream.mayHaveRows ||= response?.ok === true
     stream.mayStartAgain = isRefused && request.place.handle !== undefined
-    if (status === 409) [stream.readThrough, stream.hasCursor] = [0n, false]
+    if (status === 409 && stream.hasCursor) this.#overtakeSubsets(request.place)
+    if (status === 409) [stream.readThrough, stream.hasCursor, stream.mayLackPages] = [0n, false, false]
     else if (response?.ok && stream.member) stream.hasCursor = true
     // A shape that the user may not have is soon forgotten, unless `onError` goes on asking for it.
     stream.refusals = isRefused && status !== 401 && !request.place.handle ? stream.refusals + 1 : 0
@@ -191,12 +229,21 @@ export class Streams {
     stream.signals.push(new WeakRef(signal))
   }
 
+  #overtakeSubsets({ shape, handle }: Place) {
+    if (!this.#loopsOf(shape).some((it) => it.isExtraLoop)) return
+    for (const subset of this.#subsets) {
+      const isOfStream = subset.place.shape === shape && subset.place.handle === handle
+      if (isOfStream && subset.parameter("log") === "changes_only") this.overtaken.add(subset)
+    }
+  }
+
   #noteAbort(signal: AbortSignal) {
     const [asking, place] = [[...this.#all].find((it) => it.request?.init.signal === signal), this.#watched.get(signal)!]
     const here = this.#away.filter((it) => isSamePlace(it.place, place))
     const stream = asking ?? here.find((it) => it.has(signal)) ?? here[0]
     if (!stream) return
     ;[stream.request, stream.isPaused] = [undefined, true]
+    stream.leftNoLoop = asking !== undefined || signal.reason !== "pause-stream"
     if (!PAUSES.includes(signal.reason)) return this.#end(stream)
     this.expect(stream)
     this.#onAbort(stream, false)
@@ -242,8 +289,7 @@ export class Streams {
         stream.expectedUntil = Infinity
         const advice = "If it has stopped for good, pass its entry in `absent` to `channel.forget`."
         // The rest of the URL may have a secret.
-        const { pathname, searchParams } = new URL(shape)
-        console.warn(`A stream of ${searchParams.get("table") ?? pathname} holds up \`onCheckpoint\`. ${advice}`)
+        console.warn(`A stream of ${tableOf(shape)} holds up \`onCheckpoint\`. ${advice}`)
       } else {
         this.#all.delete(stream)
       }
@@ -251,9 +297,22 @@ export class Streams {
     return { shapes, absent: [...absent] }
   }
 
+  #loopsOf(shape: string) {
+    return [...this.#all].filter((it) => it.place.shape === shape)
+  }
+
   get #away() {
     return [...this.#all].filter((stream) => !stream.request)
   }
+}
+
+function countStreams(loops: Stream[]) {
+  return loops.filter((it) => !it.isExtraLoop).length
+}
+
+function tableOf(shape: string) {
+  const { pathname, searchParams } = new URL(shape)
+  return searchParams.get("table") ?? pathname
 }
 
 function isSamePlace(one: Place, other: Place) {

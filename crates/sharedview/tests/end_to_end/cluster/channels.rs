@@ -85,9 +85,15 @@ fn known_issue_a_stream_that_is_aborted_while_it_is_paused_silences_the_default_
 }
 
 #[test]
-#[should_panic(expected = "a stream that was paused is still absent")]
-fn known_issue_a_second_loop_beside_another_stream_of_the_shape_silences_the_default_listener() {
-    tell_known_issue("a second loop");
+#[should_panic(expected = "a stream that has started again is still absent")]
+fn known_issue_a_stream_that_starts_again_after_a_refusal_silences_the_default_listener() {
+    tell_known_issue("a stream that starts again");
+}
+
+#[test]
+#[should_panic(expected = "rows from before a refetch were kept")]
+fn known_issue_without_the_package_a_subset_that_a_refetch_overtakes_is_kept() {
+    tell_known_issue("a subset that a refetch overtakes");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,0 +1,43 @@
+// Runs the stories of package.mjs, each on a page of its own.
+
+import assert from "node:assert/strict"
+import { after, test } from "node:test"
+import { Page } from "./package-page.mjs"
+import { until } from "./until.mjs"
+
+const setting = JSON.parse(process.argv[2])
+const { createChannel } = await import(setting.package)
+export const HOUR = 3_600_000
+let failures = 0
+
+/** Whatever else a test shows, the default listener must never see two streams at different versions. */
+export function story(name, tell, options) {
+  if (setting.knownIssue ? !name.startsWith(`known issue: ${setting.knownIssue}`) : name.startsWith("known issue")) return
+  test(name, async () => {
+    const page = new Page(createChannel, options)
+    try {
+      await tell(page)
+      assert.deepEqual(page.torn, [], "a checkpoint was torn")
+    } catch (error) {
+      failures++
+      throw error
+    } finally {
+      page.close()
+    }
+  })
+}
+
+/** Fails if the default listener hears of none of many checkpoints, although the stream has their rows and asks for more. */
+export async function assertPresent(page, followed, message) {
+  for (let commits = 0; commits < 20; commits++) {
+    page.node.commit()
+    const { version } = page.node
+    await until("its rows", () => followed.version === `${version}` && page.last?.position >= version)
+    await page.settle()
+    if (page.agreed >= version) return
+  }
+  assert.fail(message)
+}
+
+/** Call it after the last story. Electric's client leaves timers running. */
+export const exitAtEnd = () => after(() => setTimeout(() => process.exit(failures > 0 ? 1 : 0), 100))
