@@ -24,22 +24,28 @@ in `inferred`, so every later leader puts it at the same place. If the sequence 
 
 The triggers look for these signs before they replace or drop a baseline, so a later command does not remove them.
 
-**One case is still open.** A superuser changes a column with the triggers off and changes it back, and before any check a `VACUUM FULL` writes the row of a column that was added with a default, or a new owner that of a column with
-privileges. The catalog is then exactly as after the harmless command alone, since the versions in between are heap-only and have no index entries to count. Taking every such write for a doubt would end it. It would also make a table's clients
-refetch at its first `VACUUM FULL` after a new column, which we promise not to do, so it has not been done.
+A `VACUUM FULL` writes the row of a column that was added with a default, and `REASSIGN OWNED` that of a column with privileges. Either hid a change to the column that had been undone, since the visible catalog is then exactly as after
+the harmless command alone, and the versions in between are usually heap-only. But `currtid2` follows any version of a row to the visible one, so asking it of each place in a page lists the row's versions there (`column_versions.sql`).
+Those of such columns are remembered. A table is in doubt if one has gained more than one version, or has moved to another page more than once.
+
+**One case is still open.** If `pg_attribute` itself is rewritten too, as by a `VACUUM FULL` of the whole database, the remembered places say nothing, and the versions in between cannot be told from those that adding the column left.
+Taking that for a doubt would end it, but every table with such a column would then refetch at that vacuum, which we promise not to do. Old versions that Postgres has just removed can also still make up for the hidden ones, if those take
+exactly their places, or an old index entry's.
 
 ## Cost
 
 With the triggers off, a new default, `SET NOT NULL` or a `GRANT` on a column now makes every client refetch. So does a `GRANT` on a column from a snapshot that is older than the table's join. A join waits for an open `GRANT` on a column.
 
 A table's clients refetch needlessly if two announced commands overlap on one column, or if `ADD COLUMN` waits behind a command that writes the table's `pg_class` row, such as a `VACUUM FULL`, a `TRUNCATE` or another `ADD COLUMN`. All of a schema's tables do if it is renamed twice in a minute, or
-gets enough grants to fill two pages while another schema is made, renamed or dropped. A batch with a commit that is not visible yet takes a second call in a session that polls. None of this was timed.
+gets enough grants to fill two pages while another schema is made, renamed or dropped. A table also refetches if two of those harmless commands write one column's row before the engine looks, or if one does just as Postgres has removed only some of the row's old versions. A migration of such a column makes some 300 calls of
+`currtid2`. A batch with a commit that is not visible yet takes a second call in a session that polls. None of this was timed.
 
 ## Tests
 
 In `crates/postgres/tests/source/covered_up.rs`: `a_harmless_change_or_a_privilege_does_not_hide_an_undoing` and `a_command_that_it_overlaps_does_not_hide_a_removal`.
 For doubts: `a_command_that_writes_the_same_rows_does_not_hide_it`, `an_announced_command_before_it_does_not_hide_a_new_column`, `a_schema_that_is_renamed_and_renamed_back_costs_its_tables`, `nothing_that_comes_later_removes_a_doubt`,
-`every_leader_makes_a_table_in_doubt_leave_at_the_same_position` and `a_doubt_ends_the_history_if_it_is_not_known_what_was_passed_on`. `known_issue_a_vacuum_hides_a_change_to_a_column_that_was_undone` is expected to fail.
+`every_leader_makes_a_table_in_doubt_leave_at_the_same_position` and `a_doubt_ends_the_history_if_it_is_not_known_what_was_passed_on`. For a column's versions: `a_vacuum_or_a_new_owner_does_not_hide_an_undoing`.
+`known_issue_a_vacuum_of_the_catalog_hides_a_change_to_a_column_that_was_undone` is expected to fail.
 
 ## Second reading
 

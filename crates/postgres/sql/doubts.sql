@@ -89,6 +89,7 @@ BEGIN
       WHERE coalesce(files, ARRAY[storage]) <> ARRAY[relfilenode] AND (member <> f.root OR @name@.can_stop_logging()))
   SELECT ARRAY(SELECT unnest(tables) FROM schemas WHERE @name@.may_have_had_other_name(oid)
     UNION SELECT root FROM types WHERE @name@.count_unseen_rows('pg_type', 'oid', ARRAY[oid]) >= 2
+    UNION SELECT root FROM changed WHERE CASE WHEN object = root THEN @name@.has_hidden_column_version(root) END
     UNION SELECT root FROM rewritten WHERE is_unlogged OR @name@.has_had_unknown_file(member, known)) INTO doubted;
   RETURN doubted;
 END $$;
@@ -102,6 +103,9 @@ BEGIN
   UPDATE @name@.followed SET files = @name@.with_file(files, NULL, relfilenode) FROM pg_class c
     WHERE c.oid = member AND relpersistence = 'p' AND member IN (SELECT member FROM @name@.followed JOIN pg_class ON oid = member
       WHERE root = ANY (roots) AND files[1] <> relfilenode AND (member <> root OR @name@.can_stop_logging()) FOR UPDATE OF followed SKIP LOCKED);
+  -- The same versions must not put a table in doubt again once it is back.
+  UPDATE @name@.followed SET column_versions = @name@.current_column_versions(member) WHERE member IN (
+    SELECT member FROM @name@.followed WHERE member = ANY (found_now) AND column_versions IS NOT NULL FOR UPDATE SKIP LOCKED);
   WITH noted AS (DELETE FROM @name@.lapses WHERE doubted IS NOT NULL RETURNING doubted)
   SELECT ARRAY(SELECT unnest(found_now) UNION SELECT doubted FROM noted ORDER BY 1) INTO found_now;
   RETURN found_now;

@@ -38,6 +38,8 @@ ALTER TABLE @name@.followed ADD IF NOT EXISTS dead_links int, ADD IF NOT EXISTS 
   ADD IF NOT EXISTS links_since xid8, ADD IF NOT EXISTS links_listing jsonb;
 -- The last few files that a member is known to have had, for doubts.sql.
 ALTER TABLE @name@.followed ADD IF NOT EXISTS files oid[];
+-- What column_versions.sql compares a root with.
+ALTER TABLE @name@.followed ADD IF NOT EXISTS column_versions jsonb;
 -- For `check_partitions`. `since` is how far the WAL had come when the root joined, or when a later partition was
 -- prepared. A root's `former_members` are the partitions whose removal the triggers saw. See `remove_members`.
 ALTER TABLE @name@.followed ADD IF NOT EXISTS since int8, ADD IF NOT EXISTS former_members jsonb;

@@ -278,7 +278,8 @@ BEGIN
       IF TG_TAG IN ('GRANT', 'REVOKE', 'DROP OWNED', 'CREATE SCHEMA') THEN
         relations := relations || ARRAY(SELECT root FROM @name@.followed WHERE member = root AND CASE WHEN EXISTS (SELECT FROM pg_attribute a
             WHERE attrelid = root AND attnum > 0 AND CASE WHEN age(a.xmin) <= 0 THEN @name@.transaction_status(a.xmin) = 'in progress' END)
-          THEN premises IS NULL OR EXISTS (SELECT FROM @name@.deviations(root, premises)) END);
+          THEN premises IS NULL OR EXISTS (SELECT FROM @name@.deviations(root, premises))
+            OR EXISTS (SELECT FROM @name@.rewritten_columns(root)) END);
       END IF;
       -- A temporary table is not followed, but it can be the child of one that is.
       relations := relations || ARRAY(SELECT inhparent FROM pg_event_trigger_ddl_commands() JOIN pg_inherits ON inhrelid = objid

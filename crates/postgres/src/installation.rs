@@ -25,6 +25,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("../sql/inference.sql"),
     include_str!("../sql/dead_rows.sql"),
     include_str!("../sql/doubts.sql"),
+    include_str!("../sql/column_versions.sql"),
     include_str!("../sql/temporary.sql"),
     include_str!("../sql/reads.sql"),
     include_str!("../sql/repair.sql"),
