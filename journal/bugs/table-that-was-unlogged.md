@@ -25,3 +25,7 @@ a partitioned one, refetch if it is rewritten twice before the engine looks, or 
 ## Tests
 
 In `crates/postgres/tests/source/passing.rs`: `a_table_that_was_unlogged_for_a_while_leaves`. In `covered_up.rs`: `a_table_or_a_partition_that_was_unlogged_for_a_while_leaves`.
+
+## Second reading
+
+The count of rewrites was read, and nothing was found. No new case was run.

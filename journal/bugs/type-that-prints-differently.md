@@ -30,3 +30,7 @@ Other extensions' base types cannot be synced, including those of `isn`, whose h
 
 In `crates/postgres/tests/source/printing.rs`: `a_new_output_function_or_version_rewrites_the_column` and `a_new_output_function_is_noticed_with_the_triggers_off`. The refusal is in
 `a_column_is_refused_unless_the_code_that_prints_it_is_known`.
+
+## Second reading
+
+It held. `the_types_of_common_extensions_are_not_refused` adds `hstore` and `cube`, and domains and arrays over the listed types. The names of pgvector's and PostGIS's libraries were only compared with the pattern.

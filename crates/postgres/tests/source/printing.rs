@@ -12,6 +12,7 @@ on_each_version!(
     a_new_output_function_or_version_rewrites_the_column,
     a_new_output_function_is_noticed_with_the_triggers_off,
     a_column_is_refused_unless_the_code_that_prints_it_is_known,
+    the_types_of_common_extensions_are_not_refused,
 );
 
 /// The type is stored as an `int4`. It belongs to an extension that every server has.
@@ -78,5 +79,16 @@ async fn a_column_is_refused_unless_the_code_that_prints_it_is_known(options: Po
     assert_eq!(follower.news().await?, ["Columns([1])"]);
     assert_eq!(refused(&follower), ["codes", "book", "pairs"]);
     assert_eq!(follower.scan("coded").await?, ["1|~|~|~|~|~|~"]);
+    Ok(())
+}
+
+async fn the_types_of_common_extensions_are_not_refused(options: PostgresOptions) -> Result<()> {
+    let schema =
+        "CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE EXTENSION ltree; CREATE EXTENSION cube;
+        CREATE EXTENSION earthdistance; CREATE DOMAIN email AS citext; CREATE DOMAIN bags AS hstore[];
+        CREATE TABLE t (id email PRIMARY KEY, a hstore, b bags, c email[], d ltree[], e lquery, f earth)";
+    let (_postgres, mut follower) = start(options, schema).await?;
+    follower.join("t").await?;
+    assert!(follower.table("t").columns.iter().all(|column| column.refusal().is_none()));
     Ok(())
 }
