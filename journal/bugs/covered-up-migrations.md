@@ -36,7 +36,7 @@ exactly their places, or an old index entry's.
 
 With the triggers off, a new default, `SET NOT NULL` or a `GRANT` on a column now makes every client refetch. So does a `GRANT` on a column from a snapshot that is older than the table's join. A join waits for an open `GRANT` on a column.
 
-A table's clients refetch needlessly if two announced commands overlap on one column, or if `ADD COLUMN` waits behind a command that writes the table's `pg_class` row, such as a `VACUUM FULL`, a `TRUNCATE` or another `ADD COLUMN`. All of a schema's tables do if it is renamed twice in a minute, or
+A table's clients refetch needlessly if two announced commands overlap on one column, or if `ADD COLUMN` waits behind a command that writes the table's `pg_class` row, such as a `VACUUM FULL`, a `TRUNCATE` or another `ADD COLUMN`. All of a schema's tables do if it gets a grant within a minute of two renames, or
 gets enough grants to fill two pages while another schema is made, renamed or dropped. A table also refetches if two of those harmless commands write one column's row before the engine looks, or if one does just as Postgres has removed only some of the row's old versions. A migration of such a column makes some 300 calls of
 `currtid2`. A batch with a commit that is not visible yet takes a second call in a session that polls. None of this was timed.
 
@@ -55,6 +55,8 @@ The stricter rule for a column's row took four ordinary commands for migrations,
 
 A column that was added unannounced while a command waited was missed if an announced command had added one first, since the trigger looked only at the first number that its own snapshot lacked. It now looks at the first that has not
 been announced. It cannot tell that column from one that the waiting command adds, hence the cost above.
+
+Two announced renames of a schema put its tables in doubt, so `names::a_migration_that_is_undone_while_a_client_is_away_makes_it_refetch_and_no_other` failed. The trigger now remembers the version of a schema that its transaction wrote.
 
 Two overlapping calls of `begin_polling` and `begin_checks` could lose `cleared`, or put back a value that a leader with notices had unset. They now exclude each other. That was found by reading, and has no test. `Departures` was only read.
 
