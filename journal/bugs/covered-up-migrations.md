@@ -61,3 +61,6 @@ Two announced renames of a schema put its tables in doubt, so `names::a_migratio
 Two overlapping calls of `begin_polling` and `begin_checks` could lose `cleared`, or put back a value that a leader with notices had unset. They now exclude each other. That was found by reading, and has no test. `Departures` was only read.
 
 The tests of overlaps were run with autovacuum every second and backends frozen at random. They passed with pauses of up to 2 s. With up to 20 s, two runs failed because the engine gave up on a silent walsender or on a locked table, as it should.
+
+`long_checks::a_check_is_kept_although_its_leader_has_gone` failed in 4 runs of 19 on a busy machine. `client_connection_check_interval` ended the check within a second of its leader's going, so the stream's connection now turns that off.
+The test's check now always lasts longer than that second.

@@ -168,8 +168,10 @@ impl SessionState {
             Some(kept) => kept,
             None => {
                 let mut connection = self.acquired.primary.connect().await?;
-                let backend =
-                    answered(connection.json("SELECT to_json(pg_backend_pid()::text)", &[])).await?;
+                // A long check must be able to commit after its leader has gone, or every leader might begin it again.
+                let prepare = "SELECT to_json(pg_backend_pid()::text) \
+                    FROM set_config('client_connection_check_interval', '0', false)";
+                let backend = answered(connection.json(prepare, &[])).await?;
                 kept.insert((connection, backend))
             }
         };

@@ -42,8 +42,9 @@ async fn a_check_is_kept_although_its_leader_has_gone(options: PostgresOptions) 
     let (postgres, follower) = (&owner.postgres, owner.follow().await?);
     let holder = postgres.connect().await?;
     holder.batch_execute("SELECT pg_advisory_lock(1)").await?;
+    // The pause outlasts the interval at which the engine's other sessions look for their client.
     let held = "CREATE OR REPLACE FUNCTION sharedview.adopt_partitions(parent oid) RETURNS void
-        LANGUAGE sql SET lock_timeout = 0 AS 'SELECT pg_advisory_xact_lock(1)'";
+        LANGUAGE sql SET lock_timeout = 0 AS 'SELECT pg_advisory_xact_lock(1); SELECT pg_sleep(1.5)'";
     let columns = Vec::from_iter((0..1000).map(|number| format!("ADD c{number} int"))).join(", ");
     owner.run(&format!("{held}; ALTER TABLE t {columns}")).await?;
     until(postgres, "SELECT bool_or(wait_event = 'advisory') FROM pg_stat_activity").await?;
