@@ -26,3 +26,10 @@ The log waits for up to 16 slices, which is about 32 ms of work, for each eighth
 ## Tests
 
 `a_backlog_of_the_log_is_delivered_live_though_all_of_it_would_not_fit_in_the_buffer` in `crates/serve/tests/serve/overload.rs`.
+Expected to fail: `known_issue_each_plan_is_charged_for_the_rows_that_they_share` in `crates/engine/tests/engine/bystanders.rs`.
+
+## Second reading
+
+Only read. A stalled reader cannot hold the log up, since the wait ends as soon as the engine has no work, and a busy engine pays off a slice in every pass.
+But any work counts, so a node that is always busy hears about an eighth of the buffer, or one batch, for every 16 slices. With the default buffer that is some 500 MB a second as plans are charged.
+A stream of wide rows that stays above that now delays all the node's clients, where the overflow used to drop only its own readers. A small `--buffer-bytes` lowers the rate in proportion.

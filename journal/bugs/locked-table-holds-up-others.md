@@ -43,3 +43,11 @@ Expected to fail: `known_issue_a_resume_waits_while_its_cohort_s_read_queues_for
 - **Added:** the division of cohorts. Nobody else has read it.
 - **Held:** 3,300 seeds of a variant of the random test, with 30 or more subscriptions of one plan, and locks in half of the seeds. All states were exact.
 - **Only read:** `go_on_without` together with `to_hydrate`, a division in the middle of a scan, and that dropping the older half always frees something.
+
+## Third reading
+
+- **Broken and mended:** a window reads through a page of its own, so its cohort was never divided or set apart. Windows that resumed on a locked table took all 128 pages, and every other resume of that priority on the node waited.
+  Their cohorts are now divided too, and a window that is then tried again may have to read its margin again. The test is `windows_that_wait_for_a_lock_leave_pages_for_others`. Nobody else has read this.
+- **Open:** once 256 parts are under way, a cohort's load is not divided. Each member's view is then in that one load, so a member that needs no locked row waits with the rest.
+  Expected to fail: `known_issue_a_resume_waits_for_a_lock_once_no_more_loads_may_be_divided`. Not tried: ending such a load, so that each divided cohort begins its own.
+- The narrowed expected failure shows what the README says, and its former case is part of an ordinary test.

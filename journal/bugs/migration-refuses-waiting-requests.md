@@ -35,4 +35,13 @@ The refusals have lost their separate texts.
 ## Tests
 
 `a_migration_refuses_no_request_that_is_waiting` in `end_to_end/migrations.rs`, which fails without the fix, and `crates/serve/tests/serve/replanning.rs`.
-What is left has `known_issue_a_migration_refuses_a_shape_whose_changes_await_a_checkpoint` in `crates/serve/tests/serve/channels.rs`. Nobody else has read the fix.
+What is left has `known_issue_a_migration_refuses_a_shape_whose_changes_await_a_checkpoint` in `crates/serve/tests/serve/channels.rs`.
+
+## Second reading
+
+Only read, and no wrong answer was found. An error after a response's first piece is not repeated. Each attempt takes its user's turn and is charged anew, and holds no turn while it waits.
+A request checks its token after every attempt, and a channel ends an expired shape by its own timer.
+
+Two costs were missing above. A shape that is being admitted again holds up its channel's checkpoints, for 2 s on a node whose catalog does not move. And each attempt has its own heartbeat and `--page-timeout`,
+so a long poll that is overtaken can outlast a proxy's timeout, which its client treats as it did the 503.
+The test still gives the long poll up to 1.8 s to arrive, and accepts fewer statuses than before. A slow machine can only make it miss the bug.

@@ -31,3 +31,5 @@ It broke for whole tables. Their fill is a scan whoever asks, so it always seeme
 A reader now asks again only if that would give it a more urgent fill. The test is `a_whole_table_is_read_once_however_many_come_to_wait_for_it`.
 
 Two fills of one group that land in either order were only read. Each has its own space, has the history written over it, and checks the table's version under the writer's lock, and the later one is discarded if the group is resident. No way to a wrong row was found.
+
+A third reader read the mend for whole tables, and found nothing. A fill's groups are of one arrangement, so its first group stands for all.

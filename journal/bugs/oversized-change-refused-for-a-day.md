@@ -30,3 +30,6 @@ It survived a reading for a loop of 409s: the rows of a subquery give a 503 and 
 
 Only read. Requests are still limited to 512 MiB, and only a node that has the peers' secret can send a larger reply. Nothing bounds the sum of the replies that a node is receiving,
 so many first syncs of one huge row each hold copies of it. That was already so, for rows a third of the size.
+
+The serve node's `--first-sync-bytes` does not bound it either, since a page is charged for at most `--page-bytes` however large its one row is. No fix has been tried.
+Expected to fail: `known_issue_first_syncs_of_a_huge_row_outgrow_their_memory` in `crates/sharedview/tests/protocol/attacks/slow_readers.rs`. It shows that half, and the replies between nodes have no test.

@@ -31,3 +31,4 @@ It held. A keyed subquery's result is the union of its views, since those keep n
 With the threshold taken away, 3,300 seeds of a variant of the random test made 181,000 copies, and all states were exact. It gave 30 or more subscriptions of one random plan nearly the same constants.
 
 From reading only: `Likeness::of` is not charged to the turn's budget, and it walks every value of an inner subquery that is not keyed.
+The script that replaced `storm-holds-up-other-teams` has the same limit and a harder workload. It fails while any of its three delays is late, so only `a_storm_does_not_hold_up_another_team` would show that the neighbours suffer again.

@@ -52,3 +52,6 @@ On Postgres 15 and 18, the rows were right under a restrictive policy that hides
 Nothing left or refetched, the slowest read took 0.3 s, and `pg_rewrite` grew by under 2 KB a read, which is left to autovacuum. The application's event triggers run as the installer, with only `pg_catalog` in their path, so one that names a table without its schema fails the read.
 Only by reading: no write can avoid the gap in the command ids, and finding that gap takes longer with each thousand rows, which may tell on a read of a hundred million.
 On a very busy machine, `a_fill_is_one_statement_on_an_index` once counted two statements. It counted every connection's but for a list of exceptions, and did not print the second. It now counts all those of the read's own connection, and prints them.
+
+Another reader read both mends, and ran no new case. `ONLY` loses no row: a parent in plain inheritance is refused, a read that ends while the table has a child fails, and a partitioned table is still read whole.
+The second watermark is written on the same connection after the read's commit. The changed test no longer excuses any statement on the read's connection, but would miss one that a fill sent on another.

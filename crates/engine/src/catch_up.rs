@@ -198,6 +198,9 @@ impl CatchUps {
         let waiters = match task.job {
             Job::CatchUp(id) => return self.divide(context, id),
             Job::Load(id) if let Some(load) = context.loads.get_mut(id) => load.waiters.clone(),
+            Job::Page(id) if let Some(read) = context.windows.pages.get_mut(id) => {
+                read.waiters.iter().copied().collect()
+            }
             _ => Default::default(),
         };
         let is_divided = pipelines.meet_lock(context, task);

@@ -280,6 +280,37 @@ fn resumes_that_wait_for_a_lock_leave_pages_for_others() {
 }
 
 #[test]
+fn windows_that_wait_for_a_lock_leave_pages_for_others() {
+    let (mut node, users) = users(2);
+    let window = node.subscribe("tasks", &format!("project = {UNREAD} ORDER BY assignee DESC, id LIMIT 1"));
+    let from = node.engine.mark().frontier();
+    commit(&mut node, [(1, 1, None)]);
+    for _ in 0..150 {
+        resume_all(&mut node, &[window], from);
+        node.now += Duration::from_millis(60);
+        run_under_lock(&mut node, 0, 1);
+    }
+    let requests = resume_all(&mut node, &users[1..], from);
+    node.now += Duration::from_millis(60);
+    run_under_lock(&mut node, 0, 2);
+    assert_eq!(answer_to(&node, requests[0]), Some(1));
+}
+
+#[test]
+#[should_panic(expected = "waits for the lock")]
+fn known_issue_a_resume_waits_for_a_lock_once_no_more_loads_may_be_divided() {
+    let (mut node, _) = users(1);
+    commit(&mut node, (0..2000).map(|team| row(2, 10 + team, [UNREAD + team, 0])));
+    run_under_lock(&mut node, 1, 3);
+    let from = node.engine.mark().frontier();
+    commit(&mut node, [row(2, 5, [5 * UNREAD, 1]), row(2, 6, [500, 2])]);
+    let users = [1, 2].map(|user| node.subscribe("tasks", &visible(user)));
+    let requests = resume_all(&mut node, &users, from);
+    run_under_lock(&mut node, 1, 30);
+    assert!(answer_to(&node, requests[1]).is_some(), "the second user waits for the lock");
+}
+
+#[test]
 #[should_panic(expected = "waits for the lock")]
 fn known_issue_a_resume_waits_while_its_cohort_s_read_queues_for_a_lock() {
     let (mut node, users) = users(2);
@@ -300,4 +331,21 @@ fn known_issue_a_resume_waits_while_its_cohort_s_read_queues_for_a_lock() {
         }
     }
     assert!(answer_to(&node, requests[1]).is_some(), "the second user waits for the lock");
+}
+
+#[test]
+#[should_panic(expected = "has to catch up")]
+fn known_issue_each_plan_is_charged_for_the_rows_that_they_share() {
+    // Whether the readers of these filters are all still live after one transaction.
+    let stay_live = |filters: &[&str]| {
+        let mut node = Node::new(Database::new(&TABLES), Limits { buffer_bytes: 1 << 20, ..LIMITS });
+        let readers = Vec::from_iter(filters.iter().map(|filter| follow(&mut node, filter)));
+        commit(&mut node, (0..1000).map(|id| row(0, id, [1, 1])));
+        node.settle();
+        readers.iter().all(|reader| events_of(&node, *reader) == 1000)
+    };
+    let filters = ["", " AND id >= 0", " AND id > -1", " AND id < 1000", " AND id <= 999", " AND id <> -1"];
+    let filters = filters.map(|more| format!("project = 1{more}"));
+    assert!(stay_live(&[&filters[0]]), "the rows do not fit even once");
+    assert!(stay_live(&filters.each_ref().map(String::as_str)), "somebody has to catch up");
 }

@@ -68,6 +68,22 @@ async fn slow_readers_delay_nobody_else_and_still_get_their_exact_page() {
     }
 }
 
+/// A page has at least one row, but is never charged for more than `--page-bytes`.
+#[tokio::test]
+#[should_panic(expected = "over their budget")]
+async fn known_issue_first_syncs_of_a_huge_row_outgrow_their_memory() {
+    let flags = ["--jwt-secret", KEY, "--page-bytes", "64KiB", "--first-sync-bytes", "1MiB", "--lease", "1h"];
+    let huge = "UPDATE tasks SET title = repeat('x', 16 << 20) WHERE id = 1";
+    let (world, _file) = world_with("shapes.all = { table = 'tasks', where = 'id = 1' }", huge, &flags).await;
+    let mut held = Vec::new();
+    for name in ["a", "b", "c", "d"] {
+        held.push(user(&world, json!({ "sub": name })).open("GET", PATH, "").await);
+    }
+    let evicted = world.engine.metric(r#"sharedview_evictions_total{reason="page"}"#).await.unwrap();
+    let count = held.iter().filter(|response| response.status() == 200).count();
+    assert!(count < 4 || evicted > 0.0, "four unread copies of 16 MiB are over their budget of 1 MiB");
+}
+
 async fn assert_cut_off(world: &World, bodies: Vec<Incoming>) {
     let timed_out = async || {
         let count = world.engine.metric(r#"sharedview_evictions_total{reason="deadline"}"#).await?;
