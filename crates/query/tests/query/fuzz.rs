@@ -52,7 +52,12 @@ fn peak_memory_bytes() -> Option<u64> {
     Some(kibibytes.parse::<u64>().ok()? << 10)
 }
 
-/// Runs on a stack the size of a tokio worker's.
+/// Runs the calling test in a process of its own, where no other test's memory counts, unless this is that process.
+pub fn has_run_alone() -> bool {
+    sv_testbed::libraries::rerun_alone(|command| Ok(command)).unwrap()
+}
+
+/// Runs on a stack the size of a tokio worker's, and limits the memory of the whole process.
 pub fn on_small_stack(work: impl FnOnce() + Send) {
     std::thread::scope(|scope| {
         std::thread::Builder::new().stack_size(2 << 20).spawn_scoped(scope, work).unwrap().join().unwrap();
@@ -64,6 +69,9 @@ pub fn on_small_stack(work: impl FnOnce() + Send) {
 
 #[tokio::test]
 async fn damaged_filters_are_refused_or_agree_with_postgres() {
+    if has_run_alone() {
+        return;
+    }
     let (oracle, mut findings) = (Oracle::start().await, Findings::default());
     let (first, inputs) = (setting("SV_QUERY_SEED", 0) << 32, setting("SV_QUERY_FUZZ", 40_000));
     let mut round = Round::new(&oracle, first, &mut findings).await;

@@ -2,7 +2,7 @@
 
 use sv_query::{Query, Shape};
 
-use crate::fuzz::on_small_stack;
+use crate::fuzz::{has_run_alone, on_small_stack};
 use crate::schema::{altered, catalog, kestrel, libc, plan, shape, table};
 
 #[track_caller]
@@ -116,6 +116,9 @@ fn tables_and_columns_are_names_and_nothing_more() {
 /// Each is tried at sizes on both sides of every limit.
 #[test]
 fn hostile_nesting_and_repetition_are_bounded() {
+    if has_run_alone() {
+        return;
+    }
     let patterns = [
         ("(", "done", ")"),
         ("NOT ", "done", ""),

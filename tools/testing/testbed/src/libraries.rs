@@ -61,14 +61,19 @@ fn compile(sources: &Path, source: &str, name: &Path) -> Result<()> {
 /// Runs the calling test again in a process that has the [`environment`], which only a new process can be given.
 /// Returns whether it did, and so `false` in that process, where the test should go on.
 pub fn rerun_with_libraries() -> Result<bool> {
-    const MARKER: &str = "SV_HAS_LIBRARIES";
+    rerun_alone(|command| Ok(command.envs(environment()?)))
+}
+
+/// The same for any test that needs a process of its own, such as one that measures the process's memory.
+pub fn rerun_alone(prepare: impl FnOnce(&mut Command) -> Result<&mut Command>) -> Result<bool> {
+    const MARKER: &str = "SV_IS_ALONE";
     if std::env::var_os(MARKER).is_some() {
         return Ok(false);
     }
     let thread = std::thread::current();
     let test = thread.name().context("a test's thread has its name")?;
     let mut command = Command::new(std::env::current_exe()?);
-    let output = run(command.args([test, "--exact", "--nocapture"]).envs(environment()?).env(MARKER, "1"))?;
+    let output = run(prepare(command.args([test, "--exact", "--nocapture"]).env(MARKER, "1"))?)?;
     anyhow::ensure!(output.contains(" 1 passed"), "{test} did not run: {output}");
     println!("{output}");
     Ok(true)
