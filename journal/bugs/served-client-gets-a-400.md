@@ -55,3 +55,7 @@ It costs a refetch, and up to two more arrangements and long reads before a 400.
 
 **Still open:** subsets are not covered (`known_issue_…` in `unreadable.rs`). One is read on the paths of the client's handle, and gets a 400 if their group is too large. Other paths may have no history at the position at which it must be read.
 By reading, a metered request also loads its views on the best paths before admission, and gets their 400. Letting it pass would leave the reads on other paths outside the user's budget. Neither fix was tried.
+
+A further reading found a loop. A node that has the window in memory never meets the refusal, so it moved the client back to the best paths after each refetch, and the next node gave it another.
+The client now goes on with the other paths, and keeps its rows, if they have history from its position. It refetches only if they do not, which cannot recur (`it_does_not_refetch_again_and_again_between_nodes_that_disagree_about_the_best_paths`).
+It may still be moved to and fro, at the cost of a new handle and a refused read. The earlier test's store gave every new arrangement all of history, and there it now gives none, as a real one does.

@@ -44,3 +44,10 @@ Any other shape with over 262,144 gets a 409 (`too_far_behind`), unless its clie
 The cost is that refetch, at every commit that may move any of such a shape's rows. Below the bounds a move is still listed in one step.
 
 Two tests in `large_views.rs` fail without the bounds. The engine's `random` tests passed with the windows' bound at 0 and at 3, and with bounds of 2 and 3 once their clients were made to refetch. So did 300 seeds of the simulation, with the windows' bound at 0.
+
+A further reading found that the refetch could come too late. A page that begins inside a transaction reads all of a shape's groups unless the move is on its only access path, so it was refused although the transaction's first page was not.
+The response had begun by then. By reading, it would have been cut off, and so would every retry, for good. Such a page now lists its groups as before (`a_client_that_is_inside_a_transaction_is_not_refused_for_its_many_groups`).
+
+**Still open:** that listing takes one step (`known_issue_a_page_inside_a_transaction_lists_all_the_groups_in_one_step`). A refetch at the first page would not be enough, since a client can also be left inside a transaction by a tail or by `HeldPages`.
+
+By reading, a shape that is refused at every such commit never becomes current if they come faster than its first sync. Before, each of them stopped the node and read all the shape's rows too, so the refetch is the lesser harm.

@@ -379,7 +379,12 @@ impl<'a> Locator<'a> {
         if among_all_rows.is_empty() {
             return Ok(());
         }
-        let most = if plan.plan.window.is_some() { MOST_VALUES_OF_A_WINDOW } else { MOST_VALUES };
+        let most = match plan.plan.window {
+            Some(_) => MOST_VALUES_OF_A_WINDOW,
+            // The client's response has begun, so it cannot be told to refetch.
+            None if self.in_order => usize::MAX,
+            None => MOST_VALUES,
+        };
         for (id, reader) in readers {
             let probe = reader.at(position, memo);
             if probe.before().has_more_values_than(most)? || probe.has_more_values_than(most)? {

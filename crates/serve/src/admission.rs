@@ -135,10 +135,14 @@ pub async fn admit<T, Response: Future<Output = Result<T, Refusal>>>(
 ) -> Result<T, Rejection> {
     // The rare paths are boxed, because an idle long poll keeps this future in memory.
     let (mut detour, mut has_moved_back) = (None::<Box<Detour>>, false);
+    let mut diverted = None::<Box<(Subscription, Handle)>>;
     let refusal = loop {
-        let (subscription, handle) = match Box::pin(judge(serve, shape, client, detour.as_deref())).await {
-            Ok(admitted) => admitted,
-            Err(refusal) => break refusal,
+        let (subscription, handle) = match diverted.take() {
+            Some(admitted) => *admitted,
+            None => match Box::pin(judge(serve, shape, client, detour.as_deref())).await {
+                Ok(admitted) => admitted,
+                Err(refusal) => break refusal,
+            },
         };
         let incarnation = subscription.incarnation();
         let is_new = client.received == Received::Nothing;
@@ -158,9 +162,15 @@ pub async fn admit<T, Response: Future<Output = Result<T, Refusal>>>(
             }
             // A 400 would stop it for good, with the rows that it has.
             Err(refusal @ Refusal::Invalid(_))
-                if client.received.position().is_some() && tried.has_unreadable_group.load(Relaxed) =>
+                if let Some(position) = client.received.position()
+                    && tried.has_unreadable_group.load(Relaxed) =>
             {
                 match Box::pin(Detour { refusal, unreadable: vec![tried.paths] }.find(serve, shape)).await {
+                    // A node that has the rows in memory may move it to these paths again after every refetch.
+                    Ok(other) if !has_moved_back && can_go_on(&other, handle, position) => {
+                        let handle = handle.renewed(handle.incarnation, other.paths(), client.expired_handle);
+                        (diverted, has_moved_back) = (Some((other, handle).into()), true);
+                    }
                     Ok(other) => return Err(refetch_on(&other, client, Refusal::Refetch("unreadable"))),
                     Err(refusal) => break refusal,
                 }
@@ -206,6 +216,13 @@ impl Detour {
             }
         }
     }
+}
+
+/// Whether a client that was admitted under the handle can change over to a subscription on other paths.
+fn can_go_on(other: &Subscription, handle: Handle, position: Position) -> bool {
+    (other.identity(), other.incarnation()) == (handle.identity, handle.incarnation)
+        && other.has_history_from(position)
+        && position >= other.chosen_at()
 }
 
 async fn judge(

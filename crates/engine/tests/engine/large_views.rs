@@ -1,7 +1,7 @@
 //! The groups of a very large subquery are listed over many turns, while the log goes on.
 
 use sv_engine::{Effect, Input, Progress, Reason, SubscriptionId};
-use sv_model::{Position, TableId};
+use sv_model::{Position, TableId, Want};
 
 use crate::database::{Database, Write};
 use crate::node::{LIMITS, Node};
@@ -173,4 +173,52 @@ fn any_other_client_refetches_unless_it_has_passed_the_opening() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(outcomes), [(requests[0], Err(Reason::TooFarBehind)), (requests[1], Ok(1))]);
+}
+
+/// Resumes a shape of very many groups across a transaction that takes several pages, and in which another subquery
+/// loses a value. Returns the node and how many events the pages had.
+fn resume_across_large_transaction() -> (Node, usize) {
+    let mut node = Node::new(Database::new(&TABLES), LIMITS);
+    commit(&mut node, (0..270_000).map(|id| put(1, id, 0, id)).chain([put(2, 0, 0, 1), put(2, 1, 0, 2)]));
+    let mut from = Progress::Through(node.engine.mark().frontier());
+    commit(&mut node, (0..40_000).map(|id| put(0, id, id, 1)).chain([(2, 1, None)]));
+    let team = "project IN (SELECT project FROM team_projects WHERE team = 0)";
+    let subscription =
+        node.subscribe("tasks", &format!("{team} OR assignee IN (SELECT member FROM members)"));
+    let (mut pages, mut count) = (0, 0);
+    while from != Progress::Through(node.engine.mark().frontier()) {
+        let (request, seen) = (node.new_request(), node.effects.len());
+        node.step(Input::CatchUp { request, subscription, from: from.clone() });
+        node.settle();
+        pages += 1;
+        for effect in &node.effects[seen..] {
+            match effect {
+                Effect::CaughtUp { events, reached, .. } => {
+                    (from, count) = (reached.clone(), count + events.len())
+                }
+                Effect::Refused { reason, .. } => panic!("page {pages} was refused: {reason:?}"),
+                _ => {}
+            }
+        }
+    }
+    assert!(pages > 1);
+    (node, count)
+}
+
+/// Its response has begun, so it could not be told to refetch. It would come back, and be cut off there again.
+#[test]
+fn a_client_that_is_inside_a_transaction_is_not_refused_for_its_many_groups() {
+    assert_eq!(resume_across_large_transaction().1, 40_000);
+}
+
+#[test]
+#[should_panic(expected = "groups were listed for a move that reaches none")]
+fn known_issue_a_page_inside_a_transaction_lists_all_the_groups_in_one_step() {
+    let (node, _) = resume_across_large_transaction();
+    let groups = node.effects.iter().map(|effect| match effect {
+        Effect::Read { request, .. } if matches!(request.want, Want::Rows { .. }) => request.groups.len(),
+        _ => 0,
+    });
+    let groups: usize = groups.sum();
+    assert!(groups < 100_000, "{groups} groups were listed for a move that reaches none");
 }

@@ -204,6 +204,7 @@ async fn a_window_whose_group_grows_too_large_refetches_once_if_other_paths_can_
     let (place, _) = poll(&serve, filter, None).await;
     world.commit((0..20).map(|id| put(TASKS, id, id, 0)));
     world.0.lock().most_group_rows = Some(10);
+    world.0.lock().new_arrangements_lack_history = true;
     let rejection = async |(handle, at)| {
         let client =
             Resumption { received: Received::Through(at), handle: Some(handle), expired_handle: None };
@@ -268,4 +269,29 @@ async fn nor_to_a_scan_that_the_engine_refuses() {
     let (place, _) = poll(&serve, filter, None).await;
     revise(&world, 1, |it| (it.indexed, it.hints.operators) = (false, Vec::new())).await;
     goes_on(&world, &serve, filter, place).await;
+}
+
+/// The first node has the window in memory, so it never finds out, and keeps moving the client to the best paths.
+#[tokio::test(start_paused = true)]
+async fn it_does_not_refetch_again_and_again_between_nodes_that_disagree_about_the_best_paths() {
+    let (world, filter) = (kestrel(), "project = 7 AND assignee = 0 ORDER BY id LIMIT 3");
+    let unaware = world.serve(Config::default()).await;
+    revise(&world, 1, |it| it.distinct = Some(10_000)).await;
+    revise(&world, 2, |it| it.distinct = Some(2)).await;
+    let (mut place, _) = poll(&unaware, filter, None).await;
+    revise(&world, 2, |it| it.distinct = Some(100_000_000)).await;
+    for _ in 0..2 {
+        (place, _) = poll(&unaware, filter, Some(place)).await;
+    }
+    world.commit((0..20).map(|id| put(TASKS, id, 100 + id, 0)));
+    world.0.lock().most_group_rows = Some(10);
+    let (aware, best) = (world.serve(Config::default()).await, place.0.paths);
+    for round in 0..6 {
+        let is_aware = round % 2 == 0;
+        world.commit([if is_aware { put(TASKS, 1000, 7, 0) } else { (TASKS, 1000, None) }]);
+        sleep(Duration::from_millis(10)).await;
+        let events;
+        (place, events) = poll(if is_aware { &aware } else { &unaware }, filter, Some(place)).await;
+        assert_eq!((events, place.0.paths != best), (1, is_aware));
+    }
 }

@@ -34,6 +34,7 @@ pub struct Inner {
     pub store_is_away: bool,
     /// The rows of a group are refused if it has more than this many now.
     pub most_group_rows: Option<usize>,
+    pub new_arrangements_lack_history: bool,
     /// The changes up to here are on a store node that is away.
     pub history_is_away_through: Position,
     /// What the store says when it is asked.
@@ -214,7 +215,20 @@ impl Ingest for World {
     }
 
     async fn arrange(&self, arrangements: Vec<Arrangement>) -> Result<Position, IngestError> {
-        Ok(self.0.lock().publish(|database| database.arrange(arrangements)))
+        let mut inner = self.0.lock();
+        let mut late = arrangements.clone();
+        late.retain(|it| {
+            inner.new_arrangements_lack_history && inner.database.catalog.start_of(it).is_none()
+        });
+        Ok(inner.publish(|database| {
+            let mut batches = database.arrange(arrangements);
+            for arrangement in late {
+                let begun = (arrangement.clone(), database.position);
+                Arc::make_mut(&mut database.catalog).arrangements.insert(arrangement.id(), begun);
+                batches.extend(database.arrange(Vec::new()));
+            }
+            batches
+        }))
     }
 
     async fn use_columns(&self, columns: Vec<ColumnId>) -> Result<Position, IngestError> {
