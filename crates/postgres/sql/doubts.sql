@@ -118,9 +118,33 @@ DECLARE
   objects oid[] := ARRAY(SELECT DISTINCT object FROM @name@.watched w JOIN @name@.followed ON member = w.root
     WHERE w.root = ANY (roots) AND premises IS NOT NULL);
 BEGIN
-  IF objects = '{}' THEN RETURN; END IF;
-  INSERT INTO @name@.lapses (doubted) SELECT unnest(@name@.tables_in_doubt((SELECT jsonb_agg(w) FROM @name@.watched w
-    WHERE root = ANY (roots) AND (object, version) NOT IN (SELECT * FROM @name@.object_versions(objects)))));
+  IF roots = '{}' THEN RETURN; END IF;
+  INSERT INTO @name@.lapses (doubted) SELECT unnest(@name@.tables_in_doubt((SELECT jsonb_agg(changed) FROM (
+    SELECT root, object FROM @name@.watched WHERE root = ANY (roots) AND (object, version) NOT IN (SELECT * FROM @name@.object_versions(objects))
+    -- A schema is watched only from the first check after the table began to use it.
+    UNION ALL SELECT root, schema::oid FROM @name@.followed f, jsonb_object_keys(schema_versions) schema
+      WHERE member = ANY (roots) AND premises IS NOT NULL
+        AND NOT EXISTS (SELECT FROM @name@.watched w WHERE w.root = f.root AND object = schema::oid)) changed)));
+END $$;
+
+-- Accounts for what an announced command has done to these schemas, and for any that the table has begun to use. The command
+-- has looked for doubts already. Nothing happens unless it has written the table's row, so this waits for no lock.
+CREATE OR REPLACE FUNCTION @name@.remember_schemas(parent oid, altered oid[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  versions jsonb := (SELECT jsonb_object_agg(key, CASE WHEN key::oid = ANY (altered) THEN value ELSE coalesce(schema_versions -> key, value) END)
+    FROM @name@.followed, jsonb_each(@name@.current_schema_versions(parent)) WHERE member = parent);
+BEGIN
+  UPDATE @name@.followed SET schema_versions = versions WHERE member = parent AND premises IS NOT NULL
+    AND CASE WHEN schema_versions <> versions THEN @name@.transaction_status(xmin) = 'in progress' END;
+END $$;
+
+-- The schemas that this transaction has written, and whose new versions would put a table in doubt unless they are announced.
+CREATE OR REPLACE FUNCTION @name@.schemas_to_announce() RETURNS oid[] LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (SELECT array_agg(n.oid) FROM pg_namespace n WHERE CASE WHEN age(n.xmin) > 0 THEN false
+    WHEN @name@.transaction_status(n.xmin) <> 'in progress' THEN false
+    WHEN @name@.may_have_had_other_name(n.oid)
+    THEN EXISTS (SELECT FROM @name@.followed WHERE premises IS NOT NULL AND schema_versions ->> n.oid::text <> n.xmin::text) END);
 END $$;
 
 -- The same for a table that is leaving, and so takes the count of its dead links with it.
@@ -173,5 +197,5 @@ DECLARE
     WHERE coalesce(@name@.transaction_status(made) = 'in progress', existed));
 BEGIN
   INSERT INTO @name@.lapses (doubted) SELECT root FROM @name@.watched WHERE object = ANY (hidden)
-    UNION SELECT root FROM @name@.followed WHERE member = ANY (hidden);
+    UNION SELECT root FROM @name@.followed WHERE member = ANY (hidden) OR schema_versions ?| hidden::text[];
 END $$;

@@ -211,6 +211,7 @@ BEGIN
   FOR affected IN SELECT DISTINCT root FROM @name@.followed WHERE member = ANY (relations) ORDER BY root LOOP
     IF publication IS NOT TRUE THEN PERFORM @name@.record_unannounced_withdrawal(affected); END IF;
     PERFORM @name@.announce_migration(affected, types);
+    PERFORM @name@.remember_schemas(affected, schemas);
   END LOOP;
 END $$;
 
@@ -276,6 +277,7 @@ BEGIN
       -- These commands report no table, yet can write a column's catalog row. That would look like an unannounced
       -- migration that was undone, so announce the tables in which they have.
       IF TG_TAG IN ('GRANT', 'REVOKE', 'DROP OWNED', 'CREATE SCHEMA') THEN
+        schemas := schemas || @name@.schemas_to_announce();
         relations := relations || ARRAY(SELECT root FROM @name@.followed WHERE member = root AND CASE WHEN EXISTS (SELECT FROM pg_attribute a
             WHERE attrelid = root AND attnum > 0 AND CASE WHEN age(a.xmin) <= 0 THEN @name@.transaction_status(a.xmin) = 'in progress' END)
           THEN premises IS NULL OR EXISTS (SELECT FROM @name@.deviations(root, premises))

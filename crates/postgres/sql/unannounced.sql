@@ -191,11 +191,7 @@ BEGIN
         WHEN EXISTS (SELECT FROM news WHERE NOT announces OR @name@.transaction_status(made) = 'committed')
         THEN NOT @name@.has_departed(joined) END
     )
-  UPDATE @name@.followed SET premises = @name@.current_baseline(member),
-      -- The dead rows of a schema that this transaction has renamed are no cause for doubt.
-      schema_versions = schema_versions || coalesce((SELECT jsonb_object_agg(key, value)
-        FROM jsonb_each_text(@name@.current_schema_versions(member)) WHERE @name@.transaction_status(value::xid) = 'in progress'), '{}')
-    WHERE member = joined AND premises IS NOT NULL
+  UPDATE @name@.followed SET premises = @name@.current_baseline(member) WHERE member = joined AND premises IS NOT NULL
     RETURNING ARRAY(SELECT subject FROM news) INTO subjects;
   RETURN subjects;
 END $$;

@@ -20,6 +20,8 @@ on_each_version!(
     a_command_that_writes_the_same_rows_does_not_hide_it,
     an_announced_command_before_it_does_not_hide_a_new_column,
     a_schema_that_is_renamed_and_renamed_back_costs_its_tables,
+    announced_renames_of_a_schema_raise_no_doubt,
+    an_announced_command_does_not_hide_renames_of_a_schema,
     a_table_or_a_partition_that_was_unlogged_for_a_while_leaves,
     every_leader_makes_a_table_in_doubt_leave_at_the_same_position,
     a_doubt_ends_the_history_if_it_is_not_known_what_was_passed_on,
@@ -260,6 +262,51 @@ async fn a_schema_that_is_renamed_and_renamed_back_costs_its_tables(options: Pos
             world.postgres.execute(step).await?;
         }
         world.assert_gives_up(catalog, "s.witness").await?;
+    }
+    Ok(())
+}
+
+const KINDS: &str = "CREATE SCHEMA kinds; CREATE TYPE kinds.size AS ENUM ('small')";
+const USE_KINDS: &str = "ALTER TABLE s.t ADD size kinds.size";
+const RENAME_KINDS: &str = "ALTER SCHEMA kinds RENAME TO old; ALTER SCHEMA old RENAME TO kinds";
+const GRANT_KINDS: &str = "GRANT USAGE ON SCHEMA kinds TO PUBLIC";
+
+/// The slot keeps the dead rows of the renames throughout. Each order is tried with a check after each step, and with none.
+async fn announced_renames_of_a_schema_raise_no_doubt(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    for steps in [[USE_KINDS, RENAME_KINDS, GRANT_KINDS], [RENAME_KINDS, USE_KINDS, RENAME_KINDS]] {
+        let catalog = world.follow_and_stop().await?;
+        let kinds = &format!("DROP SCHEMA IF EXISTS kinds CASCADE; {KINDS}");
+        for step in [kinds.as_str()].iter().chain(&steps) {
+            world.postgres.execute(step).await?;
+        }
+        let mut follower = world.resume(catalog).await?;
+        let mut news = follower.news().await?;
+        for step in [kinds.as_str()].iter().chain(&steps) {
+            world.postgres.execute(step).await?;
+            news.extend(follower.news().await?);
+        }
+        assert!(!news.contains(&"left".into()), "{steps:?}: {news:?}");
+    }
+    Ok(())
+}
+
+/// No check has seen that the table uses the schema, so it is not watched.
+async fn an_announced_command_does_not_hide_renames_of_a_schema(options: PostgresOptions) -> Result<()> {
+    let world = World::start(options).await?;
+    world.postgres.execute(&format!("{PAUSE}; {KINDS}")).await?;
+    let hidden = &world.switched_off(RENAME_KINDS);
+    for (command, overlaps) in [(GRANT_KINDS, false), (RENAME_KINDS, false), (GRANT_KINDS, true)] {
+        let catalog = world.follow_and_stop().await?;
+        world.postgres.execute(USE_KINDS).await?;
+        if overlaps {
+            world.overlap(command, &[hidden, WITNESS]).await?;
+        } else {
+            for step in [hidden, WITNESS, command] {
+                world.postgres.execute(step).await?;
+            }
+        }
+        world.assert_gives_up(catalog, "s.t").await?;
     }
     Ok(())
 }
