@@ -53,8 +53,11 @@ $$;
 -- Raises an error, on which the engine tries again, if one of the tables has had a migration that the stream has yet to
 -- reach. Acting on the table now would lose the evidence of it, or take it for damage.
 CREATE OR REPLACE FUNCTION @name@.require_inferred(members oid[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  -- With a join in place of this, Postgres may compare every followed table first.
+  roots oid[] := ARRAY(SELECT root FROM @name@.followed WHERE member = ANY (members));
 BEGIN
-  IF EXISTS (SELECT FROM @name@.followed WHERE member IN (SELECT root FROM @name@.followed WHERE member = ANY (members))
+  IF EXISTS (SELECT FROM @name@.followed WHERE member = ANY (roots)
       AND CASE WHEN row_versions IS NOT NULL THEN row_versions IS DISTINCT FROM @name@.current_row_versions(member) END) THEN
     RAISE lock_not_available USING MESSAGE = 'the table has had a migration that the stream has not reached';
   END IF;

@@ -9,7 +9,8 @@ use crate::inferred::{Owner, REWRITE, WITNESS};
 on_each_version!(
     a_check_may_take_as_long_as_postgres_works_on_it,
     a_check_is_kept_although_its_leader_has_gone,
-    a_check_does_not_wait_for_a_vacuum
+    a_check_does_not_wait_for_a_vacuum,
+    looking_at_one_table_compares_no_other
 );
 
 async fn a_check_may_take_as_long_as_postgres_works_on_it(options: PostgresOptions) -> Result<()> {
@@ -51,4 +52,18 @@ async fn a_check_is_kept_although_its_leader_has_gone(options: PostgresOptions) 
     follower.stop(postgres).await?;
     holder.batch_execute("SELECT pg_advisory_unlock(1)").await?;
     until(postgres, "SELECT EXISTS (TABLE sharedview.inferred)").await
+}
+
+/// The settings give the plan that Postgres chooses by itself for a hundred tables or so.
+async fn looking_at_one_table_compares_no_other(options: PostgresOptions) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    owner.follow().await?.stop(&owner.postgres).await?;
+    let client = owner.postgres.connect().await?;
+    let look = "BEGIN; SET track_functions = pl; SET plan_cache_mode = force_generic_plan;
+        SET enable_indexscan = off; SET enable_bitmapscan = off;
+        SELECT sharedview.require_inferred(ARRAY['s.leaf'::regclass::oid])";
+    client.batch_execute(look).await?;
+    let calls = "SELECT calls FROM pg_stat_xact_user_functions WHERE funcname = 'catalog_parts'";
+    assert_eq!(client.query_one(calls, &[]).await?.get::<_, i64>(0), 1);
+    Ok(())
 }
