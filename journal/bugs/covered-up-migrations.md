@@ -36,15 +36,16 @@ exactly their places, or an old index entry's.
 
 With the triggers off, a new default, `SET NOT NULL` or a `GRANT` on a column now makes every client refetch. So does a `GRANT` on a column from a snapshot that is older than the table's join. A join waits for an open `GRANT` on a column.
 
-A table's clients refetch needlessly if two announced commands overlap on one column, or if `ADD COLUMN` waits behind a command that writes the table's `pg_class` row, such as a `VACUUM FULL`, a `TRUNCATE` or another `ADD COLUMN`. All of a schema's tables do if it gets a grant within a minute of two renames, or
-gets enough grants to fill two pages while another schema is made, renamed or dropped. A table also refetches if two of those harmless commands write one column's row before the engine looks, or if one does just as Postgres has removed only some of the row's old versions. A migration of such a column makes some 300 calls of
+A table's clients refetch needlessly if two announced commands overlap on one column, or if `ADD COLUMN` waits behind a command that writes the table's `pg_class` row, such as a `VACUUM FULL`, a `TRUNCATE` or another `ADD COLUMN`. All of a schema's tables can if the engine looks at a grant on it, or at a new owner from `REASSIGN OWNED`,
+only after other commands have left the signs of two renames. A grant that meets such signs itself announces those tables. A table also refetches if two of those harmless commands write one column's row before the engine looks, or if one does just as Postgres has removed only some of the row's old versions. A migration of such a column makes some 300 calls of
 `currtid2`. A batch with a commit that is not visible yet takes a second call in a session that polls. None of this was timed.
 
 ## Tests
 
 In `crates/postgres/tests/source/covered_up.rs`: `a_harmless_change_or_a_privilege_does_not_hide_an_undoing` and `a_command_that_it_overlaps_does_not_hide_a_removal`.
 For doubts: `a_command_that_writes_the_same_rows_does_not_hide_it`, `an_announced_command_before_it_does_not_hide_a_new_column`, `a_schema_that_is_renamed_and_renamed_back_costs_its_tables`, `nothing_that_comes_later_removes_a_doubt`,
-`every_leader_makes_a_table_in_doubt_leave_at_the_same_position` and `a_doubt_ends_the_history_if_it_is_not_known_what_was_passed_on`. For a column's versions: `a_vacuum_or_a_new_owner_does_not_hide_an_undoing`.
+`every_leader_makes_a_table_in_doubt_leave_at_the_same_position` and `a_doubt_ends_the_history_if_it_is_not_known_what_was_passed_on`. For a schema's versions: `announced_renames_of_a_schema_raise_no_doubt` and `an_announced_command_does_not_hide_renames_of_a_schema`.
+For a column's versions: `a_vacuum_or_a_new_owner_does_not_hide_an_undoing`.
 `known_issue_a_vacuum_of_the_catalog_hides_a_change_to_a_column_that_was_undone` is expected to fail.
 
 ## Second reading
@@ -64,3 +65,12 @@ The tests of overlaps were run with autovacuum every second and backends frozen 
 
 `long_checks::a_check_is_kept_although_its_leader_has_gone` failed in 4 runs of 19 on a busy machine. `client_connection_check_interval` ended the check within a second of its leader's going, so the stream's connection now turns that off.
 The test's check now always lasts longer than that second.
+
+## Fourth reading
+
+That failure was no race: it came in every run, since a schema's version was remembered only when its table joined. The mend was broken in two ways. A grant after two announced renames still raised a doubt. And an announced
+command hid two unannounced renames of a schema that the table had begun to use since the last check, because the triggers looked only at what is watched. Now they look at such a schema too, and `remember_schemas` accounts for the schemas that the
+command itself has altered or that the table begins to use.
+
+`column_versions.sql` was read for a doubt that an announced command could raise, and for a check that overlaps one. Nothing was found, and no new case was run. An enum that is not watched yet is still not looked at by the triggers. That matters only if
+privileges or a new owner also hide its renames from the baseline, and it was not tried.

@@ -23,3 +23,8 @@ In `crates/postgres/tests/source/long_checks.rs`: `a_check_may_take_as_long_as_p
 ## Second reading
 
 It was read for a wait that never ends. A backend that is idle, gone or unreachable gives no sign of work, so the engine still gives up. Nothing was found.
+
+## Third reading
+
+On busy cores the script failed again, with a session that ended every 13 s, and so did older builds. Postgres's generic plan for `require_inferred` compared every followed table, and only then kept the one in question. So each join and
+each of the monitor's `recheck`s took as long as a whole check, ran into the limit of 10 s, and held a row that the stream's check needed. The query now has no join. `looking_at_one_table_compares_no_other` counts the comparisons.
