@@ -29,12 +29,17 @@ A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scr
 - [A seek by a primary key that is ordered by its bytes lost rows](seek-by-an-unordered-primary-key.md)
 - [`lower` of a final sigma differed from Postgres's](final-sigma.md)
 - [A failing row beyond a window's end might or might not end it](failing-row-beyond-a-window.md)
-- [A restore could go unseen after a subset was read ahead](provisional-mark-dropped-early.md)
 - [The package answered a new token from the old token's shape](new-token-is-served-the-old-users-changes.md)
 - [The package dropped a delivery of over 512 MiB](huge-delivery-is-dropped-silently.md)
 - [A checkpoint went back on a node that lagged](checkpoint-goes-back-on-a-lagging-node.md)
 - [PGlite ignored everything after a restore](pglite-ignores-a-restore.md)
 - [An on-demand client missed a row that an update moved into its subset](on-demand-misses-a-row-that-moves-in.md)
+- [A migration that was undone between two checks gave wrong states](migration-that-comes-and-goes.md)
+- [Changes were lost while a table was unlogged for a moment](table-that-was-unlogged.md)
+- [A type of an extension began to print differently](type-that-prints-differently.md)
+- [The store believed files that it had not written](store-believes-foreign-files.md)
+- [A scalar subquery with two rows was answered as if it were `IN`](scalar-subquery-with-two-rows.md)
+- [`awaitTxId` succeeded before the commit, or timed out after a restart](await-txid-guessed.md)
 
 **Wrong answers that a fix caused**
 
@@ -48,7 +53,6 @@ A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scr
 - [A page of another site read `dev`'s rows from the browser's cache](dev-readable-through-the-browsers-cache.md)
 - [Parameters of the database URL were ignored](unknown-url-parameters.md)
 - [A user could make the engine read other users' rows](client-chooses-which-rows-are-read.md)
-- [A subset's constants could keep glibc comparing for seconds](costly-constants-in-a-collation.md)
 - [A sort panicked in Canadian French](sort-panics-in-canadian-french.md)
 - [A read whose client had hung up counted towards no limit](abandoned-reads-escape-every-limit.md)
 - [A channel held memory that nobody was charged for, or was cut off for memory that it did not need](channels-hold-memory-before-they-have-a-shape.md)
@@ -58,6 +62,13 @@ A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scr
 - [A transaction of wide rows was merged in memory](wide-rows-merged-in-memory.md)
 - [A huge value of a flag made the node panic](huge-flag-value-panics.md)
 - [Starting the engine stopped a subscriber](starting-the-engine-stops-a-subscriber.md)
+- [A table's owner gained BYPASSRLS](table-owner-gains-bypassrls.md)
+- [Any role's logical message disturbed every client](logical-messages-disturb-every-client.md)
+- [A row was copied once for each group that it is in](row-copied-for-each-group.md)
+- [A fill whose read was cancelled or retried was charged to nobody](fill-charged-to-nobody.md)
+- [The cache of sort keys passed its bound, and emptied itself](sort-keys-pass-their-bound.md)
+- [The store could open more files than were reserved for it](store-takes-the-reserved-descriptors.md)
+- [Five suspicions about the `postgres` crate](suspicions-about-postgres.md)
 
 **Stalls and needless refetches**
 
@@ -82,6 +93,14 @@ A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scr
 - [The package resumed for ever, with no progress and no error](package-resumes-for-ever.md)
 - [A stream was given the handle that it had named as expired](expired-handle-issued-again.md)
 - [A migration just after a promotion made every client refetch](first-check-after-a-promotion-comes-late.md)
+- [Ordinary commands made every client refetch](ordinary-commands-begin-an-epoch.md)
+- [A store with a full disk kept its shards](full-stores-keep-their-shards.md)
+- [A slow read of Postgres and a lost one looked alike](silent-reads-of-postgres.md)
+- [A reader got another's refusal, or one that had outlived a `TRUNCATE`](refusals-of-other-readers.md)
+- [A process whose data directory was emptied stalled for good](data-directory-emptied-while-running.md)
+- [Each eviction made the next failover slower](evictions-slow-down-failovers.md)
+- [A store node was given up on when another took its address](reused-address-skips-patience.md)
+- [Health said nothing of a stalled subscription, and was late about a standby](stalls-that-health-did-not-show.md)
 
 **Lateness**
 
@@ -90,71 +109,60 @@ A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scr
 - [Many rows behind one value froze the node](many-rows-behind-a-value.md)
 - [`NOT EXISTS` on two columns read the whole shape for each commit](not-exists-on-two-columns.md)
 - [A vacuum held up the stream](vacuum-holds-up-the-stream.md)
+- [A live move waited in the store behind first syncs and sorts](moves-wait-behind-others.md)
+- [Live clients waited behind first syncs' views, storms and overflows](live-clients-wait-in-the-engine.md)
+- [A window over a very large subquery stopped its node](window-over-a-million-values.md)
 
 ## Fixed in part
 
-Their scripts pass unless the table says otherwise. What is left has a test that is expected to fail.
+What is left has a test that is expected to fail, unless the README says otherwise.
 
 | bug | what is left |
 |---|---|
-| [A migration that was undone between two checks gave wrong states](migration-that-comes-and-goes.md) | **A wrong answer with no privilege,** if an older dead row is removed in the same second. No code has been tried for that. |
-| [A new client's first subsets missed a change for good](first-subsets-miss-a-change.md) | **A wrong answer** for two streams of one shape in one page, with a request that is 10 s late. |
-| [The package announced checkpoints that some stream was not at](package-announces-torn-checkpoints.md) | **A torn checkpoint** if an `onError` takes over 34 s. The argument that the only alternative is silence for ever has had a second reader. Two silences also remain. |
-| [A migration with the triggers off could be covered up](covered-up-migrations.md) | **Wrong answers** in two cases, with the triggers off. Ideas are left to try. |
-| [Changes were lost while a table was unlogged for a moment](table-that-was-unlogged.md) | **Lost changes** for a table with no TOAST table, with the triggers off. An idea is left to try. |
-| [A type of an extension began to print differently](type-that-prints-differently.md) | **Old text** after a change of library or setting. The argument that no fix exists holds for a library, and not for a setting. |
-| [A copy of the database, or another database, took over the log](copy-takes-over-the-log.md) | **A wrong history** from a promoted snapshot of a promoted server, and in two mistakes that look exactly like deliberate operations. |
-| [TanStack DB's progressive mode failed with a duplicate key](progressive-duplicate-key.md) | A subset before the first page, or by a new column. |
-| [`awaitTxId` succeeded before the commit, or timed out after a restart](await-txid-guessed.md) | A timeout after over 512 transactions that are not synced. |
-| [The store believed files that it had not written](store-believes-foreign-files.md) | A flipped digit in `format` stops the node from starting. |
-| [A scalar subquery with two rows was answered as if it were `IN`](scalar-subquery-with-two-rows.md) | The fix makes some correlated subqueries scan. |
-| [A table's owner gained BYPASSRLS](table-owner-gains-bypassrls.md) | A grant during a read, an installer that is `NOINHERIT` on Postgres 15, and the 503 that the fix can cause. |
-| [One filter could freeze a node, or use up its memory](one-filter-freezes-a-node.md) | The new bound refuses a subquery that reads over 200 MB of `jsonb`. |
-| [A row was copied once for each group that it is in](row-copied-for-each-group.md) | Lateness with a second condition on the array, and for resumes. |
-| [Any role's logical message disturbed every client](logical-messages-disturb-every-client.md) | A history that an earlier build began. |
-| [The application's updates failed for lack of a replica identity](published-without-a-replica-identity.md) | A new partition with a deferrable key, without event triggers. |
-| [The triggers made the application's commands fail](triggers-make-commands-fail.md) | Some deadlocks, and the 40001, for which nothing has been tried. `source/triggers-make-commands-fail` still fails. |
-| [Ordinary commands made every client refetch](ordinary-commands-begin-an-epoch.md) | A column of a temporary type. The fix for partitions also lets a rolled-back one end a polled history. |
-| [A store with a full disk kept its shards](full-stores-keep-their-shards.md) | A disk that keeps opening and filling again. |
-| [A slow read of Postgres and a lost one looked alike](silent-reads-of-postgres.md) | A backend that hangs is now waited for, where it used to be retried after 120 s. |
-| [A client that was being served got a 400](served-client-gets-a-400.md) | A new client on such access paths. |
-| [A change of over 512 MiB was refused for a day](oversized-change-refused-for-a-day.md) | A first sync of such a row. |
-| [Windows that resumed lost ground to the log](resumed-windows-lose-ground.md) | They now catch up, but need 13 s. |
-| [A resume across large transactions is late](resumes-across-large-transactions.md) | It takes 3.3 s, where it took 18. `late/resumes-across-large-transactions` still fails. |
+| [A migration with the triggers off could be covered up (partly open)](covered-up-migrations.md) | **A wrong answer** for a superuser who switches the triggers off and undoes a change to a column, if the row is written again and its older versions are gone. Three attempts have each narrowed it. |
+| [A restore with RAM is missed if only a client remembers what it undid](restore-with-memory.md) | **A wrong answer** unless the restore leaves a gap of a minute in the times of commits. One incarnation for each leader was tried, and failed. **Two ideas are left to try.** |
+| [A new client's first subsets missed a change for good](first-subsets-miss-a-change.md) | **A wrong answer** if another stream puts `expired_handle` back. A second reader agrees that no node can tell. |
+| [A restore could go unseen after a subset was read ahead](provisional-mark-dropped-early.md) | **A wrong answer** for a stream of Electric's client that runs two loops, without our package. A client that never had a 409 still refetches at a promotion. |
+| [PGlite loses changes if it is told to retry a response that was cut short](pglite-after-a-cut-response.md) | **Lost rows** in `pglite-sync` itself. Our package prevents two of the three ways. A fix in the server was tried, lost other rows, and was undone. |
+| [TanStack DB's progressive mode failed with a duplicate key](progressive-duplicate-key.md) | A subset that is sent before the first page. A second reader agrees that no node can tell. |
+| [A copy of the database, or another database, took over the log](copy-takes-over-the-log.md) | Two mistakes that look exactly like deliberate operations. The promoted snapshot is fixed. |
+| [The package announced checkpoints that some stream was not at](package-announces-torn-checkpoints.md) | No timeout ends a stream any more. The price is silence after a stream that stops with no sign. |
+| [One filter could freeze a node, or use up its memory](one-filter-freezes-a-node.md) | The bound refuses a row that has to test 200 MB of `jsonb`. |
+| [A subset's constants could keep glibc comparing for seconds](costly-constants-in-a-collation.md) | Crafted texts in a window's sort column. No fix was tried, since a safe bound would refuse ordinary text. |
+| [A value that never committed replaced the slot](uncommitted-value-replaces-the-slot.md) | The same value still makes everybody refetch if it is committed. |
+| [The application's updates failed for lack of a replica identity](published-without-a-replica-identity.md) | A new partition with a deferrable key, without event triggers. Refusing such tables was tried, and undone. |
+| [The triggers made the application's commands fail (two cases are open)](triggers-make-commands-fail.md) | One deadlock, and the 40001, whose fix was tried and caused others. `source/triggers-make-commands-fail` still fails. |
+| [A client that was being served got a 400](served-client-gets-a-400.md) | Subsets, and named shapes that are metered. |
+| [A migration makes waiting requests get a 503](migration-refuses-waiting-requests.md) | A shape in a channel whose changes await a checkpoint. |
+| [A change of over 512 MiB was refused for a day](oversized-change-refused-for-a-day.md) | Nothing bounds the sum of many huge replies. |
+| [A locked table held up users who need nothing from Postgres](locked-table-holds-up-others.md) | A client that is catching up can wait 2 s with another. |
+| [A store that lagged was still asked first](lagging-store-is-asked-first.md) | A read that is sent on can wait for a lagging node's claim. |
+| [A burst of wide rows made its readers catch up from the store](burst-of-wide-rows-overflows-the-buffer.md) | Plans are charged separately for rows that they share. |
+| [A storm of large windows was late](storm-of-large-windows.md) | Windows whose rows differ. |
+| [Many shapes that scan fell behind in silence](many-scans-fall-behind.md) | They are now refused explicitly, but those that are kept can be 3 s late once. |
+| [After a promotion, changes are late while everybody resumes](resumes-after-a-promotion.md) | Shapes that order text are still rebuilt. |
+| [Windows that resumed lost ground to the log](resumed-windows-lose-ground.md) | Forty need 7 s on busy cores. |
+| [A resume across large transactions is late](resumes-across-large-transactions.md) | It takes 3 to 7 s, where it took 18. |
 
 ## Examined, and not fixed
 
 | bug | why |
 |---|---|
-| [PGlite loses changes if it is told to retry a response that was cut short](pglite-after-a-cut-response.md) | Our package prevents it. The argument that the server cannot has a hole, so **a fix is left to try**. `operations/pglite-loses-changes-after-a-cut-response` still fails. |
-| [A restore with RAM is missed if only a client remembers what it undid](restore-with-memory.md) | No fix exists with bare offsets. A hash of the commit in the offset **is left to try**. |
 | [Two live pages drift apart: no fix exists](two-live-pages-drift-apart.md) | Each page is its query's exact result. The proof has had a second reader. |
+| [A very large transaction delays everybody (open)](large-transaction-delays-everybody.md) | Tried and failed. Cutting its table loose spared the others, but made that table's clients refetch, and was undone. |
+| [Recovery from a pause is slow (open)](recovery-after-a-pause.md) | Traced, but no change was tried. Most of the time is Postgres's walsender's. |
 
 ## Not reached
 
-These have the other 13 scripts that fail.
+- Kestrel's `--faults all`, and `make demo-test` and `make dist-test`.
+- A node's panic after a restore of Postgres, which was seen once. A reading of every path that a new epoch takes found nothing.
+- A move through nested subqueries still lists its groups in one step. Nobody has timed that.
+- What readers suspected and nobody reproduced. Each is in its bug's further readings.
 
-- [A value that never committed replaces the slot](uncommitted-value-replaces-the-slot.md)
-- [A locked table holds up users who need nothing from Postgres](locked-table-holds-up-others.md)
-- [A live move waits behind other people's work](moves-wait-behind-others.md)
-- [A store that lags is still asked first](lagging-store-is-asked-first.md)
-- [A window over a very large subquery stops its node](window-over-a-million-values.md)
-- [Recovery from a pause is slow](recovery-after-a-pause.md)
-- [A very large transaction delays everybody](large-transaction-delays-everybody.md)
-- [Many shapes that scan fall behind in silence](many-scans-fall-behind.md)
+## The checkers
 
-`late/windows-over-a-large-subquery-stop-the-node` is near its limit. It passed in the recorded run on `6a90f99`, and took 2.1 and 3.0 s on `61b2d8a`. `late/failover-of-windows` and `late/wide-values-delay-everybody` still pass on idle cores.
-
-These have no test that is expected to fail:
-
-- The campaign's `Late` after a promotion, and the rough mix, which was not run again. Both are too large for CI.
-- Health fails 7 s after a standby holds the stream back, and not 5 s. Nor is there yet a test that health shows one stalled subscription.
-- `check nodes+tight 7120` ends with `NoRecovery` on busy cores, on `6a90f99` too.
-- What readers suspected and nobody reproduced. Each is in its bug's second reading. The worst is that code which a lesser role planted in the engine's schema could run as the administrator, under psql's `ON_ERROR_ROLLBACK`.
-- The first readers' suspicions that are not wrong answers, such as statements with no timeout and the store's open files.
-
-The checkers have not been extended either. They still have the excuses E1 to E5, there is no test of a power cut on one machine, and the checks that were loosened before `6a90f99` have not been reviewed.
-`make planted` was not run as a whole, so the two planted bugs that survived presumably still do. The three whose patches moved are still caught.
+The campaign has lost the excuses E1 to E5, and has gained power cuts and a round of the requests and faults behind these bugs. It found two bugs at once: a directory of the store that was never synced, and the 503 in a migration.
+[The journal of faults](../faults.md) has the review of those changes, what they still excuse, and the review of the checks that were loosened before `6a90f99`. Two of those were restored.
 
 ## What the fixes cost
 
@@ -194,6 +202,16 @@ Someone who did not make each change has judged it.
 | Two tests in `inferred.rs`, and one in `covered_up.rs` | They expect [another set of clients to refetch](migration-that-comes-and-goes.md#tests-that-changed). | As strict: no change gets through. |
 | The simulation's clients | They send their [expired handle](expired-handle-issued-again.md) on streams and channels. | As strict. |
 | The store's golden test and reference database, `follower.rs`, the `like` test, and three planted patches | They follow a new field, arrays, empty parts of a fill, a new argument, and code that moved. | As strict. |
+| The campaign's checker, later | It again requires a first subset or one that was read ahead, and `judgement.rs` has its `NeedlessRefetch` back. E1 to E5 are gone. | Stricter. |
+| Over twenty `known_issue_` tests | They became ordinary tests, and those of what is left were narrowed. | As strict or stricter, but four in `covered_up.rs`, `printing.rs` and `ordinary_commands.rs` were not compared. |
+| Two tests of partitions that were not seen | They accept that the table leaves, and not only a new history. | As strict: no change gets through. |
+| Two in `row_security.rs`, and one in `logical_messages.rs` | They expect rows where they expected a refusal, and only an earlier build's messages. | As strict or stricter. |
+| The package's stories | A stream is absent until it is forgotten, and handles have new endings. | As strict. |
+| The resume across a long array | It counts pages, turns and encodings, and not the store's copies. | **Looser** on those copies, and stricter on the rest. |
+| The costly subquery | Its rows are behind one value, since the old query is now answered. | As strict. |
+| `random`'s generator | It writes a long note out, with the same draws, so seeds 7104 and 7107 pass. | As strict. |
+| The testbed's wait for a copied slot | It logs the standby's snapshot outside a transaction. | As strict. |
+| A standby's hold, in the ingester's test of health | It allows 5.5 s and not 5.1, on a paused clock. | **Slightly looser.** |
 | The readers' `check` and `documents` | [Two adaptations](../promises.md#changes-to-the-reviewers-checkers), by the person who ran them. | The first verdicts are kept. Nobody else has judged these. |
 
 ## Failed runs
@@ -208,12 +226,27 @@ Someone who did not make each change has judged it.
 | `health::every_role_says_why…` | A fix made `doctor` read a locked catalog. That was mended. |
 | `known_issue_a_partition_that_a_long_transaction_rolled_back…` | It failed once for another reason, a missed partition, which was fixed. It then behaved in 48 runs of 48. |
 | Simulation seeds 71, 707 and 2527 | The first was a wrong answer from a draft of [a fix](long-read-is-restarted.md). The others were [the expired handle](expired-handle-issued-again.md). |
-| `random` with windows, seeds 7104 and 7107 | The generator puts `repeat()` in a filter, which the engine refuses. That flaw in the test is still there, and CI's seeds do not meet it. |
+| `random` with windows, seeds 7104 and 7107 | The generator puts `repeat()` in a filter, which the engine refuses. That flaw in the test was mended later. |
 | Two whole runs of the tests | Only the checks of the documents failed, over links that had yet to be written. |
 | A script that restored Postgres | A node logged a panic, and stayed out of service. The log was deleted unread. It did not recur in 210 restores, and **is unexplained**. |
+| `make lint` at `88bb3b8` | Clippy refused a large variant in the simulation. That was mended. |
+| `.ci/run` at `e744843`, at a load of 100 to 200 | Five tests failed. `names::a_migration_that_is_undone…` and `long_checks::a_check_is_kept…` showed real bugs in fixes, which were mended. Two tests of `sv-query` counted their neighbours' memory. Seed 0 of `deep` had two `Late`. |
+| `deep`, seed 1, five copies on four cores | Two were `Late` by 1 and 1.8 s. It also failed once beside a short round, and that message was not kept. |
+| Campaign seed 7301, store and disk faults | 9, 8, 6 and 7 `Late`, from [a burst of wide rows](burst-of-wide-rows-overflows-the-buffer.md). After its fix, 3 resuming windows were still late. |
+| Seeds 9101 and 9102, made smaller, on four busy cores | In the first, a promotion did not recover in 60 s, and the run was ended with no verdict. The second had 24 `Late`. A run of the older build did not recover either. |
+| Seed 7, as a reader and as an owner, on three busy cores | 198 `Late` and 4 `NoRecovery`; 418 `Late` and 1 `FalseHealth`. |
+| Seed 14, migrations | 84 `Refused` and 497 `Late`. After [the fix](migration-refuses-waiting-requests.md), 52 `Late` in one storm, which were not traced. |
+| Seed 3, partitions; seed 11, `Awkward`; short seed 4; the whole timetable of power cuts | 722, 627, 8 and 131 `Late`, and nothing wrong. |
+| The first short round of power cuts | 14 `NeedlessRefetch`, because the round did not declare the new incarnation. |
+| The four `short_round` tests together on four cores, again | None recovered from its cold start. |
+| Kestrel's `smoke` with 10,000 clients | Failover took 5.2 and 6.1 s against 2.6 to 4.3 s before, and a third run did not end. |
+| `passing::what_has_not_committed…`, once | A needless departure. Two causes that would explain it were mended, and it did not recur in 1,700 rounds. |
+| Three overlap tests in `covered_up.rs`, once, in a stalled run | **Unexplained.** Freezing Postgres for 20 s fails two of them, by the engine's own timeouts. |
+| `a_fill_is_one_statement_on_an_index`, once | It counted a second statement, which was not identified. It now counts only the read's connection. |
+| The simulation with experimental settings; `random` seed 320 with tiny thresholds | The first was a gap shorter than the anchors' interval, which is not what runs. The second was a real bug in a fix, which was mended. |
 
 Three older suspects were looked into:
 
 - `attacks::limits_hold_one_user…` failed before `ea88287` made a request wait for one that is closing, as far as the records show. It passed 96 runs of 96 with four copies to a core.
 - Both recorded collisions of ports are from before `1d7f329`, which keeps the testbed out of the kernel's range.
-- `attacks::tokens::a_user_can_make_the_source_read_only_so_much` also passed those 96 runs. Its one failure was on a change that was never committed, and **its cause was not found**. By reading, a fill whose read is cancelled or retried is charged to nobody.
+- `attacks::tokens::a_user_can_make_the_source_read_only_so_much` also passed those 96 runs. Its one failure was on a change that was never committed, and **its cause was not found**. [A fill that was charged to nobody](fill-charged-to-nobody.md) would explain it, and is fixed.
