@@ -78,5 +78,23 @@ With the name, 3 of 320 ended silent, and 1 was torn by a loop that had outlaste
 What is left:
 
 - **A `pglite-sync` that retries a refusal** forgets its handle, offset and cursor. It makes the calls of a new stream beside one whose `onError` is still running, with old rows. To forget the refused one would tear that page's checkpoints, so it stays absent. This is the `known_issue_`.
-- **A client sends no cursor until it is up to date.** A second loop that begins between two pages is taken for a new stream, and so can one be in a refetch of a shape with two streams. That can silence the listener, and `forget` ends it.
-- By reading, one empty response covers one stray loop whose headers take longer than a checkpoint. Two of them that ask within one later delivery could still tear it. No run has shown that.
+- **A client sends no cursor until it is up to date.** A second loop that begins between two pages is taken for a new stream, and so can one be in a refetch. That can silence the listener, and `forget` ends it. Each has a `known_issue_`.
+  In a refetch one stream is enough, if the new loop asks after the old. That story passed before cursors had names, when a loop could be taken for another stream of its shape, which could tear a checkpoint.
+- Two stray loops can tear a checkpoint, as follows.
+
+## Two stray loops
+
+One empty response covers one loop that was making its headers through a pause and a resume. If two such loops ask while a third runs the listeners, the second is taken for that one, and the checkpoint is announced early.
+`known_issue_two_loops_that_outlast_pauses_tear_a_checkpoint` shows it.
+
+**Tried: one empty response after each delivery for every loop that may ever have strayed.** That passes the story. But the count never falls, since a loop that has ended gives no sign. After 50 pauses during listeners, as subsets that a listener asks for make them,
+one change took 51 responses and 51 calls for headers, and the whole channel waits for those. That would make ordinary apps ever slower, so it was not kept.
+No smaller number is safe. With the listeners still running, so many stray loops make the same requests as one loop whose listeners have finished, because all read the stream's one offset and cursor after their headers.
+
+## Reading of the named cursors
+
+Real streams made first syncs of nine pages against the stand-in, with slow listeners and one or four pauses.
+
+- **The 409 for a stream that begins between pages also hit a stream's own second loop,** which is [mended](pglite-after-a-cut-response.md#fourth-reading).
+- With one pause 3 of 60 pages ended silent, and with four 45 of 60, as before the names. The pauses lasted under 10 ms, and listeners up to 40 ms. None was torn, and no stream fell behind.
+- The only errors of streams were 400s from closing the channel, since an abort reaches only one of two loops. Whether the three errors above were those is not known.

@@ -64,3 +64,12 @@ Only a refetch at every opening would be safe, and the request at an opening is 
 ## Third reading
 
 The package's 409 was read against a failed first try, two refused streams and a lifted handle, and held. It missed a retry whose `onError` returns new parameters, such as a token. That is mended, with a story.
+
+## Fourth reading
+
+**The 409 between pages brought needless refetches, which is mended.** A stream that is paused and resumed during a page's listener runs a second loop, which was taken for a new stream. Its 409 could lead to another, and one pause cost up to five refetches.
+With four pauses, 36 of 60 first syncs were begun again. A request now passes if a stream of that shape which has had all earlier pages is at that very offset, and none of 180 was begun again.
+**The 409 after a refusal also reached a stream that began at `now`,** on any shape of the table, which was then sent every row. The old client tries again from `-1`, so only that is now answered so. Both have stories in `package-restarts.mjs`.
+
+Both claims that nothing can be done were read against the libraries' sources, and hold. The old client's retry keeps no handle, offset, cursor or signal of a request. A refetch at every opening is the only cure for a closed PGlite, and an app can have it with a `shapeKey` of `null` and an emptied table.
+By reading, `syncShapesToTables` can save an offset too early with no busy database: it commits up to its slowest shape's position, and saves the latest offset of each.

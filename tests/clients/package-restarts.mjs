@@ -49,13 +49,14 @@ function orderRefetch({ node }, table) {
 }
 
 /** Pauses and resumes a stream while its listener is given a change, or else a `must-refetch`. */
-async function splitLoop(page, followed, { refetch = false } = {}) {
+async function splitLoop(page, followed, { refetch = false, beforePause } = {}) {
   const gate = new Gate()
   const isAwaited = ({ headers }) => (refetch ? headers.control === "must-refetch" : headers.operation)
   followed.stream.subscribe((messages) => messages.some(isAwaited) && gate.pass())
   if (refetch) orderRefetch(page, "b")
   else page.node.commit()
   await gate.reached
+  beforePause?.()
   followed.setVisibility("hidden")
   followed.setVisibility("visible")
   return gate
@@ -99,6 +100,35 @@ story("a loop that outlasts a pause does not answer for the new one, whose chang
   await page.agrees()
 }, { patience: HOUR })
 
+// Each is answered as if it were the loop whose listener runs, and one empty response covers only the first.
+story("known issue: two loops that outlast pauses answer for a third, whose listener runs", async (page) => {
+  const { fetchClient } = page.channel
+  let [nextHeaders, requests] = [undefined, 0]
+  page.channel.fetchClient = (...request) => (requests++, fetchClient(...request))
+  const b = followVisibly(page, "b", { headers: { slow: async () => (await nextHeaders?.pass(), "true") } })
+  await page.agrees()
+  const headers = [new Gate(), new Gate()]
+  for (const gate of headers) {
+    nextHeaders = gate
+    page.node.commit()
+    await gate.reached
+    nextHeaders = undefined
+    b.setVisibility("hidden")
+    b.setVisibility("visible")
+    await page.agrees()
+  }
+  const listener = b.stall()
+  page.node.commit()
+  await listener.reached
+  for (const gate of headers) {
+    const earlier = requests
+    gate.open()
+    await until("its request", () => requests > earlier)
+  }
+  await page.settle()
+  assert(page.agreed < page.node.version, "a checkpoint was announced while a listener ran")
+}, { patience: HOUR })
+
 story("a second loop that began during a refetch ends at the next pause", async (page) => {
   page.follow("a")
   const b = followVisibly(page, "b")
@@ -115,6 +145,25 @@ story("a second loop that began during a refetch ends at the next pause", async 
   const { version } = page.node
   await until("both end", () => (page.node.commit(), page.last.position >= version + 3))
   b.setVisibility("visible")
+  await assertPresent(page, b, "a stream that was paused is still absent")
+})
+
+// Only the old loop has a `cache-buster`. If that one asks first, the other makes the same calls as a new stream.
+story("known issue: a second loop of a refetch that asks after the first stays absent", async (page) => {
+  let nextHeaders
+  const b = followVisibly(page, "b", { headers: { slow: async () => (await nextHeaders?.pass(), "true") } })
+  await page.agrees()
+  const listener = await splitLoop(page, b, { refetch: true, beforePause: () => (nextHeaders = new Gate()) })
+  const headers = nextHeaders
+  await headers.reached
+  nextHeaders = undefined
+  const firstSyncs = () => page.node.requests.filter((url) => url.includes("expired_handle")).length
+  page.node.holdFrames()
+  listener.open()
+  await until("the old loop's first sync", () => firstSyncs() === 1)
+  headers.open()
+  await until("the new loop's", () => firstSyncs() === 2)
+  while (page.node.releaseCheckpoint());
   await assertPresent(page, b, "a stream that was paused is still absent")
 })
 
@@ -136,6 +185,48 @@ story("a stream that begins between two pages is told to refetch, even if its fi
   await page.agrees()
 })
 
+/** Pauses and resumes a stream during the first of three pages. Both of its loops then wait for the second. */
+async function splitLoopBetweenPages(page) {
+  const [secondPage, fetch] = [new Gate(), page.node.fetch.bind(page.node)]
+  let waiting = 0
+  page.node.fetch = async (url, init) => {
+    const response = await fetch(url, init)
+    const next = { "-1": "1_pA", "1_pA": "1_pB" }[new URL(url).searchParams.get("offset")]
+    if (!next) return response
+    if (next === "1_pB") await (waiting++, secondPage.pass())
+    response.headers.set("electric-offset", next)
+    return Response.json([page.node.row("")], { headers: response.headers })
+  }
+  const b = followVisibly(page, "b")
+  const [listener, controls] = [b.stall(), controlsOf(b)]
+  await listener.reached
+  b.setVisibility("hidden")
+  b.setVisibility("visible")
+  await until("the new loop's request", () => waiting === 1)
+  listener.open()
+  await until("the old loop's", () => waiting === 2)
+  return { b, secondPage, controls }
+}
+
+story("a second loop that begins between two pages is not told to refetch", async (page) => {
+  const { secondPage, controls } = await splitLoopBetweenPages(page)
+  secondPage.open()
+  assert(!(await controls).includes("must-refetch"))
+})
+
+// Neither has a cursor yet, so they make the same calls as two streams, of which one is still paused.
+story("known issue: a second loop that begins between two pages stays absent after the next pause", async (page) => {
+  const { b, secondPage } = await splitLoopBetweenPages(page)
+  b.setVisibility("hidden")
+  const listener = b.stall()
+  secondPage.open()
+  await listener.reached
+  listener.open()
+  await page.settle()
+  b.setVisibility("visible")
+  await assertPresent(page, b, "a stream that was paused is still absent")
+})
+
 /** The client in `pglite-sync` retries a refusal with the request of a new stream. */
 async function refuseAndRestart(page, more) {
   const refused = page.follow("b")
@@ -150,6 +241,11 @@ async function refuseAndRestart(page, more) {
 story("a stream that starts again with other parameters after a refusal is told to refetch", async (page) => {
   const b = await refuseAndRestart(page, { params: { key: "fresh" } })
   assert.equal((await controlsOf(b))[0], "must-refetch")
+})
+
+story("a stream that begins at `now` after a refusal is not told to refetch", async (page) => {
+  const b = await refuseAndRestart(page, { offset: "now" })
+  assert(!(await controlsOf(b)).includes("must-refetch"))
 })
 
 // It makes the same calls as a new stream, beside one whose `onError` is still running.

@@ -65,6 +65,8 @@ export class Stream {
   owner = ""
   /** Whether it began between two pages of a sync, and has yet to be told to refetch. */
   mayLackPages = false
+  /** The offsets of its latest request and response. Another of its loops would go on from one of them. */
+  offsets: (string | null | undefined)[] = []
 
   constructor(place: Place) {
     this.place = this.askedFrom = place
@@ -124,7 +126,8 @@ export class Streams {
     const hasCursor = request.parameter("cursor") !== undefined
     // A stream's first request has neither.
     stream.isExtraLoop ||= !known && (hasCursor || request.parameter("cache-buster") !== undefined)
-    stream.mayLackPages ||= !known && request.isBetweenPages
+    stream.mayLackPages ||= !known && request.isBetweenPages && !this.#mayBeLoopOfSync(request)
+    stream.offsets = [request.parameter("offset")]
     stream.owner = request.owner ?? Math.random().toString(36).slice(2)
     stream.mayHaveRows ||= request.place.handle !== undefined
     if (!request.isLive && (hasCursor || stream.isPaused) && !stream.leftNoLoop) stream.expectStrayLoops(1)
@@ -142,6 +145,12 @@ export class Streams {
     this.#watched.set(signal, request.place)
     if (signal.aborted) this.#noteAbort(signal)
     return stream
+  }
+
+  /** Whether a stream that has had all earlier pages is at the request's offset. */
+  #mayBeLoopOfSync(request: ShapeRequest) {
+    const offset = request.parameter("offset")
+    return this.#loopsOf(request.place.shape).some((it) => !it.mayLackPages && it.offsets.includes(offset))
   }
 
   /** A pause ends those of a stream's loops that notice it, and one is begun again. That one answers for them all. */
@@ -199,7 +208,7 @@ export class Streams {
    */
   placeBeforeRestart(request: ShapeRequest) {
     const { shape, handle } = request.place
-    const isFirst = handle === undefined && request.parameter("log") === "full"
+    const isFirst = handle === undefined && request.parameter("offset") === "-1" && request.parameter("log") === "full"
     const places = this.#away.filter((it) => isFirst && it.mayStartAgain).map((it) => it.place)
     const ofTable = places.filter((it) => tableOf(it.shape) === tableOf(shape))
     return ofTable.filter((it) => it.shape === shape).at(-1) ?? ofTable.at(-1)
@@ -212,6 +221,7 @@ export class Streams {
     const isRefused = status >= 400 && status < 500 && status !== 409 && status !== 429
     stream.request = undefined
     if (response && (response.ok || status === 409)) stream.place = request.placeAfter(response)
+    if (response?.ok) stream.offsets.push(response.headers.get("electric-offset"))
     stream.mayHaveRows ||= response?.ok === true
     stream.mayStartAgain = isRefused && request.place.handle !== undefined
     if (status === 409 && stream.hasCursor) this.#overtakeSubsets(request.place)

@@ -91,6 +91,24 @@ fn known_issue_a_stream_that_starts_again_after_a_refusal_silences_the_default_l
 }
 
 #[test]
+#[should_panic(expected = "a stream that was paused is still absent")]
+fn known_issue_a_second_loop_between_two_pages_silences_the_default_listener() {
+    tell_known_issue("a second loop that begins between two pages");
+}
+
+#[test]
+#[should_panic(expected = "a stream that was paused is still absent")]
+fn known_issue_a_second_loop_in_a_refetch_silences_the_default_listener() {
+    tell_known_issue("a second loop of a refetch");
+}
+
+#[test]
+#[should_panic(expected = "a checkpoint was announced while a listener ran")]
+fn known_issue_two_loops_that_outlast_pauses_tear_a_checkpoint() {
+    tell_known_issue("two loops that outlast pauses");
+}
+
+#[test]
 #[should_panic(expected = "rows from before a refetch were kept")]
 fn known_issue_without_the_package_a_subset_that_a_refetch_overtakes_is_kept() {
     tell_known_issue("a subset that a refetch overtakes");
