@@ -98,3 +98,5 @@ Real streams made first syncs of nine pages against the stand-in, with slow list
 - **The 409 for a stream that begins between pages also hit a stream's own second loop,** which is [mended](pglite-after-a-cut-response.md#fourth-reading).
 - With one pause 3 of 60 pages ended silent, and with four 45 of 60, as before the names. The pauses lasted under 10 ms, and listeners up to 40 ms. None was torn, and no stream fell behind.
 - The only errors of streams were 400s from closing the channel, since an abort reaches only one of two loops. Whether the three errors above were those is not known.
+- The stories of `package-restarts.mjs` gave the same results in every run, 12 or 36 of each, with their processes stopped again and again for up to 0.3 s.
+- Both tests of `cluster::upgrade` failed once, as late, while they shared three cores with other tests' clusters at a load of 130. One failed before any serve node was replaced. They passed on the same cores one at a time.

@@ -117,7 +117,8 @@ story("known issue: two loops that outlast pauses answer for a third, whose list
     b.setVisibility("visible")
     await page.agrees()
   }
-  const listener = b.stall()
+  const listener = new Gate()
+  b.stream.subscribe((messages) => messages.some(({ headers }) => headers.operation) && listener.pass())
   page.node.commit()
   await listener.reached
   for (const gate of headers) {
