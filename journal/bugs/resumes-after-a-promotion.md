@@ -32,7 +32,8 @@ Both had `--overlap 1 --handovers 0 --only Promote --without Behind --any-load`.
 
 ## Cost
 
-None is known. A subscription whose clients do not come back stays until it has been idle for the usual time.
+A subscription whose clients come back to another node stays live until it has been idle for the usual time, a minute, so for that long both nodes work for it. That was not measured.
+A request that is under way at the promotion is refused only once the engine has answered it, and is then made again.
 
 ## Tests
 
@@ -40,3 +41,18 @@ None is known. A subscription whose clients do not come back stays until it has 
 - `query`: `a_plan_knows_whether_it_relies_on_how_the_source_sorts`.
 - `end_to_end`: `nodes_with_different_libraries_never_give_one_handle_different_answers` restarts Postgres with another library.
 - The two seeds, which are too long for CI.
+
+## Second reading
+
+It found no wrong answer and no stall. By reading:
+
+- The former `Shared` is left with an empty tail, so a feed that has just found it open is sent to catch up, which refuses it. A channel checks the incarnation under the node's lock.
+- A fill goes on whether or not its readers give up, so cancelling a read never got anybody past a frozen primary. A retried read names the new incarnation.
+- A store answers from a fill only once the log has passed it in the same incarnation. The list of empty groups is cleared, and a read that was under way cannot add to it.
+
+3,000 seeds of the simulation passed, with 3,859 incarnations, among them promotions, restores and two primaries. Seed 9101 was run twice with the options above and six faults, on 8 shared cores of a machine whose load average was about 40.
+
+| run | verdict |
+|---|---|
+| `--subscriptions 1500 --commits 200` | It failed before any promotion: the cold start did not recover within a minute, and the serve nodes reported overload. So this size is too much for such a machine, and the failure of the sixth promotion above is still unexplained. |
+| `--subscriptions 300 --commits 30` | It passed. In six promotions of four kinds, 1,094 clients had no wrong answer and no refetch, and the slowest delivery took 1.6 s. |
