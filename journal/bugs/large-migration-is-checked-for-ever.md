@@ -28,3 +28,9 @@ It was read for a wait that never ends. A backend that is idle, gone or unreacha
 
 On busy cores the script failed again, with a session that ended every 13 s, and so did older builds. Postgres's generic plan for `require_inferred` compared every followed table, and only then kept the one in question. So each join and
 each of the monitor's `recheck`s took as long as a whole check, ran into the limit of 10 s, and held a row that the stream's check needed. The query now has no join. `looking_at_one_table_compares_no_other` counts the comparisons.
+
+The script's migration of one table also held the stream up for 16 s, which older builds did not. A join left `files` unset, the monitor's first `recheck` set it, and that write made the next check examine every table. The join now
+sets it. The test is `the_monitor_gives_the_next_check_no_work`.
+
+The check of all 200 tables takes about 40 s on a busy machine, as it did before, so the script's 45 s can still run out. Meanwhile the monitor waits for each table's row in turn, so health may say that Postgres is not answering. Having it stop
+during a long check was tried and left out, since its test hung in one run of four for a reason that was not found.

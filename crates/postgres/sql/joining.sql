@@ -136,9 +136,9 @@ BEGIN
   unprepared := ARRAY(SELECT DISTINCT relation FROM @name@.relation_preparations(members) ORDER BY 1)::int8[]
     || ARRAY(SELECT NULL::int8 WHERE @name@.publication_preparations(joining) <> '{}');
   IF unprepared = '{}' THEN
-    INSERT INTO @name@.followed SELECT member, joining, CASE WHEN member = joining THEN @name@.continuity_stamp(joining) END,
-        storage, columns
-      FROM unnest(members) member JOIN @name@.rewrite_signs() ON relation = member;
+    INSERT INTO @name@.followed (member, root, stamp, storage, columns, files)
+      SELECT member, joining, CASE WHEN member = joining THEN @name@.continuity_stamp(joining) END, storage, columns, ARRAY[relfilenode]
+      FROM unnest(members) member JOIN @name@.rewrite_signs() ON relation = member JOIN pg_class c ON c.oid = member;
     -- The first read would do this too, but it may not wait for a lock.
     PERFORM @name@.isolate_reads(joining);
   END IF;

@@ -10,7 +10,8 @@ on_each_version!(
     a_check_may_take_as_long_as_postgres_works_on_it,
     a_check_is_kept_although_its_leader_has_gone,
     a_check_does_not_wait_for_a_vacuum,
-    looking_at_one_table_compares_no_other
+    looking_at_one_table_compares_no_other,
+    the_monitor_gives_the_next_check_no_work
 );
 
 async fn a_check_may_take_as_long_as_postgres_works_on_it(options: PostgresOptions) -> Result<()> {
@@ -65,5 +66,15 @@ async fn looking_at_one_table_compares_no_other(options: PostgresOptions) -> Res
     client.batch_execute(look).await?;
     let calls = "SELECT calls FROM pg_stat_xact_user_functions WHERE funcname = 'catalog_parts'";
     assert_eq!(client.query_one(calls, &[]).await?.get::<_, i64>(0), 1);
+    Ok(())
+}
+
+/// Otherwise the first write to a catalog would have every table examined that has joined since the last.
+async fn the_monitor_gives_the_next_check_no_work(options: PostgresOptions) -> Result<()> {
+    let owner = Owner::start(options).await?;
+    let follower = owner.follow().await?;
+    follower.rechecked(&owner.postgres).await?;
+    let changed = "SELECT sharedview.changed_tables()::regclass[]::text";
+    assert_eq!(owner.postgres.connect().await?.query_one(changed, &[]).await?.get::<_, &str>(0), "{}");
     Ok(())
 }
