@@ -74,7 +74,6 @@ A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scr
 
 - [One unreadable definition stopped every table for good](unreadable-definition-stops-the-engine.md)
 - [A race in the triggers could write an event that stopped the stream](migration-event-with-a-null.md)
-- [A check of the catalog that needed over 10 s never ended](large-migration-is-checked-for-ever.md)
 - [A long search for a crash never ended](long-search-for-a-crash.md)
 - [Another error hid the walsender's own](hidden-error-of-the-walsender.md)
 - [A table whose definition cannot be streamed began epochs without end](unprintable-definition.md)
@@ -111,7 +110,6 @@ A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scr
 - [A vacuum held up the stream](vacuum-holds-up-the-stream.md)
 - [A live move waited in the store behind first syncs and sorts](moves-wait-behind-others.md)
 - [Live clients waited behind first syncs' views, storms and overflows](live-clients-wait-in-the-engine.md)
-- [A window over a very large subquery stopped its node](window-over-a-million-values.md)
 
 ## Fixed in part
 
@@ -126,16 +124,18 @@ What is left has a test that is expected to fail, unless the README says otherwi
 | [PGlite loses changes if it is told to retry a response that was cut short](pglite-after-a-cut-response.md) | **Lost rows** in `pglite-sync` itself. Our package prevents two of the three ways. A fix in the server was tried, lost other rows, and was undone. |
 | [TanStack DB's progressive mode failed with a duplicate key](progressive-duplicate-key.md) | A subset that is sent before the first page. A second reader agrees that no node can tell. |
 | [A copy of the database, or another database, took over the log](copy-takes-over-the-log.md) | Two mistakes that look exactly like deliberate operations. The promoted snapshot is fixed. |
-| [The package announced checkpoints that some stream was not at](package-announces-torn-checkpoints.md) | No timeout ends a stream any more. The price is silence after a stream that stops with no sign. |
+| [The package announced checkpoints that some stream was not at](package-announces-torn-checkpoints.md) | **An early checkpoint** if a stream has two stray loops. The exact fix was tried, and multiplied the responses without end. No timeout ends a stream any more, and the price is several silences. |
 | [One filter could freeze a node, or use up its memory](one-filter-freezes-a-node.md) | The bound refuses a row that has to test 200 MB of `jsonb`. |
 | [A subset's constants could keep glibc comparing for seconds](costly-constants-in-a-collation.md) | Crafted texts in a window's sort column. No fix was tried, since a safe bound would refuse ordinary text. |
 | [A value that never committed replaced the slot](uncommitted-value-replaces-the-slot.md) | The same value still makes everybody refetch if it is committed. |
 | [The application's updates failed for lack of a replica identity](published-without-a-replica-identity.md) | A new partition with a deferrable key, without event triggers. Refusing such tables was tried, and undone. |
 | [The triggers made the application's commands fail (two cases are open)](triggers-make-commands-fail.md) | One deadlock, and the 40001, whose fix was tried and caused others. `source/triggers-make-commands-fail` still fails. |
 | [A client that was being served got a 400](served-client-gets-a-400.md) | Subsets, and named shapes that are metered. |
+| [A check of the catalog that needed over 10 s never ended](large-migration-is-checked-for-ever.md) | It now ends, but every client waits for it. |
+| [A window over a very large subquery stopped its node](window-over-a-million-values.md) | A resume across a large transaction still lists a subquery's groups in one step. |
 | [A migration makes waiting requests get a 503](migration-refuses-waiting-requests.md) | A shape in a channel whose changes await a checkpoint. |
 | [A change of over 512 MiB was refused for a day](oversized-change-refused-for-a-day.md) | Nothing bounds the sum of many huge replies. |
-| [A locked table held up users who need nothing from Postgres](locked-table-holds-up-others.md) | A client that is catching up can wait 2 s with another. |
+| [A locked table held up users who need nothing from Postgres](locked-table-holds-up-others.md) | A client that is catching up can wait 2 s with another, or for the whole lock once 256 reads are waiting. |
 | [A store that lagged was still asked first](lagging-store-is-asked-first.md) | A read that is sent on can wait for a lagging node's claim. |
 | [A burst of wide rows made its readers catch up from the store](burst-of-wide-rows-overflows-the-buffer.md) | Plans are charged separately for rows that they share. |
 | [A storm of large windows was late](storm-of-large-windows.md) | Windows whose rows differ. |
@@ -211,6 +211,8 @@ Someone who did not make each change has judged it.
 | The costly subquery | Its rows are behind one value, since the old query is now answered. | As strict. |
 | `random`'s generator | It writes a long note out, with the same draws, so seeds 7104 and 7107 pass. | As strict. |
 | The testbed's wait for a copied slot | It logs the standby's snapshot outside a transaction. | As strict. |
+| `a_fill_is_one_statement_on_an_index` | It counts only the read's own connection. | Stricter there, and **blind** to other connections. |
+| The script of a storm | It became the harder `late/storm-of-different-windows`. | The same limit. A test in the engine covers the old case. |
 | A standby's hold, in the ingester's test of health | It allows 5.5 s and not 5.1, on a paused clock. | **Slightly looser.** |
 | The readers' `check` and `documents` | [Two adaptations](../promises.md#changes-to-the-reviewers-checkers), by the person who ran them. | The first verdicts are kept. Nobody else has judged these. |
 
@@ -239,6 +241,9 @@ Someone who did not make each change has judged it.
 | Seed 3, partitions; seed 11, `Awkward`; short seed 4; the whole timetable of power cuts | 722, 627, 8 and 131 `Late`, and nothing wrong. |
 | The first short round of power cuts | 14 `NeedlessRefetch`, because the round did not declare the new incarnation. |
 | The four `short_round` tests together on four cores, again | None recovered from its cold start. |
+| Seed 9101 with 1,500 subscriptions, on shared cores | It did not recover from its cold start. With 300, it passed six promotions. |
+| Both `cluster::upgrade` tests, together on three busy cores | They were late. One at a time, they passed. |
+| `source/large-migration-is-checked-for-ever`, on busy cores | It failed many times, by [two real bugs](large-migration-is-checked-for-ever.md#third-reading), and twice more after their fixes, when the check alone used up its 45 s. |
 | Kestrel's `smoke` with 10,000 clients | Failover took 5.2 and 6.1 s against 2.6 to 4.3 s before, and a third run did not end. |
 | `passing::what_has_not_committed…`, once | A needless departure. Two causes that would explain it were mended, and it did not recur in 1,700 rounds. |
 | Three overlap tests in `covered_up.rs`, once, in a stalled run | **Unexplained.** Freezing Postgres for 20 s fails two of them, by the engine's own timeouts. |

@@ -14,7 +14,7 @@ The engine asks every 3 s whether the check's backend is still working, and give
 
 ## Cost
 
-Every client still waits for the whole check.
+Every client still waits for the whole check, as `known_issue_every_table_waits_for_a_long_check` shows.
 
 ## Tests
 

@@ -1,5 +1,7 @@
 //! Checks of the catalog that take long, or that could wait for something which does not concern them.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
 use sv_testbed::PostgresOptions;
 
@@ -23,6 +25,20 @@ async fn a_check_may_take_as_long_as_postgres_works_on_it(options: PostgresOptio
     owner.run(&format!("{slow}; {REWRITE}; {WITNESS}")).await?;
     assert_eq!(follower.news().await?, ["Columns([5])", "> 7"]);
     Ok(())
+}
+
+/// The pause stands for the work on hundreds of tables. A slower machine only makes the change later.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "another table's change waited")]
+async fn known_issue_every_table_waits_for_a_long_check() {
+    let owner = Owner::start(PostgresOptions::default()).await.unwrap();
+    let mut follower = owner.follow().await.unwrap();
+    let slow = "CREATE OR REPLACE FUNCTION sharedview.adopt_partitions(parent oid) RETURNS void
+        LANGUAGE sql AS 'SELECT pg_sleep(3)'";
+    let began = Instant::now();
+    owner.run(&format!("{slow}; {REWRITE}; {WITNESS}")).await.unwrap();
+    follower.news().await.unwrap();
+    assert!(began.elapsed() < Duration::from_secs(2), "another table's change waited {:?}", began.elapsed());
 }
 
 /// A vacuum that waits to truncate a table has a transaction id, but no snapshot lists that as running.
