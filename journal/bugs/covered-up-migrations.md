@@ -74,3 +74,5 @@ command itself has altered or that the table begins to use.
 
 `column_versions.sql` was read for a doubt that an announced command could raise, and for a check that overlaps one. Nothing was found, and no new case was run. An enum that is not watched yet is still not looked at by the triggers. That matters only if
 privileges or a new owner also hide its renames from the baseline, and it was not tried.
+
+Another reader read `remember_schemas` and `schemas_to_announce` briefly, ran nothing, and found nothing. A known schema's version is replaced only if the announced command's transaction has written that schema.

@@ -34,3 +34,5 @@ sets it. The test is `the_monitor_gives_the_next_check_no_work`.
 
 The check of all 200 tables takes about 40 s on a busy machine, as it did before, so the script's 45 s can still run out. Meanwhile the monitor waits for each table's row in turn, so health may say that Postgres is not answering. Having it stop
 during a long check was tried and left out, since its test hung in one run of four for a reason that was not found.
+
+Another reader read the change to `require_inferred`, and ran nothing. It compares the same tables as before, though it now finds their roots in an earlier statement. The join now notes the file that the first `recheck` would have noted, and no way to a hidden rewrite was found.

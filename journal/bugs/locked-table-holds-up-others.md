@@ -51,3 +51,7 @@ Expected to fail: `known_issue_a_resume_waits_while_its_cohort_s_read_queues_for
 - **Open:** once 256 parts are under way, a cohort's load is not divided. Each member's view is then in that one load, so a member that needs no locked row waits with the rest.
   Expected to fail: `known_issue_a_resume_waits_for_a_lock_once_no_more_loads_may_be_divided`. Not tried: ending such a load, so that each divided cohort begins its own.
 - The narrowed expected failure shows what the README says, and its former case is part of an ordinary test.
+
+## Fourth reading
+
+The division of windows' cohorts was only read, and held. An ended cohort stays among a page's waiters, but waking or failing it does nothing, and the cohorts that replace it join that page or begin another.

@@ -73,3 +73,15 @@ With four pauses, 36 of 60 first syncs were begun again. A request now passes if
 
 Both claims that nothing can be done were read against the libraries' sources, and hold. The old client's retry keeps no handle, offset, cursor or signal of a request. A refetch at every opening is the only cure for a closed PGlite, and an app can have it with a `shapeKey` of `null` and an emptied table.
 By reading, `syncShapesToTables` can save an offset too early with no busy database: it commits up to its slowest shape's position, and saves the latest offset of each.
+
+## Fifth reading
+
+**The exception for a second loop was too wide, which is mended.** It spared a new stream whenever any other of its shape waited for the same page, so a PGlite that was opened beside one could lose rows again.
+A stream of the shape must now have been paused, since only that begins a second loop. The story is "…even if another waits for that page". Nobody else has read this.
+Against a rough stand-in, of 360 syncs of nine pages with one or four random pauses, 48 and 85 were begun again. The wide exception gave 60 and 69, and no exception 266 and 309. Why any remain was not found, and it may be the stand-in.
+
+**Open, and older than that exception:** a new stream at a page's offset is taken for one of its shape and handle that is away, as after a pause or a refusal, and gets no 409. By reading, so is one beside a stream that has been paused before, and waits for that page.
+Its request is the one that the other would make on coming back. Expected to fail: `known_issue_a_stream_that_begins_where_another_was_paused_lacks_the_earlier_pages`, which uses Electric's client and no PGlite.
+Not tried: a 409 for every stream that comes back between pages. It would be safe, but a long first sync would begin again at each pause, and might never end.
+
+The 409 after a refusal was only read. The old client tries again from `-1`, so no retry of it is missed.

@@ -59,3 +59,6 @@ By reading, a metered request also loads its views on the best paths before admi
 A further reading found a loop. A node that has the window in memory never meets the refusal, so it moved the client back to the best paths after each refetch, and the next node gave it another.
 The client now goes on with the other paths, and keeps its rows, if they have history from its position. It refetches only if they do not, which cannot recur (`it_does_not_refetch_again_and_again_between_nodes_that_disagree_about_the_best_paths`).
 It may still be moved to and fro, at the cost of a new handle and a refused read. The earlier test's store gave every new arrangement all of history, and there it now gives none, as a real one does.
+
+Another reader read that change, and found no wrong answer. A client changes over only between transactions, on the conditions of an ordinary move, and at most once in a request.
+The changed test keeps every assertion, and the case that its store no longer gives is in the new test. Not run: a changeover through HTTP or a channel.

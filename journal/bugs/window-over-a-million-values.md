@@ -51,3 +51,5 @@ The response had begun by then. By reading, it would have been cut off, and so w
 **Still open:** that listing takes one step (`known_issue_a_page_inside_a_transaction_lists_all_the_groups_in_one_step`). A refetch at the first page would not be enough, since a client can also be left inside a transaction by a tail or by `HeldPages`.
 
 By reading, a shape that is refused at every such commit never becomes current if they come faster than its first sync. Before, each of them stopped the node and read all the shape's rows too, so the refetch is the lesser harm.
+
+Another reader read that mend, and found nothing. It only gives such a page the listing that it had before the bound.

@@ -186,6 +186,35 @@ story("a stream that begins between two pages is told to refetch, even if its fi
   await page.agrees()
 })
 
+/** Begins a stream at the second page while another waits for that page, or is paused. Returns its first control message. */
+async function beginBesideAnother(page, { isPaused }) {
+  const [secondPage, fetch] = [new Gate(), page.node.fetch.bind(page.node)]
+  let isHeld = true
+  page.node.fetch = async (url, init) => {
+    const response = await fetch(url, init)
+    if (!isHeld) return response
+    if (new URL(url).searchParams.get("offset") !== "-1") return (await secondPage.pass(), response)
+    response.headers.set("electric-offset", "1_pA")
+    return Response.json([page.node.row("")], { headers: response.headers })
+  }
+  const other = followVisibly(page, "b")
+  await secondPage.reached
+  isHeld = false
+  if (isPaused) other.setVisibility("hidden")
+  const [control] = await controlsOf(page.follow("b", { handle: other.stream.shapeHandle, offset: "1_pA" }))
+  secondPage.open()
+  return control
+}
+
+story("a stream that begins between two pages is told to refetch, even if another waits for that page", async (page) => {
+  assert.equal(await beginBesideAnother(page, { isPaused: false }), "must-refetch")
+})
+
+// It makes the same request as the other would if it were resumed.
+story("known issue: a stream that begins where another was paused is taken for that one", async (page) => {
+  assert(await beginBesideAnother(page, { isPaused: true }) === "must-refetch", "it was not given the earlier pages")
+})
+
 /** Pauses and resumes a stream during the first of three pages. Both of its loops then wait for the second. */
 async function splitLoopBetweenPages(page) {
   const [secondPage, fetch] = [new Gate(), page.node.fetch.bind(page.node)]

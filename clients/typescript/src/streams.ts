@@ -50,6 +50,8 @@ export class Stream {
   /** Whether its last request had a handle and was refused. */
   mayStartAgain = false
   isPaused = false
+  /** Only a pause can begin a second loop. */
+  hasBeenPaused = false
   /** A stream that is paused and resumed while its listeners run has two loops of requests, which each count as one. */
   isExtraLoop = false
   /** Whether its last abort is sure to have left no loop behind, since it ended a request or was no pause. */
@@ -147,10 +149,11 @@ export class Streams {
     return stream
   }
 
-  /** Whether a stream that has had all earlier pages is at the request's offset. */
+  /** Whether the shape may have a second loop, and a stream that has had all earlier pages is at the request's offset. */
   #mayBeLoopOfSync(request: ShapeRequest) {
     const offset = request.parameter("offset")
-    return this.#loopsOf(request.place.shape).some((it) => !it.mayLackPages && it.offsets.includes(offset))
+    const loops = this.#loopsOf(request.place.shape)
+    return loops.some((it) => it.hasBeenPaused) && loops.some((it) => !it.mayLackPages && it.offsets.includes(offset))
   }
 
   /** A pause ends those of a stream's loops that notice it, and one is begun again. That one answers for them all. */
@@ -252,7 +255,7 @@ export class Streams {
     const here = this.#away.filter((it) => isSamePlace(it.place, place))
     const stream = asking ?? here.find((it) => it.has(signal)) ?? here[0]
     if (!stream) return
-    ;[stream.request, stream.isPaused] = [undefined, true]
+    ;[stream.request, stream.isPaused, stream.hasBeenPaused] = [undefined, true, true]
     stream.leftNoLoop = asking !== undefined || signal.reason !== "pause-stream"
     if (!PAUSES.includes(signal.reason)) return this.#end(stream)
     this.expect(stream)

@@ -103,6 +103,12 @@ fn known_issue_a_second_loop_in_a_refetch_silences_the_default_listener() {
 }
 
 #[test]
+#[should_panic(expected = "it was not given the earlier pages")]
+fn known_issue_a_stream_that_begins_where_another_was_paused_lacks_the_earlier_pages() {
+    tell_known_issue("a stream that begins where another was paused");
+}
+
+#[test]
 #[should_panic(expected = "a checkpoint was announced while a listener ran")]
 fn known_issue_two_loops_that_outlast_pauses_tear_a_checkpoint() {
     tell_known_issue("two loops that outlast pauses");
