@@ -121,7 +121,7 @@ What is left has a test that is expected to fail, unless the README says otherwi
 | [A restore with RAM is missed if only a client remembers what it undid](restore-with-memory.md) | **A wrong answer** unless the restore leaves a gap of a minute in the times of commits. One incarnation for each leader was tried, and failed. **Two ideas are left to try.** |
 | [A new client's first subsets missed a change for good](first-subsets-miss-a-change.md) | **A wrong answer** if another stream puts `expired_handle` back. A second reader agrees that no node can tell. |
 | [A restore could go unseen after a subset was read ahead](provisional-mark-dropped-early.md) | **A wrong answer** for a stream of Electric's client that runs two loops, without our package. A client that never had a 409 still refetches at a promotion. |
-| [PGlite loses changes if it is told to retry a response that was cut short](pglite-after-a-cut-response.md) | **Lost rows** in `pglite-sync` itself. Our package prevents two of the three ways. A fix in the server was tried, lost other rows, and was undone. |
+| [PGlite loses changes if it is told to retry a response that was cut short](pglite-after-a-cut-response.md) | **Lost rows** in `pglite-sync` itself. A fix in the server was tried, lost other rows, and was undone. Our package prevents two of the three ways, except beside a paused stream of the same shape, for which **a fix is left to try**. |
 | [TanStack DB's progressive mode failed with a duplicate key](progressive-duplicate-key.md) | A subset that is sent before the first page. A second reader agrees that no node can tell. |
 | [A copy of the database, or another database, took over the log](copy-takes-over-the-log.md) | Two mistakes that look exactly like deliberate operations. The promoted snapshot is fixed. |
 | [The package announced checkpoints that some stream was not at](package-announces-torn-checkpoints.md) | **An early checkpoint** if a stream has two stray loops. The exact fix was tried, and multiplied the responses without end. No timeout ends a stream any more, and the price is several silences. |
@@ -157,6 +157,7 @@ What is left has a test that is expected to fail, unless the README says otherwi
 - Kestrel's `--faults all`, and `make demo-test` and `make dist-test`.
 - A node's panic after a restore of Postgres, which was seen once. A reading of every path that a new epoch takes found nothing.
 - A move through nested subqueries still lists its groups in one step. Nobody has timed that.
+- The last repair to the package, `ca0b639`, has had no second reader.
 - What readers suspected and nobody reproduced. Each is in its bug's further readings.
 
 ## The checkers
@@ -213,6 +214,8 @@ Someone who did not make each change has judged it.
 | The testbed's wait for a copied slot | It logs the standby's snapshot outside a transaction. | As strict. |
 | `a_fill_is_one_statement_on_an_index` | It counts only the read's own connection. | Stricter there, and **blind** to other connections. |
 | The script of a storm | It became the harder `late/storm-of-different-windows`. | The same limit. A test in the engine covers the old case. |
+| Two tests of hostile filters | They measure their 400 MiB in a process of their own. | As strict. |
+| A window whose group grows too large | Its new arrangements lack history, as real ones do. | As strict. |
 | A standby's hold, in the ingester's test of health | It allows 5.5 s and not 5.1, on a paused clock. | **Slightly looser.** |
 | The readers' `check` and `documents` | [Two adaptations](../promises.md#changes-to-the-reviewers-checkers), by the person who ran them. | The first verdicts are kept. Nobody else has judged these. |
 
