@@ -34,7 +34,6 @@ A name such as `query/lower-of-a-final-sigma-differs` is one of the readers' scr
 - [A checkpoint went back on a node that lagged](checkpoint-goes-back-on-a-lagging-node.md)
 - [PGlite ignored everything after a restore](pglite-ignores-a-restore.md)
 - [An on-demand client missed a row that an update moved into its subset](on-demand-misses-a-row-that-moves-in.md)
-- [A migration that was undone between two checks gave wrong states](migration-that-comes-and-goes.md)
 - [Changes were lost while a table was unlogged for a moment](table-that-was-unlogged.md)
 - [A type of an extension began to print differently](type-that-prints-differently.md)
 - [The store believed files that it had not written](store-believes-foreign-files.md)
@@ -133,6 +132,7 @@ What is left has a test that is expected to fail, unless the README says otherwi
 | [A client that was being served got a 400](served-client-gets-a-400.md) | Subsets, and named shapes that are metered. |
 | [A check of the catalog that needed over 10 s never ended](large-migration-is-checked-for-ever.md) | It now ends, but every client waits for it. |
 | [A window over a very large subquery stopped its node](window-over-a-million-values.md) | A resume across a large transaction still lists a subquery's groups in one step. |
+| [A migration that was undone between two checks gave wrong states](migration-that-comes-and-goes.md) | The wrong answer is fixed. A change of leader soon after a partition has gone can cost its table a needless refetch. |
 | [A migration makes waiting requests get a 503](migration-refuses-waiting-requests.md) | A shape in a channel whose changes await a checkpoint. |
 | [A change of over 512 MiB was refused for a day](oversized-change-refused-for-a-day.md) | Nothing bounds the sum of many huge replies. |
 | [A locked table held up users who need nothing from Postgres](locked-table-holds-up-others.md) | A client that is catching up can wait 2 s with another, or for the whole lock once 256 reads are waiting. |

@@ -77,3 +77,8 @@ A third reader read the new order of the check and the count of open links, foun
 - Adoption waited only 50 ms for the lock, which the partition's maker keeps for a moment after its commit is visible. It now waits up to 5 s or so for a transaction that has ended. No SQL can hold a backend there, so this has no test.
 
 The failure itself did not come back in 1,700 random rounds, so it is not known which of the two it was.
+
+## A needless refetch that is left
+
+In the campaign's seed 620107, as an owner, a table's clients refetched after a concurrent detach, and again after each of two losses of the ingesters: 66 `NeedlessRefetch`. That fits the rule that no dead link counts as known after a time with
+no leader, but the run was not traced. `known_issue_a_change_of_leader_soon_after_a_partition_has_gone_costs_its_table_again` shows that rule's cost. No fix has been tried.

@@ -370,6 +370,24 @@ async fn migrations_beside_dead_rows_cost_nothing_more(options: PostgresOptions)
     Ok(())
 }
 
+/// The dead row could stand for one that came and went while nobody led, so it is counted again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the table left again")]
+async fn known_issue_a_change_of_leader_soon_after_a_partition_has_gone_costs_its_table_again() {
+    let run = async {
+        let owner = Owner::start(PostgresOptions::default()).await?;
+        let mut follower = owner.follow().await?;
+        // This snapshot keeps the dead row.
+        let reader = owner.postgres.connect().await?;
+        reader.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await?;
+        owner.run("DROP TABLE leaf").await?;
+        assert_eq!(follower.news().await?, ["left"]);
+        follower.join("s.parted").await?;
+        owner.unattended(follower, &["CREATE TABLE unrelated (id int)"]).await?.news().await
+    };
+    assert!(run.await.unwrap().is_empty(), "the table left again");
+}
+
 async fn a_partition_that_goes_during_the_check_is_noticed(options: PostgresOptions) -> Result<()> {
     let owner = Owner::start(options).await?;
     let mut follower = owner.follow().await?;
