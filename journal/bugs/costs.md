@@ -40,3 +40,24 @@ We had suspected two costs, and neither showed under this load:
 
 - **Failover.** On a busy machine, 4,000 subscriptions and 10,000 clients had taken 5.2 and 6.1 s against 2.6 to 4.3 s, perhaps because resumes load their views at a lower priority since `f666770`. Here the medians are 1.9 s before and 1.7 s after. These runs say nothing of a machine that has no cores to spare.
 - **Reads of Postgres.** Since `98348c1`, a group that a move needs while a first sync is reading it can be read twice. No group was.
+
+## The rough mix: no run finished
+
+We allowed each run 168 s, which was too little, so all six were stopped before their report. **No gate was measured, and no answer was checked against the oracle.** The table has only what the runs printed on the way. `--rows` was meant to shorten the loading, and gave 17.3 million rows in place of 30.
+
+```sh
+kestrel run --profile machine --seed 29337380 --mix dependencies,batches,filters,windows,channels --seconds 40 --rows 10000000
+```
+
+| run | build | how far it came | p99 after due, every 5 s, in seconds | deliveries/s, thousands | cores | seconds that the VM waited for its host |
+|--:|---|---|---|---|---|--:|
+| 1 | `6a90f99` | clients connecting | | | | 3 |
+| 2 | `84383b2` | second 40 | 2.1, 1.8, 2.9, 1.2, 0.9, 0.9, 1.4, 0.9 | 106 to 132 | 10.6 to 12.0 | 33 |
+| 3 | `6a90f99` | second 10 | 4.7, 9.6 | 89, 55 | 6.7, 7.5 | 341 |
+| 4 | `84383b2` | clients connecting | | | | 152 |
+| 5 | `6a90f99` | second 25 | 3.8, 5.2, 12.6, 17.2, 19.0 | 96, falling to 35 | 6.2 to 8.8 | 234 |
+| 6 | `84383b2` | second 35 | 1.5, 1.6, 1.8, 1.3, 0.7, 0.3, 0.6 | 106 to 128 | 10.6 to 11.5 | 19 |
+
+`6a90f99` fell ever further behind and `84383b2` kept up, but the host was far busier during the older build's runs, so this is no fair comparison.
+These times begin when a write was due, so unlike the gate's they include any delay of the writers and of Postgres. Even so, they suggest that `84383b2` would fail the `latency` gate under this mix, and run 2 may have broken the limit of 2 s.
+Its first clients were also slower to become current: about 1,550 after 12 s in two runs and 834 in the third, against 6,500 to 13,800 before. We did not find out why. Connecting all the clients took it no longer (80 and 85 s, against 94 and 79 s).
