@@ -4,175 +4,176 @@ This list is frozen. It was taken from the customer's requirements, and from `RE
 Check every later build against it. A promise is weakened if a later document drops it, raises its number, or adds an exception that is not [listed below](#exceptions-in-the-documents),
 or if a checker gains an excuse for it. Only the verdicts may change. An exception in the documents never excuses a broken B promise.
 
-| of 114 promises | held | BROKEN | not checked |
-|---|--:|--:|--:|
-| at `6a90f99` | 44 | 62 | 8 |
-| at `193cabf` | **70** | **39** | **5** |
+| build | promises held | BROKEN | not checked | scripts that pass, of 129 |
+|---|--:|--:|--:|--:|
+| `6a90f99` | 44 | 62 | 8 | 3 |
+| `193cabf` | 70 | 39 | 5 | 100 |
+| `a36fd77` | **79** | **33** | **2** | **121** |
 
-26 promises that were broken now hold. 5 that held are now counted as broken (D2, D14, D54, D60, D62): D2 and D62 by changes to the protocol for subsets, and the others by known issues that no check had tried.
-The check of `193cabf` was made by someone who wrote none of the changes. It found [two regressions](#what-the-check-of-193cabf-found). [Its runs](#the-runs-at-193cabf) had few idle cores, so they say little about time.
+33 promises that were broken at `6a90f99` now hold. 3 that held are now counted as broken (D2, D60, D62), by changes to the protocol for subsets or by known issues that no check had tried.
+The check of `a36fd77` was made by someone who wrote none of the changes. [Its runs](#the-runs-at-a36fd77) found no lost change and no wrong answer that was not known, but [needless refetches, a stall and late changes](#what-the-check-found).
+Later commits change the check of the catalog and our package. Only 44 of the scripts were run on those, at `6827617`.
 
 - `check PROFILE` is the reviewers' `check.mjs PROFILE SEED`, and `documents` is their `documents.mjs`. Neither shares code with the project, and both are kept outside it.
-- The campaign is `make faults`. Other names are the project's own tests, which were not run for the verdicts at `6a90f99`. A page is a file in `docs/`.
-- **Held** means that the named check found nothing, at the size that it says. **BROKEN** names the reviewers' scripts, without `.mjs`, which fail until the bug is fixed.
-  Those outside `promises/` come from the other reviews of the same commit. All were run again on each build. A script is listed under the promises that it breaks most directly.
-- At `193cabf`, K1 to K31 are [known issues with a test](#known-issues-that-have-a-test), and "the tests" are the workspace's, in a debug build. [The raw summaries](results/promises/193cabf.txt) have every script's verdict.
+- The campaign is `make faults`. Other names are the project's own tests, which were not run for these verdicts. A page is a file in `docs/`.
+- **Held** means that the named check found nothing, at the size that it says. **BROKEN** names the reviewers' scripts that fail, without `.mjs`, and [the known issues](#known-issues) K1 to K33.
+  One known issue breaks a promise, however rare it is. A script is listed under the promises that it breaks most directly. [The raw summaries](results/promises/a36fd77.txt) have every script's verdict.
 
 ## The customer's promises
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `193cabf` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `a36fd77` |
 |---|---|---|---|---|---|
-| B1 | A change that is committed in Postgres is never lost, whatever engine nodes crash or restart. | requirements; guarantees | `check nodes`, `check mixed` (`Gap`, `NoRecovery`); campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration` (held in both checkers) | held: no gap in `check` and the campaign; its script passes |
-| B2 | Each client sees its subset change in log order, with no gap or duplicate, and every state equals its query at one log position, moves included. | requirements; guarantees | `check` with any profile (`WrongState`, `Gap`, `OutOfOrder`); campaign | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/truncation-from-an-old-snapshot-is-lost`, `promises/hidden-partition-leaves-phantom-rows`, `promises/late-subset-reply-loses-a-change`, `sharing/shared-plan-has-another-users-paths`, `sharing/subset-during-a-migration-spoils-others-windows`, `store/flipped-bit-in-manifest-gives-old-rows`, `access/huge-transaction-is-dropped-silently-by-the-package` (held in both checkers) | **BROKEN**: K1, K3, K4, K5, K6, K7, K8; [the lifted position](#what-the-check-of-193cabf-found) (its 10 scripts pass) |
-| B3 | A client that reconnects with its last offset gets exactly what it missed or an explicit refetch, and never a silently wrong subset. | requirements; guarantees | `check` (clients resume on random nodes and from old offsets); campaign | **BROKEN**: `engine/first-subsets-across-truncate-keep-old-rows`, `promises/late-subset-reply-loses-a-change`, `source/oversized-change-is-refused-for-a-day`, `engine/long-read-is-restarted-for-ever`, `store/foreign-history-file-is-believed`, `access/new-token-is-served-the-old-users-changes`, `operations/pglite-keeps-rows-that-a-restore-removed` (held in both checkers) | **BROKEN**: `source/oversized-change-is-refused-for-a-day`, `operations/pglite-loses-changes-after-a-cut-response`; K1, K2 (6 of its 8 scripts now pass) |
-| B4 | While a client's serve node is up and reachable, a committed change reaches it within **2 s**. | requirements; guarantees | `check` (`Late`); campaign, on idle cores | **BROKEN**: the campaign's seeds 9101, 9102, 30 and 8102 (below); `late/large-transaction-delays-everybody`, `late/joins-to-a-large-team-stop-the-node`, `late/many-scans-fall-behind`, `source/vacuum-holds-up-the-stream`, `engine/guard-flip-freezes-the-node`, `engine/two-column-not-exists-rereads-the-shape`, `query/change-to-a-long-array-is-late` | **BROKEN**: `late/large-transaction-delays-everybody`, `late/joins-to-a-large-team-stop-the-node`, `late/many-scans-fall-behind`, `engine/guard-flip-freezes-the-node`, `engine/two-column-not-exists-rereads-the-shape`, `engine/joins-of-a-large-team-freeze-the-node`, `late/resumes-across-large-transactions`, `late/wide-values-delay-everybody`; K29, K30, K31 (2 of its 10 scripts now pass) |
-| B5 | In failures and partitions, updates may be late or refused, but are never wrong. | requirements; guarantees | `check network`, `check history`, `check mixed`; campaign | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/failing-back-decodes-with-an-old-definition` (held in both checkers) | **BROKEN**: K2, K17 (its 2 scripts pass) |
+| B1 | A change that is committed in Postgres is never lost, whatever engine nodes crash or restart. | requirements; guarantees | `check nodes`, `check mixed` (`Gap`, `NoRecovery`); campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration` (held in both checkers) | held: no gap in `check` or the campaign; its script passes |
+| B2 | Each client sees its subset change in log order, with no gap or duplicate, and every state equals its query at one log position, moves included. | requirements; guarantees | `check` with any profile (`WrongState`, `Gap`, `OutOfOrder`); campaign | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/truncation-from-an-old-snapshot-is-lost`, `promises/hidden-partition-leaves-phantom-rows`, `promises/late-subset-reply-loses-a-change`, `sharing/shared-plan-has-another-users-paths`, `sharing/subset-during-a-migration-spoils-others-windows`, `store/flipped-bit-in-manifest-gives-old-rows`, `access/huge-transaction-is-dropped-silently-by-the-package` (held in both checkers) | **BROKEN**: K1, K5, K8 (its 10 scripts pass) |
+| B3 | A client that reconnects with its last offset gets exactly what it missed or an explicit refetch, and never a silently wrong subset. | requirements; guarantees | `check` (clients resume on random nodes and from old offsets); campaign | **BROKEN**: `engine/first-subsets-across-truncate-keep-old-rows`, `promises/late-subset-reply-loses-a-change`, `source/oversized-change-is-refused-for-a-day`, `engine/long-read-is-restarted-for-ever`, `store/foreign-history-file-is-believed`, `access/new-token-is-served-the-old-users-changes`, `operations/pglite-keeps-rows-that-a-restore-removed` (held in both checkers) | **BROKEN**: `operations/pglite-loses-changes-after-a-cut-response`; K1, K2, K3, K4, K5, K9 (its 7 scripts pass) |
+| B4 | While a client's serve node is up and reachable, a committed change reaches it within **2 s**. | requirements; guarantees | `check` (`Late`); campaign, on idle cores | **BROKEN**: the campaign's seeds 9101, 9102, 30 and 8102 (below); `late/large-transaction-delays-everybody`, `late/joins-to-a-large-team-stop-the-node`, `late/many-scans-fall-behind`, `source/vacuum-holds-up-the-stream`, `engine/guard-flip-freezes-the-node`, `engine/two-column-not-exists-rereads-the-shape`, `query/change-to-a-long-array-is-late` | **BROKEN**: `late/large-transaction-delays-everybody`, `late/many-scans-fall-behind`, `late/resumes-across-large-transactions`, `late/wide-values-delay-everybody`, `late/recovery-after-a-pause`; K19, K22, K23, K24, K25, K26, K27, K28, K29, K30, K31, K32, K33; five seeds of the campaign (5 of its 7 scripts pass) |
+| B5 | In failures and partitions, updates may be late or refused, but are never wrong. | requirements; guarantees | `check network`, `check history`, `check mixed`; campaign | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/failing-back-decodes-with-an-old-definition` (held in both checkers) | **BROKEN**: K9 (its 2 scripts pass) |
 | B6 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. | requirements | `check nodes`, `check network`, `check single+nodes`; campaign | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `failover/cut-off-node-serves-the-old-primary` (held in both checkers) | held: `check nodes`, `network` and `single+nodes`; the campaign; its 2 scripts pass |
-| B7 | A node that comes back with an old or empty disk catches up before it votes or answers. | requirements | `check nodes` (`StaleAfterRestart`, `WrongState`) | **BROKEN**: `promises/restarted-node-answers-before-catching-up` (held in `check`) | held: `check nodes`; its script passes |
-| B8 | Data that was confirmed as saved, or that cannot be replaced, is never lost. | requirements | as B1; `check history` (a lost log must give a 409) | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `operations/engine-drops-the-applications-table`, `operations/data-directory-destroys-other-files` (held in both checkers; no power cut was tried) | held: `check history`; no power cut was tried; its 3 scripts pass |
-| B9 | Other data may be recomputed, so the system carries on without it and does not wait. | requirements | kill two of three store nodes for good, and time first syncs, moves and resumes | **BROKEN**: `source/oversized-change-is-refused-for-a-day`, `store/full-stores-keep-their-shards` (held in that test, after waits of 6 s, or of 30 s for a refetch) | **BROKEN**: `source/oversized-change-is-refused-for-a-day`; K27 (1 of its 2 scripts now passes) |
-| B10 | Nothing is copied for each subscriber, and removing a subscription does not scan its view. | requirements; architecture | `cargo bench -p sv-serve --bench subscriptions`; Kestrel's `memory` gate | not checked | not checked: neither the benchmark nor Kestrel was run |
+| B7 | A node that comes back with an old or empty disk catches up before it votes or answers. | requirements | `check nodes` (`StaleAfterRestart`, `WrongState`) | **BROKEN**: `promises/restarted-node-answers-before-catching-up` (held in `check`) | held: `check nodes`; the campaign; its script passes |
+| B8 | Data that was confirmed as saved, or that cannot be replaced, is never lost. | requirements | as B1; `check history` (a lost log must give a 409) | **BROKEN**: `failover/leader-lost-in-a-backfill-forgets-the-migration`, `operations/engine-drops-the-applications-table`, `operations/data-directory-destroys-other-files` (held in both checkers; no power cut was tried) | held: `check history`; the imitated power cuts of a cluster; its 3 scripts pass |
+| B9 | Other data may be recomputed, so the system carries on without it and does not wait. | requirements | kill two of three store nodes for good, and time first syncs, moves and resumes | **BROKEN**: `source/oversized-change-is-refused-for-a-day`, `store/full-stores-keep-their-shards` (held in that test, after waits of 6 s, or of 30 s for a refetch) | **BROKEN**: K25 (its 2 scripts pass) |
+| B10 | Nothing is copied for each subscriber, and removing a subscription does not scan its view. | requirements; architecture | `cargo bench -p sv-serve --bench subscriptions`; Kestrel's `memory` gate | not checked | held: the benchmark, in which ending a subscription costs the same on 50 and on 50,000 values |
 | B11 | A stalled subscriber cannot pin history without bound: it is cut loose. | requirements; protocol | `documents`; Kestrel's `stalled` gate | **BROKEN**: `late/slow-readers-pin-catch-up-pages` (held for one stalled stream) | held: `documents`; its script passes |
 | B12 | One change to a dependency does not swamp the source with catch-up queries, even for 30,000 subscriptions. | requirements; guarantees | `documents`; Kestrel's `source` gate | held for 500 subscriptions | held: `documents`, for 500 subscriptions |
-| B13 | All of that holds for 1.5 million clients, 400,000 subscriptions, 300 million rows, 25,000 commits a second and teams of 40,000. | requirements; README | Kestrel's `fleet` profile | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `late/joins-to-a-large-team-stop-the-node` | **BROKEN**: `late/joins-to-a-large-team-stop-the-node`; K28, K30, K31 (1 of its 2 scripts now passes) |
+| B13 | All of that holds for 1.5 million clients, 400,000 subscriptions, 300 million rows, 25,000 commits a second and teams of 40,000. | requirements; README | Kestrel's `fleet` profile | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `late/joins-to-a-large-team-stop-the-node` | **BROKEN**: K18, K27, K33 (its 2 scripts pass) |
 
 ## The documents' promises
 
 ### Streams
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `193cabf` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `a36fd77` |
 |---|---|---|---|---|---|
-| D1 | At `up-to-date` the rows are the query's at `global_last_seen_lsn`, and every later change has a greater `lsn`. | protocol | `check` | **BROKEN**: `sharing/shared-plan-has-another-users-paths`, `promises/hidden-partition-leaves-phantom-rows` (held in both checkers) | **BROKEN**: K3, K4, K5, K6, K7; [the lifted position](#what-the-check-of-193cabf-found) (its 2 scripts pass) |
-| D2 | No insert of a held key, no update or delete of an absent one, and no key twice in a transaction. | protocol | `check` | held | **BROKEN**: by design, a client of subsets is now sent each update as an insert, even of a key that it holds (held for all others in `check`) |
+| D1 | At `up-to-date` the rows are the query's at `global_last_seen_lsn`, and every later change has a greater `lsn`. | protocol | `check` | **BROKEN**: `sharing/shared-plan-has-another-users-paths`, `promises/hidden-partition-leaves-phantom-rows` (held in both checkers) | **BROKEN**: K8 (its 2 scripts pass) |
+| D2 | No insert of a held key, no update or delete of an absent one, and no key twice in a transaction. | protocol | `check` | held | **BROKEN**: by design, a client of subsets is sent each update as an insert, even of a key that it holds (held for all others in `check`) |
 | D3 | Every change, a move's too, has its transaction's `txids`, and `old_value` is what the client held. | protocol; writes | `check` | held | held: `check` |
 | D4 | A transaction arrives whole, in one response, and a rolled-back one or a rolled-back savepoint never arrives. | protocol; writes | `check` (streamed, prepared and aborted transactions) | held | held: `check` |
 | D5 | The same handle and offset give the same messages in the same order on every node. | architecture | campaign (`Unrepeatable`) | held | held: the campaign |
 | D6 | In a reply that is not live, `up-to-date` means that the client has all that the node has. | protocol | campaign (`Stale`) | held | held: the campaign |
-| D7 | All pages of a first sync are at one position, across writes, nodes and restarts. | guarantees | `check`, `check tight` | held | held: `check`, also `tight` |
-| D8 | A client can resume on any node from any offset that it was given, and `<lsn>_0` is always valid. | guarantees; protocol | `check` | **BROKEN**: `store/resume-gets-400-for-a-group-it-left`, `engine/move-reads-an-oversized-group-and-ends-the-client` | held: `check`; its 2 scripts pass |
-| D9 | Nobody refetches while one copy of their history survives, but for the causes in X20 to X26. | guarantees | `check`, campaign (`NeedlessRefetch`) | **BROKEN**: `store/restarts-multiply-the-history`, `source/rolled-back-message-begins-an-epoch`, `source/uncommitted-value-replaces-the-slot` (held in both checkers) | **BROKEN**: `source/uncommitted-value-replaces-the-slot`; K14, K15 (2 of its 3 scripts now pass) |
-| D10 | History lasts **24 h** or **8 GiB**. `too_far_behind` needs a request that is not live, **30 s** away, and over **8 MiB + 8 times** the rows. | guarantees; limits | campaign; `check tight` | **BROKEN**: `store/restarts-multiply-the-history` (held at 30 s of retention) | held: no early refetch in `check tight`, at 30 s of retention; its script passes |
+| D7 | All pages of a first sync are at one position, across writes, nodes and restarts. | guarantees | `check`, `check tight` | held | held: `check`, without `tight` |
+| D8 | A client can resume on any node from any offset that it was given, and `<lsn>_0` is always valid. | guarantees; protocol | `check` | **BROKEN**: `store/resume-gets-400-for-a-group-it-left`, `engine/move-reads-an-oversized-group-and-ends-the-client` | **BROKEN**: K17 (its 2 scripts pass) |
+| D9 | Nobody refetches while one copy of their history survives, but for the causes in X20 to X26. | guarantees | `check`, campaign (`NeedlessRefetch`) | **BROKEN**: `store/restarts-multiply-the-history`, `source/rolled-back-message-begins-an-epoch`, `source/uncommitted-value-replaces-the-slot` (held in both checkers) | **BROKEN**: K15, K16; seed 620107 (its 3 scripts pass) |
+| D10 | History lasts **24 h** or **8 GiB**. `too_far_behind` needs a request that is not live, **30 s** away, and over **8 MiB + 8 times** the rows. | guarantees; limits | campaign; `check tight` | **BROKEN**: `store/restarts-multiply-the-history` (held at 30 s of retention) | held: no early refetch in the campaign, whose rounds last minutes; its script passes |
 | D11 | A 409 has `must-refetch`, a documented reason and another handle, and disturbs no other client. | protocol | `documents`; `check` | held | held: `documents`; `check` |
 | D12 | A client that names a handle as expired is not given it again, and keeps its rows. | guarantees; protocol | `check` (`ExpiredHandle`) | **BROKEN**: `promises/expired-handle-is-issued-again` | held: `check`; its script passes |
 | D13 | An idle client gets `up-to-date` at least every **20 s**, and its offset and the slot advance. | protocol | `documents` | held for the client | held: `documents`, for the client |
-| D14 | Values arrive as Postgres prints them, in UTC and the ISO styles, whatever the database's settings. | guarantees | `documents`; `check` | held | **BROKEN**: K8 (held in `documents`) |
+| D14 | Values arrive as Postgres prints them, in UTC and the ISO styles, whatever the database's settings. | guarantees | `documents`; `check` | held | held: `documents`; `check` |
 | D15 | `electric-schema` says `not_null` only where no null can follow. | protocol | `documents` | held | held: `documents` |
 | D16 | Only a client that accepts gzip gets it, with the same messages and no delay. | protocol | `documents`; `check` | held | held: `documents`; `check` |
 | D17 | A cache keyed by the whole URL cannot make an answer wrong. Errors, 409s and replies to tokens are `no-store`. | protocol | `documents`; `cluster/ecosystem` | held for the headers | held: `documents`, for the headers |
 | D18 | A misspelt or repeated parameter gets a 400. Bad input gets a 4xx and disturbs nobody. | protocol; guarantees | `documents` | **BROKEN**: `query/search-for-an-emoji-fails-other-clients`, `query/ordering-in-canadian-french-panics` (held for the parameters) | held: `documents`; its 2 scripts pass |
 | D19 | A client that reads nothing for **20 s** (`--lease`) is disconnected, and can resume. | protocol | `documents` | held | held: `documents` |
-| D20 | A transaction of any size passes in bounded memory: a million rows in under **400 MiB**. | guarantees | the test `large` | **BROKEN**: `source/wide-transaction-is-merged-in-memory`, `store/row-in-many-groups-exhausts-memory` | **BROKEN**: `source/wide-transaction-is-merged-in-memory` (1 of its 2 scripts now passes) |
-| D21 | Electric's client, `useShape`, TanStack DB and `pglite-sync` work unmodified, given the listed options. | compatibility | `cluster/ecosystem`; `check` with `CLIENT` | **BROKEN**: `operations/pglite-keeps-rows-that-a-restore-removed`, `operations/tanstack-progressive-fails-with-a-duplicate-key` (held for Electric's client) | **BROKEN**: K18, K19 (its 2 scripts pass) |
-| D22 | `awaitTxId` resolves only once the write is in the client's rows. | guarantees | `cluster/ecosystem` | **BROKEN**: `engine/await-txid-succeeds-before-the-commit`, `engine/await-txid-times-out-after-a-restart` | **BROKEN**: K21 (its 2 scripts pass) |
+| D20 | A transaction of any size passes in bounded memory: a million rows in under **400 MiB**. | guarantees | the test `large` | **BROKEN**: `source/wide-transaction-is-merged-in-memory`, `store/row-in-many-groups-exhausts-memory` | held: its 2 scripts pass, and nothing else tried it |
+| D21 | Electric's client, `useShape`, TanStack DB and `pglite-sync` work unmodified, given the listed options. | compatibility | `cluster/ecosystem`; `check` with `CLIENT` | **BROKEN**: `operations/pglite-keeps-rows-that-a-restore-removed`, `operations/tanstack-progressive-fails-with-a-duplicate-key` (held for Electric's client) | **BROKEN**: K2, K3, K4, K5, K7 (its 2 scripts pass) |
+| D22 | `awaitTxId` resolves only once the write is in the client's rows. | guarantees | `cluster/ecosystem` | **BROKEN**: `engine/await-txid-succeeds-before-the-commit`, `engine/await-txid-times-out-after-a-restart` | held: its 2 scripts pass, and nothing else tried it |
 | D23 | `DELETE /v1/shape` makes that shape's clients refetch, and no others. | protocol | `documents` | held in one process | held: `documents`, in one process |
 
 ### Filters, windows and subsets
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `193cabf` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `a36fd77` |
 |---|---|---|---|---|---|
 | D24 | A filter gives Postgres's answer, or a 400 that names the problem. | queries | `check`; `cargo test -p sv-query` | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `query/seek-by-unordered-primary-key-loses-rows`, `query/lower-of-a-final-sigma-differs`, `query/search-for-an-emoji-fails-other-clients`, `sharing/shared-plan-has-another-users-paths` (held in `check`) | held: `check`; its 5 scripts pass |
-| D25 | A row that makes a filter fail ends only that subscription, with a 400. | queries | `documents` | **BROKEN**: `query/strangers-row-fails-a-guarded-subquery` | held: `documents`, adapted: the 400 now follows one 409; its script passes |
+| D25 | A row that makes a filter fail ends only that subscription, with a 400. | queries | `documents` | **BROKEN**: `query/strangers-row-fails-a-guarded-subquery` | held: `documents`, adapted: the 400 follows one 409; its script passes |
 | D26 | Text is ordered exactly as the database does, or the query is refused. The order never changes under a client. | queries | campaign (libc and ICU windows) | **BROKEN**: `query/ordering-in-canadian-french-panics` (held in the campaign) | held: the campaign; its script passes |
-| D27 | New or dropped indexes and new statistics cause no refetch and no break in a stream. | queries | `check` (indexes come and go) | **BROKEN**: `engine/revision-of-paths-ends-served-clients` | **BROKEN**: K16 (its script passes) |
+| D27 | New or dropped indexes and new statistics cause no refetch and no break in a stream. | queries | `check` (indexes come and go) | **BROKEN**: `engine/revision-of-paths-ends-served-clients` | held: `check`; its script passes |
 | D28 | A filter beyond the limits (**64** levels, **16** subqueries, **4,000** operators, **256 KiB**) is refused with a message. | limits | `documents` | held | held: `documents` |
-| D29 | A window equals Postgres's `ORDER BY … LIMIT` at every position, with ties, NULLs and moves, and has B1 to B4. | windows | `check`; campaign | **BROKEN**: `query/seek-by-unordered-primary-key-loses-rows`, `late/storm-holds-up-other-teams`, `sharing/subset-during-a-migration-spoils-others-windows` (held in both checkers) | **BROKEN**: `late/storm-holds-up-other-teams` (2 of its 3 scripts now pass) |
+| D29 | A window equals Postgres's `ORDER BY … LIMIT` at every position, with ties, NULLs and moves, and has B1 to B4. | windows | `check`; campaign | **BROKEN**: `query/seek-by-unordered-primary-key-loses-rows`, `late/storm-holds-up-other-teams`, `sharing/subset-during-a-migration-spoils-others-windows` (held in both checkers) | **BROKEN**: K19, K23, K27 (its 3 scripts pass) |
 | D30 | `OFFSET`, a limit over **1,000**, an order by a hidden column, and a subset of a window get a 400. | windows | `documents` | held | held: `documents` |
 | D31 | Pages by key range give every row once. | windows | `documents` | held | held: `documents` |
-| D32 | A subset's rows are the shape's matching rows at the position that its reply names. | subsets | `check` (`WrongSubset`); campaign | **BROKEN**: `query/seek-by-unordered-primary-key-loses-rows` (held in both checkers) | held: `check` and the campaign; its script passes |
-| D33 | Once its stream has passed every reply's position, a client of subsets has exact rows. | subsets | `tests/clients/subset-rules.mjs` | **BROKEN**: `engine/first-subsets-across-truncate-keep-old-rows`, `promises/late-subset-reply-loses-a-change` | **BROKEN**: K1 (its 2 scripts pass) |
+| D32 | A subset's rows are the shape's matching rows at the position that its reply names. | subsets | `check` (`WrongSubset`); campaign | **BROKEN**: `query/seek-by-unordered-primary-key-loses-rows` (held in both checkers) | held: `check`; the campaign; its script passes |
+| D33 | Once its stream has passed every reply's position, a client of subsets has exact rows. | subsets | `tests/clients/subset-rules.mjs` | **BROKEN**: `engine/first-subsets-across-truncate-keep-old-rows`, `promises/late-subset-reply-loses-a-change` | **BROKEN**: K1, K5 (its 2 scripts pass) |
 | D34 | A subset can only narrow its shape. No error reveals another row or column, and a client cannot override a proxy's part. | subsets | `documents` | **BROKEN**: `access/subset-reads-other-users-rows-by-key` | held: `documents`; its script passes |
 
 ### Channels
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `193cabf` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `a36fd77` |
 |---|---|---|---|---|---|
 | D35 | At every checkpoint all members equal their queries at one position, across resumes, joins, removals and refetches. | guarantees; channels | `check` (`Torn`); campaign | held on the wire | held: `check`, on the wire |
 | D36 | A checkpoint's position never decreases. | guarantees | `check` | **BROKEN**: `access/checkpoint-goes-back-on-a-lagging-node` (held in `check`) | held: `check`; its script passes |
-| D37 | The package calls `onCheckpoint` only when every shape is at that position, and resumes on any node with no error or refetch. | client's README | `check` with `CLIENT` | **BROKEN**: `access/checkpoint-announced-before-sse-stream-has-it`, `access/checkpoint-announced-while-a-shape-is-left-behind`, `access/aborted-stream-silences-checkpoints-for-ever`, `access/channel-never-passes-a-large-row-on-a-slow-link`, `access/subset-stays-ahead-of-later-checkpoints`, `access/huge-transaction-is-dropped-silently-by-the-package`, `access/new-token-is-served-the-old-users-changes` (held in `check`) | **BROKEN**: K9, K23, K24 (held in `check nodes` with `CLIENT`; its 7 scripts pass) |
+| D37 | The package calls `onCheckpoint` only when every shape is at that position, and resumes on any node with no error or refetch. | client's README | `check` with `CLIENT` | **BROKEN**: `access/checkpoint-announced-before-sse-stream-has-it`, `access/checkpoint-announced-while-a-shape-is-left-behind`, `access/aborted-stream-silences-checkpoints-for-ever`, `access/channel-never-passes-a-large-row-on-a-slow-link`, `access/subset-stays-ahead-of-later-checkpoints`, `access/huge-transaction-is-dropped-silently-by-the-package`, `access/new-token-is-served-the-old-users-changes` (held in `check`) | **BROKEN**: K3, K6, K20 (its 7 scripts pass) |
 | D38 | A channel hears something every **4 s**, and its client is current elsewhere within **10 s** of a node's silent death. | channels | `documents`; campaign (`Pause Serve`) | held for the 4 s; the 10 s was not timed | held: `documents`, for the 4 s; the 10 s was not timed |
-| D39 | A channel carries up to **1,000** shapes, and each has B1 to B4. | channels; guarantees | `check` | **BROKEN**: `access/channel-over-its-limit-stalls-every-shape` (held for 12 shapes) | **BROKEN**: [the lifted position](#what-the-check-of-193cabf-found) (its script passes) |
+| D39 | A channel carries up to **1,000** shapes, and each has B1 to B4. | channels; guarantees | `check` | **BROKEN**: `access/channel-over-its-limit-stalls-every-shape` (held for 12 shapes) | **BROKEN**: K21 (its script passes) |
 | D40 | A channel grants nothing: each shape is authorised by itself, and another origin's handshake with cookies is refused. | channels | `documents` | held | held: `documents` |
 | D41 | A ticket opens one shape, and a user whom the proxy refuses loses it within the ticket's lifetime. | channels | `documents` | held for the first half | held: `documents`, for the first half |
 
 ### Time
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `193cabf` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `a36fd77` |
 |---|---|---|---|---|---|
-| D42 | Clock jumps, stalled or reconnecting clients, migrations, vacuums, dumps and partition maintenance leave the limit at **2 s**. | guarantees | campaign (`--only Everyday`) | **BROKEN**: `source/vacuum-holds-up-the-stream` (held for steady clients in seed 8102, but for backfills) | not checked: its script passes, but seed 8102 had 8 late deliveries on cores that were 97% busy, which proves nothing |
-| D43 | With any node restarted by SIGTERM, or an ingester or a NATS server killed or wiped, a change takes at most **2 s**. | guarantees | `check nodes` (`LateInFault`); campaign | held | held: `check nodes`, in only two such faults: 0.3 and 0.5 s |
-| D44 | With one store node killed, paused, cut off, added or with a bad disk, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: `store/lagging-store-is-still-asked-first` | **BROKEN**: `store/lagging-store-is-still-asked-first` |
-| D45 | With a serve node killed, or the engine's sessions terminated, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: in Kestrel's rough mix on an idle machine, the last client of a killed node was current after 22.7 s (held in `check` and in `late/failover-of-windows`) | not checked: Kestrel's rough mix, which broke it, was not run again (held in `check network` and `late/failover-of-windows`) |
-| D46 | With an ingester paused or cut off from NATS, at most **5 s**. | guarantees | `check nodes`, `check network`; campaign | held in 6 faults aimed at the leader: 3.3 to 4.7 s | held: seed 47311, at a light load, in two pauses of the leader: 3.7 and 4.0 s; no cut was timed |
-| D47 | A transaction of up to **250,000 rows or 50 MB** keeps every delivery within **2 s**. A million narrow rows delay others by at most **1 s** on a quiet engine. | limits; postgres | campaign (`backfill`), read without its allowance | **BROKEN**: 12 steady clients took up to 2.9 s behind two transactions of 100,000 rows (seed 8102); `late/large-transaction-delays-everybody` | **BROKEN**: `late/large-transaction-delays-everybody` |
-| D48 | Within **60 s** of a fault's healing every node is healthy, every shard has two copies and 97% of busy clients are current. A node or client that is behind gains on the log. | guarantees; architecture | `check` (`NoRecovery`, which requires 100%); campaign | **BROKEN**: `failover/dead-read-connection-stalls-a-move`, `failover/full-disk-is-never-trimmed`, `late/recovery-after-a-pause`, `late/resumed-windows-lose-ground`, `failover/long-search-for-a-crash-never-ends` (held in both checkers) | **BROKEN**: `late/recovery-after-a-pause`, `failover/long-search-for-a-crash-never-ends`; K22, K25; seed 47310 and `check nodes+tight`, on starved cores (2 of its 5 scripts now pass; `late/resumed-windows-lose-ground` gave no verdict) |
-| D49 | Only the clients that need it wait for a move, a locked table or a first sync. Clients that come back delay nobody. | guarantees; architecture; postgres | campaign | **BROKEN**: `late/locked-table-holds-up-other-users`, `late/first-syncs-take-the-moves-connections`, `store/move-waits-for-anothers-first-sync`, `engine/subquery-with-a-range-freezes-the-node`, `late/sorts-for-subsets-hold-up-windows`, `store/move-queues-behind-first-syncs-sorts`, `late/windows-over-a-large-subquery-stop-the-node` | **BROKEN**: `late/locked-table-holds-up-other-users`, `late/first-syncs-take-the-moves-connections`, `store/move-waits-for-anothers-first-sync`, `engine/subquery-with-a-range-freezes-the-node`, `late/sorts-for-subsets-hold-up-windows`, `store/move-queues-behind-first-syncs-sorts`, `late/windows-over-a-large-subquery-stop-the-node`, `late/locked-table-uses-up-the-moves` |
+| D42 | Clock jumps, stalled or reconnecting clients, migrations, vacuums, dumps and partition maintenance leave the limit at **2 s**. | guarantees | campaign (`--only Everyday`) | **BROKEN**: `source/vacuum-holds-up-the-stream` (held for steady clients in seed 8102, but for backfills) | **BROKEN**: K21, K29 (its script passes) |
+| D43 | With any node restarted by SIGTERM, or an ingester or a NATS server killed or wiped, a change takes at most **2 s**. | guarantees | `check nodes` (`LateInFault`); campaign | held | held: `check nodes`, in two such faults: 1.0 s at most |
+| D44 | With one store node killed, paused, cut off, added or with a bad disk, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: `store/lagging-store-is-still-asked-first` | **BROKEN**: K25 (its script passes) |
+| D45 | With a serve node killed, or the engine's sessions terminated, at most **3 s**. | guarantees | `check nodes`, `check network`; campaign | **BROKEN**: in Kestrel's rough mix on an idle machine, the last client of a killed node was current after 22.7 s (held in `check` and in `late/failover-of-windows`) | **BROKEN**: K33 (its script passes) |
+| D46 | With an ingester paused or cut off from NATS, at most **5 s**. | guarantees | `check nodes`, `check network`; campaign | held in 6 faults aimed at the leader: 3.3 to 4.7 s | not checked: no judged fault stopped the leader for long enough. It was paused for 2 s at most in seed 620110 |
+| D47 | A transaction of up to **250,000 rows or 50 MB** keeps every delivery within **2 s**. A million narrow rows delay others by at most **1 s** on a quiet engine. | limits; postgres | campaign (`backfill`), read without its allowance | **BROKEN**: 12 steady clients took up to 2.9 s behind two transactions of 100,000 rows (seed 8102); `late/large-transaction-delays-everybody` | **BROKEN**: `late/large-transaction-delays-everybody`; K26, K30; seed 8102 |
+| D48 | Within **60 s** of a fault's healing every node is healthy, every shard has two copies and 97% of busy clients are current. A node or client that is behind gains on the log. | guarantees; architecture | `check` (`NoRecovery`, which requires 100%); campaign | **BROKEN**: `failover/dead-read-connection-stalls-a-move`, `failover/full-disk-is-never-trimmed`, `late/recovery-after-a-pause`, `late/resumed-windows-lose-ground`, `failover/long-search-for-a-crash-never-ends` (held in both checkers) | **BROKEN**: `late/recovery-after-a-pause`; K28, K31 (4 of its 5 scripts pass) |
+| D49 | Only the clients that need it wait for a move, a locked table or a first sync. Clients that come back delay nobody. | guarantees; architecture; postgres | campaign | **BROKEN**: `late/locked-table-holds-up-other-users`, `late/first-syncs-take-the-moves-connections`, `store/move-waits-for-anothers-first-sync`, `engine/subquery-with-a-range-freezes-the-node`, `late/sorts-for-subsets-hold-up-windows`, `store/move-queues-behind-first-syncs-sorts`, `late/windows-over-a-large-subquery-stop-the-node` | **BROKEN**: K22, K24, K25 (its 7 scripts pass) |
 
 ### Postgres
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `193cabf` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `a36fd77` |
 |---|---|---|---|---|---|
-| D50 | Postgres 15 to 18 work, and releases before 15.13, 16.9 and 17.5 are refused. | postgres | `check` with each `PG_BIN` | held on 15 and 18; no old release was tried | held: no wrong answer on 18, or on 15 in `check nodes+tight`; no old release was tried |
-| D51 | A harmless migration (index, constraint, default, grant, `VACUUM FULL`, empty partition) causes no refetch. | postgres | `documents`; campaign | **BROKEN**: `source/ordinary-commands-begin-an-epoch` | held: `documents`; the campaign; its script passes |
-| D52 | Every other migration is noticed, and makes just the listed shapes refetch, even if it is undone or a writer is open across it. | postgres | `documents`; campaign | **BROKEN**: `source/truncation-from-an-old-snapshot-is-lost`, `source/drop-during-a-type-change-stops-the-engine`, `source/ordinary-commands-begin-an-epoch` (held in both) | **BROKEN**: K3, K4, K5, K6, K7, K15 (its 3 scripts pass) |
-| D53 | Without event triggers answers are as exact, and a migration costs only its own table. | postgres; managed-postgres | campaign (`--role owner`) | **BROKEN**: `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/undone-migration-gives-wrong-states`, `source/dropping-a-swapped-table-stops-the-engine`, `source/large-migration-is-checked-for-ever` | **BROKEN**: K6, K7, K14 (its 5 scripts pass) |
-| D54 | A migration that bypasses the triggers is found before any later change passes, but for X1. | postgres | `documents`; campaign | held | **BROKEN**: K5 (held in `documents`) |
-| D55 | The engine's triggers make no command fail, and syncing a table makes no write fail. | guarantees | `crates/postgres/tests` | **BROKEN**: `source/triggers-make-commands-fail`, `source/new-partition-cannot-be-updated` | **BROKEN**: `source/triggers-make-commands-fail`; K13, K20 (1 of its 2 scripts now passes) |
+| D50 | Postgres 15 to 18 work, and releases before 15.13, 16.9 and 17.5 are refused. | postgres | `check` with each `PG_BIN` | held on 15 and 18; no old release was tried | held: on 18; no other version was given a checker |
+| D51 | A harmless migration (index, constraint, default, grant, `VACUUM FULL`, empty partition) causes no refetch. | postgres | `documents`; campaign | **BROKEN**: `source/ordinary-commands-begin-an-epoch` | held: `documents`; its script passes |
+| D52 | Every other migration is noticed, and makes just the listed shapes refetch, even if it is undone or a writer is open across it. | postgres | `documents`; campaign | **BROKEN**: `source/truncation-from-an-old-snapshot-is-lost`, `source/drop-during-a-type-change-stops-the-engine`, `source/ordinary-commands-begin-an-epoch` (held in both) | **BROKEN**: K8 (its 3 scripts pass) |
+| D53 | Without event triggers answers are as exact, and a migration costs only its own table. | postgres; managed-postgres | campaign (`--role owner`) | **BROKEN**: `source/restored-dump-misses-migrations`, `source/partition-emptied-in-its-own-transaction`, `source/undone-migration-gives-wrong-states`, `source/dropping-a-swapped-table-stops-the-engine`, `source/large-migration-is-checked-for-ever` | **BROKEN**: `source/large-migration-is-checked-for-ever`; K8, K16, K29 (4 of its 5 scripts pass) |
+| D54 | A migration that bypasses the triggers is found before any later change passes, but for X1. | postgres | `documents`; campaign | held | held: `documents` |
+| D55 | The engine's triggers make no command fail, and syncing a table makes no write fail. | guarantees | `crates/postgres/tests` | **BROKEN**: `source/triggers-make-commands-fail`, `source/new-partition-cannot-be-updated` | **BROKEN**: `source/triggers-make-commands-fail`; K12, K13, K14 (1 of its 2 scripts passes) |
 | D56 | Beginning to follow a table holds the application's queries up for at most **500 ms**. | postgres | `documents` | held | held: `documents` |
-| D57 | A commit that is visible but not yet streamed, or the reverse, gives no wrong answer. | guarantees | the test `source`; `check promotions` | held in `check` | held: `check promotions`; the tests |
-| D58 | A transaction that is streamed while open gives the same result as a small one. | postgres | `check` (odd seeds stream from 64 kB) | **BROKEN**: `source/uncommitted-value-replaces-the-slot`, `source/rolled-back-message-begins-an-epoch` (held in `check`) | **BROKEN**: `source/uncommitted-value-replaces-the-slot` (1 of its 2 scripts now passes) |
-| D59 | A value that Postgres cannot stream does not stop the engine. | guarantees | `tests/protocol/operations.rs` | **BROKEN**: `source/unprintable-label-begins-epochs-for-ever`, `failover/unstreamable-value-after-a-catalog-write-stalls`, `failover/unstreamable-value-before-a-crash-stalls` | **BROKEN**: `source/unprintable-label-begins-epochs-for-ever`, `failover/unstreamable-value-after-a-catalog-write-stalls`, `failover/unstreamable-value-before-a-crash-stalls` |
-| D60 | After a dropped slot, a restore or a lossy failover, every client that saw what was lost gets a 409. | guarantees; log | `check history`; campaign | held | **BROKEN**: K2 (held in `check history`) |
-| D61 | A restart or crash of Postgres, or of all ingesters, costs no refetch. | guarantees; postgres | `check promotions`; campaign | **BROKEN**: `source/rolled-back-message-begins-an-epoch` (held in both checkers) | **BROKEN**: X22 is wider, as for D62 (held in `check promotions`; its script passes) |
-| D62 | On Postgres 17 and 18 a prepared promotion costs no refetch, and `promotion_is_free` says truly whether it would. | promotions | `check promotions`; campaign | held on 18 | **BROKEN**: 291 clients of subsets refetched in the 17 free promotions of seed 9102, where none did before, because X22 is wider (held in `check promotions`, on 18) |
-| D63 | After a free promotion, 4,000 clients get changes within **2.1 s** (a measured figure; the campaign requires 2 s), if there is CPU to spare. | promotions | campaign (`--only Promote`) | **BROKEN**: up to 3.4 s in seed 9101 and 5.9 s in 9102, with the cores at most 87% busy | not checked: up to 6.8 s in seed 9102, but with no CPU to spare |
-| D64 | No promotion gives a wrong answer. The engine follows the primary on the latest timeline, and the first in the URL if two tie. | promotions | `check promotions`, `check history` | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/failing-back-decodes-with-an-old-definition`, `failover/two-standbys-promoted-to-one-timeline`, `failover/ingesters-take-the-log-from-each-other` (held in `check`) | **BROKEN**: [the lifted position](#what-the-check-of-193cabf-found), after a lossy promotion (its 4 scripts pass) |
-| D65 | A standby that holds the stream back is logged within **2 s**, and fails every health check after **5 s**. | promotions | stop a standby named in `synchronized_standby_slots` | not checked | **BROKEN**: logged after 0.4 s, but the health check failed only after 6.6 and 6.7 s, and after 7.0 s at `6a90f99` |
-| D66 | A wide column that was left out of the log is right once a query uses it, and nobody refetches. | postgres | `check` (late clients); campaign | held | held: `check` (late clients); the tests |
+| D57 | A commit that is visible but not yet streamed, or the reverse, gives no wrong answer. | guarantees | the test `source`; `check promotions` | held in `check` | held: `check promotions` |
+| D58 | A transaction that is streamed while open gives the same result as a small one. | postgres | `check` (odd seeds stream from 64 kB) | **BROKEN**: `source/uncommitted-value-replaces-the-slot`, `source/rolled-back-message-begins-an-epoch` (held in `check`) | held: `check`; its 2 scripts pass |
+| D59 | A value that Postgres cannot stream does not stop the engine. | guarantees | `tests/protocol/operations.rs` | **BROKEN**: `source/unprintable-label-begins-epochs-for-ever`, `failover/unstreamable-value-after-a-catalog-write-stalls`, `failover/unstreamable-value-before-a-crash-stalls` | held: its 3 scripts pass, and nothing else tried it |
+| D60 | After a dropped slot, a restore or a lossy failover, every client that saw what was lost gets a 409. | guarantees; log | `check history`; campaign | held | **BROKEN**: K9 |
+| D61 | A restart or crash of Postgres, or of all ingesters, costs no refetch. | guarantees; postgres | `check promotions`; campaign | **BROKEN**: `source/rolled-back-message-begins-an-epoch` (held in both checkers) | **BROKEN**: K15, K16 (its script passes) |
+| D62 | On Postgres 17 and 18 a prepared promotion costs no refetch, and `promotion_is_free` says truly whether it would. | promotions | `check promotions`; campaign | held on 18 | **BROKEN**: K15 |
+| D63 | After a free promotion, 4,000 clients get changes within **2.1 s** (a measured figure; the campaign requires 2 s), if there is CPU to spare. | promotions | campaign (`--only Promote`) | **BROKEN**: up to 3.4 s in seed 9101 and 5.9 s in 9102, with the cores at most 87% busy | **BROKEN**: K32; seed 9101 |
+| D64 | No promotion gives a wrong answer. The engine follows the primary on the latest timeline, and the first in the URL if two tie. | promotions | `check promotions`, `check history` | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/failing-back-decodes-with-an-old-definition`, `failover/two-standbys-promoted-to-one-timeline`, `failover/ingesters-take-the-log-from-each-other` (held in `check`) | held: `check promotions`, `check history`; the campaign; its 4 scripts pass |
+| D65 | A standby that holds the stream back is logged within **2 s**, and fails every health check after **5 s**. | promotions | stop a standby named in `synchronized_standby_slots` | not checked | held: logged after 0.4 s, and unhealthy after 4.7 s |
+| D66 | A wide column that was left out of the log is right once a query uses it, and nobody refetches. | postgres | `check` (late clients); campaign | held | held: `check` (late clients) |
 | D67 | Rows that the store has are served without a query to Postgres. | guarantees | `documents` | held | held: `documents` |
 | D68 | One change moves rows into **30,000** subscriptions for **one** query to Postgres, or none. | README; guarantees | `documents`; Kestrel's `source` gate | held for 500 | held: `documents`, for 500 |
 | D69 | Postgres's load does not grow with clients or nodes: the leader has **3 + 8** connections, and a standby one. | postgres | `documents`; Kestrel's `source` gate | held in one process | held: `documents`, in one process; the leader now opens one more for a moment every 5 s |
-| D70 | Dumps, restores, role settings and new credentials cause no wrong answer, needless refetch or lasting stall. | guarantees; postgres | campaign (`--only Everyday`) | **BROKEN**: `source/restored-dump-misses-migrations` (held in the campaign) | held: seed 8102, at a tenth of its load; its script passes |
+| D70 | Dumps, restores, role settings and new credentials cause no wrong answer, needless refetch or lasting stall. | guarantees; postgres | campaign (`--only Everyday`) | **BROKEN**: `source/restored-dump-misses-migrations` (held in the campaign) | held: seed 8102, at half its load; its script passes |
 | D71 | A table that cannot be synced exactly (no key, a view, row-level security, …) is refused, with the fix. | postgres | `documents` | held for two kinds | held: `documents`, for two kinds |
-| D72 | `doctor`'s SQL is enough, `doctor` and `explain` change nothing, and `uninstall` removes what the engine made. | guarantees | `documents`; campaign (`--role reader`) | **BROKEN**: `operations/doctor-prints-a-table-owners-commands`, `operations/doctors-script-makes-the-applications-writes-fail` (held in both) | held: `documents`; seed 9102, as a reader; its 2 scripts pass |
+| D72 | `doctor`'s SQL is enough, `doctor` and `explain` change nothing, and `uninstall` removes what the engine made. | guarantees | `documents`; campaign (`--role reader`) | **BROKEN**: `operations/doctor-prints-a-table-owners-commands`, `operations/doctors-script-makes-the-applications-writes-fail` (held in both) | held: `documents`; its 2 scripts pass |
 
 ### Security
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `193cabf` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `a36fd77` |
 |---|---|---|---|---|---|
 | D73 | A node does not start without `--insecure` or a secret of **16** bytes. A stranger gets no rows. No secret, token or URL is logged. | SECURITY | `documents` | **BROKEN**: `access/post-channel-body-smuggles-a-request` (held in `documents`) | held: `documents`; its script passes |
 | D74 | No text from a client reaches Postgres as SQL, and catalogs cannot be synced. | guarantees | `documents` | held by example | held: `documents`, by example |
 | D75 | `--allow-table` holds in subqueries and named shapes too, and `--named-shapes-only` switches `/v1/shape` off. | permissions | `documents` | held for `--allow-table` | held: `documents`, for `--allow-table` |
 | D76 | A token reaches only named shapes with its own claims. Handles and offsets grant nothing, and reveal no other row's key. | permissions | `documents`; `attacks.rs` | **BROKEN**: `query/shared-plan-skips-a-subquerys-condition`, `query/client-chooses-rows-despite-an-array-claim` (held in `documents`) | held: `documents`; its 2 scripts pass |
-| D77 | A token needs a right signature, `sub` and `exp`, and `nbf`, `iss`, `aud` and `require` are enforced. | permissions | `documents` | held but for `iss` and JWKS, which were not tried | held: `documents`; JWKS in the tests |
+| D77 | A token needs a right signature, `sub` and `exp`, and `nbf`, `iss`, `aud` and `require` are enforced. | permissions | `documents` | held but for `iss` and JWKS, which were not tried | held: `documents`, but for `iss` and JWKS |
 | D78 | No response lasts over **5 s** past its token's expiry, and a channel's shape ends with a 401. | permissions; channels | `documents` | held | held: `documents` |
 | D79 | Deleting a membership takes effect as soon as it commits. `max_offset_age` bounds how far back a token reads. | permissions | `documents` | **BROKEN**: `engine/slow-first-subsets-miss-a-revocation`, `promises/restarted-node-answers-before-catching-up` (held for the first half) | **BROKEN**: K1 (its 2 scripts pass) |
 | D80 | A user gets a 429 beyond **100** open requests, **100** shapes a minute or **64 MiB** a minute read from Postgres. | permissions | `documents` | **BROKEN**: `access/abandoned-requests-escape-every-limit` (held for open requests) | held: `documents`; its script passes |
-| D81 | No one user can use up a node's memory, connections or time. | SECURITY | `tests/protocol/attacks` | **BROKEN**: `query/one-subset-request-freezes-the-node`, `query/one-request-allocates-gigabytes-while-planning`, `access/one-user-fills-memory-with-unopened-channels`, `store/keys-of-empty-groups-are-unbounded` | **BROKEN**: `late/sorts-for-subsets-hold-up-windows` (held in the tests; 4 of its 5 scripts now pass) |
-| D82 | A stranger holds at most **256 KiB** on a connection and **256 MiB** in all, guesses once a second, and keeps nobody out. | SECURITY | `tests/protocol/attacks` | **BROKEN**: `access/stranger-holds-memory-with-compressed-frames`, `access/wrong-secrets-cut-off-large-post-channels` | held: the tests; its 2 scripts pass |
-| D83 | A role that can only connect or read cannot cause a refetch or a wrong answer. A table's owner gains no privilege, and harms only that table's clients. | SECURITY; postgres | `crates/postgres/tests` | **BROKEN**: `source/message-prefix-replaces-the-slot`, `source/statistics-make-an-unreadable-event`, `source/logical-message-is-held-in-memory`, `access/table-owner-gains-bypassrls`, `operations/doctor-prints-a-table-owners-commands` | **BROKEN**: K10, K11, K12 (its 5 scripts pass) |
-| D84 | Only a holder of `--peer-secret` can join, and links between nodes and to NATS can be encrypted. | SECURITY; deployment | the test `cluster` | not checked | held: the tests, in which a node with another secret cannot join over TLS, and the link to NATS is checked |
+| D81 | No one user can use up a node's memory, connections or time. | SECURITY | `tests/protocol/attacks` | **BROKEN**: `query/one-subset-request-freezes-the-node`, `query/one-request-allocates-gigabytes-while-planning`, `access/one-user-fills-memory-with-unopened-channels`, `store/keys-of-empty-groups-are-unbounded` | **BROKEN**: K11, K19 (its 4 scripts pass) |
+| D82 | A stranger holds at most **256 KiB** on a connection and **256 MiB** in all, guesses once a second, and keeps nobody out. | SECURITY | `tests/protocol/attacks` | **BROKEN**: `access/stranger-holds-memory-with-compressed-frames`, `access/wrong-secrets-cut-off-large-post-channels` | held: its 2 scripts pass, and nothing else tried it |
+| D83 | A role that can only connect or read cannot cause a refetch or a wrong answer. A table's owner gains no privilege, and harms only that table's clients. | SECURITY; postgres | `crates/postgres/tests` | **BROKEN**: `source/message-prefix-replaces-the-slot`, `source/statistics-make-an-unreadable-event`, `source/logical-message-is-held-in-memory`, `access/table-owner-gains-bypassrls`, `operations/doctor-prints-a-table-owners-commands` | **BROKEN**: K10 (its 5 scripts pass) |
+| D84 | Only a holder of `--peer-secret` can join, and links between nodes and to NATS can be encrypted. | SECURITY; deployment | the test `cluster` | not checked | not checked: only the project's tests cover it, and they were no part of this check |
 | D85 | An operator's mistake is a 503 with no detail, never a 400, and no client learns the database role. | guarantees | `documents`; campaign (`Leak`) | held | held: `documents` |
-| D86 | `sharedview dev` listens only on loopback, and answers only pages on localhost. | install | `tests/protocol/installed.rs` | **BROKEN**: `access/dev-database-readable-through-browser-cache` | held: the tests; its script passes |
+| D86 | `sharedview dev` listens only on loopback, and answers only pages on localhost. | install | `tests/protocol/installed.rs` | **BROKEN**: `access/dev-database-readable-through-browser-cache` | held: its script passes, and nothing else tried it |
 
 ### Failures and resources
 
-| | promise | page | check | verdict at `6a90f99` | verdict at `193cabf` |
+| | promise | page | check | verdict at `6a90f99` | verdict at `a36fd77` |
 |---|---|---|---|---|---|
 | D87 | After `kill -9` a single process's clients resume with the same handle. An empty or old directory gives a 409, never a gap. | guarantees | `documents`; `check single+nodes` | held | held: `documents`; `check single+nodes` |
 | D88 | A second process on the same directory takes over with no refetch, and answers 202 only if it could lead. | deployment | `documents`; campaign (`Handover`) | **BROKEN**: `failover/standby-that-cannot-lead-says-ready` (held for the takeover) | held: `documents`; its script passes |
-| D89 | The cluster recovers by itself after losing every NATS server, store node or ingester, or everything. | guarantees | `check nodes`, `check mixed`; campaign | held | held: `check nodes`; the campaign's seed 47310, where some clients [once took over 60 s](#what-the-check-of-193cabf-found) |
-| D90 | A node that has stopped delivering says so within **10 s**, with a reason, and none raises a false alarm. | guarantees; configuration | `documents`; campaign (`FalseHealth`) | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/dead-read-connection-stalls-a-move` (held in both) | held: `documents`; the campaign; its 2 scripts pass |
-| D91 | Clients keep their connections while no node hears the log, and for **90 s** while the store is away. | guarantees | campaign (`Disconnected`) | not checked; no round had such an outage alone | held: an event stream and a channel stayed open, and got the change, after 100 s without the ingester, 100 s without NATS and 85 s without the store |
-| D92 | A full or overloaded node answers 503 with `Retry-After`. | guarantees; limits | `tests/protocol/connections.rs` | not checked | held: at `--max-subscriptions` and `--max-connections`; overload was not tried |
+| D89 | The cluster recovers by itself after losing every NATS server, store node or ingester, or everything. | guarantees | `check nodes`, `check mixed`; campaign | held | held: `check nodes`; the campaign. In `check mixed` [one NATS server stayed unhealthy](#what-the-check-found) |
+| D90 | A node that has stopped delivering says so within **10 s**, with a reason, and none raises a false alarm. | guarantees; configuration | `documents`; campaign (`FalseHealth`) | **BROKEN**: `failover/cut-off-node-serves-the-old-primary`, `failover/dead-read-connection-stalls-a-move` (held in both) | held: `documents`; the campaign, but for one node that called itself overloaded on cores that were 95% busy; its 2 scripts pass |
+| D91 | Clients keep their connections while no node hears the log, and for **90 s** while the store is away. | guarantees | campaign (`Disconnected`) | not checked; no round had such an outage alone | held: for 100 s without the ingester or NATS, and 85 s without the store. [They are closed when the ingester returns](#what-the-check-found) |
+| D92 | A full or overloaded node answers 503 with `Retry-After`. | guarantees; limits | `tests/protocol/connections.rs` | not checked | held: at `--max-subscriptions`; overload was not tried |
 | D93 | History that both copies lost is read back from the saved log, with no refetch. A store node that is down is waited for **30 s**. | guarantees; store | `check nodes` (`empty disks`); campaign | held | held: `check nodes` (`empty disks`) |
-| D94 | A store node with an old, empty, corrupt or full disk gives no wrong answer, and recovers by itself. | guarantees | `check nodes`; campaign (`--only Disk`) | **BROKEN**: `store/flipped-bit-in-manifest-gives-old-rows`, `store/foreign-table-file-loses-rows`, `store/restart-on-full-disk-never-makes-room`, `store/unreadable-history-is-never-replaced` | **BROKEN**: K25, K26 (held in `check nodes`; its 4 scripts pass) |
-| D95 | SIGTERM stops a node cleanly, and a rolling restart fails no request. | guarantees | `check nodes`; `cluster/serve` | held for clean stops | held: `check nodes`; the tests, behind HAProxy |
-| D96 | A cluster is upgraded or rolled back a node at a time with no refetch, from `c37e495` on. A node refuses a format that it cannot read. | upgrading; formats | `cluster/upgrade` | not checked | held: the tests (`cluster/upgrade`), in both orders |
-| D97 | Clocks affect speed, and never an answer. | guarantees | campaign (`ClockJump`) | not checked | held: seed 47310, with one jump of an ingester's clock |
-| D98 | A subscription or a window takes at most **2 KiB** beyond what it shares. | guarantees; windows | Kestrel's `memory` gate | not checked | not checked: Kestrel was not run |
-| D99 | Every queue, cache and history has a bound, and a node exits by itself only if its disk is full or corrupt. | guarantees; architecture | `check` (`Crash`); Kestrel's `memory` gate | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `store/evicted-rows-stay-on-disk`, `store/page-copies-a-row-for-each-group`, `late/slow-readers-pin-catch-up-pages`, `query/ordering-in-canadian-french-panics`, `query/one-row-has-gigabytes-of-composite-keys`, `operations/huge-flag-value-panics` (held no crash in either checker) | **BROKEN**: `source/wide-transaction-is-merged-in-memory` (no crash in `check` or the campaign; 7 of its 8 scripts now pass) |
-| D100 | Engines with different names keep apart. An ingester exits, or stands by, if another engine has its name or its slot. | deployment; configuration; operations | start two engines | **BROKEN**: `operations/copy-of-the-database-takes-over-the-log`, `operations/wrong-database-url-steals-productions-slot`, `operations/names-of-two-engines-collide` | **BROKEN**: K17 (its 3 scripts pass) |
-| D101 | The HAProxy and nginx configurations that the documents give pass every shape on, and the URL's TLS settings mean what they do in libpq. | deployment; postgres | `cluster/ecosystem` | **BROKEN**: `operations/one-503-takes-every-node-out-of-nginx`, `operations/wide-table-cannot-pass-the-shipped-proxies`, `operations/unknown-url-parameters-switch-tls-off` | held: its 3 scripts pass |
+| D94 | A store node with an old, empty, corrupt or full disk gives no wrong answer, and recovers by itself. | guarantees | `check nodes`; campaign (`--only Disk`) | **BROKEN**: `store/flipped-bit-in-manifest-gives-old-rows`, `store/foreign-table-file-loses-rows`, `store/restart-on-full-disk-never-makes-room`, `store/unreadable-history-is-never-replaced` | held: `check nodes`; its 4 scripts pass |
+| D95 | SIGTERM stops a node cleanly, and a rolling restart fails no request. | guarantees | `check nodes`; `cluster/serve` | held for clean stops | held: `check nodes`, for clean stops |
+| D96 | A cluster is upgraded or rolled back a node at a time with no refetch, from `c37e495` on. A node refuses a format that it cannot read. | upgrading; formats | `cluster/upgrade` | not checked | **BROKEN**: by design, a client of subsets refetches when it passes from a new serve node to an old one. `cluster/upgrade` was not run |
+| D97 | Clocks affect speed, and never an answer. | guarantees | campaign (`ClockJump`) | not checked | held: seed 620111, at a light load, with four jumps |
+| D98 | A subscription or a window takes at most **2 KiB** beyond what it shares. | guarantees; windows | Kestrel's `memory` gate | not checked | held: the benchmark, for a subscription; a window was not measured |
+| D99 | Every queue, cache and history has a bound, and a node exits by itself only if its disk is full or corrupt. | guarantees; architecture | `check` (`Crash`); Kestrel's `memory` gate | **BROKEN**: `query/row-with-a-long-array-exhausts-memory`, `store/evicted-rows-stay-on-disk`, `store/page-copies-a-row-for-each-group`, `late/slow-readers-pin-catch-up-pages`, `query/ordering-in-canadian-french-panics`, `query/one-row-has-gigabytes-of-composite-keys`, `operations/huge-flag-value-panics` (held no crash in either checker) | **BROKEN**: K11 (its 7 scripts pass) |
+| D100 | Engines with different names keep apart. An ingester exits, or stands by, if another engine has its name or its slot. | deployment; configuration; operations | start two engines | **BROKEN**: `operations/copy-of-the-database-takes-over-the-log`, `operations/wrong-database-url-steals-productions-slot`, `operations/names-of-two-engines-collide` | held: its 3 scripts pass, and nothing else tried it |
+| D101 | The HAProxy and nginx configurations that the documents give pass every shape on, and the URL's TLS settings mean what they do in libpq. | deployment; postgres | `cluster/ecosystem` | **BROKEN**: `operations/one-503-takes-every-node-out-of-nginx`, `operations/wide-table-cannot-pass-the-shipped-proxies`, `operations/unknown-url-parameters-switch-tls-off` | held: its 3 scripts pass, and nothing else tried it |
 
 ## Exceptions in the documents
 
@@ -221,7 +222,9 @@ so that the document was changed and the engine was not. The commits are from `g
 | X26 | Clients refetch after a dropped slot, a restore, a lossy failover, a `TRUNCATE`, a migration that they can see or that no trigger announced, a deleted shape, the loss of a single process's disk, `max_offset_age`, or 16 revisions of statistics. | guarantees; postgres; permissions; queries | various |
 | X27 | While every store node or every NATS server is down, new clients get a 503, although Postgres has their rows. | deployment; protocol | from the start |
 
-## What the campaign's checker excuses
+## What the campaign's checker excused
+
+All five have since been [replaced by rules](faults.md), which still allow any delay during two failures at once.
 
 | | excuse | what it hides |
 |---|---|---|
@@ -231,150 +234,139 @@ so that the document was changed and the engine was not. The commits are from `g
 | E4 | `Stream::begin_without_rows` judges a client of subsets as if it had had every row, and that client never has two requests open. | B2 and B3 for such clients (X3), since the rows that they really hold are never judged. |
 | E5 | `protocol.rs:44` accepts any 429 or 5xx at any time, and no first sync is timed. | A first sync or a refetch that is refused until the end of a round, with nothing wrong. |
 
-## The runs behind the verdicts at `6a90f99`
+## What the check found
 
-**The campaign** ran one round at a time on ten cores of its own, with the commands in `journal/results/faults/60f2f9a.txt` and its data on a disk. Other work used the machine's other 22 cores.
-No round had any violation but `Late`, in 110 faults and 24 million states.
+**Needless refetches without event triggers.** In seed 620107 a partition was detached. Its table's clients then refetched again after each of two outages of the ingesters, 66 times in all.
+It has since been given a test, and is K16.
 
-| seed | cores busy, median and peak | `Late` then | now | who was late |
-|---|---|--:|--:|---|
-| 9101 | 62%, 87% | 3,030 | **523** | Steady clients of every kind, up to 3.4 s, when all 4,000 resume after a promotion. |
-| 9102 | 65%, 86% | 951 | **2,056** | The same, up to 5.9 s. |
-| 30 | 67%, 90% | 4 | **11** | Shapes that scan, up to 4.1 s after the cluster had recovered from the loss of every node. |
-| 8102 | 57%, 84% | 17 | **7** | Slow readers who resume over their backlog at the end, 2.0 to 3.6 s. A first run, on cores that a build kept 92% busy, had 30. |
-| 9103 | 68%, 90% | 280 | 0 | |
-| 9070 | 49%, 73% | 1 | 0 | |
-| 47211, a fresh seed with 20 faults | 62%, 89% | | 0 | |
+**A large migration without event triggers stalled every client.** `source/large-migration-is-checked-for-ever` failed in every run on busy cores, on `88bb3b8` too. The monitor's `recheck` held rows that the stream's check needed, so that check
+timed out and began again. `4f13500` came later, and at `6827617` the script passed in its one run. K29 is what is left.
 
-**`check`**, as it is now, ran `nodes 31`, `mixed 32`, `nodes+network 33` (on Postgres 15), `history 34`, `promotions 35`, `single+nodes+network 36` and `nodes+tight 14`: 75 faults, 300 clients and 2.8 million states.
-Its only violation was `ExpiredHandle` (D12), in three of them. Its load is light: about 30 judged commits a second, large ones among them, and 1,000 on a table of counters.
-`check selftest` damages what clients receive in ten ways, and the judge names all ten. Against an engine with three of the planted bugs (`null-under-negation`, `window-ties-reversed`
-and `checkpoint-passes-a-member`) it reported 128 `WrongState`, 109 `WrongSubset` and 2,525 `Torn`. It needs about three idle cores: without them it reports lateness that is its own.
-Earlier versions of it raised false alarms, from a client that went back to an offset across a restore, from a stall of its proxies, and from not waiting for JetStream to recover. Each was traced and corrected, and its seed was run again.
+**A backfill of two transactions of 100,000 rows made changes up to 6.6 s late,** in seed 8102 at half its load. The three of the 11 that the report names were of shapes that scan. K30 speaks only of millions of rows.
 
-## What the check of `193cabf` found
+**Promotions are still late.** Seed 9101 had 538 late deliveries, of up to 4.9 s, on eight cores that were 88% busy. At `6a90f99` it had 523, on ten. Nobody refetched.
 
-**A position that goes back on a channel. This is a regression.** After a restore or a lossy promotion, a channel's 409 offers every member the [lift](../docs/protocol.md#positions-after-a-restore) that is meant for PGlite.
-A client that is written from [the channel's page](../docs/channels.md) starts again with `expired_handle` and no `cache-buster`, and so is taken for PGlite. Its first sync ended at 302,482,809, although Postgres was at 272.5 million.
-The channel then accepted that handle, and its next checkpoint was 272,550,551, with no 409 between them. All three runs that had such a fault showed it. `6a90f99` passes one of those seeds, which is the only one that it was given.
-This build passes the other two if the client adds a `cache-buster`, so there is no other cause. Electric's current client sends one. `51dbd60` has since changed this, and was not part of the check.
+**`late/wide-values-delay-everybody` failed,** with 2.1 s for an edit and 3.0 s for a move, and under one core of eight idle. `88bb3b8` failed it in the same way, with none idle. It passed at `6a90f99`, on more cores. The README does not list it.
 
-**A standby that holds the stream back** fails the health check after about 7 s, and not 5 (D65). So it did at `6a90f99`.
+**The awkward round and the power cuts were late too,** on four busy cores each. After the cut of the serve nodes, some clients of one query waited 34 to 77 s for a change, although most of that time was excused.
 
-**Free promotions now cost some refetches. This is a regression too.** Every subset's offset is now provisional. In the 17 free promotions of seed 9102 there were 291 refetches for that reason, where `60f2f9a` had none.
+**One NATS server stayed unhealthy** for over 60 s in `check mixed`, after all three had been put back to old copies. That is by its own health check. Every node of the engine was healthy and every client current.
 
-**Some clients were not current 60 s after every node had been killed,** in seed 47310, while the cores were 96% busy. A window over nested subqueries had no answer to its resume for 45 s, and a channel had no checkpoint for 57 s.
-With idle cores the same episode took 13.2 s, and 13.7 s on `6a90f99`. So it looks like the known issue of windows that resume, and not like a regression.
+**After over a minute without an ingester,** streams and channels are closed when it returns, since it begins an incarnation. They stay open until then, and a stream resumed with no refetch. At `193cabf` they stayed open throughout.
 
-### Known issues that have a test
+**`store/flipped-bit-in-manifest-gives-old-rows` can fail a right engine.** It reads only a first page, and on a starved machine a slow page ends early. It did so once. A copy that follows every page passed, also with pages forced to end early.
 
-Those marked † were written after `193cabf`, and are counted against it although they were not run on it. The list is that of `2c2aa0c`, with K6 added.
+### Known issues
 
-| | test | breaks |
+These are [the README's](../README.md#known-issues), in its order, and it links to their tests. Those marked † were written down after `a36fd77`, and are counted against it.
+
+| | issue | breaks |
 |---|---|---|
-| K1 | `known_issue_another_stream_of_the_shape_can_hide_that_reading_has_begun` | B2, B3, D33, D79 |
-| K2 | `known_issue_a_restore_with_memory_is_missed_if_only_a_client_remembers_what_it_undid` | B3, B5, D60 |
-| K3 | `known_issue_a_command_that_writes_the_same_rows_hides_it` | B2, D1, D52 |
-| K4 | `known_issue_a_schema_that_is_renamed_and_renamed_back_is_missed` | B2, D1, D52 |
-| K5 | `known_issue_a_narrow_table_that_was_unlogged_is_missed` | B2, D1, D52, D54 |
-| K6 | `known_issue_an_open_transaction_with_several_new_partitions_hides_one_that_came_and_went`, fixed since | B2, D1, D52, D53 |
-| K7 | `known_issue_a_dead_row_that_is_removed_in_the_same_second_hides_a_partition` † | B2, D1, D52, D53 |
-| K8 | `known_issue_an_output_function_can_change_its_mind` | B2, D14 |
-| K9 | `known_issue_a_stream_whose_on_error_outlasts_the_longest_back_off_is_forgotten` | D37 |
-| K10 | `known_issue_a_grant_to_public_during_a_read_exposes_its_table` † | D83 |
-| K11 | `known_issue_any_tables_owner_can_stop_reads_of_tables_with_policies` † | D83 |
-| K12 | `known_issue_a_message_can_end_the_stream_of_a_history_that_an_earlier_build_began` † | D83 |
-| K13 | `known_issue_without_event_triggers_a_new_partition_cannot_be_updated_at_once` † | D55 |
-| K14 | `known_issue_a_partition_that_a_long_transaction_rolled_back_ends_a_history_that_is_polled` † | D9, D53 |
-| K15 | `known_issue_a_column_that_goes_with_a_temporary_type_ends_the_history` † | D9, D52 |
-| K16 | `known_issue_a_new_client_is_refused_on_such_paths_though_others_would_serve_it` † | D27 |
-| K17 | `known_issue_a_promoted_snapshot_of_a_promoted_standby_passes_for_its_successor` † | B5, D100 |
-| K18 | `known_issue_subsets_before_the_first_page_disagree` † | D21 |
-| K19 | `known_issue_a_subset_that_needs_a_new_arrangement_disagrees_with_the_first_sync` † | D21 |
-| K20 | `known_issue_a_column_list_for_one_partition_locks_its_table` † | D55 |
-| K21 | `known_issue_such_a_write_is_not_claimed_if_it_commits_while_the_first_sync_waits` † | D22 |
-| K22 | `known_issue_a_backend_that_hangs_in_a_statement_looks_like_a_slow_one` † | D48 |
-| K23 | `known_issue_a_lifted_stream_silences_the_default_listener` † | D37 |
-| K24 | `known_issue_a_pause_during_a_listener_silences_the_default_listener` † | D37 |
-| K25 | `known_issue_a_disk_that_keeps_opening_and_filling_again_keeps_its_shards` † | D48, D94 |
-| K26 | `known_issue_a_flipped_digit_in_the_format_marker_reads_as_another_builds_format` † | D94 |
-| K27 | `known_issue_a_first_sync_cannot_read_a_row_that_is_too_large_for_a_frame` † | B9 |
-| K28 | `known_issue_a_subquery_that_reads_a_field_of_a_large_team_s_jsonb_is_refused` † | B13 |
-| K29 | `known_issue_a_correlated_scalar_subquery_on_a_unique_index_is_a_scan` † | B4 |
-| K30 | `known_issue_a_second_condition_on_a_long_array_reads_it_for_each_member` † | B4, B13 |
-| K31 | `known_issue_members_who_resume_together_across_a_row_each_have_it_read` † | B4, B13 |
+| K1 | Another stream of a shape puts its `expired_handle` back | B2, B3, D33, D79 |
+| K2 | `pglite-sync` after a cut response, or closed between the pages of a refetch | B3, D21 |
+| K3 | The same with our package, if it is opened again on the same channel † | B3, D21, D37 |
+| K4 | `pglite-sync` saves an offset before its rows | B3, D21 |
+| K5 | Electric's client keeps a subset that a refetch overtakes | B2, B3, D21, D33 |
+| K6 | Our package announces a checkpoint before a listener has finished † | D37 |
+| K7 | A duplicate key in TanStack DB's progressive mode | D21 |
+| K8 | A hidden change to a column, undone before a vacuum of the catalog | B2, D1, D52, D53 |
+| K9 | A restore from a snapshot of memory that everything has forgotten | B3, B5, D60 |
+| K10 | A value that Postgres cannot stream makes every client refetch | D83 |
+| K11 | First syncs of one huge row exhaust memory | D81, D99 |
+| K12 | The triggers deadlock with a migration | D55 |
+| K13 | The triggers make a `SERIALIZABLE` migration fail | D55 |
+| K14 | Without triggers, updates of a new partition with a deferrable key fail | D55 |
+| K15 | A client that has had no 409 refetches at a restart after any subset | D9, D61, D62 |
+| K16 | Without triggers, a change of leader after a partition has gone costs a refetch † | D9, D53, D61 |
+| K17 | A subset or a live request gets a 400 that another key would avoid | D8 |
+| K18 | A subquery on 200 MB of `jsonb` gets a 400 | B13 |
+| K19 | Texts with long runs of symbols stop a node that sorts them | B4, D29, D81 |
+| K20 | The default `onCheckpoint` falls silent | D37 |
+| K21 | A migration ends a channel's shape with a 503 | D39, D42 |
+| K22 | A page inside a transaction lists all of a shape's groups | B4, D49 |
+| K23 | One commit replaces thousands of different windows | B4, D29 |
+| K24 | A client that catches up waits for another's locked table | B4, D49 |
+| K25 | A read waits for the fill of a store node that lags | B4, B9, D44, D49 |
+| K26 | A changed row is charged once for each form of query | B4, D47 |
+| K27 | Windows that resume together over a large team | B4, B13, D29 |
+| K28 | A resume across large transactions, and the recovery from a pause | B4, D48 |
+| K29 | Without triggers, every client waits for the check of a large migration † | B4, D42, D53 |
+| K30 | A transaction of millions of rows | B4, D47 |
+| K31 | More scans than a node can keep up with | B4, D48 |
+| K32 | Shapes that order text are rebuilt after a promotion | B4, D63 |
+| K33 | Kestrel's rough mix at 150,000 clients | B4, B13, D45 |
 
 ### Whether anything promises less
 
-This compares the documents and the checkers of `6a90f99` with those of `2c2aa0c`. No promise was dropped, and the numbers 2 s and 60 s are unchanged. X1, X3 to X7, X9 and X17 are narrower. These promise less than the list:
+This compares the documents and the checkers of `6a90f99` with those of `a36fd77`. No promise was dropped, and the numbers 2 s and 60 s are unchanged. X19 is gone, and X1 to X7, X9 and X17 are narrower. These promise less than the list:
 
 | against | what is new | page |
 |---|---|---|
 | D1 | After a restore, a client that looks like PGlite is shown positions that are not Postgres's. | protocol |
 | D2 | A client of subsets can get an insert for a key that it has. | protocol; subsets |
-| D9, D25 | A row that fails the filter, or a move of a group over `--group-bytes`, gives a 409 (`unreadable`), where it gave a 400. A client that sends no `expired_handle` refetches after its first subset. Our package refetches after a checkpoint of over 512 MiB. | guarantees; subsets; client's README |
-| D9, D61, D62 | X22 is wider. A restart or a promotion makes a client refetch after any subset that its stream has not answered, and not only after its first. | guarantees; promotions |
-| D9, D53 | Without event triggers, an unannounced default or `GRANT` on a column, or a write to a catalog while no ingester leads, can cause a refetch. | postgres |
+| D9, D10, D25 | A row that fails the filter, or a move of a group over `--group-bytes`, gives a 409 (`unreadable`), where it gave a 400. A commit that opens a guard over 262,144 values gives `too_far_behind`, even to a live client. | guarantees; protocol |
+| D9, D37 | A client that sends no `expired_handle` refetches after its first subset. Our package refetches after a refusal, after a checkpoint of over 512 MiB, and if a stream begins between two pages. | subsets; client's README |
+| D9, D61, D62 | X22 is wider. It covers any subset that is read ahead, and every subset of a client that has had no 409. A minute without a leader counts as a restart. | guarantees; subsets; log |
+| D9, D51, D53 | Without event triggers, harmless commands can put a table in doubt, and its clients refetch. After a crash or a promotion, a doubt can make every client refetch. | postgres |
+| D14, D71 | A column of an unknown extension's type is refused. So is a table that depends on a temporary object. | queries; postgres |
 | D24, D28 | A filter within the listed limits can get a 400 for too much work or memory, and so can one on some uses of `Σ`. | queries; limits |
-| D37 | A stream that stops without being aborted holds up checkpoints for over 32 s. | client's README |
+| D37 | A stream that stops with no sign holds up checkpoints until the app calls `forget`. | client's README |
 | D38 | The package waits twice as long each time that a WebSocket falls silent again, which can pass 10 s. | channels |
 | D69 | The leader opens a twelfth connection for a moment every 5 s. | postgres |
-| B9, D67 | First subsets, and a stream's first request after any subset, get a 503 while Postgres is down. A group with a shared row is read again after a restart. | subsets; store |
+| D96 | A client of subsets refetches when it passes from a new serve node to an old one. A rollback can make every client refetch if the application commits only logical messages. | upgrading |
+| B4 | Shapes that scan get a 503 once they are 1.5 s behind. X10 let them be late, but not refused. | limits |
+| B9, D67 | First subsets, and a stream's first request from a provisional offset, get a 503 while Postgres is down. A group with a shared row is read again after a restart. | subsets; store |
 
-**The campaign's checker gained two excuses,** to match the second and the fourth of those. It accepts an insert of a held key from a client of subsets, although it now also rejects an update to one.
-It excuses a `restored` refetch after any adopted subset that the stream has not answered, and a case in its own tests that expected `NeedlessRefetch` now expects nothing. E1 to E5 all remain.
+**The campaign's checker is stricter than it was,** since E1 to E5 are gone, and so is Kestrel's gate for a backfill. It accepts two things that it did not. One is an insert of a held key for a client of subsets, although it now rejects an update to one.
+The other is a subset's reply with an empty offset. Its excuse for a `restored` refetch again needs a subset that was read ahead, but now dates from the stream's last answer. The small rounds of `make test` allow refusals, as all rounds used to.
 
 ### Changes to the reviewers' checkers
 
-The first verdicts are kept below. The changes themselves are in [the raw summaries](results/promises/193cabf.txt).
+Both were made for `193cabf`, and are in [its raw summaries](results/promises/193cabf.txt), with the verdicts from before them. No script was changed for the verdicts at `a36fd77`.
 
 - `check` took the cluster for recovered from "lose JetStream" before the leader had noticed the loss, and so called the refetches of X23 needless when they came 2 s later. That fault now lasts until a new epoch has begun, or for 10 s.
 - `documents` wanted a 400 at once for D25. It now also accepts one 409 with the reason `unreadable`, if the request that follows it gets the 400.
 
-## The runs at `61b2d8a`
+## The runs at `a36fd77`
 
-The same checks were run again after most of the later fixes. The verdicts above were not revised, although the lifted position and several scripts that they name have since been fixed.
+The machine has 32 cores. Each run had four or eight to itself, but for the overlaps that are noted, and the campaign kept its data in memory. For the campaign, the load is that of the round without its judging, but for the last two seeds.
 
-| run | cores busy, median and peak | result |
+| run | cores, and how busy: median and peak | result |
 |---|---|---|
-| `check mixed 517910` | 58%, 92% | ok |
-| `check nodes 517911`, with `CLIENT` | 61%, 94% | ok |
-| `check promotions 517912` | 74%, 91% | **failed:** 1 `Late`, of 2,038 ms. The checker itself stalled for 3.5 s in that run. It was not run again. |
-| `check history 517913` | 61%, 84% | ok |
-| `check network 517914` | 63%, 88% | ok |
-| `check single+nodes 517915` | 40%, 70% | ok |
-| `documents` | 10%, 83% | ok |
-| `check mixed 7100`, `history 7103` and `history 7110`, which had shown the lifted position | 66%, 91%; 59%, 84%; not measured | ok |
-| `make simulate` (10,000 seeds, with [one change](bugs/expired-handle-issued-again.md#tests-that-changed) to its clients) and `make fuzz`, a few commits later | | ok |
-| all 129 scripts | 6 to 21 cores idle for those in `late/` | 113 pass, and 16 fail. [The account of the bugs](bugs/README.md) names them. |
+| the 114 scripts outside `late/`, seven at a time | 8: 84%, 100% | **3 fail:** `operations/pglite-loses-changes-after-a-cut-response`, `source/triggers-make-commands-fail` and `source/large-migration-is-checked-for-ever` |
+| the 15 scripts in `late/`, one at a time | 8: 33%, 96% | **5 fail:** `large-transaction-delays-everybody` (8.2 s), `many-scans-fall-behind` (101 s), `recovery-after-a-pause` (13.5 s), `resumes-across-large-transactions` (4.7 s) and `wide-values-delay-everybody` (3.0 s) |
+| `check nodes 620101`, with `CLIENT` | 4: 86%, 99% | ok |
+| `check network 620102` | 4: 70%, 94% | ok |
+| `check promotions 620103` | 4: 88%, 99% | ok |
+| `check mixed 620104` | 4: 80%, 98% | **failed:** 1 `NoRecovery`, of a NATS server |
+| `check history 620105` | 4: 75%, 94% | ok |
+| `check single+nodes 620106` | 4: 58%, 98% | ok |
+| `documents` | 4: 15%, 31% | ok |
+| a script for D65, D91 and D92 | beside the scripts | **failed,** because it wanted the connections to outlast the ingester's return too. A second run showed when they close. |
+| seed 9101, as a superuser | 8: 88%, 96% | **failed:** 538 `Late`. Nothing else in 17 promotions and 5.2 million states. |
+| seed 620107, a fresh one, as an owner | 8: 81%, 96% | **failed:** 66 `NeedlessRefetch` and 13 `Late`. Nothing else in 14 faults and 2.3 million states. |
+| seed 8102, as a superuser, at half its load | 8: 61%, 92% | **failed:** 11 `Late`. Nothing else in 14 faults and 1.9 million states. |
+| seed 30, as a reader, at a fifth of its load, without the awkward round | 8: up to 99%, beside a compiler at first | ok: 18 faults and 0.7 million states |
+| `--power-cuts`, seed 620108, at a tenth of the load | 4: 83%, 98%, beside the last scripts at first | **failed:** 4 `Late`, so the cuts of a single process did not follow. Nothing else in 1.5 million states. |
+| the awkward round, seed 620109, as a reader, at a tenth of the load | 4: 95%, 100%, likewise | **failed:** 437 `Late`, and 1 `FalseHealth` of a node that called itself overloaded. Nothing else in 20 faults and 1.3 million states. |
+| seeds 620110 and 620111, with pauses of ingesters and jumps of clocks, at a twentieth of the load | 8: 83%, 92%, which is more than they need | ok |
+| the benchmark `subscriptions` | beside a compiler | 1,920 bytes a subscription, and 3.7 µs to end one on either view |
+| `source/`, `access/` and `promises/` at `6827617` | 8: 95%, 99% | 43 pass, and `source/triggers-make-commands-fail` **fails** |
 
-## The runs at `193cabf`
+**Before that,** builds from near `e744843` ran on five starved cores. `check mixed 8200` with `CLIENT` was ok. Four scripts **failed:** the three above that are outside `late/`, and the one that reads only a first page.
+`documents` **failed** D72, since `explain` lacked a function, and passed after `925d0c4`. The awkward round of seed 62001 **failed** with 136 `Late` and 80 `NoRecovery`, while its nodes called themselves overloaded.
 
-All ran on eight cores of a machine of 32, whose load average was 35 to 130, and other work could use those cores too. Each `check` had four of them unless it says otherwise. The campaign kept its data in memory.
+**Not run, for lack of time:** seed 9102; seeds 30 and 8102 at their full load; the campaign's handovers and power cuts of a single process; `check tight`; any checker on Postgres 15 to 17; and Kestrel. The project's tests, the simulation, fuzzing and planted bugs were no part of this check.
 
-| run | cores busy, median and peak | result |
-|---|---|---|
-| `check nodes 7101`, with `CLIENT` | 73%, 94% | ok: 9 faults |
-| `check network 7104` | 74%, 98% | ok: 13 faults |
-| `check promotions 7102` | 76%, 95% | ok: 10 faults |
-| `check single+nodes 7105` | 49%, 88% | ok: 9 faults |
-| `check mixed 7100` | 66%, 88% | **failed:** 46 `WrongState` and 9 `OutOfOrder`, from the lift |
-| `check history 7103` | 71%, 92% | **failed:** 52 `WrongState` and 3 `WrongTxid`, from the lift, and 164 `NeedlessRefetch`, which were the checker's |
-| `check history 7110`, only lossy promotions | not measured; beside two others | **failed:** 45 `WrongState`, 9 `WrongTxid` and 7 `OutOfOrder`, from the lift |
-| the same on `6a90f99`, as a control | the same | ok |
-| `check mixed 7100` and `history 7103`, with a `cache-buster`, as controls | the same | ok |
-| `check nodes+tight 7120`, on Postgres 15 | 90%, 97% | **failed:** 1 `NoRecovery`. With its tiny bounds, 14 clients were still behind after 60 s. No wrong answer. |
-| the same on this build and on `6a90f99`, side by side | 93%, 99%, and 92%, 98% | **both failed** in that way |
-| `documents` | 28%, 92% | **failed:** D25, by the 409. The other 33 checks held, and so did D25 once adapted. |
-| a script for D65, D91 and D92 | beside seed 9102 | **failed:** D65, twice, and once on `6a90f99`. The others held. |
-| seed 9102, as a reader | 92%, 99% | **failed:** 2,708 `Late`, up to 6.8 s. Nothing else in 17 promotions and 5.5 million states. |
-| seed 47310, a fresh one, as an owner | 96%, 98% | **failed:** 9 `NoRecovery`, which ended it after 15 of 20 faults. Nothing else in 2.1 million states. |
-| the same as far as that episode, as a control, not judged | 54%, 94% | recovered in 13.2 s |
-| the same on `6a90f99`, not judged | 89%, 98% | recovered in 13.7 s |
-| seed 8102, as a superuser, with a tenth of the subscriptions and commits | 97%, 99% | **failed:** 8 `Late`. Nothing else in 14 faults and 0.9 million states. |
-| seed 47311, six pauses of ingesters, with a twentieth of the subscriptions and commits, on four cores | 48%, 66% | ok |
-| every script but those in `late/` | not measured | 98 pass and 16 fail |
-| the scripts in `late/` | 0 to 6 of 24 other cores idle | 2 pass, 12 fail, and one had no verdict. Two of the 12 passed at `6a90f99`: `late/wide-values-delay-everybody` and `late/windows-over-a-large-subquery-stop-the-node`. |
-| the workspace's tests | not measured | all of the engine's pass |
+## Earlier runs
 
-**Not run, for lack of time and cores:** seeds 9101 and 30, seed 8102 at its full load, the campaign's handovers, Kestrel, the benchmarks and any power cut. The simulation, fuzzing and planted bugs were no part of this check.
+**At `6a90f99`** the campaign had ten cores of its own. Its only violation in 110 faults and 24 million states was `Late`: 523 in seed 9101 (up to 3.4 s), 2,056 in 9102 (5.9 s), 11 in 30 and 7 in 8102. Seeds 9103, 9070 and 47211 were clean.
+Seven runs of `check` found only `ExpiredHandle` (D12). Its load is light: about 30 judged commits a second, large ones among them, and 1,000 on a table of counters. It names all ten damages of its `selftest`, and caught three planted bugs.
+
+**At `193cabf`** the cores were starved. [The raw summaries](results/promises/193cabf.txt) have every run. Three runs of `check` had wrong states, because a channel lifted the positions of a client that was not PGlite, which `51dbd60` fixed.
+Seed 9102 had 2,708 `Late` and 291 refetches of provisional offsets, seed 8102 had 8 `Late`, and seed 47310 and `check nodes+tight` did not recover in time. D65 took 6.6 s.
+
+### The runs at `61b2d8a`
+
+113 scripts passed. So did `documents`, `make simulate`, `make fuzz` and eight runs of `check`, among them the three that had shown the lifted position.
+`check promotions 517912` **failed** with 1 `Late`, of 2,038 ms, on cores that were 74% busy. The checker itself stalled for 3.5 s in that run.
