@@ -319,6 +319,8 @@ impl Client {
         if let Some(rest) = until.checked_sub(now()) {
             self.record(Event::Away { until });
             tokio::time::sleep(Duration::from_micros(rest)).await;
+            // On a busy machine it wakes late, and it has read nothing in that time either.
+            self.record_at(until, Event::Away { until: now() });
         }
     }
 
