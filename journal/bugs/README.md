@@ -1,6 +1,7 @@
 # The bugs
 
-Readers of `6a90f99` found over a hundred bugs that the tests had missed, and wrote 129 scripts against the real binary, of which 126 failed. At `61b2d8a`, **113 pass and 16 fail.**
+Readers of `6a90f99` found over a hundred bugs that the tests had missed, and wrote 129 scripts against the real binary, of which 126 failed. At `a36fd77`, **121 pass and 8 fail,** and 79 of the 114 promises hold.
+Two of the eight failed only on busy cores. `source/large-migration-is-checked-for-ever` passed after a later fix, and `late/wide-values-delay-everybody` passes on idle ones.
 Each file here says how a bug showed, what caused it, how it was fixed, what that cost, and which test shows it. Its "Second reading" is by someone who did not write the fix, and tried to break it.
 Such readings broke many of the fixes, and readings of the repairs broke some of those. Some fixes were only read and not run against, and their files say so.
 
@@ -154,7 +155,8 @@ What is left has a test that is expected to fail, unless the README says otherwi
 
 ## Not reached
 
-- Kestrel's `--faults all`, and `make demo-test` and `make dist-test`.
+- The lateness that the last check found: seed 8102's backfill, the `Awkward` round with its one `FalseHealth`, and the waits after a power cut. None has been traced.
+- A whole run of the rough mix, `make planted` and `make fuzz` on the latest code, Kestrel's `--faults all`, and `make demo-test` and `make dist-test`.
 - A node's panic after a restore of Postgres, which was seen once. A reading of every path that a new epoch takes found nothing.
 - A move through nested subqueries still lists its groups in one step. Nobody has timed that.
 - The last repair to the package, `ca0b639`, has had no second reader.
@@ -167,8 +169,8 @@ The campaign has lost the excuses E1 to E5, and has gained power cuts and a roun
 
 ## What the fixes cost
 
-[The changelog](../../CHANGELOG.md#what-the-corrections-cost) sums up the costs in availability, refetches, formats and protocol. [The list of promises](../promises.md#whether-anything-promises-less) has the ten places where the documents now promise less.
-The largest is in refetches: 17 free promotions under the campaign's load made clients of subsets refetch 291 times, where none did before.
+[The changelog](../../CHANGELOG.md#what-the-corrections-cost) sums up the costs in availability, refetches, formats and protocol. [The list of promises](../promises.md#whether-anything-promises-less) has the fourteen places where the documents now promise less.
+For a while, 17 free promotions under the campaign's load made clients of subsets refetch 291 times. They now refetch no more. [The latest measurements](costs.md) are of `129652f`.
 
 No cost in speed could be measured. These are three runs of each build in turn, on a VM with 32 EPYC cores whose host was busy, so they could hide a small one. `307479d` is before the fixes for joins of a large team.
 
@@ -216,12 +218,13 @@ Someone who did not make each change has judged it.
 | The script of a storm | It became the harder `late/storm-of-different-windows`. | The same limit. A test in the engine covers the old case. |
 | Two tests of hostile filters | They measure their 400 MiB in a process of their own. | As strict. |
 | A window whose group grows too large | Its new arrangements lack history, as real ones do. | As strict. |
+| The checker's clients that rest | They record when they really woke, and not only when they meant to ([why](slow-readers-overslept.md)). | **Looser** only for time in which the client was not reading. The limits are the same. |
 | A standby's hold, in the ingester's test of health | It allows 5.5 s and not 5.1, on a paused clock. | **Slightly looser.** |
 | The readers' `check` and `documents` | [Two adaptations](../promises.md#changes-to-the-reviewers-checkers), by the person who ran them. | The first verdicts are kept. Nobody else has judged these. |
 
 ## Failed runs
 
-[The list of promises](../promises.md#the-runs-at-61b2d8a) has those of the independent check. These are the others. Most ran on a machine whose load was two to four times its cores.
+[The list of promises](../promises.md#the-runs-at-a36fd77) has those of the independent checks. These are the others. Most ran on a machine whose load was two to four times its cores.
 
 | run | what happened |
 |---|---|
@@ -236,6 +239,8 @@ Someone who did not make each change has judged it.
 | A script that restored Postgres | A node logged a panic, and stayed out of service. The log was deleted unread. It did not recur in 210 restores, and **is unexplained**. |
 | `make lint` at `88bb3b8` | Clippy refused a large variant in the simulation. That was mended. |
 | `.ci/run` at `e744843`, at a load of 100 to 200 | Five tests failed. `names::a_migration_that_is_undone…` and `long_checks::a_check_is_kept…` showed real bugs in fixes, which were mended. Two tests of `sv-query` counted their neighbours' memory. Seed 0 of `deep` had two `Late`. |
+| `.ci/run` at `6a6fe97`, and one more run of the end-to-end tests | Only seed 0 of `deep` failed, with 8 `Late` each time. [Its slow readers had overslept](slow-readers-overslept.md). |
+| `deep`, seed 0, five copies on two cores | 3 of 5 were `Late` by up to 3.5 s, steady clients too, against 2 of 5 by 0.5 s at `19dc18a`. |
 | `deep`, seed 1, five copies on four cores | Two were `Late` by 1 and 1.8 s. It also failed once beside a short round, and that message was not kept. |
 | Campaign seed 7301, store and disk faults | 9, 8, 6 and 7 `Late`, from [a burst of wide rows](burst-of-wide-rows-overflows-the-buffer.md). After its fix, 3 resuming windows were still late. |
 | Seeds 9101 and 9102, made smaller, on four busy cores | In the first, a promotion did not recover in 60 s, and the run was ended with no verdict. The second had 24 `Late`. A run of the older build did not recover either. |
