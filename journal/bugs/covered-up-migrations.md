@@ -59,7 +59,7 @@ been announced. It cannot tell that column from one that the waiting command add
 
 Two announced renames of a schema put its tables in doubt, so `names::a_migration_that_is_undone_while_a_client_is_away_makes_it_refetch_and_no_other` failed. The trigger now remembers the version of a schema that its transaction wrote.
 
-Two overlapping calls of `begin_polling` and `begin_checks` could lose `cleared`, or put back a value that a leader with notices had unset. They now exclude each other. That was found by reading, and has no test. `Departures` was only read.
+Two overlapping calls of `begin_polling` and `begin_checks` could lose `cleared`, or put back a value that a leader with notices had unset. They now exclude each other. That was found by reading, and `two_leaders_that_begin_together_neither_lose_nor_revive_what_was_cleared` now shows it. `Departures` was only read.
 
 The tests of overlaps were run with autovacuum every second and backends frozen at random. They passed with pauses of up to 2 s. With up to 20 s, two runs failed because the engine gave up on a silent walsender or on a locked table, as it should.
 

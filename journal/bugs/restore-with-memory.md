@@ -17,7 +17,14 @@ A leader that meets a gap of over a minute ends the incarnation before it (`Time
 If nothing was undone, no client is past that end, so a wrong clock costs a new handle and no refetch.
 The new incarnation is named after all that the log then holds, so the further gaps in that stretch need none of their own.
 
-It still misses a restore that goes back less than a minute, and the positions that Postgres reuses before its clock is put right, or for unsynced tables before the next commit. Nor does it help if Postgres crashes before a leader has come.
+**Progress waits for that commit.** Every message of the stream has the time at which Postgres sent it, and the source passes that on (`SourceEvent::Clock`). If the leader has not heard the clock for over a minute of the time since the last commit,
+it holds the position still and commits an anchor at once. So writes to unsynced tables cannot bring reused positions into the old incarnation. A database that only refuses commits is heard all along, and its position moves on.
+
+**A leader that was restored too needs only 2 s.** Its monotonic clock lacks the time that was undone, so Postgres's clock jumps ahead of it. The leader asks for the time once, which bounds the difference between the two from above.
+Each message bounds it from below, since a delay only makes a reading seem older. So a pause, a backlog or a slow network never looks like a jump, and a drift is followed. A jump ends the incarnation as a gap does.
+
+It still misses the positions that Postgres reuses before its clock is put right. It misses a restore of under a minute if the leader changes first, or if the hypervisor moves the monotonic clock on too. Nor does it help if Postgres crashes before a leader has come.
+The minute itself cannot shrink safely. A leader that is paused, held back or being replaced leaves the same gap, and each false alarm makes every client reconnect just when the cluster is in trouble.
 
 **No fix exists while an offset is a bare position and a handle is settled before the commits that it covers.** Take a snapshot of every machine, with its RAM, at some moment. In one future Postgres commits A, and a client receives it at position P
 under a handle that already existed. In the other, the snapshot is restored, Postgres commits B at P, and another client receives that under the same handle. The two clients now send the same request to servers
@@ -37,12 +44,15 @@ So no exact fix exists within the protocol. One that gives up either SSE or the 
 
 ## Cost
 
-After a minute with no leader and no commit to a synced table, clients reconnect for a new handle. So they do if Postgres's clock jumps a minute ahead.
+After a minute with no leader and no commit to a synced table, clients reconnect for a new handle. So they do if Postgres's clock jumps over 2 s ahead, or if the leader's machine is suspended for that long and keeps the slot.
 
 ## Tests
 
 - `ingest`: `a_restore_with_memory_is_noticed_by_the_time_that_it_undid` and `a_gap_in_the_commits_times_ends_the_incarnation_under_a_leader_and_for_the_next`.
-- `ingest`: `known_issue_a_restore_with_memory_is_missed_if_only_a_client_remembers_what_it_undid`, in which the clock stands still, is expected to fail. So is `known_issue_a_restore_with_memory_is_missed_for_positions_that_are_reused_before_the_next_commit`.
+- `ingest`: `known_issue_a_restore_with_memory_is_missed_if_only_a_client_remembers_what_it_undid`, in which the clock stands still, is expected to fail.
+- `ingest`: `a_restore_with_memory_is_noticed_for_positions_that_are_reused_before_the_next_commit`, `a_restore_of_a_few_seconds_is_noticed_by_the_jump_of_the_clock`,
+  `neither_a_pause_nor_a_clock_that_drifts_or_comes_back_is_a_jump` and `the_position_moves_on_in_a_source_that_refuses_commits`.
+- `postgres`: `the_stream_tells_the_time_before_a_commit_and_while_idle`.
 - `ingest`: `the_gaps_of_one_long_outage_end_one_incarnation` and `a_busy_subscriber_that_is_behind_its_origin_has_no_gaps`.
 
 ## Second reading
@@ -55,8 +65,8 @@ It broke the gap in three ways, each shown by a test.
 
 - **A long outage made everybody refetch.** A quiet database has a gap between any two commits while nobody leads. Each began an incarnation, and 256 of them pushed out the one that clients held. This is mended.
 - **A busy subscriber had false gaps.** Its commits have the publisher's times and kept the leader from committing anchors. If it was over a minute behind, each rare commit of its own began an incarnation. The leader now commits every 30 s regardless.
-- **Progress has no time.** Writes to unsynced tables move the position on before the commit that shows the gap, and the old incarnation includes those positions. This is open.
-  Ending it at the last commit instead would make every client refetch after an idle minute without a leader. Left to try: hold progress back while the time in Postgres's keepalives is a minute past the last commit, which stops the position on a database that refuses commits.
+- **Progress has no time.** Writes to unsynced tables move the position on before the commit that shows the gap, and the old incarnation includes those positions. This is mended.
+  Ending it at the last commit instead would have made every client refetch after an idle minute without a leader.
 
 By reading alone: a fill ends at a commit, so none outlasts a gap unnoticed, and a leader that dies after beginning the incarnation leaves its row to the next.
 A clock that jumps ahead and comes back hides gaps until it has caught up, or the leader changes. A successor that missed the last unsaved progress ends the incarnation too early, which costs those clients a refetch.

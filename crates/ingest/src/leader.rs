@@ -179,9 +179,12 @@ impl Leader {
                 SourceEvent::Commit => self.commit().await?,
                 SourceEvent::Progress(position) if self.open.is_none() => {
                     self.acknowledgements.progress(position);
-                    self.batcher
-                        .progress(self.starts.first().map_or(position, |next| position.min(next.after)));
+                    self.batcher.progress(match self.starts.first() {
+                        Some(next) => position.min(next.after),
+                        None => self.timekeeper.limit_progress(position),
+                    });
                 }
+                SourceEvent::Clock(time) => self.note_clock(time),
                 SourceEvent::Change(..)
                 | SourceEvent::CatalogEvent(_)
                 | SourceEvent::Sorted(_)
@@ -205,6 +208,7 @@ impl Leader {
 
     /// Publishes what was kept back during the proof, and starts to answer requests.
     async fn start_leading(&mut self) -> Result<(), StepDown> {
+        self.timekeeper.compare_clocks(&*self.leadership.session).await?;
         self.leadership.session.record_broadcast_limit().await?;
         let took_over_at = self.leadership.session.head().await?;
         self.published.send_modify(|published| published.took_over_at = took_over_at);
@@ -225,12 +229,19 @@ impl Leader {
         Ok(())
     }
 
+    fn note_clock(&mut self, time: i64) {
+        if self.timekeeper.note_clock(time) {
+            let session = self.leadership.session.clone();
+            self.background_tasks.spawn(async move { _ = session.emit(None).await });
+        }
+    }
+
     async fn end_incarnation_at_gap(&mut self, next: Anchor) -> Result<(), StepDown> {
         let gap = self.timekeeper.gap_before(next, self.batcher.frontier());
         if let Some(after) = gap.filter(|_| self.starts.is_empty()) {
-            tracing::info!(%after, "the commits' times have a gap, which a restore could explain");
+            tracing::info!(%after, "the source's time has a gap, which a restore could explain");
             let Leadership { session, epoch, .. } = &*self.leadership;
-            self.timekeeper.settled = session.head().await?;
+            self.timekeeper.settle(session.head().await?);
             self.starts.push(incarnations::begin(&**session, *epoch, after).await?);
             // This also waits until the standbys know of the incarnation.
             session.record_broadcast_limit().await?;

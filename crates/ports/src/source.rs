@@ -58,6 +58,9 @@ pub enum SourceEvent {
     /// Nothing more will come at or before this position. Sent between transactions, and at least twice
     /// a second while the source is idle but known to be alive.
     Progress(Position),
+    /// What the source's clock said when it sent what follows, in the unit of [`Anchor::committed_at`]. It is sent
+    /// between transactions, whenever the clock has moved by a good part of a second.
+    Clock(i64),
 }
 
 /// A transaction's changes, which the source has sorted while the transaction was in progress.
@@ -210,6 +213,11 @@ pub trait SourceSession: Send + Sync + 'static {
     }
 
     async fn head(&self) -> Result<Position, IngestError>;
+
+    /// The time now, as in [`SourceEvent::Clock`], if the source has a clock that runs.
+    async fn clock(&self) -> Result<Option<i64>, IngestError> {
+        Ok(None)
+    }
 
     async fn snapshot(&self) -> Result<SourceSnapshot, IngestError> {
         Err(IngestError::no_snapshots())

@@ -338,6 +338,11 @@ impl SourceSession for Session {
         Ok(self.0.call(Priority::Move, "SELECT @name@.head()", &[]).await?)
     }
 
+    async fn clock(&self) -> Result<Option<i64>, IngestError> {
+        let sql = "SELECT to_json((extract(epoch FROM clock_timestamp()) * 1000000)::int8)";
+        Ok(self.0.call(Priority::Move, sql, &[]).await?)
+    }
+
     async fn snapshot(&self) -> Result<SourceSnapshot, IngestError> {
         // The statement's snapshot is taken before the position is read. An asynchronous commit is visible before it
         // is flushed, so the position is the end of what has been written.

@@ -34,6 +34,8 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 /// The connection counts as lost after this many unanswered status updates, which is five seconds. It is a count
 /// and not a time, so that a pause of this process is not blamed on Postgres.
 const MAX_UNANSWERED: u32 = 25;
+/// The source's clock is passed on once it has moved this far.
+const CLOCK_TICK_MICROS: u64 = 100_000;
 /// How many reads of the socket may be queued for the gate. When the queue is full, the walsender waits.
 const QUEUED_READS: usize = 16;
 /// How much of the stream is read while the catalog is checked. Beyond that, the walsender waits.
@@ -61,6 +63,7 @@ pub fn spawn(
             status,
             position: shared.acquired.start,
             sent_micros: None,
+            told_micros: 0,
             spools,
             replay_turn: Arc::new(Semaphore::new(1)),
             announced: HashMap::default(),
@@ -96,6 +99,8 @@ struct Stream<'a> {
     position: Position,
     /// When the newest message was sent, by the source's clock.
     sent_micros: Option<i64>,
+    /// The last such time that was passed on.
+    told_micros: i64,
     spools: Spools,
     replay_turn: Arc<Semaphore>,
     /// The last announcement of each table to arrive, in a block or not. It is the one that Postgres thinks we have.
@@ -219,6 +224,12 @@ impl Stream<'_> {
         let events = &mut self.decoded.events;
         let is_past_messages =
             |position| self.session.acquired.messages_end.is_some_and(|end| position > end);
+        let mut tell_time = |sent: i64, events: &mut Vec<SourceEvent>| {
+            if sent.abs_diff(self.told_micros) >= CLOCK_TICK_MICROS {
+                self.told_micros = sent;
+                events.push(SourceEvent::Clock(sent.saturating_add(POSTGRES_EPOCH_MICROS)));
+            }
+        };
         while let Some((tag, mut body)) = self.connection.buffered() {
             match tag {
                 b'd' => {}
@@ -237,8 +248,12 @@ impl Stream<'_> {
             match body.u8()? {
                 b'w' => {
                     let (lsn, _end_of_log) = (Position(body.u64()?), body.u64()?);
-                    self.sent_micros = Some(body.u64()? as i64);
-                    match Frame::parse(body, self.spools.is_in_block())? {
+                    let sent = *self.sent_micros.insert(body.u64()? as i64);
+                    let frame = Frame::parse(body, self.spools.is_in_block())?;
+                    if matches!(frame, Frame::Whole(Output::Begin(_)) | Frame::StreamCommit(_)) {
+                        tell_time(sent, events);
+                    }
+                    match frame {
                         Frame::Whole(Output::Begin(anchor)) if is_past_messages(anchor.position) => {
                             self.withheld = Some(anchor)
                         }
@@ -287,8 +302,9 @@ impl Stream<'_> {
                     // A keepalive gives the position at which the next record starts, and that record may be a
                     // commit.
                     let complete = Position(body.u64()?).before();
-                    self.sent_micros = Some(body.u64()? as i64);
+                    let sent = *self.sent_micros.insert(body.u64()? as i64);
                     if decoder.transaction().is_none() && self.withheld.is_none() {
+                        tell_time(sent, events);
                         self.position = self.position.max(decoder.limit_progress(complete));
                         events.push(SourceEvent::Progress(self.position));
                     }

@@ -331,14 +331,14 @@ async fn known_issue_a_restore_with_memory_is_missed_if_only_a_client_remembers_
 
 /// Writes to tables that are not synced move the position on, and carry no time. Here the leader was restored too.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a client that saw the lost commit may resume")]
-async fn known_issue_a_restore_with_memory_is_missed_for_positions_that_are_reused_before_the_next_commit() {
+async fn a_restore_with_memory_is_noticed_for_positions_that_are_reused_before_the_next_commit() {
     let (world, _leader, reader) = World::running(config()).await;
     let (first, lost) =
         (reader.seen().catalog.lineage.current(), Position(world.database.state().head.0 + 10));
     world.database.set(|state| (state.clock, state.head.0) = (seconds(3600), state.head.0 + 100));
     reader.reach(lost).await;
-    let lineage = reader.transaction(world.database.commit([])).await.catalog.unwrap().lineage.clone();
+    reader.reach(world.database.commit([])).await;
+    let lineage = reader.seen().catalog.lineage.clone();
     assert!(!lineage.includes(first, lost), "a client that saw the lost commit may resume");
 }
 
@@ -401,4 +401,62 @@ async fn a_busy_subscriber_that_is_behind_its_origin_has_no_gaps() {
     }
     reader.reach(world.database.commit([])).await;
     assert_eq!(reader.seen().catalog.lineage.current(), first);
+}
+
+/// A leader and a reader of a source whose clock runs.
+async fn with_running_clock() -> (World, std::sync::Arc<sv_ingest::Ingester>, Reader) {
+    let world = World::new(config());
+    world.database.set(|state| state.clock_runs_from = Some(Instant::now()));
+    let (leader, reader) = (world.ingester(), world.reader());
+    reader.reach(Position(0)).await;
+    sleep(seconds(1)).await;
+    (world, leader, reader)
+}
+
+/// The leader was restored too, so its own count of the time lacks what was undone.
+#[tokio::test(start_paused = true)]
+async fn a_restore_of_a_few_seconds_is_noticed_by_the_jump_of_the_clock() {
+    for commits_at_once in [false, true] {
+        let (world, _leader, reader) = with_running_clock().await;
+        for _ in 0..2 {
+            let (old, kept) = (reader.seen().catalog.lineage.current(), world.database.state().head);
+            world
+                .database
+                .set(|state| (state.clock, state.head.0) = (state.clock + seconds(3), kept.0 + 100));
+            if commits_at_once {
+                world.database.commit([]);
+            }
+            sleep(seconds(2)).await;
+            let (seen, head) = (reader.seen(), world.database.state().head);
+            assert_eq!(seen.place.unwrap().1.frontier(), head, "the position waits for the next anchor");
+            assert!(seen.catalog.lineage.includes(old, kept));
+            assert!(!seen.catalog.lineage.includes(old, Position(kept.0 + 1)));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_pause_nor_a_clock_that_drifts_or_comes_back_is_a_jump() {
+    let (world, _leader, reader) = with_running_clock().await;
+    let first = reader.seen().catalog.lineage.current();
+    world.database.set(|state| _ = state.paused.insert(1));
+    sleep(seconds(15)).await;
+    world.resume(1);
+    for clock in (1..=20).chain([0, 20]) {
+        world.database.set(|state| state.clock = seconds(clock));
+        sleep(seconds(1)).await;
+    }
+    reader.reach(world.database.commit([])).await;
+    assert_eq!(reader.seen().catalog.lineage.current(), first);
+}
+
+/// The leader has heard the clock all along, so no time is missing.
+#[tokio::test(start_paused = true)]
+async fn the_position_moves_on_in_a_source_that_refuses_commits() {
+    let (world, _leader, reader) = with_running_clock().await;
+    world.database.set(|state| state.refuses_commits = true);
+    sleep(seconds(300)).await;
+    world.database.set(|state| state.head.0 += 100);
+    let head = world.database.state().head;
+    reader.reach(head).await;
 }

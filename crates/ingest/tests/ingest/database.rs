@@ -10,7 +10,7 @@ use sv_model::*;
 use sv_ports::Outage;
 use sv_ports::*;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub const TASKS: TableId = TableId(1);
 /// Events are streamed this many at a time, whatever the transactions.
@@ -98,6 +98,8 @@ pub struct State {
     pub recorder: Option<(u64, usize)>,
     /// It stands still unless a test moves it.
     pub clock: Duration,
+    /// If this is set, the time since then is added to the clock.
+    pub clock_runs_from: Option<Instant>,
     pub refuses_commits: bool,
     /// Commits happen, but their callers get an error.
     pub loses_replies: bool,
@@ -112,6 +114,12 @@ pub struct State {
     /// What every read returns, less the rows of other groups.
     pub rows: Vec<Row>,
     pub calls: Vec<&'static str>,
+}
+
+impl State {
+    fn time(&self) -> i64 {
+        (self.clock + self.clock_runs_from.map(|from| from.elapsed()).unwrap_or_default()).as_micros() as i64
+    }
 }
 
 #[derive(Clone, Default)]
@@ -134,7 +142,7 @@ impl Database {
         let position = Position(self.state().head.0 + 10);
         self.set(|state| {
             state.calls.push("commit");
-            let committed_at = state.clock.as_micros() as i64 + state.calls.len() as i64;
+            let committed_at = state.time() + state.calls.len() as i64;
             let anchor = Anchor { position, xid: position.0 as u32, committed_at };
             let events = [SourceEvent::Begin(anchor)].into_iter().chain(events).chain([SourceEvent::Commit]);
             state.log.extend(events.map(|event| (position, event)));
@@ -250,7 +258,9 @@ impl Sender {
         let events = state.log[self.next..].iter().take(EVENTS_AT_ONCE);
         let events: Vec<_> = events.map(|(_, event)| event.clone()).collect();
         (self.next, self.delay) = (self.next + events.len(), state.stream_delay);
-        Ok(if events.is_empty() { vec![SourceEvent::Progress(state.head)] } else { events })
+        let events = if events.is_empty() { vec![SourceEvent::Progress(state.head)] } else { events };
+        let is_between = matches!(events[0], SourceEvent::Begin(_) | SourceEvent::Progress(_));
+        Ok(is_between.then(|| SourceEvent::Clock(state.time())).into_iter().chain(events).collect())
     }
 }
 
@@ -306,6 +316,11 @@ impl SourceSession for Session {
         let head = self.connection.database.state().head;
         self.connection.call("head").await;
         Ok(head)
+    }
+
+    async fn clock(&self) -> Result<Option<i64>, IngestError> {
+        let state = self.connection.database.state();
+        Ok(state.clock_runs_from.map(|_| state.time()))
     }
 
     async fn restart_record(&self, saved: &SavedLog) -> Result<RestartRecord, IngestError> {

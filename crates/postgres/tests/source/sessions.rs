@@ -1,8 +1,9 @@
 //! What the engine's own sessions do when the database works against them.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use futures::StreamExt;
 use sv_model::{Arrangement, Catalog, Key, KeySpec};
-use sv_ports::Priority;
+use sv_ports::{Priority, SourceEvent};
 use sv_testbed::{Postgres, PostgresOptions};
 
 use crate::follower::{Follower, LIMIT, start, until};
@@ -12,6 +13,8 @@ on_each_version!(
     a_statement_that_the_engine_gave_up_does_not_run_on,
     a_table_that_cannot_be_described_costs_only_itself,
     a_table_that_is_never_free_for_long_can_be_read,
+    the_stream_tells_the_time_before_a_commit_and_while_idle,
+    two_leaders_that_begin_together_neither_lose_nor_revive_what_was_cleared,
 );
 
 async fn a_login_trigger_does_not_change_how_values_print(options: PostgresOptions) -> Result<()> {
@@ -92,4 +95,48 @@ async fn a_table_that_is_never_free_for_long_can_be_read(options: PostgresOption
         ended = futures::future::try_join3(work(), work(), work()) => panic!("{ended:?}"),
         read = tokio::time::timeout(LIMIT, reads) => read?,
     }
+}
+
+/// Ingest compares these times with those of commits, and with the answer to a query.
+async fn the_stream_tells_the_time_before_a_commit_and_while_idle(options: PostgresOptions) -> Result<()> {
+    let (_postgres, Follower { mut opened, .. }) = start(options, "").await?;
+    opened.session.emit(None).await?;
+    let (asked, mut told) = (opened.session.clock().await?.context("no clock")?, None);
+    while told < Some(asked) {
+        for event in opened.events.next().await.context("the stream ended")?? {
+            match event {
+                SourceEvent::Clock(time) => told = Some(time),
+                SourceEvent::Begin(anchor) => assert!(told > Some(anchor.committed_at - 100_000)),
+                _ => {}
+            }
+        }
+    }
+    assert!(told <= opened.session.clock().await?);
+    Ok(())
+}
+
+/// A former leader that polls is between the two steps of `begin_polling` when one that has notices begins.
+async fn two_leaders_that_begin_together_neither_lose_nor_revive_what_was_cleared(
+    options: PostgresOptions,
+) -> Result<()> {
+    let (postgres, follower) = start(options, "").await?;
+    follower.stop(&postgres).await?;
+    let (former, next) = (postgres.connect().await?, postgres.connect().await?);
+    let keep = "SELECT setval('sharedview.cleared', 77)";
+    former
+        .batch_execute(&format!("BEGIN; LOCK sharedview.lives IN ROW EXCLUSIVE MODE; {keep}; COMMIT"))
+        .await?;
+    former.batch_execute("BEGIN; SELECT sharedview.begin_checks(false)").await?;
+    let begin =
+        async { Ok(next.query_one("SELECT sharedview.begin_checks(false) ->> 'cleared'", &[]).await?) };
+    let finish = async {
+        let has_begun = "SELECT count(*) = 1 FROM pg_stat_activity WHERE query LIKE '%>> _cleared_' \
+            AND wait_event_type = 'Lock'";
+        until(&postgres, has_begun).await?;
+        anyhow::Ok(former.batch_execute(&format!("{keep}; COMMIT")).await?)
+    };
+    let (begun, ()) = tokio::try_join!(begin, finish)?;
+    assert_eq!(begun.get::<_, Option<&str>>(0), Some("77"));
+    assert!(!next.query_one("SELECT is_called FROM sharedview.cleared", &[]).await?.get::<_, bool>(0));
+    Ok(())
 }

@@ -82,7 +82,7 @@ async fn events(source: &PostgresSource, catalog: &Catalog, end: Position) -> Re
     loop {
         for event in opened.events.next().await.unwrap()? {
             match event {
-                SourceEvent::Progress(_) => {}
+                SourceEvent::Progress(_) | SourceEvent::Clock(_) => {}
                 SourceEvent::Begin(anchor) => {
                     position = anchor.position;
                     seen.push(format!("{anchor:?}"));
