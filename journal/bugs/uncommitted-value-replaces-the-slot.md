@@ -11,18 +11,38 @@ Open transactions are streamed, so the engine met the error before any commit, a
 ## Fix
 
 The error's context names the callback of `pgoutput` that failed. If that is one for open transactions, the failure is not held against the slot, and the next session has streaming off. Postgres then prints only what commits.
-That session ends once the transactions that were open at its start are behind the slot, so that streaming is on again. If the value does commit, the stream fails again, and the slot is replaced as before.
+That session ends once the transactions that were open at its start are behind the slot, so that streaming is on again.
 
-**A value that commits still makes every client refetch,** which breaks what `SECURITY.md` says of a table's writers. Postgres decodes with the publication as it was at the change, so no later command makes it skip that table.
-Streaming past the transaction with the publication of catalog events alone would lose its changes to every table. Converting text in the engine would cure the encodings, but not a value of over 512 MiB. Neither has been tried.
+**If the value commits, the engine skips its transaction.** Postgres decodes with the publication as it was at the change, so no later command makes it leave out one table, and it cannot go on inside a transaction. It can start after one.
+
+- A walsender that fails gives up its slot, which is the leader's lock. So the next session holds the slot with a walsender that starts at a position which never comes, and streams from a temporary copy (`skipping.rs`).
+- When the copy fails, the error says where the change is. The engine reads the WAL from there to the commit, and notes the files that the transaction and its committed savepoints wrote to (`unsent.rs`).
+- Those tables are truncated at that commit, as those of a transaction of over 16 GiB are. What the transaction wrote to others before the failure is delivered. A new copy goes on after the commit.
+- The session ends as one without streaming does. The copy never passes the slot's own walsender, which waits for the standbys.
+
+Every leader must make the same log, so the answer uses only what cannot change: a file's relation while it has one, and whether a table is partitioned. Which table a partition belonged to can change, so a write to any
+unsynced table or partition counts for all partitioned tables. Where the answer is not certain, three sessions fail and the slot is replaced as before.
+
+**What is left.** Every client still refetches in these cases.
+
+| case | why |
+|---|---|
+| There is no spare slot or walsender, or physical replication is refused. | Nothing else says what the rest of the transaction wrote. Row filters send nothing for a table, and a column list would make updates fail under `REPLICA IDENTITY FULL`. |
+| The rest of the transaction has a catalog event or a `TRUNCATE`, or a file that it wrote to is gone. | The event is lost, or the file's table is not known. This takes more than the right to write rows. |
+
+A publication for each table would cover both, since a session could leave one out. It would have to exist beforehand, for every table of every database, and was not tried. Converting text in the engine would cure the encodings, but not a change of 1 GB.
 
 ## Cost
 
-Two reconnections. Between them, a large transaction is sent whole at its commit, which delays the commits behind it. Each ingester learns this for itself, so a standby that takes over fails once too.
+Two reconnections, or three if the value is in a large transaction. Between them, a large transaction is sent whole at its commit, which delays the commits behind it. Each ingester learns this for itself, so a standby that takes over fails once too.
+While it skips, Postgres decodes the WAL twice, and a change can be 200 ms later. Each skipped transaction holds up the rest while its WAL is read, and while a new copy decodes from the slot's `restart_lsn`. So a stream of such writes delays everybody.
 
 ## Tests
 
-`a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits` in `crates/postgres/tests/source/slot.rs`. Expected to fail: a test in `one_tables_trouble.rs`.
+- `postgres`: `a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits` in `slot.rs`, and all of `unprintable.rs`, whose last test is expected to fail.
+- `protocol`: `a_value_that_postgres_cannot_stream_costs_a_refetch_and_not_the_engine`, which now has a bystander.
+
+Three tests in `slot.rs` use such a value to have the slot replaced. They now leave no room for a copy, and check what they did before.
 
 ## Second reading
 

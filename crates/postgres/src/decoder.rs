@@ -249,6 +249,11 @@ impl Decoder {
         std::mem::take(&mut self.partition_writes)
     }
 
+    /// The tables whose changes are wanted now.
+    pub fn followed(&self) -> Vec<TableId> {
+        self.relations.keys().copied().filter(|id| self.table(*id).is_some()).collect()
+    }
+
     pub fn is_event_table(&self, table: TableId) -> bool {
         table == self.event_table.table
     }

@@ -27,6 +27,8 @@ pub struct Options {
     pub streaming: bool,
     /// Earlier builds asked for logical messages, so the anchor that one has left may be a transaction of nothing else.
     pub messages: bool,
+    /// Whether the stream comes from a copy of the slot, so that it can [skip](crate::skipping) a transaction.
+    pub skipping: bool,
 }
 
 /// Ends a session without streaming once the transactions that are now open are behind the slot, since the stream failed

@@ -84,6 +84,10 @@ pub enum Error {
     Outage(Outage),
     #[error("cannot keep the transactions that are in progress, so Postgres will be asked to: {0}")]
     Spool(std::io::Error),
+    #[error(
+        "cannot skip a transaction that Postgres cannot stream, so every client may have to refetch: {0}"
+    )]
+    CannotSkip(String),
     #[error("another ingester has the slot")]
     SlotTaken,
 }

@@ -15,6 +15,7 @@
 //! relates a read's snapshot to log positions, and `locks` keeps a locked table from delaying the others.
 //!
 //! **Watching.** `monitor` polls for what the stream cannot show, and `symptoms` collects it for the health check.
+//! `skipping` gets past a change that Postgres cannot print, and `unsent` finds the tables that this costs a refetch.
 //! `stuck` decides when the slot must be replaced, `detours` when the stream can have its usual options again, and
 //! `money` notices a change of `lc_monetary`. `incarnations`
 //! records in Postgres how far its history was broadcast. A crash loses that, and `restarts` then finds the crash.
@@ -57,11 +58,13 @@ mod savepoints;
 mod session;
 mod setup;
 mod silence;
+mod skipping;
 mod source;
 mod spool;
 mod stream;
 mod stuck;
 mod symptoms;
+mod unsent;
 mod visibility;
 mod wal_cost;
 

@@ -7,6 +7,10 @@
 
 use serde::Deserialize;
 
+use crate::client::Connection;
+use crate::error::{Error, Result};
+use crate::source::first_row;
+
 /// Keeps a reload of the configuration from changing the session's locale.
 pub const PIN: &str = "SELECT set_config('lc_monetary', current_setting('lc_monetary'), false)";
 
@@ -26,6 +30,13 @@ pub struct MoneyLocale {
 }
 
 impl MoneyLocale {
+    /// Pins a replication connection's locale, and returns it.
+    pub async fn pin(replication: &mut Connection) -> Result<MoneyLocale> {
+        let [_] = first_row(replication, PIN).await?;
+        let [money] = first_row(replication, &format!("SELECT {LOCALE}")).await?;
+        serde_json::from_str(&money).map_err(|error| Error::Protocol(error.to_string()))
+    }
+
     /// What it adds to the source's identity. The usual defaults all print dollars alike, and add nothing.
     pub fn identity(&self) -> String {
         match self.name.split('.').next() {

@@ -1,9 +1,9 @@
 //! Finds where Postgres crashed, which logical decoding does not show. Every stop and every recovery
 //! leaves a record in the WAL, so this walks the records' headers, over physical replication. A promotion counts
-//! as a crash at the point where the new timeline branched off.
+//! as a crash at the point where the new timeline branched off. The same walk can give the records themselves.
 
 use std::num::NonZeroU64;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use parking_lot::Mutex;
 use sv_model::Position;
@@ -14,7 +14,7 @@ use crate::error::{Error, Result};
 use crate::hosts::Primary;
 use crate::source::{first_row, number};
 
-const RECORD_HEADER_BYTES: usize = 24;
+pub const RECORD_HEADER_BYTES: usize = 24;
 const ALIGNMENT: usize = 8;
 /// The flags in a WAL page's header: `XLP_FIRST_IS_CONTRECORD`, `XLP_LONG_HEADER` and
 /// `XLP_FIRST_IS_OVERWRITE_CONTRECORD`. The last marks a page that should have continued a record which a crash cut
@@ -47,20 +47,98 @@ impl Searched {
 
 /// The last position before the first restart or promotion that follows `after`.
 pub async fn first(primary: &Primary, after: Position, searched: &Searched) -> Result<Option<Position>> {
-    let mut connection = Connection::open_for_wal(&primary.address).await?;
-    primary.verify(&mut connection).await?;
-    let about = "SELECT current_setting('wal_block_size'), pg_current_wal_flush_lsn() - '0/0'";
-    let [page_bytes, flushed] = answered(first_row(&mut connection, about)).await?;
-    let (page_bytes, first) = (number::<NonZeroU64>(&page_bytes)?.get(), after.0 + 1);
-    // Each timeline has files of its own, so the walk is in the one that has `first`, and stops where that ended.
-    let ended = ended_timelines(&mut connection, primary.server.timeline).await?;
-    let fork = ended.into_iter().find(|(_, end)| *end >= first);
-    let (timeline, end) = fork.unwrap_or((primary.server.timeline, number(&flushed)?));
-    let rest = searched.resume(primary.server, first)..end;
-    let note = |record: u64| *searched.0.lock() = Some((primary.server, first..record));
-    let found =
-        if rest.is_empty() { None } else { walk(connection, timeline, rest, page_bytes, note).await? };
-    Ok(found.or(fork.map(|(_, end)| end)).map(|record| Position(record).before()))
+    let first = after.0 + 1;
+    let wal = Wal::open(primary, first).await?;
+    let (from, fork) = (searched.resume(primary.server, first), wal.has_ended.then_some(wal.end));
+    let mut found = None;
+    let is_done = |walk: &mut Walk| {
+        found = walk.first_from(from);
+        if found.is_none() {
+            *searched.0.lock() = Some((primary.server, first..walk.record.max(from)));
+        }
+        Ok(found.is_some())
+    };
+    wal.walk(from, 0, is_done).await?;
+    Ok(found.or(fork).map(|record| Position(record).before()))
+}
+
+/// Gives `visit` each record that begins in the range, with its position, cut off after `kept_bytes`. It is an error unless
+/// a record begins at each end of the range.
+pub async fn visit_records(
+    primary: &Primary,
+    range: RangeInclusive<u64>,
+    kept_bytes: usize,
+    mut visit: impl FnMut(u64, &[u8]) -> Result<()>,
+) -> Result<()> {
+    let (mut first, mut last) = (None, None);
+    let is_done = |walk: &mut Walk| {
+        for (at, record) in walk.records.drain(..).filter(|(at, _)| range.contains(at)) {
+            (first, last) = (first.or(Some(at)), Some(at));
+            visit(at, &record)?;
+        }
+        Ok(last == Some(*range.end()) || walk.record > *range.end())
+    };
+    Wal::open(primary, *range.end()).await?.walk(*range.start(), kept_bytes, is_done).await?;
+    let is_whole = (first, last) == (Some(*range.start()), Some(*range.end()));
+    is_whole.then_some(()).ok_or_else(|| Error::Protocol("WAL that lacks an expected record".into()))
+}
+
+/// A connection that is about to read one timeline.
+struct Wal {
+    connection: Connection,
+    page_bytes: u64,
+    timeline: u32,
+    end: u64,
+    /// Whether another timeline branched off at the end.
+    has_ended: bool,
+}
+
+impl Wal {
+    /// Each timeline has files of its own, so a walk is in the one that has `position`, and stops where that ended.
+    async fn open(primary: &Primary, position: u64) -> Result<Wal> {
+        let mut connection = Connection::open_for_wal(&primary.address).await?;
+        primary.verify(&mut connection).await?;
+        let about = "SELECT current_setting('wal_block_size'), pg_current_wal_flush_lsn() - '0/0'";
+        let [page_bytes, flushed] = answered(first_row(&mut connection, about)).await?;
+        let page_bytes = number::<NonZeroU64>(&page_bytes)?.get();
+        let ended = ended_timelines(&mut connection, primary.server.timeline).await?;
+        let fork = ended.into_iter().find(|(_, end)| *end >= position);
+        let (timeline, end) = fork.unwrap_or((primary.server.timeline, number(&flushed)?));
+        Ok(Wal { connection, page_bytes, timeline, end, has_ended: fork.is_some() })
+    }
+
+    /// Walks from the page that has `first`, until the end or until it `is_done`.
+    async fn walk(
+        self,
+        first: u64,
+        kept_bytes: usize,
+        mut is_done: impl FnMut(&mut Walk) -> Result<bool>,
+    ) -> Result<()> {
+        let Wal { mut connection, page_bytes, timeline, end, .. } = self;
+        if first >= end {
+            return Ok(());
+        }
+        let mut walk = Walk { at: first - first % page_bytes, kept_bytes, ..Walk::default() };
+        let command = format!(
+            "START_REPLICATION PHYSICAL {:X}/{:X} TIMELINE {timeline}",
+            walk.at >> 32,
+            walk.at as u32
+        );
+        connection.send_command(&command).await?;
+        answered(connection.finish()).await?;
+        let mut unread = Vec::new();
+        while !is_done(&mut walk)? && walk.at < end {
+            answered(receive(&mut connection, &mut unread)).await?;
+            let mut rest = &unread[..];
+            while walk.at < end
+                && let Some(page) = rest.split_off(..page_bytes.min(end - walk.at) as usize)
+            {
+                walk.page(page).ok_or_else(|| Error::Protocol("a WAL page in an unknown format".into()))?;
+            }
+            unread.drain(..unread.len() - rest.len());
+        }
+        Ok(())
+    }
 }
 
 /// The ancestors of a timeline, oldest first, each with the position at which the next one branched off.
@@ -76,36 +154,6 @@ pub async fn ended_timelines(connection: &mut Connection, timeline: u32) -> Resu
     };
     let lines = history.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
     lines.map(entry).collect::<Option<_>>().ok_or_else(|| Error::Protocol("a timeline's history".into()))
-}
-
-/// The first record in the range that may be the first after a restart. `note_progress` is given records before which
-/// there is none.
-async fn walk(
-    mut connection: Connection,
-    timeline: u32,
-    range: Range<u64>,
-    page_bytes: u64,
-    note_progress: impl Fn(u64),
-) -> Result<Option<u64>> {
-    let Range { start: first, end } = range;
-    let mut walk = Walk { at: first - first % page_bytes, ..Walk::default() };
-    let command =
-        format!("START_REPLICATION PHYSICAL {:X}/{:X} TIMELINE {timeline}", walk.at >> 32, walk.at as u32);
-    connection.send_command(&command).await?;
-    answered(connection.finish()).await?;
-    let mut unread = Vec::new();
-    while walk.at < end && walk.first_from(first).is_none() {
-        note_progress(walk.record.max(first));
-        answered(receive(&mut connection, &mut unread)).await?;
-        let mut rest = &unread[..];
-        while walk.at < end
-            && let Some(page) = rest.split_off(..page_bytes.min(end - walk.at) as usize)
-        {
-            walk.page(page).ok_or_else(|| Error::Protocol("a WAL page in an unknown format".into()))?;
-        }
-        unread.drain(..unread.len() - rest.len());
-    }
-    Ok(walk.first_from(first))
 }
 
 async fn receive(connection: &mut Connection, wal: &mut Vec<u8>) -> Result<()> {
@@ -127,9 +175,13 @@ async fn receive(connection: &mut Connection, wal: &mut Vec<u8>) -> Result<()> {
 struct Walk {
     /// Where the next page begins.
     at: u64,
-    /// Where the latest record began, and as much of its header as has been seen, until that is whole.
+    /// Where the latest record began, and as much of it as has been seen, until that is `wanted_bytes`.
     record: u64,
     header: Vec<u8>,
+    wanted_bytes: usize,
+    /// Unless this is zero, so much of each record is put in `records`.
+    kept_bytes: usize,
+    records: Vec<(u64, Vec<u8>)>,
     /// The positions of the records that may be the first after a restart.
     restarts: Vec<u64>,
 }
@@ -162,6 +214,7 @@ impl Walk {
         while let Some(length @ 1..) = field(page, offset).map(u32::from_le_bytes) {
             self.record = start + offset as u64;
             self.header.clear();
+            self.wanted_bytes = self.kept_bytes.min(length as usize).max(RECORD_HEADER_BYTES);
             self.take_header(&page[offset..]);
             offset += (length as usize).next_multiple_of(ALIGNMENT);
         }
@@ -169,18 +222,21 @@ impl Walk {
     }
 
     fn take_header(&mut self, bytes: &[u8]) {
-        self.header.extend(bytes.iter().take(RECORD_HEADER_BYTES - self.header.len()));
-        if self.header.len() == RECORD_HEADER_BYTES {
+        self.header.extend(bytes.iter().take(self.wanted_bytes - self.header.len()));
+        if self.header.len() == self.wanted_bytes {
             let (kind, resource_manager) = (self.header[16] & 0xf0, self.header[17]);
             if resource_manager == 0 && RESTART_KINDS.contains(&kind) {
                 self.restarts.push(self.record);
+            }
+            if self.kept_bytes > 0 {
+                self.records.push((self.record, self.header.clone()));
             }
             self.header.clear();
         }
     }
 }
 
-fn field<const N: usize>(page: &[u8], offset: usize) -> Option<[u8; N]> {
+pub fn field<const N: usize>(page: &[u8], offset: usize) -> Option<[u8; N]> {
     page.get(offset..)?.first_chunk().copied()
 }
 

@@ -17,10 +17,11 @@ use crate::doctor::{Finding, Severity, examine};
 use crate::error::{Error, Result, code};
 use crate::hosts::{Primary, START_TIME};
 use crate::installation::{Condition, Installation, install};
-use crate::money::{self, MoneyLocale};
+use crate::money::MoneyLocale;
 use crate::pool::Pool;
 use crate::session::{AcquiredSlot, Session, SessionState};
 use crate::setup::{self, Server, Slot};
+use crate::skipping::{Holder, NEVER};
 use crate::spool::Spools;
 use crate::stuck::Stuck;
 use crate::{monitor, promotion, restarts, stream};
@@ -134,7 +135,7 @@ impl PostgresSource {
             *self.stage.lock() = Stage::CreatingSlot;
             setup::create_slot(&mut control, &server).await?;
         }
-        let (replication, acquired) =
+        let (replication, holder, acquired) =
             answered(self.start(address, &mut control, &server, installation)).await?;
 
         *self.own_walsender.lock() = Some(acquired.walsender.clone());
@@ -146,7 +147,7 @@ impl PostgresSource {
         ));
         let spools = Spools::new(self.config.spool_directory.clone(), self.config.spool_bytes);
         let events = stream::spawn(
-            replication,
+            (replication, holder),
             session.clone(),
             self.stuck.clone(),
             spools,
@@ -202,7 +203,7 @@ impl PostgresSource {
         control: &mut Connection,
         inspected: &Server,
         installation: Installation,
-    ) -> Result<(Connection, AcquiredSlot)> {
+    ) -> Result<(Connection, Option<Holder>, AcquiredSlot)> {
         let mut replication = Connection::open_for_replication(address).await?;
         let [system, timeline] = first_row(&mut replication, "IDENTIFY_SYSTEM").await?;
         let [started_at] = first_row(&mut replication, START_TIME).await?;
@@ -214,15 +215,13 @@ impl PostgresSource {
             left(md5(secret), 16), (ignores_messages IS NOT TRUE)::text FROM @name@.settings";
         let [walsender, database, secret_hash, messages] =
             first_row(&mut replication, &self.target.sql(about)).await?;
-        let [_] = first_row(&mut replication, money::PIN).await?;
-        let [money] = first_row(&mut replication, &format!("SELECT {}", money::LOCALE)).await?;
-        let money: MoneyLocale =
-            serde_json::from_str(&money).map_err(|error| Error::Protocol(error.to_string()))?;
+        let money = MoneyLocale::pin(&mut replication).await?;
         let wanted = Options {
             streaming: !self.has_spool_failed.load(Ordering::Relaxed),
             messages: messages == "true",
+            skipping: false,
         };
-        let Options { streaming, messages } =
+        let Options { streaming, messages, skipping } =
             self.stuck.choose(wanted, inspected.slot.as_ref().map(Slot::start).unwrap_or_default());
         if streaming {
             let [_] = first_row(&mut replication, SMALL_BLOCKS).await?;
@@ -236,8 +235,12 @@ impl PostgresSource {
         if inspected.has_failover_slots() && inspected.slot.as_ref().is_some_and(|slot| !slot.is_failover) {
             replication.script(&format!("ALTER_REPLICATION_SLOT \"{slot}\" (FAILOVER true)")).await?;
         }
+        if skipping {
+            replication.script("SET client_min_messages = error").await?;
+        }
+        let from = if skipping { NEVER } else { "0/0" };
         replication
-            .send_command(&format!("START_REPLICATION SLOT \"{slot}\" LOGICAL 0/0 ({options})"))
+            .send_command(&format!("START_REPLICATION SLOT \"{slot}\" LOGICAL {from} ({options})"))
             .await?;
         replication.finish().await?;
 
@@ -260,21 +263,25 @@ impl PostgresSource {
         let identity = format!("system {system} database {database}, {timeline}schema {secret_hash}")
             + &money.identity();
         let primary = Primary { address: address.clone(), server };
-        Ok((
-            replication,
-            AcquiredSlot {
-                primary,
-                slot,
-                walsender,
-                identity,
-                start,
-                installation,
-                money,
-                detection,
-                messages_end,
-                avoids_open_transactions: wanted.streaming && !streaming,
-            },
-        ))
+        let acquired = AcquiredSlot {
+            primary,
+            slot,
+            walsender,
+            identity,
+            start,
+            installation,
+            money,
+            detection,
+            messages_end,
+            avoids_open_transactions: wanted.streaming && !streaming || skipping,
+        };
+        if !skipping {
+            return Ok((replication, None, acquired));
+        }
+        let holder = Holder::new(replication, options);
+        let copy =
+            holder.open_copy(&acquired, start).await.inspect_err(|error| self.stuck.note(error, start))?;
+        Ok((copy, Some(holder), acquired))
     }
 }
 

@@ -26,14 +26,18 @@ use crate::pgoutput::{Announcement, Frame, Output, POSTGRES_EPOCH_MICROS};
 use crate::replay::{Outline, Replay, RolledBackWrites};
 use crate::savepoints::Savepoints;
 use crate::session::SessionState;
+use crate::skipping::{self, Holder};
 use crate::spool::{Origin, Spools};
 use crate::stuck::Stuck;
+use crate::unsent;
 
 /// How often a status update is sent. Each asks for a reply, which is how an idle source shows that it is alive.
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 /// The connection counts as lost after this many unanswered status updates, which is five seconds. It is a count
 /// and not a time, so that a pause of this process is not blamed on Postgres.
 const MAX_UNANSWERED: u32 = 25;
+/// The same for a copy of the slot, which the monitor does not watch, and which has huge values to print.
+const MAX_UNANSWERED_BY_COPY: u32 = 300;
 /// The source's clock is passed on once it has moved this far.
 const CLOCK_TICK_MICROS: u64 = 100_000;
 /// How many reads of the socket may be queued for the gate. When the queue is full, the walsender waits.
@@ -45,7 +49,7 @@ const READ_AHEAD_BYTES: usize = 1 << 20;
 const MAX_PENDING_COMMITS: usize = 1 << 20;
 
 pub fn spawn(
-    connection: Connection,
+    (connection, holder): (Connection, Option<Holder>),
     session: Arc<SessionState>,
     stuck: Stuck,
     spools: Spools,
@@ -58,6 +62,7 @@ pub fn spawn(
         status.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut stream = Stream {
             connection,
+            holder,
             session: &shared,
             sender: &sender,
             status,
@@ -92,6 +97,8 @@ pub fn spawn(
 
 struct Stream<'a> {
     connection: Connection,
+    /// It is set if `connection` has only a copy of the slot.
+    holder: Option<Holder>,
     session: &'a SessionState,
     sender: &'a mpsc::Sender<Decoded>,
     status: Interval,
@@ -118,6 +125,8 @@ enum Stop {
     StreamedCommit(Anchor),
     /// The next commit may be a migration.
     CatalogWriter(CatalogWriter),
+    /// A copy of the slot has failed on the change that is at this position.
+    Unprintable(Position),
 }
 
 impl Stream<'_> {
@@ -150,10 +159,31 @@ impl Stream<'_> {
                     decoder.expect(self.checking(notices.check(&writer, self.position)).await?);
                     0
                 }
+                Some(Stop::Unprintable(change)) => self.skip(change, &mut decoder).await.map(|()| 0)?,
                 None => self.read().await?,
             };
             self.decoded.bytes += last_read;
         }
+    }
+
+    /// Ends the open transaction as if it had truncated every table that it wrote to from this change on.
+    async fn skip(&mut self, change: Position, decoder: &mut Decoder) -> Result<()> {
+        if let Some(anchor) = self.withheld.take() {
+            decoder.begin(anchor, &mut self.decoded.events);
+        }
+        let anchor = decoder.transaction().ok_or_else(|| Error::CannotSkip("it had not begun".into()))?;
+        if !decoder.is_in_catalog(anchor) {
+            let tables = unsent::tables(self.session, anchor, change, decoder.followed());
+            let tables = Vec::from_iter(self.keeping_alive(tables).await?.map_err(skipping::obstacle)?);
+            tracing::warn!(?tables, "Postgres cannot stream a change, so these tables' clients refetch");
+            decoder.decode(Output::Truncate(tables), change, &mut self.decoded.events)?;
+        }
+        decoder.decode(Output::Commit, anchor.position, &mut self.decoded.events)?;
+        self.commits.push((anchor.position, anchor.xid));
+        self.position = anchor.position;
+        let holder = self.holder.as_ref().expect("only a copy is skipped in");
+        self.connection = holder.open_copy(&self.session.acquired, self.position).await?;
+        Ok(())
     }
 
     /// Waits for a check of the catalog. One that fails ends the session, but is not held against the slot as an error
@@ -174,6 +204,9 @@ impl Stream<'_> {
     /// Skips to the error that ended the walsender, if there is one. It reads on only if the slot is known to be lost,
     /// since a walsender that still has it must be closed at once.
     async fn unread_error(&mut self) -> Result<Option<Error>> {
+        if self.holder.take().is_some() {
+            return Ok(None);
+        }
         loop {
             while let Some((tag, body)) = self.connection.buffered() {
                 if tag == b'E' {
@@ -202,6 +235,13 @@ impl Stream<'_> {
 
     async fn hand_on(&mut self, decoder: &mut Decoder) -> Result<()> {
         let (session, sender) = (self.session, self.sender);
+        while let Some(holder) = self.holder.as_mut().filter(|holder| holder.position < self.position) {
+            tokio::select! {
+                biased;
+                _ = self.status.tick() => self.ask_for_answer().await?,
+                heard = holder.hear() => heard.map(|()| self.session.unanswered.store(0, Ordering::Relaxed))?,
+            }
+        }
         let partition_writes = decoder.take_partition_writes();
         if !partition_writes.is_empty() {
             self.checking(catalog_check::check_partitions(session, &partition_writes)).await?;
@@ -241,7 +281,11 @@ impl Stream<'_> {
                         None => continue,
                     }
                 }
-                b'E' => return Err(body.into_error()),
+                b'E' => {
+                    let error = body.into_error();
+                    let change = skipping::unprintable_change(&error).filter(|_| self.holder.is_some());
+                    return change.map(|change| Some(Stop::Unprintable(change))).ok_or(error);
+                }
                 b'c' | b'C' => return Err(Error::StreamEnded),
                 _ => continue,
             }
@@ -369,12 +413,18 @@ impl Stream<'_> {
         loop {
             tokio::select! {
                 biased;
-                _ = self.status.tick() => self.send_status().await?,
+                _ = self.status.tick() => self.ask_for_answer().await?,
                 count = self.connection.read_more() => return count,
             }
-            if self.session.unanswered.fetch_add(1, Ordering::Relaxed) >= MAX_UNANSWERED {
-                return Err(Error::StreamSilent);
-            }
+        }
+    }
+
+    async fn ask_for_answer(&mut self) -> Result<()> {
+        self.send_status().await?;
+        let limit = if self.holder.is_some() { MAX_UNANSWERED_BY_COPY } else { MAX_UNANSWERED };
+        match self.session.unanswered.fetch_add(1, Ordering::Relaxed) >= limit {
+            true => Err(Error::StreamSilent),
+            false => Ok(()),
         }
     }
 
@@ -402,8 +452,10 @@ impl Stream<'_> {
         let [written, flushed] = [self.position, forgettable].map(|position| (position.0 + 1).to_be_bytes());
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
         let (time, reply) = ((now - POSTGRES_EPOCH_MICROS).to_be_bytes(), [1]);
-        self.connection
-            .send_copy_data(&[b"r", &written[..], &flushed, &flushed, &time, &reply].concat())
-            .await
+        let status = [b"r", &written[..], &flushed, &flushed, &time, &reply].concat();
+        if let Some(holder) = &mut self.holder {
+            holder.send_status(&status).await?;
+        }
+        self.connection.send_copy_data(&status).await
     }
 }

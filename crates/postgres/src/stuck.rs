@@ -7,6 +7,7 @@ use sv_model::Position;
 
 use crate::detours::Options;
 use crate::error::{Error, code};
+use crate::skipping::unprintable_change;
 
 /// How many sessions in a row must fail at one place, with an error that might have been a passing one.
 const ATTEMPTS: u32 = 3;
@@ -28,13 +29,17 @@ struct Failures {
     /// The furthest that any of the failed sessions got.
     reached: Position,
     count: u32,
-    /// The options that may be all that is wrong.
+    /// The options that may be all that is wrong, by their presence or, for `skipping`, by their absence.
     blamed: Options,
 }
 
 impl Stuck {
     pub fn note(&self, streaming_error: &Error, reached: Position) {
-        let Error::Server { context, .. } = streaming_error else { return };
+        let context = match streaming_error {
+            Error::Server { context, .. } => context,
+            Error::CannotSkip(_) => "",
+            _ => return,
+        };
         if NOT_THE_LOGS_FAULT.iter().any(|class| streaming_error.is(class)) {
             return;
         }
@@ -48,6 +53,8 @@ impl Stuck {
             return failures.blamed.messages = true;
         } else if options.streaming && context.contains("stream_") {
             return failures.blamed.streaming = true;
+        } else if unprintable_change(streaming_error).is_some() {
+            return failures.blamed.skipping = true;
         }
         // The first is a change from a time when the publication did not exist, which is an error before Postgres 18.
         let is_certain = streaming_error.is(code::UNDEFINED_OBJECT) || streaming_error.is_unprintable();
@@ -60,9 +67,12 @@ impl Stuck {
         if start > failures.reached {
             failures.blamed = Options::default();
         }
-        let Options { streaming, messages } = failures.blamed;
-        let chosen =
-            Options { streaming: wanted.streaming && !streaming, messages: wanted.messages && !messages };
+        let Options { streaming, messages, skipping } = failures.blamed;
+        let chosen = Options {
+            streaming: wanted.streaming && !streaming && !skipping,
+            messages: wanted.messages && !messages,
+            skipping,
+        };
         drop(failures);
         *self.options.lock() = chosen;
         chosen

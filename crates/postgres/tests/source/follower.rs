@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt};
-use sv_model::{Arrangement, Catalog, Change, Key, KeyForm, KeySpec, Position, Row, Table, TableName};
+use sv_model::{
+    Arrangement, Catalog, Change, Key, KeyForm, KeySpec, Position, Row, Table, TableId, TableName,
+};
 use sv_ports::{
     Anchor, CatalogEvent, FillPart, IngestError, OpenedSource, Outage, Priority, Source, SourceEvent,
 };
@@ -102,6 +104,7 @@ pub struct Follower {
     pub history: Vec<(Position, String)>,
     /// Where a table last left.
     pub left_at: Option<Position>,
+    pub truncated: Vec<TableId>,
     begun: Option<Anchor>,
     /// The changes and catalog events since they were last taken, as text.
     news: Vec<String>,
@@ -132,6 +135,7 @@ impl Follower {
             changes: Vec::new(),
             history: Vec::new(),
             left_at: None,
+            truncated: Vec::new(),
             begun: None,
             news: Vec::new(),
         }
@@ -253,7 +257,10 @@ impl Follower {
                 *known = Arc::new(table);
                 format!("{rewritten:?}")
             }),
-            CatalogEvent::Truncated(id) => tables.get(&id).map(|_| "truncated".into()),
+            CatalogEvent::Truncated(id) => tables.get(&id).map(|_| {
+                self.truncated.push(id);
+                "truncated".into()
+            }),
             CatalogEvent::Left(id) => tables.remove(&id).map(|_| {
                 self.left_at = self.begun.map(|begun| begun.position);
                 "left".into()

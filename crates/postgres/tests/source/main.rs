@@ -52,4 +52,5 @@ mod slot;
 mod streamed;
 mod subscribers;
 mod switched_off;
+mod unprintable;
 mod unseen;

@@ -100,16 +100,3 @@ async fn a_histogram_of_any_shape_is_described(options: PostgresOptions) -> Resu
     }
     Ok(())
 }
-
-/// Postgres gives up the whole stream, and no option makes it skip one table's changes.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "one table's value ended the stream")]
-async fn known_issue_a_committed_value_that_cannot_be_streamed_ends_every_tables_stream() {
-    let initdb_arguments = vec!["--encoding=SQL_ASCII".into(), "--locale=C".into()];
-    let options = PostgresOptions { initdb_arguments, ..Default::default() };
-    let (postgres, mut follower) =
-        start(options, "CREATE TABLE t (id int PRIMARY KEY, a text)").await.unwrap();
-    follower.join("t").await.unwrap();
-    postgres.execute(r"INSERT INTO t VALUES (1, E'\x81')").await.unwrap();
-    follower.news().await.expect("one table's value ended the stream");
-}

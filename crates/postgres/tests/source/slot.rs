@@ -126,9 +126,14 @@ async fn a_slot_that_cannot_go_on_is_replaced(options: PostgresOptions) -> Resul
     follower.end().await.map(drop)
 }
 
-async fn a_slot_is_replaced_once_however_many_have_failed_on_it(options: PostgresOptions) -> Result<()> {
+/// A database that takes values which it cannot stream, and has no room for the copy of the slot that would skip them.
+fn unable_to_skip(options: PostgresOptions) -> PostgresOptions {
     let initdb_arguments = vec!["--encoding=SQL_ASCII".into(), "--locale=C".into()];
-    let (postgres, mut follower) = start(PostgresOptions { initdb_arguments, ..options }, SCHEMA).await?;
+    PostgresOptions { initdb_arguments, ..options }.set("max_replication_slots", "1")
+}
+
+async fn a_slot_is_replaced_once_however_many_have_failed_on_it(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start(unable_to_skip(options), SCHEMA).await?;
     follower.join("t").await?;
     postgres.execute(r"INSERT INTO t VALUES (1, E'\x81')").await?;
     follower.end().await?;
@@ -151,8 +156,7 @@ async fn a_slot_is_replaced_once_however_many_have_failed_on_it(options: Postgre
 async fn a_slot_is_replaced_though_each_session_fails_before_it_reads_why(
     options: PostgresOptions,
 ) -> Result<()> {
-    let initdb_arguments = vec!["--encoding=SQL_ASCII".into(), "--locale=C".into()];
-    let (postgres, mut follower) = start(PostgresOptions { initdb_arguments, ..options }, SCHEMA).await?;
+    let (postgres, mut follower) = start(unable_to_skip(options), SCHEMA).await?;
     follower.join("t").await?;
     follower.stop(&postgres).await?;
     let source = PostgresSource::new(Config::new(postgres.url()))?;
@@ -181,8 +185,7 @@ async fn a_slot_is_replaced_though_each_session_fails_before_it_reads_why(
 async fn a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits(
     options: PostgresOptions,
 ) -> Result<()> {
-    let initdb_arguments = vec!["--encoding=SQL_ASCII".into(), "--locale=C".into()];
-    let options = PostgresOptions { initdb_arguments, ..options }.set("logical_decoding_work_mem", "64kB");
+    let options = unable_to_skip(options).set("logical_decoding_work_mem", "64kB");
     let (postgres, mut follower) = start(options, SCHEMA).await?;
     follower.join("t").await?;
     let (catalog, writer) = (follower.catalog.clone(), postgres.connect().await?);

@@ -140,8 +140,10 @@ async fn a_value_that_postgres_cannot_stream_costs_a_refetch_and_not_the_engine(
         postgres.execute(TASKS).await.unwrap();
         let engine = Engine::start_with(options(&["--database-url", &postgres.url()])).await.unwrap();
         let world = World { client: Client::new(engine.port()), engine, postgres };
+        world.sql("CREATE TABLE other (id int PRIMARY KEY)").await;
         let first = world.shape("table=tasks&offset=-1").await;
-        world.sql(r"INSERT INTO tasks VALUES (3, 1, E'\x81')").await;
+        let bystander = world.shape("table=other&offset=-1").await;
+        world.sql(r"INSERT INTO other VALUES (7); INSERT INTO tasks VALUES (3, 1, E'\x81')").await;
         world.sql("DELETE FROM tasks WHERE id > 1").await;
         let refetched = async || {
             ensure!(world.poll("table=tasks", &first).await.status == 409, "{encoding}");
@@ -150,5 +152,12 @@ async fn a_value_that_postgres_cannot_stream_costs_a_refetch_and_not_the_engine(
             Ok(())
         };
         eventually("a refetch", PATIENCE, refetched).await.unwrap();
+        let went_on = async || {
+            let page = world.poll("table=other", &bystander).await;
+            assert_ne!(page.status, 409, "another table's client refetches");
+            ensure!(page.status == 200 && ids(&page.messages()) == [7], "{page:?}");
+            Ok(())
+        };
+        eventually("the other table's change", PATIENCE, went_on).await.unwrap();
     }
 }

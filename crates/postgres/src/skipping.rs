@@ -1,0 +1,103 @@
+//! Gets the stream past a committed change that Postgres cannot print, so that only the clients of that transaction's
+//! tables refetch.
+//!
+//! A walsender that meets such a change fails and gives up its slot, which is the leader's lock. So in a session that
+//! skips, the slot's own walsender is asked for no transaction, and only holds the slot and moves it. The stream comes from
+//! a temporary copy of the slot. When that fails, [`unsent`](crate::unsent) finds what is missing of the transaction,
+//! and another copy goes on after its commit.
+
+use futures::FutureExt;
+use sv_model::Position;
+
+use crate::catalog_check::Detection;
+use crate::client::{Connection, Reader, answered};
+use crate::error::{Error, Result};
+use crate::money::MoneyLocale;
+use crate::session::AcquiredSlot;
+use crate::source::first_row;
+
+/// A walsender that starts here sends only keepalives.
+pub const NEVER: &str = "FFFFFFFF/0";
+
+/// The connection that holds the slot.
+pub struct Holder {
+    connection: Connection,
+    /// What the copies ask of `pgoutput`.
+    options: String,
+    /// How far it has read. Unlike a copy, it does not pass the standbys that the slot waits for.
+    pub position: Position,
+}
+
+impl Holder {
+    pub fn new(connection: Connection, options: String) -> Holder {
+        Holder { connection, options, position: Position::default() }
+    }
+
+    /// Starts a stream of the transactions after `position`. It takes a new connection, since `pgoutput` keeps a cache that
+    /// an error leaves behind.
+    pub async fn open_copy(&self, acquired: &AcquiredSlot, position: Position) -> Result<Connection> {
+        let open = async {
+            let mut copy = Connection::open_for_replication(&acquired.primary.address).await?;
+            acquired.primary.verify(&mut copy).await?;
+            if MoneyLocale::pin(&mut copy).await? != acquired.money {
+                return Err(Error::MoneyLocaleChanged);
+            }
+            let (slot, start) = (&acquired.slot, position.0 + 1);
+            let make = format!(
+                "SELECT slot_name FROM pg_copy_logical_replication_slot('{slot}', \
+                    left('{slot}', 46) || '_copy_' || pg_backend_pid(), true)"
+            );
+            let [name] = first_row(&mut copy, &make).await?;
+            if acquired.detection == Detection::Notices {
+                copy.script("SET client_min_messages = debug2; SET wal_sender_timeout = '60s'").await?;
+            }
+            let start = format!("{:X}/{:X}", start >> 32, start as u32);
+            copy.send_command(&format!(
+                "START_REPLICATION SLOT \"{name}\" LOGICAL {start} ({})",
+                self.options
+            ))
+            .await?;
+            copy.finish().await.map(|()| copy)
+        };
+        answered(open).await.map_err(obstacle)
+    }
+
+    /// Sends a status update, and takes the answers to the earlier ones.
+    pub async fn send_status(&mut self, status: &[u8]) -> Result<()> {
+        while let Some(heard) = self.hear().now_or_never() {
+            heard?;
+        }
+        self.connection.send_copy_data(status).await
+    }
+
+    /// Waits for one message. It is safe to cancel.
+    pub async fn hear(&mut self) -> Result<()> {
+        match self.connection.receive().await? {
+            (b'd', Reader([b'k', keepalive @ ..])) => {
+                self.position = Position(Reader(keepalive).u64()?).before()
+            }
+            (b'E', body) => return Err(body.into_error()),
+            (b'c' | b'C', _) => return Err(Error::StreamEnded),
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+/// Where the change is in the WAL, if the error is that Postgres cannot print one. No language translates the name of the
+/// callback, and the position ends the context in all of them.
+pub fn unprintable_change(error: &Error) -> Option<Position> {
+    let Error::Server { context, .. } = error else { return None };
+    let mut words = context.rsplit(|letter: char| !letter.is_ascii_hexdigit() && letter != '/');
+    let (high, low) = words.find_map(|word| word.split_once('/'))?;
+    let position = u64::from_str_radix(high, 16).ok()? << 32 | u64::from_str_radix(low, 16).ok()?;
+    (error.is_unprintable() && context.contains("change")).then_some(Position(position))
+}
+
+/// Providers refuse in many ways, so every failure to skip counts against the slot, unless the session has ended anyway.
+pub fn obstacle(error: Error) -> Error {
+    match error {
+        Error::CannotSkip(_) | Error::SessionEnded(_) | Error::MoneyLocaleChanged => error,
+        other => Error::CannotSkip(other.to_string()),
+    }
+}

@@ -1,0 +1,168 @@
+//! A committed change that Postgres cannot print costs a refetch only to the clients of its transaction's tables.
+
+use anyhow::{Result, ensure};
+use sv_model::{Catalog, Position};
+use sv_postgres::{Config, PostgresSource};
+use sv_testbed::{Postgres, PostgresOptions, eventually};
+
+use crate::follower::{Follower, LIMIT, start, until};
+
+on_each_version!(
+    only_the_tables_whose_changes_are_missing_are_truncated,
+    every_kind_of_write_is_found_in_the_wal,
+    the_slot_moves_past_it_and_the_stream_is_then_the_usual_one,
+    the_slot_is_replaced_if_the_tables_are_not_certain,
+);
+
+const TABLES: [&str; 4] = ["bad", "a", "b", "parted"];
+const SCHEMA: &str = "CREATE TABLE bad (id int PRIMARY KEY, v text); CREATE TABLE unsynced (id int);
+    CREATE TABLE a (id int PRIMARY KEY, n int); CREATE TABLE b (id int PRIMARY KEY);
+    CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF parted DEFAULT";
+const BAD: &str = r"INSERT INTO bad SELECT count(*), E'\x81' FROM bad";
+
+/// A database whose tables have joined, and whose slot is past that.
+struct Database {
+    postgres: Postgres,
+    catalog: Catalog,
+    start: Position,
+}
+
+impl Database {
+    async fn new(options: PostgresOptions, encoding: &str) -> Result<Database> {
+        let initdb_arguments = vec![format!("--encoding={encoding}"), "--locale=C".into()];
+        let (postgres, mut follower) = start(PostgresOptions { initdb_arguments, ..options }, SCHEMA).await?;
+        for table in TABLES {
+            follower.join(table).await?;
+        }
+        let (catalog, start) = (follower.catalog.clone(), follower.position);
+        follower.acknowledge(&postgres, start).await?;
+        follower.stop(&postgres).await?;
+        Ok(Database { postgres, catalog, start })
+    }
+
+    fn source(&self) -> Result<PostgresSource> {
+        Ok(PostgresSource::new(Config::new(self.postgres.url()))?)
+    }
+
+    /// Opens sessions until one reaches the end of the log, and returns it with its news.
+    async fn follow(&self, source: &PostgresSource) -> Result<(Follower, Vec<String>)> {
+        eventually("a stream that works", LIMIT, async || {
+            let mut follower = Follower::take(source, self.catalog.clone()).await?;
+            follower.news().await.map(|news| (follower, news))
+        })
+        .await
+    }
+
+    fn names(&self, follower: &mut Follower) -> Vec<String> {
+        follower.truncated.drain(..).map(|id| self.catalog.tables[&id].name.name.to_string()).collect()
+    }
+}
+
+async fn only_the_tables_whose_changes_are_missing_are_truncated(options: PostgresOptions) -> Result<()> {
+    let database = Database::new(options, "SQL_ASCII").await?;
+    let (postgres, writer) = (&database.postgres, database.postgres.connect().await?);
+    postgres.execute("INSERT INTO a VALUES (1, 0)").await?;
+    writer.batch_execute(&format!("BEGIN; INSERT INTO a VALUES (2, 0); {BAD}")).await?;
+    postgres.execute("INSERT INTO a VALUES (3, 0)").await?;
+    writer.batch_execute("INSERT INTO b VALUES (1); SELECT FROM a FOR SHARE; COMMIT").await?;
+    postgres.execute("INSERT INTO a VALUES (4, 0)").await?;
+    postgres.execute("DELETE FROM bad").await?;
+    postgres.execute("INSERT INTO bad VALUES (0, 'good')").await?;
+
+    // Each leader must make the same log.
+    let mut histories = Vec::new();
+    for _ in 0..2 {
+        let (mut follower, news) = database.follow(&database.source()?).await?;
+        assert_eq!(follower.opened.start, database.start, "the slot was replaced");
+        let (before, after) = (["> 1|0", "> 3|0", "> 2|0"], ["> 4|0", "truncated", "> 0|good"]);
+        assert_eq!(news, [&before[..], &["truncated"; 2], &after].concat());
+        assert_eq!(database.names(&mut follower), ["bad", "b", "bad"]);
+        histories.push(follower.history.clone());
+    }
+    assert_eq!(histories[0], histories[1]);
+    Ok(())
+}
+
+async fn every_kind_of_write_is_found_in_the_wal(options: PostgresOptions) -> Result<()> {
+    let options = options.set("wal_compression", "pglz").set("max_prepared_transactions", "1");
+    let database = Database::new(options, "WIN1252").await?;
+    let writer = database.postgres.connect().await?;
+    writer.batch_execute(BAD).await?;
+    let (mut follower, _) = database.follow(&database.source()?).await?;
+    database.names(&mut follower);
+    let savepoints = "SAVEPOINT s; INSERT INTO b SELECT count(*) FROM b; RELEASE s;".repeat(3000);
+    for (rest, tables) in [
+        ("SELECT", &["bad"][..]),
+        ("INSERT INTO a VALUES (1, 0) ON CONFLICT DO NOTHING", &["bad", "a"]),
+        ("CHECKPOINT; UPDATE a SET n = 1", &["bad", "a"]),
+        ("SELECT pg_switch_wal(); UPDATE a SET id = 2", &["bad", "a"]),
+        ("DELETE FROM a", &["bad", "a"]),
+        ("COPY a (id) FROM PROGRAM 'seq 1000'", &["bad", "a"]),
+        ("SAVEPOINT s; DELETE FROM a; ROLLBACK TO s; INSERT INTO b VALUES (-1)", &["bad", "b"]),
+        (&savepoints, &["bad", "b"]),
+        ("INSERT INTO parted VALUES (1)", &["bad", "parted"]),
+        ("CREATE TEMP TABLE scratch (id int PRIMARY KEY); SELECT lo_create(0); DROP TABLE scratch", &["bad"]),
+        ("SAVEPOINT s; DELETE FROM b; PREPARE TRANSACTION 'p'", &["bad", "b"]),
+    ] {
+        writer.batch_execute(&format!("BEGIN; {BAD}; {rest}")).await?;
+        writer.batch_execute(if rest.contains("PREPARE") { "COMMIT PREPARED 'p'" } else { "COMMIT" }).await?;
+        follower.news().await?;
+        assert_eq!(database.names(&mut follower), tables, "{rest:.80}");
+    }
+    for first in [
+        format!("{BAD} ON CONFLICT DO NOTHING"),
+        format!("SAVEPOINT s; {BAD}"),
+        "UPDATE bad SET v = ''".into(),
+    ] {
+        writer.batch_execute(&format!("BEGIN; {first}; COMMIT")).await?;
+        follower.news().await?;
+        assert_eq!(database.names(&mut follower), ["bad"], "{first}");
+    }
+    Ok(())
+}
+
+async fn the_slot_moves_past_it_and_the_stream_is_then_the_usual_one(options: PostgresOptions) -> Result<()> {
+    let database = Database::new(options, "SQL_ASCII").await?;
+    database.postgres.execute(BAD).await?;
+    let source = database.source()?;
+    let (mut follower, _) = database.follow(&source).await?;
+    let go_on = async {
+        loop {
+            follower.opened.session.acknowledge(follower.position);
+            if let Err(error) = follower.step().await {
+                return error.to_string();
+            }
+        }
+    };
+    let reason = tokio::time::timeout(LIMIT, go_on).await?;
+    assert!(reason.contains("usual options"), "{reason}");
+    database.postgres.execute("INSERT INTO b VALUES (1)").await?;
+    let (_follower, news) = database.follow(&source).await?;
+    assert_eq!(news, ["> 1"]);
+    until(&database.postgres, "SELECT count(*) = 1 FROM pg_replication_slots").await
+}
+
+/// Whether the transaction, and what follows it, made the source replace its slot.
+async fn is_slot_replaced(options: PostgresOptions, rest: &str, afterwards: &str) -> Result<bool> {
+    let database = Database::new(options, "SQL_ASCII").await?;
+    database.postgres.execute(&format!("{BAD}; {rest}")).await?;
+    database.postgres.execute(afterwards).await?;
+    Ok(database.follow(&database.source()?).await?.0.opened.start > database.start)
+}
+
+async fn the_slot_is_replaced_if_the_tables_are_not_certain(options: PostgresOptions) -> Result<()> {
+    for (rest, afterwards) in [("ALTER TABLE a ADD m int", ""), ("INSERT INTO b VALUES (1)", "VACUUM FULL b")]
+    {
+        ensure!(is_slot_replaced(options.clone(), rest, afterwards).await?, "{rest}");
+    }
+    Ok(())
+}
+
+/// Skipping takes a spare slot and walsender, and the right to read the WAL.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "one table's value cost every client a refetch")]
+async fn known_issue_a_value_that_cannot_be_streamed_or_skipped_replaces_the_slot() {
+    let options = PostgresOptions::default().set("max_replication_slots", "1");
+    let is_replaced = is_slot_replaced(options, "", "").await.unwrap();
+    assert!(!is_replaced, "one table's value cost every client a refetch");
+}
