@@ -32,3 +32,4 @@ A later refetch of one shape rounded its lift up again, so `syncShapesToTables` 
 By reading, an older node ignored the note, and would skip changes once its log had passed a lifted offset. A lifted handle now has another format byte, so such a node orders a refetch.
 A newer client that is paused just after its 409 is lifted too. Its offsets are read back in the same way, so only its `lsn` differs from Postgres's.
 A panic of the store after a restore was seen once while this was written. It did not come back in 210 restores under one node, half of them with first syncs under way.
+A later reading of the store's assertions, lookups and subtractions of positions, and of how it closes, wipes and opens its disk, found no cause either. It did not cover the library that keeps the rows.

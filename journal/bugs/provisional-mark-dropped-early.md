@@ -24,6 +24,17 @@ If the last reply replaces all that the other left in the client, the stream's r
 **What is left.** A client that copies the header blindly would lose its handle. So only one that sends `expired_handle`, as Electric's does after any 409, is given an empty one. That covers every client that begins with a subset.
 One whose stream began first, and that has never had a 409, still refetches. Giving it empty handles too would end that, and break every other client of subsets that has been written so far.
 
+**No fix exists that is right for a client which copies both headers.** Its next request depends only on its last reply. So by the argument above, either every reply to it is marked, or none of its subsets is ever read ahead.
+A subset that needs a new arrangement cannot be read at the offset, and the stream is paused meanwhile, so the second means refusing that subset for good or ordering a refetch. Until its first 409, Electric's client sends what such a client sends. These ways round it were weighed:
+
+| idea | why it fails |
+|---|---|
+| Put the mark in `electric-cursor`, or in a header of its own. | A client that does not carry it keeps rows that a restore undid. |
+| Answer a subset that must be read ahead with a 409, so that Electric's client names an expired handle. | Any other client then refetches whenever a subset needs a new arrangement, which is far more often than Postgres restarts. |
+| Give every stream a 409 at its start. | It takes two, since one to a request without a handle is not remembered. After a refetch TanStack DB loads every row for an ordered query. |
+| Record in Postgres that a subset was read ahead, and refetch only then. | A restore undoes the record. |
+| Read at most so far ahead of the offset, and refetch only if the incarnation ended before that. | A new arrangement can begin any distance ahead. And a restart just after the subset ends the incarnation within any such bound. |
+
 ## Cost
 
 A client refetches if it reads a subset ahead, or its first one, with a handle from before a restart of Postgres. The response after such a subset can be longer than a page.

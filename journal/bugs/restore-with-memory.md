@@ -1,6 +1,6 @@
 # A restore with RAM is missed if only a client remembers what it undid
 
-This bug is partly fixed, and still open.
+This bug is partly fixed, and still open. No complete fix exists within the protocol. [The last section](#a-check-value-for-long-polls) has the one measure that could still narrow it.
 
 ## How it showed
 
@@ -40,7 +40,7 @@ But over SSE, Electric's client makes its offset from `global_last_seen_lsn` and
 - Electric's client reads the number as a string or a `BigInt`, so by its source it would take a longer one. But the number would no longer be an LSN, which the stable protocol promises and which the checker compares with Postgres's.
 - Either way a node needs the hash at any retained position. At 25,000 commits a second that is an index of two billion commits a day, and a read of the store for each reconnect.
 
-So no exact fix exists within the protocol. One that gives up either SSE or the meaning of `lsn` is left to try.
+So no exact fix exists within the protocol. It would have to give up either SSE or the meaning of `lsn`.
 
 ## Cost
 
@@ -81,10 +81,36 @@ The argument against a hash holds for SSE. These other ways were weighed, and no
 | Begin an incarnation every few seconds. | The one in force at the snapshot goes on in both futures. It only shortens the window, and makes everybody reconnect. |
 | Let a client that is ahead of the WAL end the incarnation for all. | It must come before the WAL has caught up, and any client could then make the rest refetch. |
 
-Long polls and channels could be made exact without an index of all commits. The offset would name the client's own last transaction, by position, id and time, and a resume would read from just before it and compare.
-That needs a new offset, the ids and times in the store's answers, and another rule for a shape whose last change is past retention. It leaves SSE as it is, so it was not built.
+It suggested that long polls and channels could be made exact without an index of all commits, if the offset named the client's own last transaction. [That fails too](#a-check-value-for-long-polls).
 
 ## Fourth reading
 
 It read the two mends, ran nothing, and broke neither. `settled` is read before the incarnation's row commits, so every history that has the name agrees up to there. It is not saved, so each leader that takes over inside a backlog may begin one more incarnation.
 The commit every 30 s leaves half of the minute for a slow one. A subscriber whose publisher's clock is over a minute ahead hides gaps of that length, like a clock that jumps ahead.
+
+## Other evidence
+
+With real processes and a library that moves Postgres's clock, a jump of 3 s began one incarnation on a busy database and one on an idle one, and nobody refetched. A pause of the node for 4 s began none.
+
+What is left is a restore after which every clock goes on from the snapshot, until the client's position has been reused. Then all that the servers hold is the same in both futures, so the evidence must come from outside.
+
+| evidence | why it does not do |
+|---|---|
+| A node's wall clock against Postgres's. | A node that was restored has the same stale time. One that was not remembers the commits, unless it was cut off throughout. Clocks that merely differ would end incarnations for ever. |
+| The time in a client's `cursor`, or a new one in its offset. | A time from the undone future looks wrong only until the restored clock has caught up with it. That is just when its position, too, stops being beyond the end of the log, which already gets a 409. |
+| Ending the incarnation further back once the clock does jump. | Nothing says how long before the jump the restore was, so every client would refetch at any jump. Those that had resumed would have been wrong until then. |
+
+## A check value for long polls
+
+**Tried: a proxy that adds a check value to each offset and cursor,** in front of a real node, with Electric's client 1.5.28 and ten commits a second. With long polls, all 118 requests brought the value back.
+With SSE, none of 7 reconnections did. Each had a bare `<lsn>_0`, and the cursor from when its stream had opened. So the value can reach only long polls, and the protocol must go on accepting bare offsets from anybody.
+
+Checking it is the larger problem, and that part was only reasoned through.
+
+| the value names | what fails |
+|---|---|
+| The client's own last transaction. | A client whose first sync was in the undone future has none, and only reading its whole shape again could check it. For the others, a node that takes a client over must read the history since that transaction, which may be hours old or past retention. |
+| The log's last commit at the offset. | This is exact. It needs the index of two billion commits a day, on a node that may have started after them. Channels would need it in each checkpoint, and our package in each offset that it makes up. |
+| The same, checked only against the commits that a node has in memory, or one commit of each second. | It is sound, and would catch most long polls. It misses a client that comes late or to a new node, or one whose offset is within a second after the snapshot. |
+
+**The last two are not built, and are all that is left.** Neither closes the bug, since SSE keeps it. Each changes every offset that a client, a cache or an earlier build sees, for a case that needs all machines restored with their RAM and their clocks left wrong.

@@ -30,17 +30,22 @@ unsynced table or partition counts for all partitioned tables. Where the answer 
 | There is no spare slot or walsender, or physical replication is refused. | Nothing else says what the rest of the transaction wrote. Row filters send nothing for a table, and a column list would make updates fail under `REPLICA IDENTITY FULL`. |
 | The rest of the transaction has a catalog event or a `TRUNCATE`, or a file that it wrote to is gone. | The event is lost, or the file's table is not known. This takes more than the right to write rows. |
 
+A second leader might also print what the first could not, if `max_stack_depth` was raised in between. The two would then differ on that transaction, which matters only if the first had broadcast it and not saved it.
+
 A publication for each table would cover both, since a session could leave one out. It would have to exist beforehand, for every table of every database, and was not tried. Converting text in the engine would cure the encodings, but not a change of 1 GB.
 
 ## Cost
 
 Two reconnections, or three if the value is in a large transaction. Between them, a large transaction is sent whole at its commit, which delays the commits behind it. Each ingester learns this for itself, so a standby that takes over fails once too.
 While it skips, Postgres decodes the WAL twice, and a change can be 200 ms later. Each skipped transaction holds up the rest while its WAL is read, and while a new copy decodes from the slot's `restart_lsn`. So a stream of such writes delays everybody.
+On a very busy machine, 24 such transactions in about 10 s made another table's changes up to 2.7 s late. An insert and a delete of an array that prints as 1 GB made them 25 s late, nearly all of it while Postgres tried three times to print that.
 
 ## Tests
 
 - `postgres`: `a_value_that_cannot_be_streamed_costs_the_slot_only_if_it_commits` in `slot.rs`, and all of `unprintable.rs`, whose last test is expected to fail.
 - `protocol`: `a_value_that_postgres_cannot_stream_costs_a_refetch_and_not_the_engine`, which now has a bystander.
+
+With real processes, the other tables' clients kept their rows and ended up right: with that array, without event triggers, and with two ingesters that were killed in turn.
 
 Three tests in `slot.rs` use such a value to have the slot replaced. They now leave no room for a copy, and check what they did before.
 
