@@ -2,7 +2,6 @@
 //! giving 30,000 rows to a team of 1,000 takes 31,000 steps and not 30 million.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use smallvec::SmallVec;
@@ -10,6 +9,7 @@ use sv_model::{Key, Order, Position, SortKey, Xid};
 
 use crate::event::Candidate;
 use crate::ids::Set;
+use crate::meter::{HeldRows, Meter};
 use crate::sorted_candidates::SortedCandidates;
 
 /// A union whose parts are larger than this on average is not sorted. Its parts are, since other unions may share them.
@@ -18,32 +18,9 @@ const SMALL_PART: usize = 64;
 /// It is set when a window first needs it.
 type Sorted = OnceLock<Option<Box<SortedCandidates>>>;
 
-/// The memory that one plan's live work has in use. A [`Charge`] counts towards it for as long as it exists.
-#[derive(Clone, Default)]
-pub struct Meter(Arc<AtomicUsize>);
-
-pub struct Charge(Meter, usize);
-
-impl Meter {
-    pub fn bytes(&self) -> usize {
-        self.0.load(Ordering::Relaxed)
-    }
-
-    pub fn charge(&self, bytes: usize) -> Charge {
-        self.0.fetch_add(bytes, Ordering::Relaxed);
-        Charge(self.clone(), bytes)
-    }
-}
-
-impl Drop for Charge {
-    fn drop(&mut self) {
-        self.0.0.fetch_sub(self.1, Ordering::Relaxed);
-    }
-}
-
 pub enum Bundle {
     /// Candidates with one routing key, in the order of the stream. There is at least one.
-    Rows { rows: SmallVec<[Arc<Candidate>; 1]>, sorted: Sorted, _charge: Charge },
+    Rows { rows: HeldRows, sorted: Sorted },
     /// The union of other bundles.
     Union { parts: Vec<Arc<Bundle>>, rows: usize, sorted: Sorted },
     /// Only a window is given these.
@@ -65,9 +42,8 @@ impl Bundle {
             a.cmp(b).then_with(|| first.order().cmp(&second.order()))
         });
         let bundle = |same: &[(Key, &Arc<Candidate>)]| {
-            let charge = meter.charge(same.iter().map(|(_, row)| row.bytes()).sum());
-            let rows = same.iter().map(|(_, row)| Arc::clone(row)).collect();
-            (same[0].0.clone(), Arc::new(Bundle::Rows { rows, sorted: Sorted::new(), _charge: charge }))
+            let rows = meter.hold(same.iter().map(|(_, row)| Arc::clone(row)));
+            (same[0].0.clone(), Arc::new(Bundle::Rows { rows, sorted: Sorted::new() }))
         };
         keyed.chunk_by(|a, b| a.0 == b.0).map(bundle).collect()
     }

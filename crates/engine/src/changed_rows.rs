@@ -1,7 +1,7 @@
 //! The changes that a cohort has read from the store's history, as candidates.
 //!
 //! The store sends a change once for each group that it is in, so a row that lists the cohort's members fills page after
-//! page. Its copies share one row and one [`Spread`], and the cohort reads on through them. Otherwise every member would
+//! page. Its copies share one row and one [spread](crate::event::Spread), and the cohort reads on through them. Otherwise every member would
 //! go round once for each of those pages, and would parse the row again.
 
 use std::sync::Arc;
@@ -9,18 +9,16 @@ use std::sync::Arc;
 use sv_model::{Cursor, Item, Key, Position, Row};
 
 use crate::budget::Budget;
-use crate::event::{Candidate, Spread};
+use crate::event::Candidate;
 use crate::ids::Map;
 use crate::reads::Answer;
 use crate::routing::Router;
 
-type Rows = [Option<Row>; 2];
-
 #[derive(Default)]
 pub struct ChangedRows {
     pub candidates: Vec<Arc<Candidate>>,
-    /// The changes that are in many of the groups.
-    spreads: Map<(Position, Key), (Rows, Arc<Spread>)>,
+    /// The first candidate of each change that is in many of the groups.
+    spreads: Map<(Position, Key), Arc<Candidate>>,
     /// The memory of the candidates, less the rows of the first spread.
     bytes: usize,
 }
@@ -31,23 +29,26 @@ impl ChangedRows {
         for Item { position, group, xid, old, new } in std::mem::take(&mut answer.page.items) {
             let row = new.as_ref().or(old.as_ref()).expect("a change has a row");
             let change = (position, router.plan.plan.table.primary_key_of(row));
-            let rows = [old, new];
-            let ([old, new], spread) = match self.spreads.get(&change) {
-                Some((known, spread)) if *known == rows => (known.clone(), Some(spread.clone())),
+            let group = answer.asked[group as usize].clone();
+            let candidate = match self.spreads.get(&change) {
+                Some(first) if (&first.before, &first.after) == (&old, &new) => {
+                    Arc::new(first.copy(group, true).with_spread(first.spread.clone()))
+                }
                 _ => {
-                    let rows = rows.map(|row| row.as_ref().map(Row::detached));
+                    let rows = [old, new].map(|row| row.as_ref().map(Row::detached));
                     let bytes: usize = rows.iter().flatten().map(|row| row.encoded().len()).sum();
                     let groups =
                         if may_spread { router.access_groups(rows.iter().flatten()).len() } else { 0 };
                     let spread = router.spread(rows.each_ref(), groups);
                     budget.charge(if may_spread { bytes / 8 } else { 0 });
                     self.bytes += if spread.is_some() && self.spreads.is_empty() { 0 } else { bytes };
-                    self.spreads.extend(spread.clone().map(|it| (change.clone(), (rows.clone(), it))));
-                    (rows, spread)
+                    let (at, [old, new]) = (Cursor { position, group, primary_key: change.1.clone() }, rows);
+                    let first = Arc::new(Candidate::changed(at, xid, old, new).with_spread(spread));
+                    self.spreads.extend(first.spread.is_some().then(|| (change, first.clone())));
+                    first
                 }
             };
-            let at = Cursor { position, group: answer.asked[group as usize].clone(), primary_key: change.1 };
-            self.candidates.push(Arc::new(Candidate::changed(at, xid, old, new).with_spread(spread)));
+            self.candidates.push(candidate);
             self.bytes += size_of::<Candidate>();
         }
     }

@@ -14,7 +14,7 @@ use sv_model::{Cursor, Group, Position, Priority, SortKey, Want};
 use sv_query::{CommonConditions, EvalError};
 
 use crate::budget::Budget;
-use crate::bundle::{Bundle, Cut, Meter};
+use crate::bundle::{Bundle, Cut};
 use crate::changed_rows::ChangedRows;
 use crate::context::{ATTEMPTS, Context};
 use crate::evaluation::Evaluation;
@@ -24,6 +24,7 @@ use crate::interface::{Effect, ReadRequest, Reason};
 use crate::listing::Listing;
 use crate::loads::Asker;
 use crate::margins::margin::Margin;
+use crate::meter::Meter;
 use crate::moved_rows::{MovedRows, Writes};
 use crate::moves::{Failures, Locator, Unlisted};
 use crate::pipelines::Pipelines;

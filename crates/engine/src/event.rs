@@ -1,12 +1,17 @@
 //! What a subscription's stream is made of.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use sv_model::{Cursor, EvalError, Group, Key, Position, Row, SortKey, Xid};
 use sv_query::RowMemo;
 
 use crate::progress::{Order, Progress};
+
+/// What a candidate's and its rows' allocations take, besides their contents.
+const ALLOCATION_BYTES: usize = 64;
+/// What a message takes, besides the text of its row.
+const MESSAGE_BYTES: usize = 192;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Operation {
@@ -56,23 +61,23 @@ impl Event {
         ours.len() == theirs.len() && ours.iter().zip(theirs).all(is_same)
     }
 
-    /// The memory that keeping the event adds. Only the first event to be asked pays for the shared candidate.
+    /// The memory that keeping the event adds. Only the first event to be asked pays for anything that is shared.
     pub fn charge(&self) -> usize {
-        let once = |charged: &AtomicBool, bytes| {
-            if charged.load(Ordering::Relaxed) || charged.swap(true, Ordering::Relaxed) { 0 } else { bytes }
-        };
-        let candidate = &*self.candidate;
-        let of_spread =
-            candidate.spread.as_ref().map_or(0, |it| once(&it.is_charged, candidate.contents_bytes()));
-        let memos = candidate.spread.iter().flat_map(|it| &it.memos);
-        let of_memos: usize = memos.map(RowMemo::take_new_bytes).sum();
-        size_of::<Event>() + once(&candidate.is_charged, candidate.bytes()) + of_spread + of_memos
+        let is_first =
+            |charged: &AtomicBool| !charged.load(Ordering::Relaxed) && !charged.swap(true, Ordering::Relaxed);
+        let unpaid = self.candidate.with_originals().take_while(|it| is_first(&it.is_charged));
+        let encoder = Some(self.candidate.encoder()).filter(|it| is_first(&it.is_encoding_charged));
+        let memos = self.candidate.spread.iter().flat_map(|it| &it.memos);
+        size_of::<Event>()
+            + unpaid.map(Candidate::own_bytes).sum::<usize>()
+            + encoder.map_or(0, |it| MESSAGE_BYTES + it.row_bytes())
+            + memos.map(RowMemo::take_new_bytes).sum::<usize>()
     }
 
-    /// The protocol encodes the event once for all its clients, and keeps the result here.
+    /// The protocol encodes the event once for all the clients of its plan's [format](sv_query::Plan::format), and keeps
+    /// the result here.
     pub fn encoded(&self) -> &OnceLock<Box<[u8]>> {
-        let Candidate { spread, encoded, .. } = &*self.candidate;
-        &spread.as_ref().map_or(encoded, |spread| &spread.encoded)[self.operation as usize]
+        &self.candidate.encoder().encoded[self.operation as usize]
     }
 }
 
@@ -86,18 +91,15 @@ pub(crate) struct Spread {
     /// What the subscriptions' filters have worked out from each of the two.
     pub memos: [RowMemo; 2],
     candidates: usize,
-    encoded: [OnceLock<Box<[u8]>>; 3],
-    is_charged: AtomicBool,
 }
 
 impl Spread {
     pub fn new(groups: [Box<[Group]>; 2], candidates: usize) -> Spread {
-        let (memos, encoded, is_charged) = Default::default();
-        Spread { groups, memos, candidates, encoded, is_charged }
+        Spread { groups, memos: Default::default(), candidates }
     }
 }
 
-/// A row that a transaction changed or may have moved. All the subscriptions of a plan share it.
+/// A row that a transaction changed or may have moved. All the subscriptions of a plan share it, and other plans may.
 #[derive(Debug)]
 pub struct Candidate {
     pub position: Position,
@@ -112,15 +114,21 @@ pub struct Candidate {
     pub(crate) primary_key: Key,
     pub(crate) is_moved: bool,
     pub(crate) spread: Option<Arc<Spread>>,
+    /// An earlier candidate for the same change, whose rows this one shares.
+    original: Option<Arc<Candidate>>,
+    shares_encoding: bool,
+    /// How many of live delivery's lists have it, and how many candidates in those have it as their original.
+    holders: AtomicU32,
     is_charged: AtomicBool,
+    is_encoding_charged: AtomicBool,
     sort_keys: OnceLock<Box<[Option<SortKey>; 2]>>,
 }
 
 impl Candidate {
     /// A row that the transaction at the cursor's position wrote.
     pub(crate) fn changed(at: Cursor, xid: Xid, before: Option<Row>, after: Option<Row>) -> Candidate {
-        let (Cursor { position, group, primary_key }, (encoded, is_charged, sort_keys)) =
-            (at, Default::default());
+        let Cursor { position, group, primary_key } = at;
+        let (encoded, holders, is_charged, is_encoding_charged, sort_keys) = Default::default();
         Candidate {
             position,
             xid,
@@ -131,7 +139,11 @@ impl Candidate {
             primary_key,
             is_moved: false,
             spread: None,
+            original: None,
+            shares_encoding: false,
+            holders,
             is_charged,
+            is_encoding_charged,
             sort_keys,
         }
     }
@@ -139,6 +151,22 @@ impl Candidate {
     /// A row that the transaction did not write, though it may have moved it by changing a subquery's result.
     pub(crate) fn moved(at: Cursor, xid: Xid, row: &Row) -> Candidate {
         Candidate { is_moved: true, ..Candidate::changed(at, xid, Some(row.clone()), Some(row.clone())) }
+    }
+
+    /// The same change under another group, or for another plan. It `shares_encoding` if the formats are the same.
+    pub(crate) fn copy(self: &Arc<Candidate>, group: Group, shares_encoding: bool) -> Candidate {
+        let at = Cursor { position: self.position, group, primary_key: self.primary_key.clone() };
+        let copy = Candidate::changed(at, self.xid, self.before.clone(), self.after.clone());
+        Candidate { original: Some(self.clone()), shares_encoding, ..copy }
+    }
+
+    fn with_originals(&self) -> impl Iterator<Item = &Candidate> {
+        std::iter::successors(Some(self), |it| it.original.as_deref())
+    }
+
+    /// The candidate that keeps this one's messages.
+    fn encoder(&self) -> &Candidate {
+        self.with_originals().find(|it| !it.shares_encoding).expect("the first shares nothing")
     }
 
     pub(crate) fn with_spread(self, spread: Option<Arc<Spread>>) -> Candidate {
@@ -172,14 +200,30 @@ impl Candidate {
         self.after.as_ref().or(self.before.as_ref()).map_or(0, |row| row.encoded().len())
     }
 
-    /// Two rows, and an encoding that is larger than either.
-    fn contents_bytes(&self) -> usize {
-        3 * self.row_bytes()
+    /// Roughly its memory once it has been encoded, if no other plan shares it. Of a spread's rows it has a share.
+    pub(crate) fn bytes(&self) -> usize {
+        // Two rows, and an encoding that is larger than either.
+        let contents = 3 * self.row_bytes();
+        let share = |spread: &Arc<Spread>| contents / spread.candidates + 2 * size_of::<Group>();
+        size_of::<Candidate>() + MESSAGE_BYTES + self.spread.as_ref().map_or(contents, share)
     }
 
-    /// Roughly its memory, or its share of what it has in common with others.
-    pub(crate) fn bytes(&self) -> usize {
-        let share = |spread: &Arc<Spread>| self.contents_bytes() / spread.candidates + 2 * size_of::<Group>();
-        size_of::<Candidate>() + 192 + self.spread.as_ref().map_or(self.contents_bytes(), share)
+    /// Its memory, apart from its messages and from what it shares with its original.
+    fn own_bytes(&self) -> usize {
+        let rows = self.rows().filter(|_| self.original.is_none()).map(|row| row.encoded().len());
+        let in_spread = self.spread.as_ref().map_or(0, |_| 2 * size_of::<Group>());
+        size_of::<Candidate>() + ALLOCATION_BYTES + in_spread + rows.sum::<usize>()
+    }
+
+    /// Counts one more holder, and returns the memory that nobody was holding.
+    pub(crate) fn hold(&self) -> usize {
+        let unheld = self.with_originals().take_while(|it| it.holders.fetch_add(1, Ordering::Relaxed) == 0);
+        unheld.map(Candidate::own_bytes).sum()
+    }
+
+    /// Counts one holder less, and returns the memory that nobody holds any more.
+    pub(crate) fn release(&self) -> usize {
+        let unheld = self.with_originals().take_while(|it| it.holders.fetch_sub(1, Ordering::Relaxed) == 1);
+        unheld.map(Candidate::own_bytes).sum()
     }
 }

@@ -49,6 +49,7 @@ mod listing;
 mod live;
 mod loads;
 mod margins;
+mod meter;
 mod move_quotas;
 mod moved_rows;
 mod moves;

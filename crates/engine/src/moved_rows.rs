@@ -12,9 +12,10 @@ use smallvec::SmallVec;
 use sv_model::{Cursor, Group, Key, Page, Position, Row, SortKey, Xid};
 
 use crate::budget::Budget;
-use crate::bundle::{Bundle, Cut, Meter};
+use crate::bundle::{Bundle, Cut};
 use crate::event::Candidate;
 use crate::ids::Map;
+use crate::meter::Meter;
 use crate::move_quotas::MoveQuotas;
 use crate::moves::{Located, Need, Trail};
 use crate::progress::{Progress, Span};

@@ -12,29 +12,37 @@ use crate::ids::{PlanId, SubscriptionId};
 use crate::interface::Effect;
 use crate::live::Pipeline;
 use crate::loads::Asker;
+use crate::meter::Meter;
 use crate::progress::Span;
 use crate::reach::{Reach, ViewKey, roots};
+use crate::routing::Made;
 use crate::scheduler::{Job, Task};
 use crate::subscriptions::Subscription;
 
 #[derive(Default)]
-pub struct Pipelines(BTreeMap<PlanId, Pipeline>);
+pub struct Pipelines {
+    by_plan: BTreeMap<PlanId, Pipeline>,
+    meter: Meter,
+}
 
 impl Pipelines {
     fn get(&self, plan: PlanId) -> Option<&Pipeline> {
-        self.0.get(&plan)
+        self.by_plan.get(&plan)
     }
 
     pub fn get_mut(&mut self, plan: PlanId) -> Option<&mut Pipeline> {
-        self.0.get_mut(&plan)
+        self.by_plan.get_mut(&plan)
     }
 
+    /// Whatever several plans hold is counted once. Those that keep batches all keep the latest.
     pub fn bytes(&self) -> usize {
-        self.0.values().map(Pipeline::bytes).sum()
+        self.meter.bytes_of_all_plans()
+            + self.by_plan.values().map(Pipeline::batch_bytes).max().unwrap_or(0)
+            + self.by_plan.values().map(Pipeline::unshared_bytes).sum::<usize>()
     }
 
     pub fn of(&mut self, plan: PlanId) -> &mut Pipeline {
-        self.0.entry(plan).or_insert_with(|| Pipeline::new(plan))
+        self.by_plan.entry(plan).or_insert_with(|| Pipeline::new(plan, self.meter.for_plan()))
     }
 
     /// The position up to which a subscription has been given every event, or `None` if it is not live.
@@ -45,7 +53,7 @@ impl Pipelines {
     }
 
     pub fn close(&mut self, context: &mut Context, plan: PlanId) {
-        self.0.remove(&plan).into_iter().for_each(|pipeline| pipeline.close(context));
+        self.by_plan.remove(&plan).into_iter().for_each(|pipeline| pipeline.close(context));
     }
 
     /// Applies a batch to the views first, so that a row is routed through a value that enters with it.
@@ -62,11 +70,14 @@ impl Pipelines {
         let changes =
             batch.transactions.iter().flat_map(|it| it.changes.iter().map(move |change| (it, change)));
         let (of, changes): (Vec<_>, Vec<_>) = changes.unzip();
-        for (plan, at) in context.plans.sift(&context.views, &changes) {
-            let candidates = context.router(plan).candidates(of[at], changes[at]);
-            concerned.entry(plan).or_default().0.extend(candidates);
+        for of_one_change in context.plans.sift(&context.views, &changes).chunk_by(|a, b| a.0 == b.0) {
+            let mut made = Made::default();
+            for &(at, plan) in of_one_change {
+                let candidates = context.router(plan).candidates(of[at], changes[at], &mut made);
+                concerned.entry(plan).or_default().0.extend(candidates);
+            }
         }
-        for (plan, _) in self.0.iter().filter(|(_, pipeline)| pipeline.is_waiting()) {
+        for (plan, _) in self.by_plan.iter().filter(|(_, pipeline)| pipeline.is_waiting()) {
             concerned.entry(*plan).or_default();
         }
         for (plan, (changes, views)) in concerned {
@@ -77,7 +88,7 @@ impl Pipelines {
 
     /// Gives up on work that has waited for a lease, before the views lose the history that it needs.
     pub fn tick(&mut self, context: &mut Context) {
-        self.0.retain(|_, pipeline| {
+        self.by_plan.retain(|_, pipeline| {
             pipeline.abandon_before(context, context.horizon.position, "too_slow");
             pipeline.look_for_stalls(context);
             pipeline.deliveries.tick(context);
@@ -102,7 +113,11 @@ impl Pipelines {
 
     fn fit_in_memory(&mut self, context: &mut Context) {
         while self.bytes() > context.limits.buffer_bytes {
-            self.0.values_mut().max_by_key(|pipeline| pipeline.bytes()).expect("one has bytes").shed(context);
+            self.by_plan
+                .values_mut()
+                .max_by_key(|pipeline| pipeline.bytes())
+                .expect("one has bytes")
+                .shed(context);
         }
     }
 

@@ -133,8 +133,8 @@ impl Plans {
         }
     }
 
-    /// Each plan with the numbers of the changes that may concern it, in order. Nearly all changes concern none.
-    pub fn sift(&self, views: &Views, changes: &[&Change]) -> Vec<(PlanId, usize)> {
+    /// The number of each change with each plan that it may concern, in order. Nearly all changes concern none.
+    pub fn sift(&self, views: &Views, changes: &[&Change]) -> Vec<(usize, PlanId)> {
         let mut tables: Vec<TableId> = changes.iter().map(|change| change.table).collect();
         tables.sort_unstable();
         tables.dedup();
@@ -142,11 +142,11 @@ impl Plans {
         for table in tables {
             for (by, plans) in self.by_key.get(&table).into_iter().flatten() {
                 each_key(changes, table, by, |number, key| {
-                    found.extend(plans.get(key).map(|plan| (plan, number)))
+                    found.extend(plans.get(key).map(|plan| (number, plan)))
                 });
             }
             for &id in self.by_table.get(&table).into_iter().flatten() {
-                found.extend(self.sift_for(views, id, changes).into_iter().map(|number| (id, number)));
+                found.extend(self.sift_for(views, id, changes).into_iter().map(|number| (number, id)));
             }
         }
         found.sort_unstable();

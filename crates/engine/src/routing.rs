@@ -13,16 +13,23 @@ use sv_model::{Change, Cursor, Group, Key, Row, Transaction};
 use sv_query::{Keys, Params, Plan};
 
 use crate::budget::{Budget, cheapest_of};
-use crate::bundle::{Bundle, Meter};
+use crate::bundle::Bundle;
 use crate::event::{Candidate, Spread};
 use crate::ids::{Map, PathId, Set, SubscriptionId, ViewId};
 use crate::index::Index;
+use crate::meter::Meter;
 use crate::plan::{SharedPlan, groups_in};
 use crate::reach::{Reach, ViewKey, constants};
 use crate::views::{View, Views};
 
 /// A change that has more candidates than this gives them a [`Spread`].
 const MANY_CANDIDATES: usize = 16;
+/// Beyond this many candidates for a change, only the first of each format is offered to later plans.
+const MOST_MADE: usize = 32;
+
+/// The candidates that plans have made for one change.
+#[derive(Default)]
+pub struct Made<'a>(SmallVec<[(&'a Plan, Arc<Candidate>); 4]>);
 
 /// Some of a plan's subscriptions, indexed by their constants. This is all that a subscription adds to routing.
 pub struct Subscribers {
@@ -168,22 +175,40 @@ impl<'a> Router<'a> {
         groups
     }
 
-    /// The candidates for one change in the log. They copy its rows, which would keep the whole batch in memory.
+    /// The candidates for one change in the log. They share all that they can with those that are `made` already.
     pub fn candidates(
         self,
         of: &Transaction,
         change: &Change,
-    ) -> impl Iterator<Item = Arc<Candidate>> + use<> {
-        let (position, xid) = (of.position, of.xid);
-        let [old, new] = [&change.old, &change.new].map(|row| row.as_ref().map(Row::detached));
-        let primary_key =
-            self.plan.plan.table.primary_key_of(change.rows().next().expect("a change has a row"));
-        let groups = self.access_groups(change.rows());
-        let spread = self.spread([&old, &new], groups.len());
-        groups.into_iter().map(move |group| {
-            let at = Cursor { position, group, primary_key: primary_key.clone() };
-            Arc::new(Candidate::changed(at, xid, old.clone(), new.clone()).with_spread(spread.clone()))
-        })
+        made: &mut Made<'a>,
+    ) -> SmallVec<[Arc<Candidate>; 2]> {
+        let (plan, groups) = (&*self.plan.plan, self.access_groups(change.rows()));
+        let spread = self.spread([&change.old, &change.new], groups.len());
+        let candidate = |group: Group| {
+            let mut alike = made.0.iter().filter(|(other, _)| other.format == plan.format).peekable();
+            let first_alike = alike.peek().map(|(_, first)| first);
+            let is_same = |(other, it): &&(&Plan, Arc<Candidate>)| {
+                spread.is_none() && it.spread.is_none() && it.group == group && other.window == plan.window
+            };
+            let new = match (alike.find(is_same), first_alike, made.0.first()) {
+                (Some((_, same)), ..) => return same.clone(),
+                (_, Some(alike), _) => alike.copy(group, true),
+                (.., Some((_, first))) => first.copy(group, false),
+                // It copies the rows, which would keep the whole batch in memory.
+                _ => {
+                    let [old, new] = [&change.old, &change.new].map(|row| row.as_ref().map(Row::detached));
+                    let row = change.rows().next().expect("a change has a row");
+                    let primary_key = plan.table.primary_key_of(row);
+                    Candidate::changed(Cursor { position: of.position, group, primary_key }, of.xid, old, new)
+                }
+            };
+            let new = Arc::new(new.with_spread(spread.clone()));
+            if first_alike.is_none() || spread.is_none() && made.0.len() < MOST_MADE {
+                made.0.push((plan, new.clone()));
+            }
+            new
+        };
+        groups.into_iter().map(candidate).collect()
     }
 
     /// What the candidates of a change are to share, if they are many.

@@ -28,6 +28,8 @@ pub struct Plan {
     pub digest: Digest,
     /// Covers all that `digest` does except the access paths. For one query, equal versions mean equal rows.
     pub version: Digest,
+    /// Covers all that decides how a row is sent: the table, the columns with their names, and the replica mode.
+    pub format: Digest,
     /// The last position at which anything that the plan depends on changed. It cannot be evaluated at an
     /// earlier one.
     pub since: Position,
@@ -62,6 +64,7 @@ impl Plan {
             replica,
             selects,
             uses_collation_report,
+            format: _,
             table: _,
             tables: _,
             dependencies: _,

@@ -15,9 +15,10 @@ use sv_model::{Key, Position, SortKey};
 use sv_query::Keys;
 
 use super::barriers::reached_among;
-use crate::bundle::{Bundle, Charge, Meter};
+use crate::bundle::Bundle;
 use crate::context::Context;
 use crate::ids::{Map, PathId, PlanId, SubscriptionId};
+use crate::meter::{Charge, Meter};
 use crate::probe::Reader;
 use crate::progress::Span;
 use crate::reach::ViewKey;

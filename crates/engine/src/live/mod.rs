@@ -26,16 +26,17 @@ use sv_model::{Batch, Position, Priority};
 
 pub use self::deliveries::Deliveries;
 use crate::budget::Budget;
-use crate::bundle::Meter;
 use crate::context::Context;
 use crate::event::Candidate;
 use crate::ids::{MoveId, PlanId, Set};
 use crate::loads::Asker;
+use crate::meter::{HeldRows, Meter};
 use crate::moved_rows::{MovedRows, Writes};
 use crate::moves::{Failures, Locator};
 use crate::progress::{Progress, Span};
 use crate::reach::{Reach, ViewKey};
 use crate::reads::Answer;
+use crate::routing::Made;
 use crate::scheduler::{Job, Task};
 
 /// The views that one span changes are divided among at most this many reads. With a read for each view, a large
@@ -51,7 +52,7 @@ const CONCURRENT_GROUPS: usize = 32_000;
 struct Unlocated {
     span: Span,
     /// The changed rows that concern somebody.
-    changes: Vec<Arc<Candidate>>,
+    changes: HeldRows,
     /// The views whose readers wait for it. Each has a barrier at `span.after`.
     views: BTreeSet<ViewKey>,
     /// Views to hydrate, besides those that the changed views lead to.
@@ -60,13 +61,12 @@ struct Unlocated {
     has_waited: bool,
     /// The tick at which it first asked for views to be loaded.
     loading_since: Option<u64>,
-    bytes: usize,
 }
 
 impl Unlocated {
-    fn new(span: Span, has_waited: bool) -> Unlocated {
-        let (changes, views, to_hydrate, loading_since, bytes) = Default::default();
-        Unlocated { span, changes, views, to_hydrate, has_waited, loading_since, bytes }
+    fn new(span: Span, has_waited: bool, meter: &Meter) -> Unlocated {
+        let (views, to_hydrate, loading_since) = Default::default();
+        Unlocated { span, changes: meter.hold([]), views, to_hydrate, has_waited, loading_since }
     }
 
     fn hold_back(&mut self, deliveries: &mut Deliveries, views: impl IntoIterator<Item = ViewKey>) {
@@ -79,15 +79,9 @@ impl Unlocated {
 }
 
 /// The parts of a large transaction that have arrived, as far as they concern anybody.
-#[derive(Default)]
 struct Uncommitted {
-    changes: Vec<Arc<Candidate>>,
+    changes: HeldRows,
     views: BTreeSet<ViewKey>,
-    bytes: usize,
-}
-
-fn bytes_of(changes: &[Arc<Candidate>]) -> usize {
-    changes.iter().map(|change| change.bytes()).sum()
 }
 
 /// It exists only while the plan has work in hand.
@@ -110,11 +104,11 @@ pub struct Pipeline {
 }
 
 impl Pipeline {
-    pub fn new(plan: PlanId) -> Pipeline {
-        let (uncommitted, unlocated, batches, moves, locked, awaits_move, meter) = Default::default();
+    pub fn new(plan: PlanId, meter: Meter) -> Pipeline {
+        let (unlocated, batches, moves, locked, awaits_move) = Default::default();
         Pipeline {
             plan,
-            uncommitted,
+            uncommitted: Uncommitted { changes: meter.hold([]), views: BTreeSet::new() },
             unlocated,
             batches,
             moves,
@@ -137,14 +131,17 @@ impl Pipeline {
         !self.is_waiting() && self.moves.is_empty() && self.deliveries.is_idle()
     }
 
+    /// Its memory, as if it shared nothing with other plans.
     pub fn bytes(&self) -> usize {
-        let waiting =
-            self.unlocated.iter().map(|it| it.bytes).chain(self.batches.iter().map(|(_, bytes)| *bytes));
-        let moving = self.moves.values().map(|(_, rows)| rows.bytes());
-        self.uncommitted.bytes
-            + waiting.chain(moving).sum::<usize>()
-            + self.meter.bytes()
-            + self.deliveries.bytes()
+        self.meter.bytes() + self.batch_bytes() + self.unshared_bytes()
+    }
+
+    pub fn batch_bytes(&self) -> usize {
+        self.batches.iter().map(|(_, bytes)| bytes).sum()
+    }
+
+    pub fn unshared_bytes(&self) -> usize {
+        self.moves.values().map(|(_, rows)| rows.bytes()).sum::<usize>() + self.deliveries.bytes()
     }
 
     fn asker(&self, job: Job) -> Asker {
@@ -167,11 +164,10 @@ impl Pipeline {
         }
         let is_first = self.unlocated.is_empty();
         if self.unlocated.len() < 2 {
-            self.unlocated.push_back(Unlocated::new(span, !is_first));
+            self.unlocated.push_back(Unlocated::new(span, !is_first, &self.meter));
         }
         let last = self.unlocated.back_mut().expect("there is one");
         last.span.through = span.through;
-        last.bytes += bytes_of(&changes);
         last.hold_back(&mut self.deliveries, views);
         self.route_changed(context, span, &changes);
         self.unlocated.back_mut().expect("there is one").changes.extend(changes);
@@ -193,22 +189,20 @@ impl Pipeline {
         views: Vec<ViewKey>,
     ) -> (Vec<Arc<Candidate>>, Vec<ViewKey>) {
         let later = changes.split_off(changes.partition_point(|change| change.position <= span.through));
-        let mut whole = if span.after < span.through {
-            std::mem::take(&mut self.uncommitted)
-        } else {
-            Uncommitted::default()
+        let (mut whole, mut changed_views) = match span.after < span.through {
+            true => (self.uncommitted.changes.take(), std::mem::take(&mut self.uncommitted.views)),
+            false => Default::default(),
         };
         if !context.mark.is_whole() {
-            self.uncommitted.bytes += bytes_of(&later);
             self.uncommitted.changes.extend(later);
             self.uncommitted.views.extend(views.iter().cloned());
         }
-        whole.changes.extend(changes);
-        whole.views.extend(views.into_iter().filter(|_| span.after < span.through));
+        whole.extend(changes);
+        changed_views.extend(views.into_iter().filter(|_| span.after < span.through));
         let (router, is_awaiting) =
             (context.router(self.plan), |id| context.subscriptions.awaiting(id, span.through).is_some());
         let is_read = |(path, key): &ViewKey| router.any_reader((*path, key), is_awaiting);
-        (whole.changes, whole.views.into_iter().filter(is_read).collect())
+        (whole, changed_views.into_iter().filter(is_read).collect())
     }
 
     fn route_changed(&mut self, context: &mut Context, span: Span, changes: &[Arc<Candidate>]) {
@@ -224,6 +218,7 @@ impl Pipeline {
             self.unlocated.push_back(Unlocated::new(
                 Span { after: context.frontier(), through: context.frontier() },
                 true,
+                &self.meter,
             ));
             context.scheduler.wake(self.asker(Job::Locate).task);
         }
@@ -312,8 +307,12 @@ impl Pipeline {
         let (of, changes): (Vec<_>, Vec<_>) =
             transactions.flat_map(|it| it.changes.iter().map(move |change| (it, change))).unzip();
         let sifted = context.plans.sift_for(&context.views, self.plan, &changes).into_iter();
-        let sifted: Vec<_> =
-            sifted.flat_map(|at| context.router(self.plan).candidates(of[at], changes[at])).collect();
+        let router = context.router(self.plan);
+        let sifted = sifted.flat_map(|at| router.candidates(of[at], changes[at], &mut Made::default()));
+        // A spread may have more groups now.
+        let known =
+            Set::from_iter(first.changes.iter().filter(|it| it.spread.is_none()).map(|it| it.order()));
+        let sifted = Vec::from_iter(sifted.filter(|it| it.spread.is_some() || !known.contains(&it.order())));
         first.changes.extend(sifted);
         self.route_changed(context, first.span, &first.changes);
     }
@@ -441,9 +440,8 @@ impl Pipeline {
         }
         let largest = self.moves.iter().map(|(id, (_, rows))| (rows.bytes(), id)).max();
         let quarter = self.bytes() / 4;
-        if self.uncommitted.bytes > quarter {
-            let changes = std::mem::take(&mut self.uncommitted.changes);
-            self.uncommitted.bytes = 0;
+        if self.uncommitted.changes.bytes() > quarter {
+            let changes = self.uncommitted.changes.take();
             // Routing can miss those who are waiting for views.
             self.abandon_unlocated(context, CAUSE);
             let posts = context.router(self.plan).route(&changes, None, &self.meter);

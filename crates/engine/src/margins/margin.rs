@@ -18,7 +18,7 @@ use std::sync::{Arc, LazyLock};
 
 use sv_model::{Key, Position, Row, SortKey};
 
-use crate::bundle::Charge;
+use crate::meter::Charge;
 
 /// A row with its keys. All the margins of a plan share it.
 pub struct SortedRow {

@@ -14,10 +14,10 @@ use sv_model::{ArrangementId, Cursor, Group, Key, Position, Row, SortKey, Xid};
 
 use self::margin::{Margin, SortedRow};
 use self::pages::Pages;
-use crate::bundle::Meter;
 use crate::event::{Candidate, Event, Operation};
 use crate::ids::{Map, PlanId, SubscriptionId};
 use crate::key_map::KeyMap;
+use crate::meter::Meter;
 
 /// If memory allows, a window caches all its own rows, and beyond the fence half as many but at least these.
 const FEWEST_ROWS_OUTSIDE: usize = 32;

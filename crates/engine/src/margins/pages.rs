@@ -8,10 +8,10 @@ use std::sync::{Arc, OnceLock};
 use slotmap::SlotMap;
 use sv_model::{ArrangementId, EvalError, Group, Key, OrderedRange, Page, Position, Row, SortKey};
 
-use crate::bundle::{Charge, Meter};
 use crate::ids::{FamilyId, Map, PageId, PlanId};
 use crate::interface::ReadRequest;
 use crate::listing::Listing;
+use crate::meter::{Charge, Meter};
 use crate::scheduler::{Job, Task};
 
 /// Some of the groups that a subscription reads.

@@ -334,8 +334,7 @@ fn known_issue_a_resume_waits_while_its_cohort_s_read_queues_for_a_lock() {
 }
 
 #[test]
-#[should_panic(expected = "has to catch up")]
-fn known_issue_each_plan_is_charged_for_the_rows_that_they_share() {
+fn plans_are_charged_once_for_the_rows_that_they_share() {
     // Whether the readers of these filters are all still live after one transaction.
     let stay_live = |filters: &[&str]| {
         let mut node = Node::new(Database::new(&TABLES), Limits { buffer_bytes: 1 << 20, ..LIMITS });
