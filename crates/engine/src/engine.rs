@@ -139,6 +139,11 @@ impl Engine {
         self.pipelines.position_of(&self.context, id)
     }
 
+    /// Whether the subscription has this very plan, and these constants.
+    pub fn runs(&self, id: SubscriptionId, plan: &Plan, params: &Params) -> bool {
+        self.context.reader(id).is_some_and(|it| it.plan.plan.is_same_as(plan) && it.params == params)
+    }
+
     /// How many rows a subscription's access paths are expected to find.
     pub fn expected_rows(&self, id: SubscriptionId) -> Option<u64> {
         self.context.reader(id).map(|reader| reader.plan.plan.expected_rows(reader.params))

@@ -77,12 +77,11 @@ pub fn identity(epoch: Epoch, catalog: &Catalog, query: u64, plan: &Plan) -> Ide
 /// Why a change of the catalog ends all of a plan's subscriptions, if it does.
 ///
 /// If a new incarnation includes all that has been `applied`, views and windows are as right as the rows that clients
-/// keep. Only the way that the source sorts can have changed without the log's saying so.
+/// keep. The source may sort in another way now, but a plan keeps its own orders, and shares nothing with one that has
+/// others. The driver decides whether it still answers its clients' query.
 pub fn plan_ending(plan: &Plan, before: &Catalog, after: &Catalog, applied: Position) -> Option<Ending> {
     let former = before.lineage.current();
-    if former != after.lineage.current()
-        && (plan.uses_collation_report || !after.lineage.includes(former, applied))
-    {
+    if former != after.lineage.current() && !after.lineage.includes(former, applied) {
         Some(Ending::NewIncarnation)
     } else if plan.may_lose_a_name(before, after) {
         Some(Ending::NameMayHaveChanged)

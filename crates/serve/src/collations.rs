@@ -1,9 +1,10 @@
 //! The orders of text that this node can use. Each is found out when a query first needs it: the source reports how it
 //! sorts, and the node looks for a library that sorts alike.
 //!
-//! Postgres changes its libraries only by restarting, which begins an incarnation and ends every plan that used a
-//! report. So a report is kept for one incarnation, and never has to be checked again. A plan's version includes its
-//! orders, so if the next incarnation sorts differently, exactly the clients that order text refetch.
+//! Postgres changes its libraries only by restarting, which begins an incarnation. So a report is kept for one
+//! incarnation, and never has to be checked again. A subscription that used one is given no client in the next, unless
+//! the new reports lead to the very same plan and constants. A plan's version includes its orders, so if the next
+//! incarnation sorts differently, exactly the clients that order text refetch.
 
 use std::sync::Arc;
 

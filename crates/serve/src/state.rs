@@ -56,6 +56,8 @@ struct Entry {
     last_delivery: Option<Instant>,
     /// Whether live delivery has given up on it, and it has not caught up since.
     has_fallen_behind: bool,
+    /// Whether it relies on how a former incarnation sorted text. No client finds it until its query is planned again.
+    is_unproved: bool,
     scanned_tables: Box<[TableName]>,
 }
 
@@ -168,7 +170,10 @@ impl State {
         let lineage = &self.engine.catalog().lineage;
         // This comes before the effects, so that no client is given a new incarnation's change under its old handle.
         if lineage.current() != former {
-            self.subscriptions.values_mut().for_each(|it| it.shared = it.shared.hand_over(lineage.clone()));
+            for entry in self.subscriptions.values_mut() {
+                entry.shared = entry.shared.hand_over(lineage.clone());
+                entry.is_unproved = entry.shared.plan.uses_collation_report;
+            }
         }
         effects.into_iter().for_each(|effect| self.carry_out(effect, now, None));
     }
@@ -188,8 +193,8 @@ impl State {
     }
 
     pub fn find(&self, name: Digest, is_wanted: impl Fn(&Shared) -> bool) -> Option<Arc<Shared>> {
-        let mut named = self.by_name.get(&name)?.iter().map(|id| &self.subscriptions[*id].shared);
-        named.find(|shared| is_wanted(shared)).cloned()
+        let mut named = self.by_name.get(&name)?.iter().map(|id| &self.subscriptions[*id]);
+        named.find(|it| !it.is_unproved && is_wanted(&it.shared)).map(|it| it.shared.clone())
     }
 
     pub fn subscribe(
@@ -203,6 +208,10 @@ impl State {
             plan.holds_in(self.engine.catalog()),
             "the plan is of this catalog, and uses no omitted column"
         );
+        for id in self.by_name.get(&name).into_iter().flatten() {
+            let is_unproved = &mut self.subscriptions[*id].is_unproved;
+            *is_unproved = *is_unproved && !self.engine.runs(*id, &plan, &params);
+        }
         let paths = plan.paths_hash(&params);
         if let Some(shared) = self.find(name, |shared| shared.paths == paths) {
             return Ok(shared);
@@ -235,6 +244,7 @@ impl State {
                 idle_since: None,
                 last_delivery: None,
                 has_fallen_behind: false,
+                is_unproved: false,
                 scanned_tables,
             },
         );

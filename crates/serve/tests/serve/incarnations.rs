@@ -76,17 +76,30 @@ async fn a_node_that_is_past_the_end_of_the_incarnation_keeps_nothing() {
     assert_eq!(serve.status().subscriptions, 0);
 }
 
-/// The source may sort in another way now, and the node does not wait to be told that it does not.
+fn ordering_text() -> String {
+    format!("{} AND 'a' COLLATE \"ucs_basic\" < 'b'", visible_to(1))
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "its views were loaded again")]
-async fn known_issue_a_shape_that_orders_text_is_rebuilt_after_a_promotion() {
+async fn a_shape_that_orders_text_is_kept_if_the_new_primary_sorts_alike() {
     let world = kestrel();
     let serve = world.serve(Config::default()).await;
-    let filter = format!("{} AND 'a' COLLATE \"ucs_basic\" < 'b'", visible_to(1));
-    let _feed = live(&serve, &filter).await;
+    let _feed = live(&serve, &ordering_text()).await;
     world.0.lock().reads = 0;
     world.0.lock().begin_incarnation(NEXT);
     sleep(SECOND).await;
-    live(&serve, &filter).await;
+    live(&serve, &ordering_text()).await;
     assert_eq!(world.0.lock().reads, 0, "its views were loaded again");
+    assert_eq!(serve.status().subscriptions, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_client_is_given_the_order_of_the_former_primary() {
+    let world = kestrel();
+    let serve = world.serve(Config::default()).await;
+    let _feed = live(&serve, &ordering_text()).await;
+    world.0.lock().locale = Some("xx_XX.UTF-8");
+    world.0.lock().begin_incarnation(NEXT);
+    sleep(SECOND).await;
+    assert!(serve.subscribe(&shape("tasks", &ordering_text())).await.is_err());
 }

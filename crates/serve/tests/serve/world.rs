@@ -32,6 +32,8 @@ pub struct Inner {
     pub reads: usize,
     pub move_reads: usize,
     pub store_is_away: bool,
+    /// The locale of every collation, unless that is `C`.
+    pub locale: Option<&'static str>,
     /// The rows of a group are refused if it has more than this many now.
     pub most_group_rows: Option<usize>,
     pub new_arrangements_lack_history: bool,
@@ -252,7 +254,8 @@ impl Ingest for World {
 
     async fn collation(&self, _: SourceHistory, _: CollationId) -> Result<CollationReport, IngestError> {
         let (rules, version, sample_order) = Default::default();
-        Ok(CollationReport { collation: Collation::libc("C"), rules, version, sample_order })
+        let collation = Collation::libc(self.0.lock().locale.unwrap_or("C"));
+        Ok(CollationReport { collation, rules, version, sample_order })
     }
 
     async fn head(&self) -> Result<Position, IngestError> {
