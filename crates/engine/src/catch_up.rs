@@ -205,17 +205,27 @@ impl CatchUps {
         };
         let is_divided = pipelines.meet_lock(context, task);
         for waiter in waiters {
+            let may_be_bystander = matches!(task.job, Job::Load(id)
+                if context.loads.get_mut(id).is_some_and(|load| load.may_hold_up(waiter)));
             match waiter.job {
                 // It finds out which of the parts it needs.
                 Job::CatchUp(_) if is_divided => {
                     context.loads.leave(waiter);
                     context.scheduler.wake(waiter);
                 }
+                // There is no room for more parts, so it finds out by reading its own views.
+                Job::CatchUp(id)
+                    if may_be_bystander && self.running.get(id).is_some_and(|(it, _)| !it.needs_lock) =>
+                {
+                    context.leave_loads(waiter);
+                    context.loads.set_apart(waiter);
+                    context.scheduler.wake(waiter);
+                }
                 Job::CatchUp(id) => _ = self.divide(context, id),
                 _ => {}
             }
         }
-        is_divided
+        is_divided || !context.reads.is_reading(task)
     }
 
     /// Divides a cohort that has met a locked table, since some of its members may not need it. One of a single
@@ -251,6 +261,7 @@ impl CatchUps {
     ) {
         let Some((class, cohort)) = self.running.remove(id) else { return };
         context.cancel_read(cohort.task());
+        context.leave_loads(cohort.task());
         self.queues.get_mut(&class.queue()).expect("the cohort came from it").pages -= cohort.pages();
         let waiting = self.waiting.entry(class).or_default();
         waiting.newest.take_if(|(newest, _)| *newest == id);

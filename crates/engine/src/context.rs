@@ -151,6 +151,13 @@ impl Context {
         loads.end(views, id, is_complete).into_iter().for_each(|waiter| scheduler.wake(waiter));
     }
 
+    /// Makes a task wait for no load, and ends the loads that are then trying a locked table for nobody.
+    pub fn leave_loads(&mut self, task: Task) {
+        for (task, id) in self.loads.leave(task) {
+            self.end_load(task, id, false);
+        }
+    }
+
     /// Asks the store for a page. The task is woken when it has come.
     pub fn read(&mut self, task: Task, request: ReadRequest) {
         self.effects.push(self.reads.start(task, request, self.now));

@@ -16,6 +16,7 @@
 //! | | |
 //! |---|---|
 //! | `progress`, `event`, `interface` | The order of a stream, its events, and the engine's inputs and effects. |
+//! | `meter` | The memory of the rows that are in hand. |
 //! | `views`, `probe` | Subqueries are answered from shared, multi-version views. |
 //! | `reach`, `routing`, `plans` | The walk from subscriptions to views, and back from rows to subscriptions. |
 //! | `flips`, `moves`, `moved_rows` | The rows that a change to a view may have moved. |

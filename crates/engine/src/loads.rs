@@ -8,7 +8,7 @@ use std::sync::Arc;
 use slotmap::SlotMap;
 use sv_model::{Cursor, Group, Item, Position, Priority, Want};
 
-use crate::ids::{LoadId, Map, SubscriptionId, ViewId};
+use crate::ids::{LoadId, Map, Set, SubscriptionId, ViewId};
 use crate::interface::{Limits, ReadRequest, Reason};
 use crate::plan::SharedPlan;
 use crate::progress::Span;
@@ -90,6 +90,21 @@ impl Load {
         matches!(self.lack, Lack::Rows { .. })
     }
 
+    /// Whether the task may be waiting for a lock only because of views that it does not need.
+    pub fn may_hold_up(&self, task: Task) -> bool {
+        self.can_be_divided() && self.asker.task != task
+    }
+
+    fn can_be_divided(&self) -> bool {
+        self.is_of_rows() && !self.has_page && self.groups.len() > 1
+    }
+
+    /// Leaves a view to another load. Its own read goes on as it is.
+    fn give_up(&mut self, group: &Group, view: ViewId) {
+        let place = self.groups.binary_search(group).expect("it is loading the view");
+        self.views[place].retain(|other| *other != view);
+    }
+
     pub fn view_count(&self) -> usize {
         self.views.iter().map(Vec::len).sum()
     }
@@ -147,6 +162,8 @@ pub struct Loads {
     by_view: Map<(ViewId, bool), LoadId>,
     /// How many loads each task is waiting for.
     awaited: Map<Task, usize>,
+    /// The tasks that will next take their views away from loads that have met a lock.
+    apart: Set<Task>,
 }
 
 impl Loads {
@@ -179,7 +196,7 @@ impl Loads {
         let history =
             Span { after: from, through: missing.clone().map(|(_, view)| view.since).max().unwrap_or(from) };
         let mut wanted = BTreeMap::<Lack, BTreeMap<Group, BTreeSet<ViewId>>>::new();
-        let mut hastened = Vec::new();
+        let (mut hastened, is_apart) = (Vec::new(), self.apart.remove(&asker.task));
         for (id, view) in missing {
             let rows = (!view.is_loaded).then_some(Lack::Rows { at: view.began });
             for lack in rows.into_iter().chain((view.since > from).then_some(Lack::History(history))) {
@@ -187,7 +204,12 @@ impl Loads {
                 // A live client must not wait for a day of history that a resuming client is reading.
                 let is_as_urgent =
                     |load: &LoadId| is_of_rows || self.loads[*load].asker.priority <= asker.priority;
-                match self.by_view.get(&(id, is_of_rows)).copied().filter(is_as_urgent) {
+                let mut shared = self.by_view.get(&(id, is_of_rows)).copied().filter(is_as_urgent);
+                let is_stuck = |load: &Load| load.has_met_lock && load.can_be_divided();
+                if let Some(load) = shared.take_if(|load| is_apart && is_stuck(&self.loads[*load])) {
+                    self.loads[load].give_up(&views.group_of(view), id);
+                }
+                match shared {
                     Some(id) => {
                         self.wait_for(id, asker.task);
                         let load = &mut self.loads[id];
@@ -231,7 +253,7 @@ impl Loads {
         let load = &mut self.loads[id];
         load.has_met_lock = true;
         let is_shared = load.waiters.iter().any(|task| matches!(task.job, Job::Locate | Job::CatchUp(_)));
-        if !has_room || !is_shared || !load.is_of_rows() || load.has_page || load.groups.len() == 1 {
+        if !has_room || !is_shared || !load.can_be_divided() {
             return None;
         }
         let (share, mut others) = (load.groups.len().div_ceil(PARTS), Vec::new());
@@ -246,8 +268,14 @@ impl Loads {
         Some(reads)
     }
 
+    /// Has a task that waits for no load read its own views next time, if those who are reading them have met a lock.
+    pub fn set_apart(&mut self, task: Task) {
+        self.apart.insert(task);
+    }
+
     /// Makes a task wait for no load. Returns the loads that are then trying a locked table for nobody.
     pub fn leave(&mut self, task: Task) -> Vec<(Task, LoadId)> {
+        self.apart.remove(&task);
         if self.awaited.remove(&task).is_none() {
             return Vec::new();
         }

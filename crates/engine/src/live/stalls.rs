@@ -80,9 +80,7 @@ impl Pipeline {
         let unread = Vec::from_iter(first.views.extract_if(.., |view| !is_read(context, view)));
         first.to_hydrate.retain(|view| first.views.contains(view));
         self.deliveries.lift(context, &unread, first.span.after);
-        for (task, id) in context.loads.leave(self.asker(Job::Locate).task) {
-            context.end_load(task, id, false);
-        }
+        context.leave_loads(self.asker(Job::Locate).task);
         !unread.is_empty()
     }
 

@@ -1,8 +1,12 @@
 //! Only those who need a thing wait for it.
 
+use std::collections::BTreeSet;
+use std::ptr;
 use std::time::Duration;
 
-use sv_engine::{Effect, Input, Limits, Progress, ReadFailure, ReadRequest, RequestId, SubscriptionId};
+use sv_engine::{
+    Candidate, Effect, Event, Input, Limits, Progress, ReadFailure, ReadRequest, RequestId, SubscriptionId,
+};
 use sv_model::{Group, Position, Priority, TableId, Want};
 
 use crate::database::{Database, Write};
@@ -297,8 +301,7 @@ fn windows_that_wait_for_a_lock_leave_pages_for_others() {
 }
 
 #[test]
-#[should_panic(expected = "waits for the lock")]
-fn known_issue_a_resume_waits_for_a_lock_once_no_more_loads_may_be_divided() {
+fn a_resume_does_not_wait_for_a_lock_though_no_more_loads_may_be_divided() {
     let (mut node, _) = users(1);
     commit(&mut node, (0..2000).map(|team| row(2, 10 + team, [UNREAD + team, 0])));
     run_under_lock(&mut node, 1, 3);
@@ -310,6 +313,33 @@ fn known_issue_a_resume_waits_for_a_lock_once_no_more_loads_may_be_divided() {
     assert!(answer_to(&node, requests[1]).is_some(), "the second user waits for the lock");
 }
 
+/// The resumes share a team that the store has, and for which a live user is waiting in a part with locked teams.
+#[test]
+fn a_resume_takes_its_views_out_of_a_load_that_is_stuck_and_the_reads_stay_bounded() {
+    let (mut node, _) = users(1);
+    commit(&mut node, (UNREAD..5000).chain([500]).map(|team| row(2, team, [team, 0])));
+    run_under_lock(&mut node, 1, 3);
+    let from = node.engine.mark().frontier();
+    let teams = |user: i64| [500, if user % 2 == 0 { 501 } else { UNREAD + user }];
+    let joins = |user: i64| teams(user).map(|team| row(2, 10_000 * user + team, [team, user]));
+    commit(&mut node, (1..=600).flat_map(joins));
+    let users = Vec::from_iter((1..=600).map(|user| node.subscribe("tasks", &visible(user))));
+    let requests = resume_all(&mut node, &users, from);
+    for _ in 0..5 {
+        node.now += Duration::from_millis(60);
+        run_under_lock(&mut node, 1, 1);
+        assert!(node.reads.len() < 450, "{} reads keep trying the table", node.reads.len());
+    }
+    let answers = |node: &Node| Vec::from_iter(requests.iter().map(|id| answer_to(node, *id)));
+    assert_eq!(answers(&node), Vec::from_iter((1..=600).map(|user| (user % 2 == 0).then_some(2))));
+    node.settle();
+    assert_eq!(
+        answers(&node),
+        Vec::from_iter((1..=600).map(|user| Some(if user % 2 == 0 || user < 300 { 2 } else { 1 })))
+    );
+}
+
+/// A store does that only if it has not lately seen the table locked.
 #[test]
 #[should_panic(expected = "waits for the lock")]
 fn known_issue_a_resume_waits_while_its_cohort_s_read_queues_for_a_lock() {
@@ -347,4 +377,25 @@ fn plans_are_charged_once_for_the_rows_that_they_share() {
     let filters = filters.map(|more| format!("project = 1{more}"));
     assert!(stay_live(&[&filters[0]]), "the rows do not fit even once");
     assert!(stay_live(&filters.each_ref().map(String::as_str)), "somebody has to catch up");
+}
+
+#[test]
+fn a_change_is_kept_and_encoded_once_for_all_plans_and_counts_until_the_last_has_it() {
+    let mut node = node_with([row(1, 0, [0, 1]), row(2, 0, [0, 0])].into_iter());
+    let filters = ["project = 1".into(), "assignee = 1".into(), "id >= 0".into(), visible(0)];
+    let readers = filters.map(|filter: String| follow(&mut node, &filter));
+    // The last reader waits for a move.
+    commit(&mut node, (0..100).map(|id| row(0, id, [1, 1])).chain([row(1, 1, [0, 2])]));
+    node.work_until_idle();
+    assert_eq!(readers.map(|reader| events_of(&node, reader)), [100, 100, 100, 0]);
+    assert!(node.engine.buffered_bytes() > 100 * size_of::<Candidate>());
+    node.settle();
+    assert_eq!(node.engine.buffered_bytes(), 0);
+    let events = node.effects.iter().flat_map(|effect| match effect {
+        Effect::Deliver { events, .. } => &events[..],
+        _ => &[],
+    });
+    let places =
+        |it: &Event| (it.candidate.after.as_ref().unwrap().encoded().as_ptr(), ptr::from_ref(it.encoded()));
+    assert_eq!((events.clone().count(), BTreeSet::from_iter(events.map(places)).len()), (400, 100));
 }

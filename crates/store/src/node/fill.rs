@@ -59,7 +59,9 @@ async fn carry_out(
     let request = |part| async {
         let mut intake = Intake::begin(&session.replica, fill.arrangement, part)?;
         intake.accepted_bytes = fill.accepted_bytes.clone();
-        fill_from_source(session, fill.priority, intake).await
+        let table = intake.arrangement.table;
+        let outcome = fill_from_source(session, fill.priority, intake).await;
+        outcome.inspect_err(|error| session.fills.note_answer(table, Some(error)))
     };
     stream::iter(Vec::from_iter(parts.map(<[Group]>::to_vec)))
         .map(Ok)
@@ -84,7 +86,9 @@ async fn fill_from_source(
     let silent = |_| Outage::Source("the database did not answer".into());
     let mut parts = timeout(SOURCE_TIMEOUT, session.context.ingest.fill(request)).await.map_err(silent)??;
     while let Some(part) = timeout(SOURCE_TIMEOUT, parts.next()).await.map_err(silent)? {
-        match part? {
+        let part = part?;
+        session.fills.note_answer(intake.arrangement.table, None);
+        match part {
             FillPart::Rows(rows) => intake = session.take_rows(intake, rows).await?,
             FillPart::End { visible_through, watermark } => {
                 drop(parts);

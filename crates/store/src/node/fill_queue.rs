@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
-use sv_model::{ArrangementId, Catalog, Group};
+use sv_model::{ArrangementId, Catalog, Group, TableId};
 use sv_ports::{Outage, Priority, StoreError, watch};
 use tokio::sync::Notify;
 use tokio::task::yield_now;
@@ -29,6 +29,8 @@ const PATIENCE: Duration = Duration::from_millis(250);
 /// bytes. The readers of one storm want the same groups, so they go on sharing one fill.
 const LARGE_FILL_RATIO: usize = 8;
 const LARGE_FILL_BYTES: u64 = 4 << 20;
+/// For this long after a fill has met a lock, the source may let another queue for it, which can take seconds.
+const LOCK_MEMORY: Duration = Duration::from_secs(12);
 
 #[derive(Default)]
 pub struct FillQueue {
@@ -45,6 +47,8 @@ struct QueueState {
     /// For each priority and arrangement, the fill that has not started and that any reader may add groups to.
     open: BTreeMap<(Priority, ArrangementId), Arc<SharedFill>>,
     refused: BTreeMap<Group, Refusal>,
+    /// The tables whose last read at the source met a lock, with the error and its time.
+    locked: BTreeMap<TableId, (StoreError, Instant)>,
 }
 
 struct Refusal {
@@ -143,6 +147,33 @@ impl FillQueue {
             outcome = wait_for_all(&joined, groups) => outcome,
             outcome = overtake, if !doubtful.is_empty() => outcome,
         }
+    }
+
+    /// Returns the error of a lock, once a reader of these groups has waited too long for a table that is known to have
+    /// one. The reader may stand for many clients, and must be told so that those who need nothing from it can go on.
+    pub async fn until_locked(&self, groups: &[Group], catalog: &Catalog) -> StoreError {
+        let arrangements = groups.chunk_by(|a, b| a.arrangement == b.arrangement);
+        let table = |same: &[Group]| Some(catalog.arrangements.get(&same[0].arrangement)?.0.table);
+        let tables = Vec::from_iter(arrangements.filter_map(table));
+        loop {
+            sleep(PATIENCE).await;
+            let locked = &mut self.state.lock().locked;
+            locked.retain(|_, (_, at)| at.elapsed() < LOCK_MEMORY);
+            if let Some((error, _)) = tables.iter().find_map(|table| locked.get(table)) {
+                return error.clone();
+            }
+        }
+    }
+
+    /// Notes what the source has just answered to a read of the table.
+    pub fn note_answer(&self, table: TableId, error: Option<&StoreError>) {
+        let locked = &mut self.state.lock().locked;
+        match error {
+            Some(error @ StoreError::Unavailable(Outage::TableLocked(_))) => {
+                locked.insert(table, (error.clone(), Instant::now()))
+            }
+            _ => locked.remove(&table),
+        };
     }
 
     /// Returns each fill that has some of the groups, and none is one of those that are `shunned`. Adding a million

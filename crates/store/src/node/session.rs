@@ -293,9 +293,16 @@ impl StoreSession {
                 ReadOutcome::Slow => is_long = true,
                 ReadOutcome::Missing(groups) if fills < MAX_FILLS && (may_fill || groups.is_empty()) => {
                     bill.groups.extend_from_slice(&groups);
-                    self.fills.forget_refusals(&self.replica.coverage().catalog);
-                    let filled =
-                        self.unless_overtaken(&read, self.fills.fill(&groups, read.priority, fills > 0));
+                    let catalog = self.replica.coverage().catalog.clone();
+                    self.fills.forget_refusals(&catalog);
+                    let is_urgent = read.priority <= Priority::Resume;
+                    let filled = self.unless_overtaken(&read, async {
+                        tokio::select! {
+                            biased;
+                            outcome = self.fills.fill(&groups, read.priority, fills > 0) => outcome,
+                            error = self.fills.until_locked(&groups, &catalog), if is_urgent => Err(error),
+                        }
+                    });
                     let late = |_| Outage::Source("the rows are still being read from the database".into());
                     timeout_at(deadline, filled).await.map_err(late)??;
                     fills += 1;

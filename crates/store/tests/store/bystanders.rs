@@ -62,6 +62,24 @@ async fn a_small_move_does_not_wait_for_a_large_one_but_the_readers_of_a_storm_s
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reader_is_told_of_the_lock_for_which_its_fill_queues_and_the_fill_goes_on() {
+    let (cluster, _) = alone(Config::default()).await;
+    cluster.database.put(0..10, 3);
+    let read = |values| cluster.read(&[0], rows_of(&cluster, &by_a(values), Priority::Resume));
+    for wait in [Duration::ZERO, SECOND * 2] {
+        cluster.database.state.lock().lock_wait = Some(wait);
+        let outcome = timeout(SECOND / 2, read(3..4)).await.expect("it waits for the lock");
+        assert!(matches!(outcome, Err(StoreError::Unavailable(Outage::TableLocked(_)))));
+    }
+    cluster.database.state.lock().lock_wait = None;
+    sleep(SECOND * 2).await;
+    assert_eq!(cluster.source_reads(), 1);
+    assert_eq!((read(3..4).await.unwrap().len(), cluster.source_reads()), (10, 1));
+    cluster.database.state.lock().fill_delay = SECOND * 2;
+    assert_eq!(read(4..5).await, Ok(Vec::new()), "a slow fill was taken for a locked one");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_whole_table_is_read_once_however_many_come_to_wait_for_it() {
     for priority in [Priority::Move, Priority::Resume, Priority::FirstSync] {
         let (cluster, _) = alone(Config::default()).await;

@@ -122,6 +122,8 @@ pub struct State {
     pub fills: Vec<Vec<Key>>,
     /// The source refuses any fill that has this key.
     pub bad_key: Option<Key>,
+    /// How long a fill queues for a lock before it fails, if the tables are locked.
+    pub lock_wait: Option<Duration>,
     /// The next event of the log takes its readers back to here.
     pub rewind_to: Option<Position>,
     /// The log stops in the middle of the transaction at this position.
@@ -261,6 +263,7 @@ impl Database {
             fill_delay: Duration::from_millis(5),
             fills: Vec::new(),
             bad_key: None,
+            lock_wait: None,
             stall_in: None,
             rewind_to: None,
             random: SmallRng::seed_from_u64(seed),
@@ -410,6 +413,14 @@ impl Log for Database {
 #[async_trait]
 impl Ingest for Database {
     async fn fill(&self, request: FillRequest) -> Result<Fill, IngestError> {
+        let lock_wait = self.state.lock().lock_wait;
+        if let Some(wait) = lock_wait {
+            sleep(wait).await;
+            if self.state.lock().lock_wait.is_some() {
+                let table = TableName { schema: "public".into(), name: "locked".into() };
+                return Err(sv_ports::Outage::TableLocked(table).into());
+            }
+        }
         let (rows, visible_through, delay, cut_short) = {
             let mut state = self.state.lock();
             state.fills.push(request.keys.clone());
