@@ -7,7 +7,7 @@ The disk had nothing to do with it. The late clients read a range of `articles`,
 
 ## Cause
 
-Each update is 5 MB of the log, but every plan is charged for the rows that it has in hand, which came to about 85 MB. The driver heard the log for up to 20 ms and then delivered for 2 ms, and wide rows take almost no time to hear.
+Each update is 5 MB of the log, but every plan was charged for the rows that it had in hand, which came to about 85 MB. The driver heard the log for up to 20 ms and then delivered for 2 ms, and wide rows take almost no time to hear.
 So a second update arrived before the first was delivered, and the node passed `--buffer-bytes`. `sharedview_pulls_forced_total` showed 32 subscriptions with `out_of_memory`. They read the burst from the store, a page at a time.
 
 ## Fix
@@ -17,7 +17,9 @@ The driver stops hearing the log once it has filled an eighth of the buffer in o
 With the same command no subscription ran out of memory, and no reader of `articles` was late. The round still failed, on a machine with three times as much work as cores: three windows that resumed after 20 to 80 s were 3.3 to 4 s late.
 Slow resumes are in the README's known issues.
 
-Plans are still charged separately for rows that they share, so one transaction can pass the bound with far less than that much memory. Its readers then catch up, as after any transaction that is too large.
+Each plan also had its own copy of every changed row, and its own encoding of it in the tails. Now the plans share them (`Router::candidates`). Those that reach the row by the same key and send the same columns have the very same candidate.
+Any other has a candidate of its own, of about 300 bytes, which points to the first one's rows, and to its encoding if the columns are the same. The node counts each thing once, for as long as any plan holds it (`engine/src/meter.rs`).
+The batches that plans keep while views load are counted once too, and messages only by the tails, since they are made after delivery.
 
 ## Cost
 
@@ -26,7 +28,7 @@ The log waits for up to 16 slices, which is about 32 ms of work, for each eighth
 ## Tests
 
 `a_backlog_of_the_log_is_delivered_live_though_all_of_it_would_not_fit_in_the_buffer` in `crates/serve/tests/serve/overload.rs`.
-Expected to fail: `known_issue_each_plan_is_charged_for_the_rows_that_they_share` in `crates/engine/tests/engine/bystanders.rs`.
+`plans_are_charged_once_for_the_rows_that_they_share` and `a_change_is_kept_and_encoded_once_for_all_plans_and_counts_until_the_last_has_it` in `crates/engine/tests/engine/bystanders.rs`.
 
 ## Second reading
 

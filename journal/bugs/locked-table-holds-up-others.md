@@ -18,7 +18,8 @@ The serve role tells the engine when a read has failed on a lock. `engine/src/li
 
 - A move or a load that meets a lock is divided into 32, and those again, until only those who need the table are in it. One read in every 4 s or more queues for the lock in Postgres for 2 s, so while a lock is known a move is also divided after 0.3 s.
 - A cohort of catch-ups that meets a lock is divided likewise (`engine/src/catch_up.rs`). Those that meet it alone gather again in cohorts that are not divided, and that have 128 pages of their own for each priority.
-- No load is divided while 256 parts of loads are under way.
+- No load is divided while 256 parts of loads are under way. A cohort that is waiting for somebody else's load then takes its own views out of it, and reads them itself. If that meets the lock too, the cohort is divided and its load ends, so the reads stay bounded.
+- A store node remembers for 12 s that a table was locked, or until it next gets rows of it. Meanwhile a move or a resume that has waited 250 ms for a fill of that table is told of the lock, and the fill goes on. So the read that queues in Postgres holds no cohort together.
 - Moves that wait for a lock do not count among the 128. A plan may have 64 of them, and the readers of any more catch up.
 - If views have been loading for six ticks, for whatever reason, and somebody who does not read them is waiting, their readers catch up and the others go on. At most two spans are ahead of a change, so a bystander waits at most 1.2 s.
 
@@ -30,11 +31,13 @@ Those who need the locked table may get their rows by catching up, which takes m
 
 ## What remains
 
-One read in every 4 s or more queues for the lock in Postgres for 2 s. If it is a cohort's, the cohort is divided only when it has failed. We did not divide cohorts after 0.3 s, as moves are: their pages can take seconds with no lock, and a wave of resumes would lose its shared reads.
+In a cluster, the read that queues in Postgres can be the first that its store node makes of the locked table. That node does not know of the lock, so a cohort is divided only when the read has failed, after 2 s. It cannot happen with one store.
+We did not divide cohorts whose reads are merely slow: their pages can take seconds with no lock, and a wave of resumes would lose its shared reads. To close the gap, the source would have to tell the store that a fill is queueing, which needs a new kind of `FillPart`.
 
 ## Tests
 
 `crates/engine/tests/engine/bystanders.rs`, and `every_state_is_right_if_reads_meet_locked_tables` in `random.rs`. Both scripts pass.
+In the store's `bystanders.rs`, `a_reader_is_told_of_the_lock_for_which_its_fill_queues_and_the_fill_goes_on`.
 Expected to fail: `known_issue_a_resume_waits_while_its_cohort_s_read_queues_for_a_lock`.
 
 ## Second reading
@@ -48,8 +51,7 @@ Expected to fail: `known_issue_a_resume_waits_while_its_cohort_s_read_queues_for
 
 - **Broken and mended:** a window reads through a page of its own, so its cohort was never divided or set apart. Windows that resumed on a locked table took all 128 pages, and every other resume of that priority on the node waited.
   Their cohorts are now divided too, and a window that is then tried again may have to read its margin again. The test is `windows_that_wait_for_a_lock_leave_pages_for_others`. Nobody else has read this.
-- **Open:** once 256 parts are under way, a cohort's load is not divided. Each member's view is then in that one load, so a member that needs no locked row waits with the rest.
-  Expected to fail: `known_issue_a_resume_waits_for_a_lock_once_no_more_loads_may_be_divided`. Not tried: ending such a load, so that each divided cohort begins its own.
+- **Broken, and mended later:** once 256 parts were under way, a cohort's load was not divided, so a member that needed no locked row waited with the rest.
 - The narrowed expected failure shows what the README says, and its former case is part of an ordinary test.
 
 ## Fourth reading

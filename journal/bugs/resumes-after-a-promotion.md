@@ -18,8 +18,11 @@ A read that is under way names a position which both incarnations have, so its a
 Clients still need a new handle. So the serve role ends the part of each subscription that clients hold, and gives its tail to a new one (`Shared::hand_over`), before it carries out any effect of that batch.
 An answer to a request of the former part is refused. A client that comes back to the same node finds its subscription live, and what it missed in the tail. Those 60 clients now cost no read.
 
-**What is left.** A plan that relied on the source's report of a collation still ends, since the new server may sort in another way. Every client still reconnects, and one that comes to a node which lacks its subscription resumes as usual.
-Left to try: keep such a plan out of reach until the source has given the same report again. That needs a proof that no other plan shares a view with it meanwhile.
+A plan that relied on the source's report of a collation is kept too, but no client finds its subscriptions by name (`Entry::is_unproved`). The first to come back has its query planned again, with the new primary's reports.
+Only if that gives the very same plan and constants is it handed the old subscription. Otherwise it gets a new one, and the old one ends when it has been idle for the usual time. Meanwhile it can do no harm:
+a plan carries its own orders, and their identities are in the digests by which plans and views are shared, as they must be for two collations of one server.
+
+**What is left.** Every client still reconnects, and one that comes to a node which lacks its subscription resumes as usual.
 
 Both seeds were run with the fix at a smaller size, with everything on 4 cores of a machine whose load average was 90 to 200. Neither passed, and neither has been run with it at full size.
 Both had `--overlap 1 --handovers 0 --only Promote --without Behind --any-load`.
@@ -37,7 +40,7 @@ A request that is under way at the promotion is refused only once the engine has
 
 ## Tests
 
-- `serve`: the tests in `incarnations.rs`, of which `known_issue_a_shape_that_orders_text_is_rebuilt_after_a_promotion` is expected to fail.
+- `serve`: the tests in `incarnations.rs`, two of which order text.
 - `query`: `a_plan_knows_whether_it_relies_on_how_the_source_sorts`.
 - `end_to_end`: `nodes_with_different_libraries_never_give_one_handle_different_answers` restarts Postgres with another library.
 - The two seeds, which are too long for CI.
