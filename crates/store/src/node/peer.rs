@@ -1,6 +1,7 @@
 //! What store nodes ask of each other, and how they answer.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -140,9 +141,10 @@ async fn reply(
     let replica = &session.replica;
     Ok(match request {
         PeerRequest::Residency(groups) => {
+            // A fill ends only once the log has brought its watermark, so a node that lags must keep nobody waiting.
+            let is_claimed = |group| session.caught_up.load(Relaxed) && session.fills.is_claimed(group);
             // The claim is looked at first, so that a fill which ends in between is not missed.
-            let residency = |group| match (session.fills.is_claimed(group), replica.resident.contains(group))
-            {
+            let residency = |group| match (is_claimed(group), replica.resident.contains(group)) {
                 (_, true) => Residency::Resident,
                 (true, false) => Residency::Claimed,
                 (false, false) => Residency::Absent,

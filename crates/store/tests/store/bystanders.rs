@@ -122,8 +122,7 @@ async fn a_node_that_falls_behind_sends_its_readers_to_the_other_copy() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "waits for the claim")]
-async fn known_issue_a_resume_waits_for_the_claim_of_a_node_that_does_not_hear_the_log() {
+async fn a_resume_does_not_wait_for_the_claim_of_a_node_that_does_not_hear_the_log() {
     let disks = [(); 2].map(|()| Arc::new(MemoryDisk::default()) as Arc<dyn Disk>);
     let cluster = Cluster::on(&disks, Config::default()).await;
     let read = rows_of(&cluster, &by_a(1..2), Priority::Resume);
@@ -132,7 +131,7 @@ async fn known_issue_a_resume_waits_for_the_claim_of_a_node_that_does_not_hear_t
     // The node has read the group, and cannot finish its fill before it hears the watermark.
     assert!(!matches!(timeout(SECOND, cluster.read(&[0], read.clone())).await, Ok(Ok(_))));
     assert_eq!(cluster.source_reads(), 1);
-    timeout(SECOND * 20, cluster.read(&[1], read)).await.expect("it waits for the claim").unwrap();
+    timeout(SECOND, cluster.read(&[1], read)).await.expect("it waits for the claim").unwrap();
 }
 
 #[tokio::test(start_paused = true)]
