@@ -157,7 +157,7 @@ impl ClusterNode {
         parts.boxed()
     }
 
-    async fn answer_once(&self, request: NodeRequest) -> NodeReply {
+    pub(crate) async fn answer_once(&self, request: NodeRequest) -> NodeReply {
         let page = |page: Result<Page, _>| page.map_or_else(NodeReply::StoreFailed, NodeReply::Page);
         let position = |position: Result<Position, _>| {
             position.map_or_else(NodeReply::IngestFailed, NodeReply::Position)

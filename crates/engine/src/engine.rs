@@ -144,6 +144,11 @@ impl Engine {
         self.context.reader(id).is_some_and(|it| it.plan.plan.is_same_as(plan) && it.params == params)
     }
 
+    /// Whether the page of a read is for one first sync, which keeps none of its rows once it has answered.
+    pub fn is_first_syncs_own(&self, read: ReadId) -> bool {
+        self.context.reads.get(read).is_some_and(|read| matches!(read.task.job, Job::FirstSync(_)))
+    }
+
     /// How many rows a subscription's access paths are expected to find.
     pub fn expected_rows(&self, id: SubscriptionId) -> Option<u64> {
         self.context.reader(id).map(|reader| reader.plan.plan.expected_rows(reader.params))

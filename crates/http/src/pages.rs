@@ -4,6 +4,8 @@
 //! memory. Disconnecting them would stop a client on a poor network from ever finishing. But a page is a pure
 //! function of its position and cursor. When others are waiting for memory, a slow client's rows are therefore
 //! dropped, and are read again when it wants more.
+//!
+//! A row that is larger than a page by itself is charged to a [`Room`] of its own, so that others never queue behind it.
 
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
@@ -14,19 +16,21 @@ use bytes::Bytes;
 use futures::Stream;
 use parking_lot::Mutex;
 use sv_model::{Position, Row};
-use sv_ports::Cursor;
-use sv_serve::{Refusal, Subscription, SubsetReader};
+use sv_ports::{Cursor, Reserved, Room};
+use sv_serve::{Refusal, Subscription, SubsetReader, SyncPage};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::access::{Meter, User};
 use crate::body::Pieces;
-use crate::framer::Framer;
+use crate::framer::{Framer, PIECE_BYTES};
 
 /// How long a first sync waits for memory before it is told to try again.
 const QUEUE_TIME: Duration = Duration::from_secs(5);
 /// A page's rows may be dropped once its client has kept them waiting for this long in all.
 const SLOW: Duration = Duration::from_secs(1);
+const NO_MEMORY: Refusal = Refusal::Unavailable("too many first syncs are under way");
+const CHANGED: Refusal = Refusal::Unavailable("the page has changed since it was first read");
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct PageMemory {
@@ -34,6 +38,8 @@ pub struct PageMemory {
     free: Arc<Semaphore>,
     /// What is reserved for a page until it has been read.
     page_bytes: u32,
+    /// For the rows that are larger than that.
+    large_rows: Room,
     /// The pages that have had to wait for their clients.
     sending: Mutex<Vec<Weak<Mutex<Sending>>>>,
     /// When memory is next reclaimed. One waiting request holds this lock, and reclaims for all of them.
@@ -45,15 +51,17 @@ impl PageMemory {
         Arc::new(PageMemory {
             free: Arc::new(Semaphore::new(total_bytes)),
             page_bytes: page_bytes.min(total_bytes).try_into().unwrap_or(u32::MAX),
+            large_rows: Room::new(total_bytes),
             sending: Mutex::default(),
             next_reclaim: Instant::now().into(),
         })
     }
 
-    async fn reserve(&self) -> OwnedSemaphorePermit {
+    /// Waits for some memory, and meanwhile takes back that of slow clients.
+    async fn wait<T>(&self, reserving: impl Future<Output = T>, patience: Duration) -> Result<T, Refusal> {
         tokio::select! {
             biased;
-            memory = self.free.clone().acquire_many_owned(self.page_bytes) => memory.expect("it is never closed"),
+            memory = timeout(patience, reserving) => memory.map_err(|_| NO_MEMORY),
             never = self.reclaim() => match never {},
         }
     }
@@ -83,7 +91,10 @@ impl PageMemory {
 /// Rows, with the memory that accounts for them.
 pub struct BufferedRows {
     rows: std::vec::IntoIter<Row>,
+    /// What is left to send of the latest row's message, if that is too long for one piece.
+    text: Bytes,
     _memory: OwnedSemaphorePermit,
+    _room: Reserved,
 }
 
 impl BufferedRows {
@@ -123,6 +134,24 @@ impl Sending {
             count += 1;
         }
         count
+    }
+
+    /// Takes the framer's piece, and keeps all but the start of a long one. Returns how much it has kept too.
+    fn take_piece(&mut self, framer: &mut Framer) -> (Bytes, usize) {
+        let mut piece = framer.take();
+        match &mut self.rows {
+            Some(rows) if piece.len() > 2 * PIECE_BYTES => {
+                rows.text = piece.split_off(PIECE_BYTES);
+                (Bytes::copy_from_slice(&piece), rows.text.len())
+            }
+            _ => (piece, 0),
+        }
+    }
+
+    /// The next piece of the text that was kept. It is a copy, since a socket can hold it for as long as it likes.
+    fn take_text(&mut self) -> Option<Bytes> {
+        let text = &mut self.rows.as_mut()?.text;
+        Some(Bytes::copy_from_slice(&text.split_to(PIECE_BYTES.min(text.len()))))
     }
 
     fn resume(&mut self) {
@@ -169,15 +198,38 @@ impl PageReader {
         after: Option<Cursor>,
         patience: Duration,
     ) -> Result<(BufferedRows, Option<Cursor>), Refusal> {
+        let is_large = |row: &Row| row.encoded().len() > self.memory.page_bytes as usize;
+        let large_bytes = |(page, _): &(SyncPage, _)| {
+            page.rows.iter().filter(|row| is_large(row)).map(|row| row.encoded().len()).sum()
+        };
+        let read = || self.read_page(after.clone(), patience);
+        let wait = |reserving| self.memory.wait(reserving, patience);
+        let ((mut page, memory), room) = self.memory.large_rows.fit(read, large_bytes, wait).await?;
+        // The engine's copy holds room that other reads are waiting for, and a slow client must not keep that.
+        page.rows.iter_mut().filter(|row| is_large(row)).for_each(|row| *row = row.detached());
+        metrics::counter!("sharedview_first_sync_rows_total").increment(page.rows.len() as u64);
+        let rows =
+            BufferedRows { rows: page.rows.into_iter(), text: Bytes::new(), _memory: memory, _room: room };
+        Ok((rows, page.more))
+    }
+
+    async fn read_page(
+        &self,
+        after: Option<Cursor>,
+        patience: Duration,
+    ) -> Result<(SyncPage, OwnedSemaphorePermit), Refusal> {
         let (reading, queueing) = match &self.user {
             Some(user) => {
                 (user.page_reads.clone().acquire_owned().await.ok(), Some(user.page_queue.lock().await))
             }
             None => (None, None),
         };
-        let memory = timeout(patience, self.memory.reserve()).await;
+        let memory = self
+            .memory
+            .wait(self.memory.free.clone().acquire_many_owned(self.memory.page_bytes), patience)
+            .await;
         drop(queueing);
-        let memory = memory.map_err(|_| Refusal::Unavailable("too many first syncs are under way"))?;
+        let memory = memory?.expect("it is never closed");
         // The engine goes on with a read when its client hangs up, so a task of its own keeps the turn and the memory.
         let (subscription, subset, at) = (self.subscription.clone(), self.subset.clone(), self.at);
         let read = tokio::spawn(async move {
@@ -192,8 +244,7 @@ impl PageReader {
             read.await.unwrap_or(Err(Refusal::Unavailable("this node is shutting down")))?;
         let bytes: usize = page.rows.iter().map(|row| row.encoded().len()).sum();
         drop(memory.split(memory.num_permits().saturating_sub(bytes)));
-        metrics::counter!("sharedview_first_sync_rows_total").increment(page.rows.len() as u64);
-        Ok((BufferedRows { rows: page.rows.into_iter(), _memory: memory }, page.more))
+        Ok((page, memory))
     }
 
     /// Reads the rows that follow the first `sent`. A page ends early when its reads are slow, so this time the
@@ -208,7 +259,7 @@ impl PageReader {
                 return Ok(rows);
             }
             sent -= rows.count();
-            after = Some(more.ok_or(Refusal::Unavailable("the page has changed since it was first read"))?);
+            after = Some(more.ok_or(CHANGED)?);
         }
     }
 
@@ -238,17 +289,35 @@ impl PageReader {
         rows.rows.by_ref().take(skip).for_each(drop);
         let page = Arc::new(Mutex::new(Sending::new(rows)));
         try_stream! {
-            let (mut sent, mut is_watched) = (skip, false);
-            while sent < total {
-                sent += page.lock().encode(framer, total - sent);
-                if framer.is_full() {
+            let (mut sent, mut unsent_text, mut is_watched) = (skip, 0, false);
+            while sent < total || unsent_text > 0 {
+                let piece = if unsent_text > 0 {
+                    page.lock().take_text().inspect(|text| unsent_text -= text.len())
+                } else {
+                    let mut page = page.lock();
+                    sent += page.encode(framer, total - sent);
+                    framer.is_full().then(|| {
+                        let piece;
+                        (piece, unsent_text) = page.take_piece(framer);
+                        piece
+                    })
+                };
+                if let Some(piece) = piece {
                     if !std::mem::replace(&mut is_watched, true) {
                         self.memory.watch(&page);
                     }
                     page.lock().waiting_since = Some(Instant::now());
-                    yield framer.take();
+                    yield piece;
                     page.lock().resume();
                     self.subscription.give_way().await;
+                } else if unsent_text > 0 {
+                    // The text is the end of the latest row's message, which comes out the same again.
+                    let mut rows = self.read_again(sent - 1).await?;
+                    framer.row(&rows.rows.next().expect("it has a row after those"));
+                    let message = framer.take();
+                    rows.text = message.slice(message.len().checked_sub(unsent_text).ok_or(CHANGED)?..);
+                    drop(message);
+                    *page.lock() = Sending::new(rows);
                 } else if sent < total {
                     page.lock().rows = None;
                     let rows = self.read_again(sent).await?;

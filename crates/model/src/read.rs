@@ -64,6 +64,14 @@ pub struct Page {
     pub filled_bytes: u64,
 }
 
+impl Page {
+    /// The size of those of its rows that each have more than so many bytes.
+    pub fn bytes_of_rows_over(&self, bytes: usize) -> usize {
+        let rows = self.items.iter().flat_map(|item| item.old.iter().chain(&item.new));
+        rows.map(|row| row.encoded().len()).filter(|size| *size > bytes).sum()
+    }
+}
+
 /// Who is waiting for a piece of work, the most urgent first. Every queue between a client and the source keeps
 /// separate turns for these, so that no kind of work can crowd out another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -89,7 +89,8 @@ fn hear(node: &Node, event: LogEvent) {
     node.hearing.note(is_batch);
 }
 
-fn take_answer(node: &Node, Finished { read, asker, outcome }: Finished) {
+fn take_answer(node: &Node, finished: Finished) {
+    let Finished { read, asker, outcome, .. } = finished;
     match outcome {
         Ok(page) => node.state.write().take_page(read, asker, page),
         Err((failure, error)) => {

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use sv_engine::{Engine, Map, ReadFailure, ReadId, ReadRequest, SubscriptionId};
-use sv_model::{Page, Priority, SourceHistory};
-use sv_ports::{Outage, Read, SharedReading, Store, StoreError, Turn, Turns};
+use sv_model::{Page, Priority, Row, SourceHistory};
+use sv_ports::{Outage, Read, Reserved, Room, SharedReading, Store, StoreError, Turn, Turns};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -13,6 +14,10 @@ use tokio::time::{Instant, sleep, timeout};
 const QUEUE_TIME: Duration = Duration::from_secs(10);
 /// A read that has been failing for this long asks whether only this node cannot reach the store.
 const ASK_AFTER: Duration = Duration::from_secs(2);
+/// A row is large if it has more than this, and more than its page was to have.
+const LARGE_ROW_BYTES: usize = 4 << 20;
+/// The memory for the large rows that have been read for first syncs, and that the engine has not finished with.
+const LARGE_ROWS_BYTES: usize = 256 << 20;
 
 /// What the engine has asked for.
 pub(crate) enum Order {
@@ -24,6 +29,8 @@ pub(crate) struct Finished {
     pub read: ReadId,
     pub asker: Option<SubscriptionId>,
     pub outcome: Result<Page, (ReadFailure, StoreError)>,
+    /// The room for the page's large rows, unless they carry it themselves.
+    _room: Reserved,
 }
 
 /// The store, with a bound on the reads of each priority that it is asked at once. Reads wait their turn here,
@@ -31,6 +38,7 @@ pub(crate) struct Finished {
 struct Gateway {
     store: Arc<dyn Store>,
     turns: Turns,
+    large_rows: Room,
     is_out_of_reach: SharedReading<bool>,
 }
 
@@ -49,7 +57,8 @@ impl Reads {
             Priority::Scan | Priority::Background => 16,
         });
         let is_out_of_reach = SharedReading::new(Duration::from_millis(250));
-        let gateway = Arc::new(Gateway { store, turns, is_out_of_reach });
+        let large_rows = Room::new(LARGE_ROWS_BYTES);
+        let gateway = Arc::new(Gateway { store, turns, large_rows, is_out_of_reach });
         Reads { gateway, tasks: JoinSet::new(), running: Map::default() }
     }
 
@@ -66,6 +75,7 @@ impl Reads {
             (engine.epoch(), engine.mark().frontier(), engine.catalog().lineage.current());
         let (gateway, began) =
             (self.gateway.clone(), self.running.get(&id).map_or(Instant::now(), |(_, began)| *began));
+        let is_filtered_later = engine.is_first_syncs_own(id);
         let task = self.tasks.spawn(async move {
             if !delay.is_zero() {
                 sleep(delay).await;
@@ -80,11 +90,14 @@ impl Reads {
                 priority,
                 may_cut_copies: true,
             };
-            let outcome = match gateway.read(read).await {
-                Ok(page) => Ok(page),
-                Err(error) => Err((gateway.classify(&error, began).await, error)),
+            let (outcome, room) = match gateway.read_within_room(read).await {
+                Ok((page, Some(room))) if is_filtered_later => {
+                    (Ok(carrying(page, limit_bytes, Some(room))), None)
+                }
+                Ok((page, room)) => (Ok(page), room),
+                Err(error) => (Err((gateway.classify(&error, began).await, error)), None),
             };
-            Finished { read: id, asker, outcome }
+            Finished { read: id, asker, outcome, _room: room }
         });
         self.running.insert(id, (task, began));
     }
@@ -108,7 +121,34 @@ impl Reads {
     }
 }
 
+/// Makes the page's large rows keep their room for as long as they live. A first sync never waits for more while it has
+/// such a row, since one fills the client's page.
+fn carrying(mut page: Page, limit_bytes: usize, room: Reserved) -> Page {
+    struct LargeRow(Row, #[expect(dead_code, reason = "it is only held")] Arc<Reserved>);
+    impl AsRef<[u8]> for LargeRow {
+        fn as_ref(&self) -> &[u8] {
+            self.0.encoded()
+        }
+    }
+    let (room, rows) = (Arc::new(room), page.items.iter_mut().filter_map(|item| item.new.as_mut()));
+    for row in rows.filter(|row| row.encoded().len() > LARGE_ROW_BYTES.max(limit_bytes)) {
+        *row = Row::from_encoded(Bytes::from_owner(LargeRow(row.clone(), room.clone())));
+    }
+    page
+}
+
 impl Gateway {
+    /// There can be any number of first syncs, each with its own copy of a row. Other readers share their reads.
+    async fn read_within_room(&self, read: Read) -> Result<(Page, Reserved), StoreError> {
+        if read.priority != Priority::FirstSync {
+            return Ok((self.read(read).await?, None));
+        }
+        let large_bytes = |page: &Page| page.bytes_of_rows_over(LARGE_ROW_BYTES.max(read.limit_bytes));
+        let wait =
+            |reserving| async { timeout(QUEUE_TIME, reserving).await.map_err(|_| Outage::Overloaded.into()) };
+        self.large_rows.fit(|| self.read(read.clone()), large_bytes, wait).await
+    }
+
     async fn read(&self, read: Read) -> Result<Page, StoreError> {
         let _turn = self.turn(&read).await?;
         self.store.read(read).await
@@ -136,5 +176,46 @@ impl Gateway {
             }
             StoreError::Unavailable(_) => ReadFailure::Unavailable,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sv_model::{Item, Position, Want};
+
+    use super::*;
+
+    struct HugeRow;
+
+    #[async_trait::async_trait]
+    impl Store for HugeRow {
+        async fn read(&self, _: Read) -> Result<Page, StoreError> {
+            let new = Some(Row::from_encoded(vec![0; LARGE_ROWS_BYTES / 2 + 1].into()));
+            let item = Item { position: Position(1), group: 0, xid: 0, old: None, new };
+            Ok(Page { items: vec![item], ..Page::default() })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_first_sync_gets_no_huge_row_while_those_of_others_fill_the_room() {
+        let gateway = Reads::new(Arc::new(HugeRow)).gateway;
+        let read = |priority| {
+            gateway.read_within_room(Read {
+                history: SourceHistory::default(),
+                groups: Vec::new(),
+                want: Want::Rows { at: Position(1) },
+                heard: Position(1),
+                after: None,
+                limit_bytes: 0,
+                priority,
+                may_cut_copies: true,
+            })
+        };
+        let (page, room) = read(Priority::FirstSync).await.unwrap();
+        let row = carrying(page, 0, room).items.remove(0).new;
+        assert_eq!(read(Priority::FirstSync).await.err(), Some(Outage::Overloaded.into()));
+        assert!(read(Priority::Move).await.is_ok());
+        drop(row);
+        assert!(read(Priority::FirstSync).await.is_ok());
     }
 }

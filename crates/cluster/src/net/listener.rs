@@ -7,13 +7,16 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use http_body_util::StreamBody;
 use hyper::body::{Frame, Incoming};
 use hyper::server::conn::http2::Builder;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
+use sv_ports::{Priority, Reserved, Room};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -22,7 +25,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::handshake::PeerSocket;
 use super::{CALL_WINDOW_BYTES, CONNECTION_WINDOW_BYTES, Credentials, HTTP2_FRAME_BYTES, describe, messages};
 use crate::ClusterNode;
-use crate::wire::{MAX_FRAME_BYTES, MAX_REPLY_BYTES, NodeReply, NodeRequest, frame, frame_within};
+use crate::wire::{MAX_FRAME_BYTES, MAX_REPLY_BYTES, NodeReply, NodeRequest, WireError, frame, frame_within};
 
 /// A caller that is silent for twice this long has its calls cancelled, which frees any connection to the source that
 /// they hold.
@@ -34,11 +37,19 @@ const MAX_HANDSHAKES: usize = 256;
 /// How long a caller is safe from being displaced by newer ones, which meanwhile wait in the kernel's backlog.
 const HANDSHAKE_GRACE: Duration = Duration::from_millis(100);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(1);
+/// A row or a store's message of more than this is large.
+const LARGE_BYTES: usize = 4 << 20;
+/// The memory for each priority's large replies, until they have been sent. That bounds what callers are receiving too.
+const LARGE_REPLIES_BYTES: usize = 256 << 20;
+
+/// One for each priority.
+type Rooms = Arc<[Room; Priority::ALL.len()]>;
 
 /// Answers peers until it is dropped.
 pub async fn listen(listener: TcpListener, credentials: Credentials, node: Arc<ClusterNode>) {
     let (mut connections, mut handshakes) = (JoinSet::new(), Handshakes::default());
     let complained = Arc::new(Mutex::new(None::<Instant>));
+    let rooms = Arc::new(Priority::ALL.map(|_| Room::new(LARGE_REPLIES_BYTES)));
     loop {
         let (tcp, from) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -51,9 +62,10 @@ pub async fn listen(listener: TcpListener, credentials: Credentials, node: Arc<C
         while connections.try_join_next().is_some() {}
         let place = handshakes.begin().await;
         let (credentials, node, complained) = (credentials.clone(), node.clone(), complained.clone());
+        let rooms = rooms.clone();
         connections.spawn(async move {
             match authenticate(tcp, &credentials, place).await {
-                Ok(Some(socket)) => answer(socket, node).await,
+                Ok(Some(socket)) => answer(socket, node, rooms).await,
                 Ok(None) => {}
                 Err(reason) => {
                     metrics::counter!("sharedview_peers_refused_total").increment(1);
@@ -112,24 +124,17 @@ async fn authenticate(
     }
 }
 
-async fn answer(socket: Box<dyn PeerSocket>, node: Arc<ClusterNode>) {
+async fn answer(socket: Box<dyn PeerSocket>, node: Arc<ClusterNode>, rooms: Rooms) {
     let service = service_fn(move |call: hyper::Request<Incoming>| {
-        let node = node.clone();
+        let (node, rooms) = (node.clone(), rooms.clone());
         async move {
             let request =
                 pin!(messages(call.into_body(), MAX_FRAME_BYTES)).next().await.ok_or("the call is empty")?;
-            let substitute = request.as_ref().ok().and_then(NodeRequest::reply_if_too_large);
-            let replies = match request {
-                Ok(request) => node.answer(request),
-                Err(reason) => futures::stream::iter([NodeReply::Unreadable(reason)]).boxed(),
+            let frames = match request {
+                Ok(request) => frames(node, request, rooms),
+                Err(reason) => stream::iter([frame(&NodeReply::Unreadable(reason))]).boxed(),
             };
-            let limit = if substitute.is_some() { MAX_FRAME_BYTES } else { MAX_REPLY_BYTES };
-            let replies = replies.map(move |reply| {
-                frame_within(&reply, limit)
-                    .or_else(|error| frame(substitute.as_ref().ok_or(error)?))
-                    .map(Frame::data)
-            });
-            Ok::<_, String>(hyper::Response::new(StreamBody::new(replies)))
+            Ok::<_, String>(hyper::Response::new(StreamBody::new(frames.map_ok(Frame::data))))
         }
     });
     let mut builder = Builder::new(TokioExecutor::new());
@@ -143,5 +148,47 @@ async fn answer(socket: Box<dyn PeerSocket>, node: Arc<ClusterNode>) {
         .max_local_error_reset_streams(None);
     if let Err(error) = builder.serve_connection(TokioIo::new(socket), service).await {
         tracing::debug!(reason = describe(error), "a peer hung up");
+    }
+}
+
+/// The encoded replies to a request.
+fn frames(
+    node: Arc<ClusterNode>,
+    request: NodeRequest,
+    rooms: Rooms,
+) -> BoxStream<'static, Result<Bytes, WireError>> {
+    let substitute = request.reply_if_too_large();
+    let limit = if substitute.is_some() { MAX_FRAME_BYTES } else { MAX_REPLY_BYTES };
+    let encode = move |reply: NodeReply| {
+        frame_within(&reply, limit).or_else(|error| frame(substitute.as_ref().ok_or(error)?))
+    };
+    // Only what a store is asked can be asked twice. The pool of connections to the source bounds the fills.
+    if !matches!(request, NodeRequest::Read(_) | NodeRequest::ReadResident(_) | NodeRequest::Copy { .. }) {
+        return node.answer(request).map(encode).boxed();
+    }
+    let large_bytes = |reply: &NodeReply| match reply {
+        NodeReply::Page(page) => page.bytes_of_rows_over(LARGE_BYTES),
+        NodeReply::Copy(message) if message.len() > LARGE_BYTES => message.len(),
+        _ => 0,
+    };
+    let reply = async move {
+        let (room, answer) =
+            (&rooms[request.priority() as usize], || node.answer_once(request.clone()).map(Ok));
+        let (reply, room) =
+            room.fit(answer, large_bytes, |reserving| reserving.map(Ok::<_, WireError>)).await?;
+        Ok(Bytes::from_owner(Sending { frame: encode(reply)?, _room: room }))
+    };
+    reply.into_stream().boxed()
+}
+
+/// A frame, which keeps its room until the connection has written or abandoned it.
+struct Sending {
+    frame: Bytes,
+    _room: Reserved,
+}
+
+impl AsRef<[u8]> for Sending {
+    fn as_ref(&self) -> &[u8] {
+        &self.frame
     }
 }

@@ -180,7 +180,11 @@ async fn what_a_call_costs() {
 
 /// A store node whose only change, at position 10, inserts a row that is too large for a frame.
 async fn holder_of_a_huge_row() -> Announcement {
-    let wide = vec![0; MAX_FRAME_BYTES];
+    holder_of_a_row(MAX_FRAME_BYTES).await.0
+}
+
+async fn holder_of_a_row(bytes: usize) -> (Announcement, Arc<ModelCopy>) {
+    let wide = vec![0; bytes];
     let new = Some(Row::new([&b"1"[..], b"0", &wide].map(Some)));
     let (position, changes) = (Position(10), [Change { table: TABLE, old: None, new }].into_iter().collect());
     let history = History(vec![Transaction { position, xid: 1, committed_at: 0, catalog: None, changes }]);
@@ -191,7 +195,7 @@ async fn holder_of_a_huge_row() -> Announcement {
     let to = node.announcement();
     copy.state.lock().complete = groups([0]).iter().map(Shard::of).collect();
     tokio::spawn(listen(listener, credentials("right", None), node));
-    to
+    (to, copy)
 }
 
 #[tokio::test]
@@ -213,4 +217,25 @@ async fn a_first_sync_reads_a_row_of_over_512_mib() {
     let read = NodeRequest::Read(Read { priority: Priority::FirstSync, ..read });
     let reply = dialer.call(&to, read).next().await;
     assert!(matches!(reply, Some(Ok(NodeReply::Page(_)))), "the row cannot be read");
+}
+
+/// Two of the replies do not fit in a node's memory for them, so the second is dropped and made again.
+#[tokio::test]
+async fn a_huge_reply_waits_until_another_has_been_sent_and_a_small_one_does_not() {
+    let ((to, copy), dialer) = (holder_of_a_row(129 << 20).await, Dialer::new(credentials("right", None)));
+    let call = |at| {
+        let read = read_of(groups([0]), Want::Rows { at: Position(at) });
+        dialer.call(&to, NodeRequest::Read(Read { priority: Priority::FirstSync, ..read }))
+    };
+    let (mut unread, mut waiting) = (call(10), call(10));
+    for (reads, replies) in [(1, &mut unread), (2, &mut waiting)] {
+        while copy.state.lock().reads < reads {
+            assert!(futures::poll!(replies.next()).is_pending());
+            tokio::task::yield_now().await;
+        }
+    }
+    assert!(matches!(call(9).next().await, Some(Ok(NodeReply::Page(page))) if page.items.is_empty()));
+    drop(unread);
+    assert!(matches!(waiting.next().await, Some(Ok(NodeReply::Page(page))) if page.items.len() == 1));
+    assert_eq!(copy.state.lock().reads, 4);
 }

@@ -68,12 +68,11 @@ async fn slow_readers_delay_nobody_else_and_still_get_their_exact_page() {
     }
 }
 
-/// A page has at least one row, but is never charged for more than `--page-bytes`.
+/// A page has at least one row, however far that is over `--page-bytes`.
 #[tokio::test]
-#[should_panic(expected = "over their budget")]
-async fn known_issue_first_syncs_of_a_huge_row_outgrow_their_memory() {
+async fn first_syncs_of_a_huge_row_keep_to_their_memory_and_still_get_all_of_it() {
     let flags = ["--jwt-secret", KEY, "--page-bytes", "64KiB", "--first-sync-bytes", "1MiB", "--lease", "1h"];
-    let huge = "UPDATE tasks SET title = repeat('x', 16 << 20) WHERE id = 1";
+    let huge = "UPDATE tasks SET title = repeat('0123456789', 1 << 21) WHERE id = 1";
     let (world, _file) = world_with("shapes.all = { table = 'tasks', where = 'id = 1' }", huge, &flags).await;
     let mut held = Vec::new();
     for name in ["a", "b", "c", "d"] {
@@ -81,7 +80,17 @@ async fn known_issue_first_syncs_of_a_huge_row_outgrow_their_memory() {
     }
     let evicted = world.engine.metric(r#"sharedview_evictions_total{reason="page"}"#).await.unwrap();
     let count = held.iter().filter(|response| response.status() == 200).count();
-    assert!(count < 4 || evicted > 0.0, "four unread copies of 16 MiB are over their budget of 1 MiB");
+    assert!(count < 4 || evicted > 0.0, "four unread copies of 20 MiB are over their budget of 1 MiB");
+
+    assert_eq!(
+        ids(&world.shape(&format!("table=tasks&where=id=2&offset=-1&secret={SECRET}")).await.messages()),
+        [2]
+    );
+    for response in held.into_iter().filter(|response| response.status() == 200) {
+        let body = timeout(PATIENCE, response.into_body().collect()).await.unwrap().unwrap().to_bytes();
+        let messages: Vec<Value> = serde_json::from_slice(&body).unwrap();
+        assert!(messages[0]["value"]["title"] == "0123456789".repeat(1 << 21));
+    }
 }
 
 async fn assert_cut_off(world: &World, bodies: Vec<Incoming>) {
