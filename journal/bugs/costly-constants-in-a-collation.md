@@ -29,8 +29,21 @@ A page that starts after a text of over 14 KB, or after one with hundreds of sym
 
 It survived a reading. A constant that is passed over only widens an edge, under `AND` and `OR` alike, and a list with one such value falls back to its two edges.
 
+## Sorting
+
+`ORDER BY` refused only a text with 2 KiB of symbols in a row. Shorter runs passed, and one comparison of two texts with many of them took minutes, uncounted, on the engine's thread.
+A lower bound would have refused a paragraph of Korean, or thirty emoji in a row. glibc's sort keys are no way out, since they disagree with its comparisons.
+
+So the engine now compares such texts by itself, from the locale's tables in memory (`weights.rs` in `sv-collation`). It looks each character up once, in a trie, and reads a run backwards from the elements that it has kept.
+glibc makes two slips in such a run, which is why its keys disagree, and Postgres's order has them too. Both are reproduced.
+Short and ordinary texts still go to glibc. The tables are used only if they sort the sample and some runs as glibc does. If they do not, and in ICU, a text is refused if its runs add up to more than 4 million steps and 64 a byte.
+
+Against glibc 2.36, 3.9 million random pairs of nearly equal texts in eleven locales gave no difference. The locales were `en_US`, `sv_SE`, `cs_CZ`, `de_DE`, `da_DK`, `hu_HU`, `fr_CA`, `th_TH`, `ko_KR`, `ja_JP` and `zh_CN`.
+Two texts of 100 runs of 500 × U+20000 now take 10 to 20 ms, which is no more than English of that length. That was on a busy machine.
+
+It costs about twice glibc's time for texts of over 256 bytes, a scan of shorter ones, and a few megabytes for each locale. It relies on a layout that glibc does not document. A build without it sorts the texts that ICU now refuses.
+
 ## What is open
 
-`ORDER BY` refuses only a text with 2 KiB of symbols in a row. Shorter runs pass, and one comparison of two such texts can still take over a second, uncounted, on the engine's thread (`known_issue_…` in `costly_orders.rs`).
-A lower bound for each text was considered and not made. A transaction's rows are sorted with thousands of comparisons, so a bound that made that safe would refuse a text with some thirty emoji in a row. It would also change which keys are reserved, on which the
-store and the serve role of two builds must agree. The fix is to sort outside the engine's lock, or to count comparisons and pause between them.
+A comparison is still neither counted nor interrupted, and takes about 0.1 s a megabyte if the texts differ only in accents or case (`known_issue_…` in `costly_orders.rs`).
+Keeping each text's weights would save only the factor by which a sort repeats its comparisons, for about six times the memory. The fix is to sort outside the engine's lock, or to pause between comparisons.

@@ -11,6 +11,7 @@
 mod glibc;
 #[allow(unsafe_code)]
 mod icu;
+mod weights;
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;

@@ -12,6 +12,9 @@ use crate::EvalError;
 
 /// A text is refused if a whole block of this many bytes has only characters that are slow.
 const BLOCK_BYTES: usize = 2048;
+/// Shorter runs add up. Unless the collator is linear, a text's lookups may take this many steps, and so many a byte.
+const MOST_LOOKUPS: usize = 4 << 20;
+const MOST_LOOKUPS_PER_BYTE: usize = 64;
 /// It is not worth looking for slow characters in an ASCII text that has no more bytes than this.
 const SHORT_TEXT_BYTES: usize = 64;
 pub(crate) const TOO_COSTLY: EvalError = EvalError(
@@ -39,6 +42,21 @@ pub trait Collator: Send + Sync + 'static {
     /// The steps that it may take to find a character's weights once.
     fn lookup_steps(&self, _: char) -> usize {
         2
+    }
+
+    /// The steps that the library may take to find the weights of a text, in one comparison.
+    fn lookups(&self, text: &str) -> usize {
+        let mut run = 0;
+        let lookups = text.chars().map(|character| {
+            run = if self.is_slow(character) { (run + 1).min(2 * BLOCK_BYTES) } else { 0 };
+            self.lookup_steps(character) * (1 + 2 * run)
+        });
+        lookups.sum()
+    }
+
+    /// Whether it has a way round those slow lookups, so that no text takes much longer than another of its length.
+    fn is_linear(&self) -> bool {
+        false
     }
 }
 
@@ -82,6 +100,12 @@ impl TextOrder {
     pub fn check(&self, mut text: &str) -> Evaluated<()> {
         let Some(library) = &self.0 else { return Ok(()) };
         let collator = library.collator.as_ref().ok_or(UNOPENED)?;
+        if text.len() >= BLOCK_BYTES
+            && !collator.is_linear()
+            && collator.lookups(text) > MOST_LOOKUPS + MOST_LOOKUPS_PER_BYTE * text.len()
+        {
+            return Err(TOO_COSTLY);
+        }
         while text.len() >= BLOCK_BYTES {
             let (block, rest) = text.split_at(text.floor_char_boundary(BLOCK_BYTES));
             if block.chars().all(|character| collator.is_slow(character)) {
@@ -108,14 +132,7 @@ impl TextOrder {
             (Value::Text(text), Some(_)) if text.len() <= SHORT_TEXT_BYTES && text.is_ascii() => {
                 16 * text.len()
             }
-            (Value::Text(text), Some(collator)) => {
-                let mut run = 0;
-                let lookups = text.chars().map(|character| {
-                    run = if collator.is_slow(character) { (run + 1).min(2 * BLOCK_BYTES) } else { 0 };
-                    collator.lookup_steps(character) * (1 + 2 * run)
-                });
-                16 * text.len() + lookups.sum::<usize>()
-            }
+            (Value::Text(text), Some(collator)) => 16 * text.len() + collator.lookups(text),
             (Value::Array(array), Some(_)) => array.items.iter().map(|item| self.steps(item)).sum(),
             (Value::Numeric(text), _) => text.len(),
             _ => 0,

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use rand::prelude::*;
 use sv_collation::reproduce;
 use sv_model::collation::CollationId;
 use sv_model::value::{Collator, TextOrder};
@@ -107,10 +108,69 @@ async fn a_filter_pays_for_the_characters_that_glibc_is_slow_to_find() {
 
 /// A filter is stopped at 32 million steps. The comparisons that sort a window's rows are neither stopped nor counted.
 #[test]
-#[should_panic(expected = "one comparison may take")]
-fn known_issue_a_row_that_a_filter_may_not_compare_is_still_sorted() {
+fn a_row_is_not_sorted_if_the_library_could_take_longer_over_it_than_a_filter_may() {
     let order = TextOrder::new("counting", Counting(Arc::default()));
     let name = format!("{}a", "1".repeat(2000)).repeat(100);
+    let is_sorted = subset(&order, "true", &[]).seek().unwrap().order.key(&person(&name)).is_ok();
+    let steps = order.steps(&sv_model::value::Value::Text(name.into()));
+    assert!(!is_sorted || steps < 32 << 20, "one comparison may take {steps} steps");
+}
+
+/// glibc would take minutes over each pair of the long texts, so Postgres is asked only about shorter ones.
+#[tokio::test]
+async fn texts_that_glibc_is_slow_over_are_sorted_without_it_and_as_postgres_sorts_them() {
+    if rerun_with_libraries().unwrap() {
+        return;
+    }
+    let oracle = Oracle::with_locale(18, &["--locale=en_US.UTF-8"], libraries::environment().unwrap()).await;
+    let mut describer = Describer::open(&Config::new(oracle.url())).await.unwrap();
+    let mut random = StdRng::seed_from_u64(1);
+    let mut pick = |items: &[&'static str]| items[random.random_range(..items.len())];
+    for locale in ["en_US", "sv_SE", "cs_CZ"] {
+        let name = locale.to_lowercase();
+        oracle
+            .ask(&format!("CREATE COLLATION pg_catalog.{name}_ (locale = '{locale}.UTF-8')"))
+            .await
+            .unwrap();
+        let report = describer.collation(&CollationId::Predefined(format!("{name}_"))).await.unwrap();
+        let order = reproduce(&report).unwrap();
+
+        let long = |last| format!("{}{last}", format!("{}a", "\u{20000}".repeat(500)).repeat(100));
+        let [plain, accented] = [long("e"), long("é")];
+        assert_eq!((order.check(&plain), order.check(&accented)), (Ok(()), Ok(())));
+        assert_eq!(order.sort(&plain, &accented), Ordering::Less);
+
+        // The texts of a family differ only in accents, case and the like, and at only a few places.
+        let mut texts = Vec::new();
+        for _ in 0..20 {
+            let units = ["e", "ch", "1", "1", "-", " ", "😀", "한", "\u{fff}", "\u{1}", "l·", "漢"];
+            let family = Vec::from_iter((0..12).map(|_| pick(&units)));
+            for _ in 0..40 {
+                let marks = ["", "", "", "", "", "", "", "", "", "\u{300}", "\u{301}", "\u{1}"];
+                let varied = family.iter().map(|unit| match *unit {
+                    "e" => pick(&["e", "e", "é", "E"]).to_owned(),
+                    "ch" => pick(&["ch", "Ch", "cH"]).to_owned(),
+                    unit => format!("{unit}{}", pick(&marks)),
+                });
+                texts.push(format!("{}{}", "x".repeat(300), String::from_iter(varied)));
+            }
+        }
+        texts.sort_by(|a, b| order.sort(a, b));
+        let list = texts.join("','");
+        let misplaced = format!(
+            "SELECT 1 / (count(*) = 0)::int FROM generate_series(2, {}) n, (SELECT ARRAY['{list}'] texts) t
+            WHERE texts[n] < texts[n - 1] COLLATE {name}_",
+            texts.len()
+        );
+        oracle.ask(&misplaced).await.expect("Postgres sorts them otherwise");
+    }
+}
+
+/// A text of plain letters is never refused, however long it is.
+#[test]
+#[should_panic(expected = "one comparison may take")]
+fn known_issue_a_text_that_is_too_long_for_one_turn_is_still_sorted() {
+    let (order, name) = (TextOrder::new("counting", Counting(Arc::default())), "a".repeat(4 << 20));
     let is_sorted = subset(&order, "true", &[]).seek().unwrap().order.key(&person(&name)).is_ok();
     let steps = order.steps(&sv_model::value::Value::Text(name.into()));
     assert!(!is_sorted || steps < 32 << 20, "one comparison may take {steps} steps");
